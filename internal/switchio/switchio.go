@@ -1,0 +1,97 @@
+// Package switchio defines the wiring between a controller and its switch: all
+// that a controller can sense or actuate. Real hardware can implement it.
+//
+// A controller and its switch share one cabinet and read one monotonic clock.
+// The link is ordered and lossless while the controller is attached. Attaching
+// discards the unhandled requests of any earlier attachment, increments
+// Reading.Number, and delivers a Reading.
+package switchio
+
+import "time"
+
+// Direction is the direction of fault current through a switch.
+type Direction uint8
+
+// The passage directions.
+const (
+	NoPassage Direction = iota
+	Forward             // from the `from` terminal to the `to` terminal
+	Reverse
+)
+
+// Cause tells what last moved the contacts.
+type Cause uint8
+
+// The causes of a move.
+const (
+	CauseNone Cause = iota
+	CauseProtection
+	CauseGrant
+	CauseCommand
+	CauseManual
+)
+
+// Outcome is the result of a Request.
+type Outcome uint8
+
+// The request outcomes.
+const (
+	OutcomeNone           Outcome = iota
+	OutcomeMoving                 // the mechanism has started
+	OutcomeDone                   // the contacts reached, or already had, the position
+	OutcomeExpired                // Deadline passed before the mechanism could start
+	OutcomeLocal                  // the selector is on local
+	OutcomeBusy                   // the mechanism was already moving
+	OutcomeNoMotion               // the coil was pulsed and nothing moved
+	OutcomeLive                   // a close found both sides live, or an OnlyIfDead open found a live side
+	OutcomeLineTestFailed         // the line test found a fault, and the switch stayed open
+)
+
+// Terminal is the voltage sensing on one side of the switch.
+type Terminal struct {
+	Live bool
+	// LossNumber is the Reading.Number at which this side last lost voltage, or 0.
+	LossNumber uint64
+	// LossTime is the cabinet clock at that loss.
+	LossTime time.Duration
+}
+
+// Reading is the state of the switch. All of it outlives the controller.
+type Reading struct {
+	// Number increases with every change to a field other than CurrentA.
+	Number    uint64
+	Closed    bool
+	Moving    bool
+	Local     bool
+	Cause     Cause
+	Terminals [2]Terminal // `from`, then `to`
+	CurrentA  float32
+	// Passage is latched until the next passage replaces it. It belongs to a
+	// side's loss of voltage when PassageNumber equals that side's LossNumber.
+	Passage       Direction
+	PassageNumber uint64
+	// MoveNumber is the Reading.Number at which the contacts last moved, or 0.
+	MoveNumber uint64
+	// SagCount counts voltage sags that did not end in a loss of voltage.
+	SagCount uint32
+	// RequestID and Outcome describe the latest request that the switch handled.
+	// A request refused as busy does not replace them.
+	RequestID uint64
+	Outcome   Outcome
+}
+
+// Request asks the mechanism to move.
+type Request struct {
+	// ID is unique across controller boots.
+	ID    uint64
+	Close bool
+	// OnlyIfDead aborts an open if either side is live when the contacts would part.
+	OnlyIfDead bool
+	// Deadline is the latest cabinet time at which the mechanism may start.
+	Deadline time.Duration
+	// Cause, Epoch, Plan and Probe label the move in the switch's event record.
+	Cause Cause
+	Epoch uint64
+	Plan  uint64
+	Probe bool
+}
