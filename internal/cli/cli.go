@@ -1,0 +1,107 @@
+// Package cli implements the fenmark command. Each subcommand has its own file
+// and registers itself.
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"fenmark.example/fenmark/internal/input"
+)
+
+// The exit statuses.
+const (
+	exitSuccess   = 0
+	exitViolation = 1
+	exitBadInput  = 2
+	exitFailure   = 3
+)
+
+// Console receives a command's results (Out) and its diagnostics (Err).
+type Console struct {
+	Out, Err io.Writer
+}
+
+// errViolation gives exit status 1.
+var errViolation = errors.New("a promise was violated")
+
+// invalidUsage gives exit status 2.
+type invalidUsage struct{ error }
+
+func usageError(format string, arguments ...any) error {
+	return invalidUsage{fmt.Errorf(format, arguments...)}
+}
+
+type registration struct {
+	name, help  string
+	commandType reflect.Type
+	tags        []string
+}
+
+var registrations []registration
+
+// register adds a subcommand. command points to a kong struct that has, or
+// whose nested commands have, a method Run(context.Context, *Console) error.
+// tags are kong tags, such as `hidden:""`.
+func register(name, help string, command any, tags ...string) {
+	registrations = append(registrations, registration{name, help, reflect.TypeOf(command).Elem(), tags})
+}
+
+// Run executes one command line and returns its exit status.
+func Run(ctx context.Context, arguments []string, console *Console) int {
+	err := executeCommand(ctx, arguments, console)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintln(console.Err, "fenmark: "+strings.ReplaceAll(err.Error(), "\n", "\nfenmark: "))
+	switch {
+	case errors.As(err, new(*input.Error)), errors.As(err, new(invalidUsage)):
+		return exitBadInput
+	case errors.Is(err, errViolation):
+		return exitViolation
+	}
+	return exitFailure
+}
+
+func executeCommand(ctx context.Context, arguments []string, console *Console) error {
+	printedHelp := false
+	options := []kong.Option{
+		kong.Name("fenmark"),
+		kong.Description("Fault location, isolation and service restoration for distribution feeders."),
+		kong.Writers(console.Out, console.Err),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Exit(func(int) { printedHelp = true }),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.Bind(console),
+	}
+	compareNames := func(a, b registration) int { return strings.Compare(a.name, b.name) }
+	for _, r := range slices.SortedFunc(slices.Values(registrations), compareNames) {
+		options = append(options, kong.DynamicCommand(r.name, r.help, "", reflect.New(r.commandType).Interface(), r.tags...))
+	}
+	parser, err := kong.New(&struct{}{}, options...)
+	if err != nil {
+		return err
+	}
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	parsed, err := parser.Parse(arguments)
+	if printedHelp {
+		return nil
+	}
+	if err != nil {
+		return usageError("%w (see --help)", err)
+	}
+	return parsed.Run()
+}
+
+// printJSON writes value to the console's output as one line.
+func (c *Console) printJSON(value any) error { return json.NewEncoder(c.Out).Encode(value) }

@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/powerflow"
+)
+
+func init() {
+	register("powerflow", "Solve the load flow of a network's normal state.", &powerflowCommand{})
+}
+
+type powerflowCommand struct {
+	Network string `required:"" placeholder:"FILE" help:"Network file."`
+	JSON    bool   `help:"Print one JSON object."`
+}
+
+func (c *powerflowCommand) Run(_ context.Context, console *Console) error {
+	model, err := grid.Load(c.Network)
+	if err != nil {
+		return err
+	}
+	summary, err := powerflow.SummarizeNormalState(model)
+	if err != nil {
+		return input.Errorf(c.Network, "%v; check the units of kw, kv, r_ohm and x_ohm", err)
+	}
+	if c.JSON {
+		return console.printJSON(summary)
+	}
+	_, err = fmt.Fprintf(console.Out, "load            %.1f kW\ngeneration      %.1f kW\nloss            %.2f kW\nlowest voltage  %.4f pu at bus %q\n",
+		summary.LoadKW, summary.GenerationKW, summary.LossKW, summary.MinVoltagePU, summary.MinVoltageBus)
+	return err
+}

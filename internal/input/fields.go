@@ -1,0 +1,45 @@
+package input
+
+import (
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// field describes one struct field, from its `json` and `input` tags.
+type field struct {
+	name     string
+	index    int
+	required bool
+	positive bool
+}
+
+// fieldTable lists the fields of a struct type.
+type fieldTable []field
+
+func buildFieldTable(structType reflect.Type) fieldTable {
+	var table fieldTable
+	for index := range structType.NumField() {
+		tag := structType.Field(index).Tag
+		name, _, _ := strings.Cut(tag.Get("json"), ",")
+		if name == "" || name == "-" {
+			continue
+		}
+		rules := strings.Split(tag.Get("input"), ",")
+		table = append(table, field{name, index, slices.Contains(rules, "required"), slices.Contains(rules, "positive")})
+	}
+	return table
+}
+
+// findField returns the index of the field with this name in any letter case, or -1.
+func (t fieldTable) findField(name string) int {
+	return slices.IndexFunc(t, func(f field) bool { return strings.EqualFold(f.name, name) })
+}
+
+func (t fieldTable) joinNames() string {
+	names := make([]string, len(t))
+	for index, f := range t {
+		names[index] = f.name
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,50 @@
+package input
+
+import (
+	"io"
+	"os"
+
+	"github.com/tidwall/jsonc"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// MaxFileBytes limits the size of an input file. A network of 120,000 switches
+// takes about 80 MB.
+const MaxFileBytes = 512 << 20
+
+// ReadFile returns the contents of path. Every failure is an *Error.
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, Errorf(path, "%v", err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
+	if err != nil {
+		return nil, Errorf(path, "%v", err)
+	}
+	if len(data) > MaxFileBytes {
+		return nil, Errorf(path, "file exceeds the size limit of %d MiB", MaxFileBytes>>20)
+	}
+	return data, nil
+}
+
+// DecodeText returns data as UTF-8 without a byte-order mark.
+func DecodeText(name string, data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, Errorf(name, "%v", err)
+	}
+	return text, nil
+}
+
+// NormalizeJSON returns data as UTF-8 with comments and trailing commas
+// replaced by spaces, so that line numbers are preserved.
+func NormalizeJSON(name string, data []byte) ([]byte, error) {
+	text, err := DecodeText(name, data)
+	if err != nil {
+		return nil, err
+	}
+	return jsonc.ToJSON(text), nil
+}

@@ -1,0 +1,80 @@
+package powerflow
+
+import "fenmark.example/fenmark/internal/grid"
+
+// traceIsland lists the supplied buses in breadth-first order, and converts
+// their loads and branches to per-unit values.
+func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options Options) error {
+	m, r := s.model, &s.result
+	source := &m.Sources[sourceIndex]
+	baseOhm := 1000 * source.KV * source.KV
+	r.Nodes, s.phasors, r.LoadKW = r.Nodes[:0], s.phasors[:0], 0
+	s.addNode(Node{Bus: source.Bus, Parent: grid.None, Line: grid.None, Switch: grid.None, Feeder: grid.None},
+		phasor{impedance: complex(source.ROhm/baseOhm, source.XOhm/baseOhm)})
+	if !options.OnlyFeeder {
+		s.phasors[0].scale, s.phasors[0].power = state.LoadScale(source.Segment), complex(source.NoLoadKW, 0)
+	}
+	for index := int32(0); int(index) < len(r.Nodes); index++ {
+		node, scale := r.Nodes[index], s.phasors[index].scale
+		bus := &m.Buses[node.Bus]
+		if index > 0 || !options.OnlyFeeder {
+			power := computeBusPower(bus, scale, options)
+			s.phasors[index].power += power
+			r.LoadKW += real(power)
+		}
+		for _, lineIndex := range bus.Lines {
+			if lineIndex == node.Line {
+				continue
+			}
+			line := &m.Lines[lineIndex]
+			child := phasor{scale: scale, impedance: complex(line.ROhm/baseOhm, line.XOhm/baseOhm)}
+			if !options.NoSupport {
+				child.halfCharging = line.BMicroS * 0.5e-6 * baseOhm
+				child.susceptance = child.halfCharging
+				s.phasors[index].susceptance += child.halfCharging
+			}
+			if !s.addNode(Node{Bus: line.Across(node.Bus), Parent: index, Line: lineIndex, Switch: grid.None, Feeder: node.Feeder}, child) {
+				return ErrLoop
+			}
+		}
+		for _, switchIndex := range bus.Switches {
+			device := &m.Switches[switchIndex]
+			isExcluded := index == 0 && options.OnlyFeeder && device.Heads != options.Feeder
+			if switchIndex == node.Switch || isExcluded || !state.IsClosed(switchIndex) {
+				continue
+			}
+			child := Node{Bus: device.Buses[grid.From] + device.Buses[grid.To] - node.Bus, Parent: index, Line: grid.None, Switch: switchIndex, Feeder: node.Feeder}
+			if index == 0 {
+				child.Feeder = device.Heads
+			}
+			segment := m.Buses[child.Bus].Segment
+			if m.Segments[segment].Source != grid.None || !s.addNode(child, phasor{scale: state.LoadScale(segment)}) {
+				return ErrLoop
+			}
+		}
+	}
+	return nil
+}
+
+// addNode appends a node, and returns false if the island already holds its bus.
+func (s *Solver) addNode(node Node, p phasor) bool {
+	r := &s.result
+	if r.FindNode(node.Bus) != nil {
+		return false
+	}
+	p.parent = node.Parent
+	r.nodeOfBus[node.Bus] = int32(len(r.Nodes))
+	r.Nodes, s.phasors = append(r.Nodes, node), append(s.phasors, p)
+	return true
+}
+
+func computeBusPower(bus *grid.Bus, scale float64, options Options) complex128 {
+	kw, kvar := bus.KW*scale, bus.KVAR*scale
+	if options.NetGeneration {
+		kw, kvar = kw-bus.GenKW, kvar-bus.GenKVAR
+	}
+	if options.NoSupport {
+		kw, kvar = max(kw, 0), max(kvar, 0)
+	}
+	return complex(kw, kvar)
+}

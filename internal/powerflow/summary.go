@@ -1,0 +1,39 @@
+package powerflow
+
+import (
+	"fmt"
+	"math"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// Summary totals the normal state of a whole network, with generation netted off.
+type Summary struct {
+	// LoadKW is the gross load; the sources supply LoadKW - GenerationKW + LossKW.
+	LoadKW        float64 `json:"load_kw"`
+	GenerationKW  float64 `json:"generation_kw"`
+	LossKW        float64 `json:"loss_kw"`
+	MinVoltagePU  float64 `json:"min_voltage_pu"`
+	MinVoltageBus string  `json:"min_voltage_bus"`
+}
+
+// SummarizeNormalState solves every source of model at load scale 1.
+func SummarizeNormalState(model *grid.Model) (Summary, error) {
+	summary := Summary{MinVoltagePU: math.Inf(1)}
+	for index := range model.Buses {
+		summary.LoadKW += model.Buses[index].KW
+		summary.GenerationKW += model.Buses[index].GenKW
+	}
+	solver := NewSolver(model)
+	for index := range model.Sources {
+		result, err := solver.Solve(grid.SourceIndex(index), NormalState{Model: model, Scale: 1}, Options{NetGeneration: true})
+		if err != nil {
+			return Summary{}, fmt.Errorf("source %q: %w", model.Sources[index].ID, err)
+		}
+		summary.LossKW += result.LossKW
+		if result.MinVoltagePU < summary.MinVoltagePU {
+			summary.MinVoltagePU, summary.MinVoltageBus = result.MinVoltagePU, model.Buses[result.MinVoltageBus].ID
+		}
+	}
+	return summary, nil
+}
