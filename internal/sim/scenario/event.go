@@ -1,0 +1,160 @@
+package scenario
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// The values of Event.Type.
+const (
+	Fault            = "fault"
+	Repair           = "repair"
+	RadioDown        = "radio_down"
+	UplinkDown       = "uplink_down"
+	RadioDelay       = "radio_delay"
+	RadioReplay      = "radio_replay"
+	ControllerKill   = "controller_kill"
+	ControllerPause  = "controller_pause"
+	SwitchStuck      = "switch_stuck"
+	SwitchLocal      = "switch_local"
+	ManualSwitch     = "manual_switch"
+	IndicatorFail    = "indicator_fail"
+	ReplicaKill      = "replica_kill"
+	ReplicaPause     = "replica_pause"
+	ReplicaPartition = "replica_partition"
+	ReplicaDiskFull  = "replica_disk_full"
+	ClockSkew        = "clock_skew"
+	LoadChange       = "load_change"
+	Tag              = "tag"
+	Operator         = "operator"
+)
+
+// The values of Event.Direction: up and down for uplinks, out and in for partitions.
+const (
+	DirectionBoth = "both"
+	DirectionUp   = "up"
+	DirectionDown = "down"
+	DirectionOut  = "out"
+	DirectionIn   = "in"
+)
+
+// The values of Event.Disk.
+const (
+	DiskKept    = "kept"
+	DiskEmpty   = "empty"
+	DiskOld     = "old"
+	DiskCorrupt = "corrupt"
+	DiskTorn    = "torn"
+)
+
+// The values of Event.Mode for IndicatorFail.
+const (
+	ModeMiss  = "miss"
+	ModeFalse = "false"
+)
+
+// The values of Event.Position and Trigger.Position.
+const (
+	PositionOpen   = "open"
+	PositionClosed = "closed"
+)
+
+// The values of Event.Action, each one API write.
+const (
+	ActionSetMode        = "set_mode"
+	ActionStopClosing    = "stop_closing"
+	ActionResumeClosing  = "resume_closing"
+	ActionOperateSwitch  = "operate_switch"
+	ActionTagSwitch      = "tag_switch"
+	ActionApprovePlan    = "approve_plan"
+	ActionRejectPlan     = "reject_plan"
+	ActionAbortPlan      = "abort_plan"
+	ActionProbeSegment   = "probe_segment"
+	ActionReleaseHold    = "release_hold"
+	ActionReportRepair   = "report_repair"
+	ActionReturnToNormal = "return_to_normal"
+	ActionMarkSwitch     = "mark_switch"
+)
+
+// Event is one element of `events`. eventRules says which fields each type takes.
+// Validation lowers the case of keywords, and fills in Direction and Disk.
+type Event struct {
+	AtS   float64  `json:"at_s" input:"required"`
+	After *Trigger `json:"after,omitzero"`
+	Type  string   `json:"type"`
+
+	Action     string            `json:"action,omitzero"`
+	Bus        string            `json:"bus,omitzero"`
+	Feeder     string            `json:"feeder,omitzero"`
+	Switches   []string          `json:"switches,omitempty"`
+	Substation string            `json:"substation,omitzero"`
+	Replicas   []ReplicaSelector `json:"replicas,omitempty"`
+	Direction  string            `json:"direction,omitzero"`
+	Disk       string            `json:"disk,omitzero"`
+	Mode       string            `json:"mode,omitzero"`
+	Position   string            `json:"position,omitzero"`
+	DelayS     float64           `json:"delay_s,omitzero"`
+	Factor     float64           `json:"factor,omitzero"`
+	DriftPPM   float64           `json:"drift_ppm,omitzero"`
+	JumpS      float64           `json:"jump_s,omitzero"`
+
+	// ForS is 0 if the event lasts to the end of the run.
+	ForS float64 `json:"for_s,omitzero" input:"positive"`
+}
+
+// Trigger makes Event.AtS count from the first move of a switch to a position.
+type Trigger struct {
+	Switch   string `json:"switch"`
+	Position string `json:"position"`
+}
+
+// ReplicaSelector is a replica's index from 0, Leader or Follower.
+type ReplicaSelector int
+
+// The selectors that are resolved when the event starts.
+const (
+	Leader   ReplicaSelector = -1
+	Follower ReplicaSelector = -2
+)
+
+// DecodeScalar implements input.Scalar.
+func (r *ReplicaSelector) DecodeScalar(text string) error {
+	switch index, err := strconv.ParseFloat(text, 64); {
+	case strings.EqualFold(text, "leader"):
+		*r = Leader
+	case strings.EqualFold(text, "follower"):
+		*r = Follower
+	case err == nil && index >= 0 && index == float64(int32(index)):
+		*r = ReplicaSelector(index)
+	default:
+		return errors.New(`expected an index from 0, "leader" or "follower"`)
+	}
+	return nil
+}
+
+// MarshalJSON writes the selector as the file spells it.
+func (r ReplicaSelector) MarshalJSON() ([]byte, error) {
+	switch r {
+	case Leader:
+		return []byte(`"leader"`), nil
+	case Follower:
+		return []byte(`"follower"`), nil
+	}
+	return strconv.AppendInt(nil, int64(r), 10), nil
+}
+
+// ResolveSwitches returns the switches that a validated event lists, or else
+// those of its substation. The caller must not modify the result.
+func (e *Event) ResolveSwitches(model *grid.Model) []grid.SwitchIndex {
+	if e.Substation != "" {
+		return model.Substations[model.SubstationByID[e.Substation]].Switches
+	}
+	switches := make([]grid.SwitchIndex, len(e.Switches))
+	for index, id := range e.Switches {
+		switches[index] = model.SwitchByID[id]
+	}
+	return switches
+}

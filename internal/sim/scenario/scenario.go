@@ -1,0 +1,152 @@
+// Package scenario holds the scenario file format and its validation. Times
+// are seconds or milliseconds as in the file; Seconds and Milliseconds convert them.
+package scenario
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+)
+
+// Format is the value of a scenario file's `format` field.
+const Format = "fenmark-scenario/1"
+
+// Scenario is the scenario file. Start from Default to build one in code.
+type Scenario struct {
+	Format      string       `json:"format" input:"required"`
+	Name        string       `json:"name,omitzero"`
+	Description string       `json:"description,omitzero"`
+	DurationS   float64      `json:"duration_s"`
+	Replicas    int          `json:"replicas"`
+	QueriesPerS float64      `json:"queries_per_s"`
+	Radio       Radio        `json:"radio"`
+	Switching   Switching    `json:"switching"`
+	Load        LoadSettings `json:"load"`
+	// Events keep the order of the file, which need not be by time.
+	Events []Event `json:"events"`
+}
+
+// Delay is a log-normal distribution, in milliseconds.
+type Delay struct {
+	Median float64 `json:"median"`
+	P99    float64 `json:"p99"`
+}
+
+// Radio describes the field network.
+type Radio struct {
+	UplinkMS       Delay   `json:"uplink_ms"`
+	PeerMS         Delay   `json:"peer_ms"`
+	Loss           float64 `json:"loss"`
+	Duplicate      float64 `json:"duplicate"`
+	CollectorKbitS float64 `json:"collector_kbit_s"`
+}
+
+// Switching gives the operating times of every switch.
+type Switching struct {
+	TripMS  float64 `json:"trip_ms"`
+	OpenMS  float64 `json:"open_ms"`
+	CloseMS float64 `json:"close_ms"`
+}
+
+// LoadSettings describes how load varies.
+type LoadSettings struct {
+	// Profile is a step function. After validation it ascends and starts at 0 s.
+	Profile  []ProfilePoint `json:"profile"`
+	ColdLoad ColdLoad       `json:"cold_load"`
+}
+
+// ProfilePoint sets the load scale from AtS on.
+type ProfilePoint struct {
+	AtS   float64 `json:"at_s"`
+	Scale float64 `json:"scale" input:"required"`
+}
+
+// ColdLoad describes the extra demand after an outage. RampS may be 0.
+type ColdLoad struct {
+	Factor float64 `json:"factor"`
+	RampS  float64 `json:"ramp_s"`
+	HoldS  float64 `json:"hold_s"`
+}
+
+// Default returns 60 s under the reference conditions, with no events.
+func Default() *Scenario {
+	return &Scenario{
+		Format: Format, DurationS: 60, Replicas: 3, QueriesPerS: 20,
+		Radio: Radio{
+			UplinkMS: Delay{Median: 60, P99: 400}, PeerMS: Delay{Median: 30, P99: 200},
+			Loss: 0.05, Duplicate: 0.01, CollectorKbitS: 256,
+		},
+		Switching: Switching{TripMS: 80, OpenMS: 100, CloseMS: 400},
+		Load: LoadSettings{
+			Profile:  []ProfilePoint{{AtS: 0, Scale: 1}},
+			ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900},
+		},
+	}
+}
+
+// Load reads a scenario file and validates it against model. The error is an *input.Error.
+func Load(path string, model *grid.Model) (*Scenario, error) {
+	data, err := input.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, data, model)
+}
+
+// Parse validates the contents of a scenario file; name prefixes its problems.
+// With a nil model, references to the network are not checked.
+func Parse(name string, data []byte, model *grid.Model) (*Scenario, error) {
+	problems := &input.Error{File: name}
+	s := Default()
+	if problems.DecodeJSON(data, s) {
+		s.validate(model, problems)
+	}
+	if err := problems.Err(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Validate checks a scenario that was built in code, and applies the events' defaults.
+func (s *Scenario) Validate(model *grid.Model) error {
+	problems := &input.Error{File: "scenario"}
+	s.validate(model, problems)
+	return problems.Err()
+}
+
+// Marshal returns the scenario file, one event a line.
+func (s *Scenario) Marshal() []byte { return input.EncodeJSON(s) }
+
+// Duration returns `duration_s`.
+func (s *Scenario) Duration() time.Duration { return Seconds(s.DurationS) }
+
+// ScaleAt returns the load scale at time now.
+func (l *LoadSettings) ScaleAt(now time.Duration) float64 { return l.Profile[l.findPoint(now)].Scale }
+
+// PeakScaleFrom returns the highest load scale from time now on.
+func (l *LoadSettings) PeakScaleFrom(now time.Duration) float64 {
+	peak := 0.0
+	for _, point := range l.Profile[l.findPoint(now):] {
+		peak = max(peak, point.Scale)
+	}
+	return peak
+}
+
+func (l *LoadSettings) findPoint(now time.Duration) int {
+	next, _ := slices.BinarySearchFunc(l.Profile, now, func(point ProfilePoint, now time.Duration) int {
+		if Seconds(point.AtS) <= now {
+			return -1
+		}
+		return 1
+	})
+	return max(next-1, 0)
+}
+
+// Seconds converts a file's `_s` value.
+func Seconds(value float64) time.Duration { return time.Duration(math.Round(value * 1e9)) }
+
+// Milliseconds converts a file's `_ms` value.
+func Milliseconds(value float64) time.Duration { return time.Duration(math.Round(value * 1e6)) }
