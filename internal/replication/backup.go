@@ -1,0 +1,53 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// A restore advances the index and the term by at least these amounts.
+	restoreIndexJump = 1 << 32
+	restoreTermJump  = 1 << 20
+	// restoreIndexesPerSecond exceeds any real commit rate, and keeps indexes
+	// below 2^53, the limit of a JSON number.
+	restoreIndexesPerSecond = 1 << 20
+)
+
+// TakeSnapshot returns the Machine's state at the applied index, for a backup.
+// Status.ProvedAt tells how recent that is.
+func (n *Node) TakeSnapshot() Snapshot { return n.log.takeSnapshot() }
+
+// ReadSnapshot builds a backup from a stopped replica's store by replaying it
+// into machine, which must be new. It includes the entries not known to be
+// committed, because the stored commit index lags.
+func ReadSnapshot(store Store, machine Machine) (Snapshot, error) {
+	contents, err := store.Load()
+	if err != nil {
+		return Snapshot{}, fmt.Errorf("load store: %w", err)
+	}
+	if contents.Snapshot.Index == 0 && len(contents.Entries) == 0 {
+		return Snapshot{}, errors.New("store holds no snapshot and no log entry")
+	}
+	log, err := newLog(contents, machine, len(contents.State.WriteCounts))
+	if err != nil {
+		return Snapshot{}, err
+	}
+	for _, entry := range log.entries {
+		log.applyEntry(entry)
+	}
+	return log.takeSnapshot(), nil
+}
+
+// InitializeFromSnapshot prepares an empty store for the first start of a group
+// that continues from a backup. The log resumes at an index and a term above any
+// that the earlier group can have reached, even if that group was itself restored
+// from the same backup, so controllers accept the new epochs. Both are derived
+// from restoredAt: pass the same backup and restoredAt for every replica.
+func InitializeFromSnapshot(store Store, replicaCount int, backup Snapshot, restoredAt time.Time) error {
+	seconds := uint64(max(restoredAt.Unix(), 0))
+	backup.Index = max(backup.Index+restoreIndexJump, seconds*restoreIndexesPerSecond)
+	backup.Term = max(backup.Term+restoreTermJump, seconds)
+	return initializeStore(store, replicaCount, backup)
+}

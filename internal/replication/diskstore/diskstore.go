@@ -1,0 +1,210 @@
+// Package diskstore is a replication.Store on Pebble. Each update is one batch
+// and one fsync.
+package diskstore
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"fenmark.example/fenmark/internal/replication"
+)
+
+const (
+	// Subdirectories of the data directory.
+	databaseName = "log"
+	setAsideName = "log.corrupt"
+	// reserveBytes is the free space below which Save reports a full disk. Pebble
+	// cannot continue after a failed write, and its flushes and compactions need space.
+	reserveBytes = 128 << 20
+)
+
+// Store is an open data directory. It is not safe for concurrent use.
+type Store struct {
+	fs       vfs.FS
+	path     string
+	logger   *slog.Logger
+	database *pebble.DB
+	header   header // as last written
+	// wasCorrupt means that Open set damaged data aside, and nothing was saved since.
+	wasCorrupt bool
+	// failure is the write error that made the database unusable.
+	failure error
+}
+
+// Open opens the store in directory, and creates an empty one if there is none.
+// It verifies every record. A corrupt database is renamed to log.corrupt, which
+// replaces an earlier one, and the store starts empty. An unknown format version
+// is an error. A nil logger discards.
+func Open(directory string, logger *slog.Logger) (*Store, error) {
+	return openOnFS(vfs.Default, directory, logger)
+}
+
+func openOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{fs: fs, path: fs.PathJoin(directory, databaseName), logger: logger}
+	err := s.openDatabase()
+	if isCorruption(err) {
+		setAsidePath := fs.PathJoin(directory, setAsideName)
+		logger.Error("store is corrupt and is set aside", "path", setAsidePath, "error", err)
+		s.wasCorrupt = true
+		if err = errors.Join(fs.RemoveAll(setAsidePath), fs.Rename(s.path, setAsidePath)); err == nil {
+			err = s.openDatabase()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
+	return s, nil
+}
+
+// isCorruption separates damaged or missing files from errors of the environment,
+// such as a held lock or a denied permission, which must not discard data.
+func isCorruption(err error) bool {
+	return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist)
+}
+
+func (s *Store) openDatabase() error {
+	options := &pebble.Options{
+		FS: s.fs,
+		// This format tells a damaged write-ahead log from one with a torn tail.
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		Logger:             pebbleLogger{s.logger},
+		CacheSize:          1 << 20, // The store is read only at startup.
+		MemTableSize:       8 << 20,
+		EventListener: &pebble.EventListener{
+			// The default handler is fatal. The read that found the damage fails too.
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				s.logger.Error("store has a corrupt file", "path", info.Path)
+			},
+		},
+	}
+	var err error
+	if s.database, err = pebble.Open(s.path, options); err != nil {
+		return err
+	}
+	if _, err = s.Load(); err != nil {
+		_ = s.database.Close() // The error from Load is the cause.
+	}
+	return err
+}
+
+// Load implements replication.Store.
+func (s *Store) Load() (replication.Contents, error) {
+	iterator, err := s.database.NewIter(nil)
+	if err != nil {
+		return replication.Contents{}, err
+	}
+	d := decoder{contents: replication.Contents{WasCorrupt: s.wasCorrupt}}
+	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
+		err = d.decodeRecord(iterator.Key(), slices.Clone(iterator.Value()))
+	}
+	if closeError := iterator.Close(); closeError != nil {
+		err = closeError
+	}
+	if err == nil {
+		err = d.checkComplete()
+	}
+	if err != nil {
+		return replication.Contents{}, err
+	}
+	s.header = d.header
+	return d.contents, nil
+}
+
+// Save implements replication.Store.
+func (s *Store) Save(update replication.Update) error {
+	if s.failure != nil {
+		return s.failure
+	}
+	batch := s.database.NewBatch()
+	next, err := s.fillBatch(batch, update)
+	if err == nil {
+		err = s.checkSpace(batch.Len())
+	}
+	if err != nil {
+		return errors.Join(err, batch.Close())
+	}
+	if s.failure = commitBatch(batch, update.Sync); s.failure != nil {
+		return s.failure
+	}
+	s.header, s.wasCorrupt = next, false
+	return batch.Close()
+}
+
+func (s *Store) fillBatch(batch *pebble.Batch, update replication.Update) (header, error) {
+	next := header{Version: formatVersion, State: update.State, SnapshotIndex: s.header.SnapshotIndex, LastIndex: update.LastIndex}
+	var err error
+	set := func(key, data []byte, numbers ...uint64) {
+		err = errors.Join(err, batch.Set(key, encodeValue(key, data, numbers...), nil))
+	}
+	deleteEntries := func(after, last uint64) {
+		if after < last {
+			err = errors.Join(err, batch.DeleteRange(encodeEntryKey(after+1), encodeEntryKey(last+1), nil))
+		}
+	}
+	deleteEntries(update.LastIndex, s.header.LastIndex)
+	if snapshot := update.Snapshot; snapshot != nil {
+		deleteEntries(s.header.SnapshotIndex, snapshot.Index)
+		set([]byte(snapshotKey), snapshot.Data, snapshot.Index, snapshot.Term)
+		next.SnapshotIndex = snapshot.Index
+	}
+	for _, entry := range update.Entries {
+		set(encodeEntryKey(entry.Index), entry.Data, entry.Term)
+	}
+	encoded, encodeError := json.Marshal(next)
+	set([]byte(headerKey), encoded)
+	return next, errors.Join(err, encodeError)
+}
+
+func (s *Store) checkSpace(batchBytes int) error {
+	usage, err := s.fs.GetDiskUsage(s.path)
+	if err != nil {
+		return fmt.Errorf("read free space of %s: %w", s.path, err)
+	}
+	// A batch is written to the write-ahead log, and again when it is flushed.
+	if required := reserveBytes + 2*uint64(batchBytes); usage.AvailBytes < required {
+		return fmt.Errorf("%w: %s has %d bytes free, and %d are required", replication.ErrFull, s.path, usage.AvailBytes, required)
+	}
+	return nil
+}
+
+// commitBatch converts the panic with which Pebble reports a failed write to an error.
+func commitBatch(batch *pebble.Batch, sync bool) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("write failed: %v", cause)
+		}
+	}()
+	return batch.Commit(&pebble.WriteOptions{Sync: sync})
+}
+
+// Close releases the directory. After a failed write Pebble cannot be closed, so
+// Close returns that failure and the process must exit.
+func (s *Store) Close() error {
+	if s.failure != nil {
+		return s.failure
+	}
+	return s.database.Close()
+}
+
+// pebbleLogger adapts slog to pebble.Logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, values ...any) {
+	l.logger.Debug("pebble: " + fmt.Sprintf(format, values...))
+}
+
+func (l pebbleLogger) Errorf(format string, values ...any) {
+	l.logger.Error("pebble: " + fmt.Sprintf(format, values...))
+}
+
+func (pebbleLogger) Fatalf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }

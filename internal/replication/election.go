@@ -1,0 +1,202 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Election timing. Safety depends on none of these values.
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// electionTimeout is the silence after which the leader's successor, in index
+	// order, campaigns. Each further replica waits one more electionStagger.
+	electionTimeout = 200 * time.Millisecond
+	electionStagger = 40 * time.Millisecond
+	// leaderLease is how long after a leader's message a follower ignores pre-votes.
+	leaderLease = 130 * time.Millisecond
+	// stepDownHeartbeats is how many unanswered heartbeats make a follower unreachable.
+	// Counting heartbeats rather than time excludes the leader's own stalls.
+	stepDownHeartbeats = 7
+
+	// After repeated terms shorter than shortTerm, all timeouts double, up to
+	// maxBackoff times. One doubling expires every backoffDecay.
+	shortTerm    = 1500 * time.Millisecond
+	maxBackoff   = 4
+	backoffDecay = 10 * time.Second
+
+	never   = time.Duration(math.MaxInt64)
+	longAgo = -time.Hour
+)
+
+// election holds the timers that replace Raft's tick-based ones.
+type election struct {
+	role raft.StateType
+	// deadline is a leader's next heartbeat, or another replica's next campaign.
+	deadline time.Duration
+	// isExtended means that deadline was already extended for a local stall.
+	isExtended    bool
+	lastLeader    int
+	leaderHeardAt time.Duration
+	termStartedAt time.Duration
+	// shortTermCount counts recent short terms, as of shortTermAt.
+	shortTermCount int
+	shortTermAt    time.Duration
+}
+
+// getTimeoutScale returns the factor on all timeouts. It exceeds 1 only when
+// elections keep failing to give a stable leader, as on a very slow disk.
+func (n *Node) getTimeoutScale() time.Duration {
+	return 1 << max(n.getShortTermCount()-1, 0)
+}
+
+func (n *Node) getShortTermCount() int {
+	return max(n.election.shortTermCount-int((n.now-n.election.shortTermAt)/backoffDecay), 0)
+}
+
+func (n *Node) observeNewTerm() {
+	e := &n.election
+	if n.now-e.termStartedAt < shortTerm*n.getTimeoutScale() {
+		e.shortTermCount, e.shortTermAt = min(n.getShortTermCount()+1, maxBackoff+1), n.now
+		n.counters["short_term"]++
+	}
+	e.termStartedAt = n.now
+	if e.role != raft.StateLeader {
+		n.resetElectionTimer()
+	}
+}
+
+func (n *Node) resetElectionTimer() {
+	e := &n.election
+	rank := (n.config.Index - e.lastLeader - 1 + n.config.Count) % n.config.Count
+	timeout := electionTimeout + time.Duration(rank)*electionStagger
+	if n.status.Leader < 0 {
+		// Without a common starting time, only randomness separates the candidates.
+		timeout = electionTimeout/2 + time.Duration(n.random.Int64N(int64(electionTimeout)))
+	}
+	e.deadline, e.isExtended = n.now+timeout*n.getTimeoutScale(), false
+}
+
+func (n *Node) observeRole(role raft.StateType, leader int) {
+	e := &n.election
+	if leader >= 0 && leader != n.status.Leader {
+		n.logger.Info("leader changed", "leader", leader)
+	}
+	e.role, n.status.Leader = role, leader
+	if role != raft.StateLeader {
+		n.status.Leading = false
+		n.resetElectionTimer()
+		return
+	}
+	e.lastLeader, e.deadline = leader, n.now+heartbeatInterval
+	n.peers[leader].vote = grantedVote{term: n.log.term, isProved: n.isProved()}
+	for replica := range n.peers {
+		n.peers[replica].follower = followerState{snapshotDeadline: never}
+	}
+}
+
+func (n *Node) observeLeaderMessage(from int) {
+	n.election.lastLeader, n.election.leaderHeardAt = from, n.now
+	n.resetElectionTimer()
+}
+
+// hasLiveLeader reports whether this replica leads, or has just heard from a leader.
+func (n *Node) hasLiveLeader() bool {
+	return n.election.role == raft.StateLeader || n.now-n.election.leaderHeardAt < leaderLease*n.getTimeoutScale()
+}
+
+func (n *Node) runElectionTimer() {
+	e := &n.election
+	switch {
+	case n.now < e.deadline || !n.recovery.hasJoined:
+	case e.role == raft.StateLeader:
+		n.sendHeartbeats()
+	case n.now-e.deadline > heartbeatInterval && !e.isExtended:
+		// This process stalled, so the leader's messages may still be queued.
+		e.deadline, e.isExtended = n.now+2*heartbeatInterval, true
+	default:
+		n.status.Leader = -1
+		n.resetElectionTimer()
+		if n.mayVoteFor(n.log.getLast()) {
+			n.counters["campaign"]++
+			_ = n.raft.Campaign() // MsgHup never returns an error.
+		} else {
+			_ = n.raft.ForgetLeader() // Nor does MsgForgetLeader.
+		}
+	}
+}
+
+// sendHeartbeats is the leader's timer. It steps down when a majority is silent.
+func (n *Node) sendHeartbeats() {
+	n.election.deadline = n.now + heartbeatInterval
+	limit := stepDownHeartbeats * int(n.getTimeoutScale())
+	reachableCount := 1
+	for replica := range n.peers {
+		if replica == n.config.Index {
+			continue
+		}
+		follower := &n.peers[replica].follower
+		if follower.missedHeartbeats < limit {
+			reachableCount++
+		} else {
+			n.raft.ReportUnreachable(toRaftID(replica))
+		}
+		follower.missedHeartbeats++
+		if n.now >= follower.snapshotDeadline {
+			follower.snapshotDeadline = never
+			n.raft.ReportSnapshot(toRaftID(replica), raft.SnapshotFailure) // No effect if it arrived.
+		}
+	}
+	switch {
+	case reachableCount < n.getQuorum():
+		n.counters["step_down"]++
+		n.logger.Warn("leader lost its majority", "term", n.log.term, "reachable", reachableCount)
+		n.restartRaft()
+	case n.status.Leading:
+		n.requestProof()
+	default:
+		n.raft.Tick()
+	}
+}
+
+// beginLeading runs when a leader has applied the first entry of its term.
+func (n *Node) beginLeading() {
+	provedCount := 0
+	for replica := range n.peers {
+		if vote := n.peers[replica].vote; vote.term == n.log.term && vote.isProved {
+			provedCount++
+		}
+	}
+	n.status.UnprovedElection = provedCount < n.getQuorum()
+	n.counters["election_won"]++
+	if n.status.UnprovedElection {
+		n.counters["unproved_election"]++
+	}
+	n.logger.Info("leading", "term", n.log.term, "unproved_election", n.status.UnprovedElection)
+	n.election.deadline = n.now // Prove the view at once.
+}
+
+func (n *Node) getMinMatch() uint64 {
+	minMatch := uint64(math.MaxUint64)
+	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		minMatch = min(minMatch, progress.Match)
+	})
+	return minMatch
+}
+
+// resetProgress makes the leader forget what a follower acknowledged. Raft never
+// lowers a match index, so the follower is removed from the local configuration
+// and added again. A placeholder voter keeps the quorum from shrinking meanwhile.
+func (n *Node) resetProgress(replica int) {
+	placeholder := toRaftID(n.config.Count)
+	apply := func(change raftpb.ConfChangeType, id uint64) {
+		n.raft.ApplyConfChange(&raftpb.ConfChange{Type: change.Enum(), NodeId: &id})
+	}
+	apply(raftpb.ConfChangeAddNode, placeholder)
+	apply(raftpb.ConfChangeRemoveNode, toRaftID(replica))
+	apply(raftpb.ConfChangeAddNode, toRaftID(replica))
+	apply(raftpb.ConfChangeRemoveNode, placeholder)
+}

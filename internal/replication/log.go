@@ -1,0 +1,171 @@
+package replication
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// entryOverheadBytes bounds the encoded size of an entry's fields other than its data.
+const entryOverheadBytes = 32
+
+// position identifies a log entry.
+type position struct{ term, index uint64 }
+
+// isBehind compares the ends of two logs as Raft does: by term, then by index.
+func (p position) isBehind(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+// advanceTo raises p to other if p is behind it.
+func (p *position) advanceTo(other position) {
+	if p.isBehind(other) {
+		*p = other
+	}
+}
+
+// durableLog mirrors the stored log in memory, and feeds the Machine. It
+// implements raft.Storage. It keeps no snapshot: a follower that needs one gets
+// the Machine's present state.
+type durableLog struct {
+	machine    Machine
+	voters     []uint64
+	term, vote uint64
+	commit     uint64
+	base       position // precedes entries[0]
+	entries    []*raftpb.Entry
+	applied    position
+	// snapshotIndex is that of the stored snapshot, and bytesSinceSnapshot the
+	// size of the entries applied after it.
+	snapshotIndex      uint64
+	bytesSinceSnapshot int
+}
+
+func newLog(contents Contents, machine Machine, replicaCount int) (*durableLog, error) {
+	l := &durableLog{machine: machine, term: contents.State.Term, vote: contents.State.Vote, commit: contents.State.Commit}
+	for replica := range replicaCount {
+		l.voters = append(l.voters, toRaftID(replica))
+	}
+	if contents.Snapshot.Index > 0 {
+		if err := l.installSnapshot(contents.Snapshot); err != nil {
+			return nil, err
+		}
+	}
+	for _, entry := range contents.Entries {
+		l.entries = append(l.entries, &raftpb.Entry{Index: new(entry.Index), Term: new(entry.Term), Data: entry.Data})
+	}
+	return l, nil
+}
+
+func (l *durableLog) getLast() position {
+	return l.getPosition(l.base.index + uint64(len(l.entries)))
+}
+
+// getPosition requires an index from base.index to the last index.
+func (l *durableLog) getPosition(index uint64) position {
+	if index == l.base.index {
+		return l.base
+	}
+	return position{l.entries[index-l.base.index-1].GetTerm(), index}
+}
+
+// contradictsCommitted reports whether p differs from a committed entry. For a
+// compacted index, it detects only a term that is too high.
+func (l *durableLog) contradictsCommitted(p position) bool {
+	if p.index < l.base.index {
+		return p.term > l.base.term
+	}
+	return p.index <= l.commit && l.getPosition(p.index) != p
+}
+
+func (l *durableLog) appendEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if keptCount := int(entries[0].GetIndex() - l.base.index - 1); keptCount < len(l.entries) {
+		// Clipping forces a copy, since raft may still refer to the old entries.
+		l.entries = slices.Clip(l.entries[:keptCount])
+	}
+	l.entries = append(l.entries, entries...)
+}
+
+func (l *durableLog) applyEntry(entry *raftpb.Entry) {
+	l.applied = position{entry.GetTerm(), entry.GetIndex()}
+	l.commit = max(l.commit, l.applied.index)
+	l.bytesSinceSnapshot += len(entry.GetData())
+	l.machine.Apply(l.applied.index, l.applied.term, entry.GetData())
+}
+
+func (l *durableLog) installSnapshot(snapshot Snapshot) error {
+	if err := l.machine.Restore(snapshot.Index, snapshot.Data); err != nil {
+		return fmt.Errorf("restore snapshot at index %d: %w", snapshot.Index, err)
+	}
+	l.base = position{snapshot.Term, snapshot.Index}
+	l.entries, l.applied, l.commit = nil, l.base, max(l.commit, snapshot.Index)
+	l.snapshotIndex, l.bytesSinceSnapshot = snapshot.Index, 0
+	return nil
+}
+
+func (l *durableLog) takeSnapshot() Snapshot {
+	return Snapshot{Index: l.applied.index, Term: l.applied.term, Data: l.machine.Snapshot()}
+}
+
+// compactEntries records a stored snapshot at the applied index. It retains the
+// last quarter of the entries since the previous one, for slow followers.
+func (l *durableLog) compactEntries() {
+	base := l.getPosition(l.applied.index - (l.applied.index-l.snapshotIndex)/4)
+	l.entries = slices.Clone(l.entries[base.index-l.base.index:])
+	l.base, l.snapshotIndex, l.bytesSinceSnapshot = base, l.applied.index, 0
+}
+
+// InitialState implements raft.Storage.
+func (l *durableLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}
+	return state, l.getConfState(), nil
+}
+
+func (l *durableLog) getConfState() *raftpb.ConfState {
+	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: l.voters})
+}
+
+// Entries implements raft.Storage.
+func (l *durableLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= l.base.index {
+		return nil, raft.ErrCompacted
+	}
+	entries := l.entries[low-l.base.index-1 : high-l.base.index-1]
+	var byteCount uint64
+	for i, entry := range entries {
+		byteCount += uint64(len(entry.GetData())) + entryOverheadBytes
+		if i > 0 && byteCount > maxBytes {
+			return slices.Clip(entries[:i]), nil
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+// Term implements raft.Storage.
+func (l *durableLog) Term(index uint64) (uint64, error) {
+	if index < l.base.index {
+		return 0, raft.ErrCompacted
+	}
+	if index > l.base.index+uint64(len(l.entries)) {
+		return 0, raft.ErrUnavailable
+	}
+	return l.getPosition(index).term, nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *durableLog) LastIndex() (uint64, error) { return l.base.index + uint64(len(l.entries)), nil }
+
+// FirstIndex implements raft.Storage.
+func (l *durableLog) FirstIndex() (uint64, error) { return l.base.index + 1, nil }
+
+// Snapshot implements raft.Storage.
+func (l *durableLog) Snapshot() (*raftpb.Snapshot, error) {
+	snapshot := l.takeSnapshot()
+	metadata := &raftpb.SnapshotMetadata{Index: &snapshot.Index, Term: &snapshot.Term, ConfState: l.getConfState()}
+	return &raftpb.Snapshot{Data: snapshot.Data, Metadata: metadata}, nil
+}

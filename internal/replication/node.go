@@ -1,0 +1,300 @@
+// Package replication replicates a Machine over a fixed group of replicas with
+// Raft, and recovers replicas whose disks come back empty, old or corrupt.
+//
+// A Node is a pure state machine. Feed it messages, proposals and witnesses, then
+// call Flush and send what it returns; call Flush again at NextDeadline. Equal
+// seeds and inputs give equal outputs. The transport may lose, delay, duplicate
+// and reorder messages. docs/replication.md describes the protocol.
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Defaults of Config.
+const (
+	DefaultSnapshotEntries = 50_000
+	DefaultSnapshotBytes   = 32 << 20
+)
+
+// Limits of Raft's flow control.
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightMessages = 256
+	maxInflightBytes    = 16 << 20
+	maxUncommittedBytes = 64 << 20
+)
+
+// Errors of Propose. After either, the proposal will never commit.
+var (
+	ErrNotLeading = errors.New("replica is not leading")
+	ErrOverloaded = errors.New("uncommitted entries exceed the size limit")
+)
+
+// Machine is the replicated state. Of the Node's methods, its own may call only
+// Status.
+type Machine interface {
+	// Apply records a committed entry. data is empty for a new leader's first
+	// entry, and must not be modified.
+	Apply(index, term uint64, data []byte)
+	// Snapshot encodes the state after the last applied entry.
+	Snapshot() []byte
+	// Restore replaces the state. NewNode calls it if the store has a snapshot.
+	Restore(index uint64, data []byte) error
+}
+
+// Config configures a Node.
+type Config struct {
+	Index, Count int // this replica, from 0, and the size of the group
+	Store        Store
+	Machine      Machine
+	Seed         uint64       // must differ on every boot
+	Logger       *slog.Logger // nil discards
+	// The log is compacted when the entries applied since the last snapshot reach
+	// either threshold. Zero selects the default.
+	SnapshotEntries, SnapshotBytes int
+}
+
+// Message is addressed to the replica with index To. The receiver of a Message owns Data.
+type Message struct {
+	To   int
+	Data []byte
+}
+
+// Status describes a Node as of its last Flush.
+type Status struct {
+	Term   uint64
+	Leader int // -1 if unknown
+	// Leading means that this replica is leader and has applied an entry of its own term.
+	Leading              bool
+	Applied, AppliedTerm uint64
+	// Recovering means that the replica has not yet rejoined after a start or a data loss.
+	Recovering bool
+	// ProvedAt is a local time such that Applied covers every entry committed
+	// before it. It is negative until the first proof.
+	ProvedAt time.Duration
+	// UnprovedElection means that this leader's election needed a replica that may
+	// have lost data without knowing it. It is valid while Leading.
+	UnprovedElection bool
+	// MinMatch is, while Leading, the highest index that all replicas hold durably.
+	MinMatch uint64
+	// NeedsWitnesses asks the caller to poll the controllers and call ObserveWitness.
+	NeedsWitnesses bool
+	// DiskFull means that the replica takes no part until a write succeeds.
+	DiskFull bool
+	// HistoryConflict means that a witness or a leader showed a committed entry
+	// that contradicts this replica's log: committed entries were lost. It stays
+	// set until a restart.
+	HistoryConflict bool
+}
+
+// Node is one replica of the group. It is not safe for concurrent use.
+type Node struct {
+	config   Config
+	logger   *slog.Logger
+	random   *rand.Rand
+	now      time.Duration
+	raft     *raft.RawNode
+	log      *durableLog
+	peers    []peer // includes this replica
+	election election
+	recovery recovery
+	disk     diskState
+	// pendingProof waits for the applied index to reach it.
+	pendingProof *proof
+	nextIndex    uint64
+	hasInput     bool // the next Flush has work
+	status       Status
+	outbox       []Message
+	counters     map[string]uint64
+}
+
+// NewNode loads the store and starts recovery. now must not be negative.
+func NewNode(config Config, now time.Duration) (*Node, error) {
+	if config.Index < 0 || config.Index >= config.Count || config.Count > MaxReplicas {
+		return nil, fmt.Errorf("replica index %d and count %d must satisfy 0 <= index < count <= %d", config.Index, config.Count, MaxReplicas)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.SnapshotEntries <= 0 {
+		config.SnapshotEntries = DefaultSnapshotEntries
+	}
+	if config.SnapshotBytes <= 0 {
+		config.SnapshotBytes = DefaultSnapshotBytes
+	}
+	contents, err := config.Store.Load()
+	if err != nil {
+		return nil, fmt.Errorf("load store: %w", err)
+	}
+	if storedCount := len(contents.State.WriteCounts); storedCount != 0 && storedCount != config.Count {
+		return nil, fmt.Errorf("store belongs to a group of %d replicas, but the configured count is %d", storedCount, config.Count)
+	}
+	n := &Node{
+		config:   config,
+		logger:   config.Logger,
+		random:   rand.New(rand.NewPCG(config.Seed, uint64(config.Index))),
+		now:      now,
+		peers:    make([]peer, config.Count),
+		hasInput: true,
+		status:   Status{Leader: -1, ProvedAt: -1},
+		counters: map[string]uint64{},
+	}
+	if n.log, err = newLog(contents, config.Machine, config.Count); err != nil {
+		return nil, err
+	}
+	for replica, writeCount := range contents.State.WriteCounts {
+		n.peers[replica].writeCount = writeCount
+	}
+	n.chooseIncarnation(0)
+	n.election = election{lastLeader: config.Count - 1, leaderHeardAt: longAgo, termStartedAt: longAgo}
+	n.startRecovery(contents)
+	n.restartRaft()
+	return n, nil
+}
+
+// restartRaft replaces the RawNode with a follower built from the durable state.
+// To Raft this is a crash, so it is safe at any time. It is how a leader steps
+// down, an election is abandoned and a failed write is undone.
+func (n *Node) restartRaft() {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:      toRaftID(n.config.Index),
+		Storage: n.log,
+		Applied: n.log.applied.index,
+		// Only a leader is ticked and CheckQuorum is off, so Raft's randomized
+		// election timeout is never read. election.go has the timers.
+		HeartbeatTick:             1,
+		ElectionTick:              2,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		MaxUncommittedEntriesSize: maxUncommittedBytes,
+		Logger:                    raftLogger{n.logger},
+	})
+	if err != nil {
+		panic(fmt.Sprintf("create raft node: %v", err))
+	}
+	n.raft, n.disk.deferred = node, nil
+	n.nextIndex = n.log.getLast().index + 1
+	n.observeRole(raft.StateFollower, -1)
+	n.updateStatus()
+}
+
+// Propose appends data, which must not be empty, to the log and returns its index.
+// The entry is committed if Apply later gets that index with the present term.
+func (n *Node) Propose(data []byte) (index uint64, err error) {
+	if !n.status.Leading {
+		return 0, ErrNotLeading
+	}
+	if n.raft.Propose(data) != nil {
+		if n.raft.BasicStatus().RaftState != raft.StateLeader {
+			return 0, ErrNotLeading
+		}
+		n.counters["proposal_dropped"]++
+		return 0, ErrOverloaded
+	}
+	n.hasInput = true
+	n.nextIndex++
+	return n.nextIndex - 1, nil
+}
+
+// NextIndex returns the index that the next successful Propose gets.
+func (n *Node) NextIndex() uint64 { return n.nextIndex }
+
+// Flush runs the timers, writes to the store, applies committed entries and returns
+// the messages to send. The slice is valid until the next Flush. After an error the
+// Node is unusable, and the replica must restart.
+func (n *Node) Flush(now time.Duration) ([]Message, error) {
+	n.now = now
+	if now < n.NextDeadline() {
+		return nil, nil
+	}
+	n.hasInput = false
+	clear(n.outbox)
+	n.outbox = n.outbox[:0]
+	err := n.advance()
+	if errors.Is(err, ErrFull) {
+		n.handleFullDisk()
+	} else if err != nil {
+		return nil, err
+	}
+	n.sendReports()
+	n.updateStatus()
+	return n.outbox, nil
+}
+
+func (n *Node) advance() error {
+	if err := n.finishDeferredReady(); err != nil {
+		return err
+	}
+	n.advanceRecovery()
+	if err := n.saveChangedState(); err != nil || n.status.DiskFull {
+		return err
+	}
+	// Input goes before the timers, since it may change the role.
+	if err := n.drainReady(); err != nil {
+		return err
+	}
+	n.runElectionTimer()
+	if err := n.drainReady(); err != nil {
+		return err
+	}
+	n.acceptProof()
+	n.checkCaughtUp()
+	return n.compactIfDue()
+}
+
+// NextDeadline returns when Flush is next due. It is not in the future while
+// input or a write is pending, which is possible right after a Flush.
+func (n *Node) NextDeadline() time.Duration {
+	deadline := n.recovery.deadline
+	switch {
+	case n.hasInput || n.disk.deferred != nil:
+		return n.now
+	case n.status.DiskFull:
+		return min(deadline, n.disk.retryAt)
+	case n.disk.isStateChanged:
+		return n.now
+	case n.recovery.hasJoined:
+		return min(deadline, n.election.deadline)
+	}
+	return deadline
+}
+
+// Status returns the status as of the last Flush.
+func (n *Node) Status() Status { return n.status }
+
+// Counters returns a copy of the counts of rare events since boot, by name.
+func (n *Node) Counters() map[string]uint64 { return maps.Clone(n.counters) }
+
+func (n *Node) updateStatus() {
+	s := &n.status
+	wasLeading := s.Leading
+	s.Term, s.Applied, s.AppliedTerm = n.log.term, n.log.applied.index, n.log.applied.term
+	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term
+	s.Recovering = !n.recovery.hasJoined || n.recovery.isLost
+	s.NeedsWitnesses = n.recovery.witnessPhase == witnessesCollecting
+	if !s.Leading {
+		s.UnprovedElection, s.MinMatch = false, 0
+		return
+	}
+	s.MinMatch = n.getMinMatch()
+	if !wasLeading {
+		n.beginLeading()
+	}
+}
+
+func (n *Node) getQuorum() int { return n.config.Count/2 + 1 }
+
+func toRaftID(replica int) uint64 { return uint64(replica) + 1 }
+
+func toReplica(raftID uint64) int { return int(raftID) - 1 }

@@ -1,0 +1,87 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"fenmark.example/fenmark/internal/replication/replicationpb"
+)
+
+// peer is what this replica knows about one replica of the group.
+type peer struct {
+	// incarnation identifies a boot: a counter in the high half, random bits in the
+	// low half. It needs no disk: a replica raises its own past any that it hears of.
+	incarnation uint64
+	// writeCount is the highest count of durable writes that the replica announced.
+	writeCount uint64
+	// report is the replica's answer to this boot's probes.
+	report      *replicationpb.Report
+	isReportDue bool
+	vote        grantedVote
+	follower    followerState
+}
+
+// grantedVote is the last vote that a replica gave to this one.
+type grantedVote struct {
+	term     uint64
+	isProved bool
+}
+
+// followerState is the leader's view of a follower.
+type followerState struct {
+	missedHeartbeats int
+	snapshotDeadline time.Duration
+	stamp            time.Duration
+	proof            *proof
+	// isReset holds from a reset of the follower's progress until its next response.
+	// Queued heartbeats may then carry a commit index that its log no longer has.
+	isReset bool
+}
+
+func (n *Node) chooseIncarnation(above uint64) {
+	n.peers[n.config.Index].incarnation = (above>>32+1)<<32 | uint64(n.random.Uint32())
+}
+
+// mergeVectors learns the incarnations and write counts that a message carries.
+//
+// A restarted replica may have lost the acknowledgements and votes that its earlier
+// boot sent. It rejoins only after a majority knows its new incarnation, and every
+// message spreads that knowledge. So a leader or candidate discards the earlier
+// boot's promises before it can complete a quorum with a replica whose report to
+// the new boot predates them.
+func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
+	for replica := range n.peers {
+		p := &n.peers[replica]
+		incarnation, writeCount := envelope.Incarnations[replica], envelope.WriteCounts[replica]
+		if replica == n.config.Index {
+			if incarnation > p.incarnation {
+				n.chooseIncarnation(incarnation)
+				n.restartProbing()
+			}
+			if writeCount > max(p.writeCount, n.disk.minWriteCount) {
+				n.handleRollback(writeCount)
+			}
+			continue
+		}
+		p.writeCount = max(p.writeCount, writeCount)
+		if incarnation > p.incarnation {
+			p.incarnation = incarnation
+			n.forgetEarlierBoot(replica)
+		}
+	}
+}
+
+func (n *Node) forgetEarlierBoot(replica int) {
+	p := &n.peers[replica]
+	p.report = nil
+	p.follower = followerState{missedHeartbeats: p.follower.missedHeartbeats, snapshotDeadline: never, isReset: true}
+	switch status := n.raft.BasicStatus(); {
+	case status.RaftState == raft.StateLeader:
+		n.counters["progress_reset"]++
+		n.resetProgress(replica)
+	case status.RaftState == raft.StateCandidate && p.vote.term == status.GetTerm():
+		n.counters["election_abandoned"]++
+		n.restartRaft()
+	}
+}

@@ -1,0 +1,257 @@
+package replication
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/replication/replicationpb"
+)
+
+const (
+	probeInterval = 50 * time.Millisecond
+	// witnessDelay is how long a restart waits for a proof by peers before it
+	// also polls the controllers.
+	witnessDelay = 100 * time.Millisecond
+	// recoveryTimeout is how long a replica behind its floor waits for a leader.
+	recoveryTimeout = 500 * time.Millisecond
+	// unprovedPeriod is how long after catching up an unproved replica's votes stay
+	// unproved. It exceeds a command's expiry plus the closing time, so that a quick
+	// second election does not cancel the first leader's wait.
+	unprovedPeriod = 3 * time.Second
+	// writeCountJump moves a rolled-back replica's write count past any value that
+	// an unreachable peer may remember.
+	writeCountJump = 1 << 16
+)
+
+// recovery decides when a started replica may take part, and whom it may vote for.
+//
+// Any start may follow a loss of data, since an old disk looks like an intact one.
+// So a replica ignores Raft messages until it has joined: until reports from peers,
+// and if need be witnesses from controllers, bound what it may have promised before.
+type recovery struct {
+	isFirstStart bool
+	isLost       bool // a loss of data is certain
+	hasJoined    bool
+	// provedFrom is when the replica's votes begin to count as proved.
+	provedFrom time.Duration
+	// isTrusted means that the log holds everything the replica ever acknowledged.
+	isTrusted bool
+	// isVoteNeeded lets a lost replica vote, since no majority can form without it.
+	isVoteNeeded bool
+	// floor is the longest log reported. It may end in uncommitted entries.
+	floor position
+	// committed is the highest position that a peer or a witness knew as committed.
+	committed position
+	// phaseStartedAt is the time of the start of probing, or of joining.
+	phaseStartedAt time.Duration
+	probeAt        time.Duration
+	deadline       time.Duration
+
+	witnessPhase    witnessPhase
+	witnessDeadline time.Duration
+	hasWitness      bool
+}
+
+func (n *Node) startRecovery(contents Contents) {
+	isEmpty := len(contents.State.WriteCounts) == 0
+	n.recovery = recovery{
+		isFirstStart: contents.State.FirstStart, isLost: contents.State.Lost || isEmpty,
+		provedFrom: never, phaseStartedAt: n.now,
+	}
+	if contents.WasCorrupt {
+		n.counters["corrupt_store"]++
+	}
+	if !isEmpty {
+		return
+	}
+	n.counters["empty_store"]++
+	n.logger.Warn("store is empty; replica waits for a majority to supply its data", "was_corrupt", contents.WasCorrupt)
+	if planted.IsActive(planted.VoteOnEmptyDisk) {
+		n.recovery = recovery{hasJoined: true, isTrusted: true}
+	}
+}
+
+// restartProbing discards the reports of a replica that has not joined.
+func (n *Node) restartProbing() {
+	for replica := range n.peers {
+		n.peers[replica].report = nil
+	}
+	n.recovery.probeAt = n.now
+}
+
+// handleRollback runs when a peer remembers more writes of this replica than its disk has.
+func (n *Node) handleRollback(writeCount uint64) {
+	r := &n.recovery
+	n.disk.minWriteCount, n.disk.isStateChanged = writeCount+writeCountJump, true
+	if r.isLost || r.isTrusted {
+		return
+	}
+	n.counters["rollback_detected"]++
+	n.logger.Warn("store was rolled back", "write_count", n.peers[n.config.Index].writeCount, "remembered_write_count", writeCount)
+	r.isLost, r.isFirstStart = true, false
+	n.leaveGroup()
+}
+
+func (n *Node) leaveGroup() {
+	r := &n.recovery
+	r.hasJoined, r.isVoteNeeded, r.provedFrom, r.phaseStartedAt = false, false, never, n.now
+	n.restartProbing()
+	n.restartRaft()
+}
+
+// advanceRecovery joins the group when that is allowed, and runs recovery's timers.
+func (n *Node) advanceRecovery() {
+	r := &n.recovery
+	r.deadline = never
+	if r.isTrusted {
+		return
+	}
+	r.deadline = n.now + probeInterval
+	n.closeWitnessWindow()
+	if r.hasJoined {
+		n.handleUnreachableFloor()
+	} else {
+		n.evaluateReports()
+	}
+	if r.hasJoined {
+		return
+	}
+	if !r.isFirstStart && n.now-r.phaseStartedAt >= witnessDelay && (!r.isLost || n.countReports().all == len(n.peers)-1) {
+		n.openWitnessWindow()
+	}
+	if n.now >= r.probeAt {
+		r.probeAt = n.now + probeInterval
+		for replica := range n.peers {
+			if replica != n.config.Index {
+				n.sendEnvelope(replica, &replicationpb.Envelope{Probe: true})
+			}
+		}
+	}
+	r.deadline = r.probeAt
+}
+
+// reportCounts counts the peers that have reported.
+type reportCounts struct{ all, trusted, intact int }
+
+func (n *Node) countReports() (counts reportCounts) {
+	for replica := range n.peers {
+		if report := n.peers[replica].report; report != nil {
+			counts.all++
+			if report.Trusted {
+				counts.trusted++
+			}
+			if !report.Lost {
+				counts.intact++
+			}
+		}
+	}
+	return counts
+}
+
+func (n *Node) evaluateReports() {
+	r, counts := &n.recovery, n.countReports()
+	hasWitnesses := r.witnessPhase == witnessesCollected
+	switch {
+	case counts.trusted > n.config.Count-n.getQuorum():
+		// Every quorum that included this replica also includes a trusted reporter.
+		n.joinGroup("recovery_proved", n.now)
+	case r.isFirstStart && counts.intact+1 >= n.getQuorum():
+		n.joinGroup("first_start", n.now)
+	case hasWitnesses && !r.isLost && counts.all+1 >= n.getQuorum():
+		n.joinGroup("recovery_unproved", never)
+	case hasWitnesses && r.isLost && counts.all+1 == n.config.Count && counts.intact > 0 && counts.intact < n.getQuorum():
+		// Too many disks are lost for a proof, and every surviving copy is known.
+		r.isVoteNeeded = true
+		n.joinGroup("recovery_from_minority", never)
+	}
+}
+
+// joinGroup adopts the bounds that the reports and witnesses give.
+func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
+	r := &n.recovery
+	r.floor = position{}
+	term := r.committed.term
+	for replica := range n.peers {
+		if report := n.peers[replica].report; report != nil {
+			term = max(term, report.Term)
+			r.floor.advanceTo(position{report.LastTerm, report.LastIndex})
+			r.committed.advanceTo(position{report.CommitTerm, report.CommitIndex})
+		}
+	}
+	// The replica may have voted in any term up to this one. Recording a vote for
+	// itself prevents a second vote, and the term fences earlier leaders.
+	if term > n.log.term || n.log.vote == 0 {
+		n.log.term, n.log.vote = max(term, n.log.term), toRaftID(n.config.Index)
+	}
+	r.hasJoined, r.isFirstStart, r.provedFrom, r.phaseStartedAt = true, false, provedFrom, n.now
+	if r.witnessPhase == witnessesCollecting {
+		r.witnessPhase = witnessesNotRequested
+	}
+	n.disk.isStateChanged = true
+	n.counters[outcome]++
+	n.logger.Info("joined the group", "outcome", outcome, "term", n.log.term, "floor_index", r.floor.index, "lost_data", r.isLost)
+	n.restartRaft()
+}
+
+// handleUnreachableFloor keeps the floor from blocking every election when the
+// only replica that holds its uncommitted end has failed since it reported.
+func (n *Node) handleUnreachableFloor() {
+	r := &n.recovery
+	if n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < recoveryTimeout*n.getTimeoutScale() || !n.log.getLast().isBehind(r.floor) {
+		return
+	}
+	if r.isLost {
+		n.leaveGroup()
+		return
+	}
+	n.openWitnessWindow()
+	if r.witnessPhase == witnessesCollected {
+		n.counters["floor_lowered"]++
+		r.floor, r.provedFrom = position{}, never
+	}
+}
+
+// checkCaughtUp ends recovery once the log has reached the floor and, for an
+// unproved replica, a leader has also proved its view.
+func (n *Node) checkCaughtUp() {
+	r := &n.recovery
+	if r.isTrusted || !r.hasJoined || n.log.getLast().isBehind(r.floor) {
+		return
+	}
+	if r.provedFrom == never {
+		if n.status.ProvedAt < r.phaseStartedAt {
+			return
+		}
+		r.provedFrom = n.now + unprovedPeriod
+	}
+	if r.isLost {
+		n.counters["data_recovered"]++
+		n.logger.Info("lost data is recovered", "last_index", n.log.getLast().index)
+		n.disk.isStateChanged = true
+	}
+	*r = recovery{hasJoined: true, isTrusted: true, provedFrom: r.provedFrom, deadline: never}
+}
+
+// mayVoteFor reports whether a candidate whose log ends at last may get this replica's vote.
+func (n *Node) mayVoteFor(last position) bool {
+	r := &n.recovery
+	return (!r.isLost || r.isVoteNeeded) && !last.isBehind(r.floor) && !last.isBehind(r.committed)
+}
+
+func (n *Node) isProved() bool { return n.now >= n.recovery.provedFrom }
+
+// sendReports answers probes. It runs last in a Flush, when everything that this
+// replica has acknowledged is in the durable log.
+func (n *Node) sendReports() {
+	for replica := range n.peers {
+		if !n.peers[replica].isReportDue {
+			continue
+		}
+		n.peers[replica].isReportDue = false
+		last, commit := n.log.getLast(), n.log.getPosition(n.log.commit)
+		n.sendEnvelope(replica, &replicationpb.Envelope{Report: &replicationpb.Report{
+			Term: n.log.term, LastTerm: last.term, LastIndex: last.index, CommitTerm: commit.term, CommitIndex: commit.index,
+			Trusted: n.recovery.isTrusted, Lost: n.recovery.isLost,
+		}})
+	}
+}

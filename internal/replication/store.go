@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+)
+
+// MaxReplicas is the largest supported group.
+const MaxReplicas = 9
+
+// ErrFull is returned by Store.Save when the disk has no space. Nothing was
+// written, and a later Save may succeed.
+var ErrFull = errors.New("disk is full")
+
+// ErrInitialized is returned when a store that is to be initialized holds data.
+var ErrInitialized = errors.New("store is already initialized")
+
+// Store is one replica's durable storage. Its methods are synchronous.
+type Store interface {
+	// Load returns everything stored. An empty store returns zero Contents.
+	Load() (Contents, error)
+	// Save applies update atomically. It may retain the slices in update. Any
+	// error other than ErrFull leaves the outcome unknown and is fatal.
+	Save(update Update) error
+}
+
+// State is the small record that every write replaces.
+type State struct {
+	Term   uint64 `json:"term"`
+	Vote   uint64 `json:"vote"` // replica index plus 1, or 0
+	Commit uint64 `json:"commit"`
+	// FirstStart is set from initialization until the replica joins the group.
+	FirstStart bool `json:"first_start"`
+	// Lost is set from the detection of a data loss until the log has caught up.
+	Lost bool `json:"lost"`
+	// WriteCounts has, per replica, the highest count of durable writes seen.
+	// Its length is the size of the group, and 0 in an empty store.
+	WriteCounts []uint64 `json:"write_counts"`
+}
+
+// Entry is one log entry.
+type Entry struct {
+	Index, Term uint64
+	Data        []byte
+}
+
+// Snapshot is the Machine's state after the entry with this Index and Term.
+type Snapshot struct {
+	Index, Term uint64
+	Data        []byte
+}
+
+// Contents is everything in a Store. Entries are consecutive from Snapshot.Index+1.
+type Contents struct {
+	State    State
+	Snapshot Snapshot
+	Entries  []Entry
+	// WasCorrupt reports that the store is empty because damaged data was set aside.
+	WasCorrupt bool
+}
+
+// Update is one atomic write.
+type Update struct {
+	State State
+	// Snapshot, if not nil, replaces the stored one and the entries up to its Index.
+	Snapshot *Snapshot
+	// Entries are consecutive and overwrite stored entries with the same indexes.
+	Entries []Entry
+	// LastIndex is the end of the log after this update. Later entries are removed.
+	LastIndex uint64
+	// Sync requires the update to be durable when Save returns.
+	Sync bool
+}
+
+// Initialize prepares an empty store for the first start of a group of
+// replicaCount replicas. A replica that starts on an empty store without it
+// assumes that it lost its data, which is also how a replica is replaced.
+func Initialize(store Store, replicaCount int) error {
+	return initializeStore(store, replicaCount, Snapshot{})
+}
+
+func initializeStore(store Store, replicaCount int, snapshot Snapshot) error {
+	if replicaCount < 1 || replicaCount > MaxReplicas {
+		return fmt.Errorf("replica count %d is outside 1 to %d", replicaCount, MaxReplicas)
+	}
+	contents, err := store.Load()
+	if err != nil {
+		return fmt.Errorf("load store: %w", err)
+	}
+	if len(contents.State.WriteCounts) > 0 {
+		return ErrInitialized
+	}
+	state := State{Term: snapshot.Term, Commit: snapshot.Index, FirstStart: true}
+	// After a restore the counts start at the jumped index, so that a store left
+	// over from before the restore is detected as rolled back.
+	for range replicaCount {
+		state.WriteCounts = append(state.WriteCounts, snapshot.Index)
+	}
+	return store.Save(Update{State: state, Snapshot: &snapshot, LastIndex: snapshot.Index, Sync: true})
+}

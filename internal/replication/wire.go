@@ -1,0 +1,136 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"fenmark.example/fenmark/internal/replication/replicationpb"
+)
+
+const (
+	// wireVersion is the first byte of every message.
+	wireVersion = 1
+	// A snapshot is sent again after snapshotTimeout plus its transfer time at 10 MB/s.
+	snapshotTimeout        = time.Second
+	snapshotTimeoutPerByte = 100 * time.Nanosecond
+)
+
+// HandleMessage takes a message from the replica with index from. It drops and
+// counts one that is malformed or of an unknown version. It does not retain data.
+func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
+	n.now = now
+	if len(data) > 0 && data[0] != wireVersion {
+		if n.counters["unknown_version"]++; n.counters["unknown_version"] == 1 {
+			n.logger.Error("unknown replication wire version", "from", from, "version", data[0], "supported", wireVersion)
+		}
+		return
+	}
+	var envelope replicationpb.Envelope
+	if from < 0 || from >= len(n.peers) || from == n.config.Index || len(data) == 0 || envelope.UnmarshalVT(data[1:]) != nil ||
+		len(envelope.Incarnations) != len(n.peers) || len(envelope.WriteCounts) != len(n.peers) {
+		n.counters["malformed_message"]++
+		return
+	}
+	n.hasInput = true
+	n.mergeVectors(&envelope)
+	sender := &n.peers[from]
+	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
+		envelope.Incarnations[n.config.Index] == n.peers[n.config.Index].incarnation
+	switch {
+	case envelope.Report != nil:
+		if isCurrent {
+			sender.report = envelope.Report
+		}
+	case envelope.Probe || !isCurrent:
+		// The report also tells the sender the current incarnations.
+		sender.isReportDue = true
+	case n.recovery.hasJoined && !n.status.DiskFull:
+		n.handleRaftMessage(from, &envelope)
+	}
+}
+
+func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
+	message := new(raftpb.Message)
+	if proto.Unmarshal(envelope.Raft, message) != nil || message.GetFrom() != toRaftID(from) || message.GetTerm() == 0 {
+		n.counters["malformed_message"]++
+		return
+	}
+	sender := &n.peers[from]
+	switch kind := message.GetType(); kind {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetTerm() >= n.log.term {
+			if !n.checkLeaderHistory(message) {
+				return
+			}
+			n.observeLeaderMessage(from)
+			n.offerProof(envelope.Proof)
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		sender.follower.missedHeartbeats, sender.follower.isReset = 0, false
+		sender.follower.stamp = max(sender.follower.stamp, time.Duration(envelope.Stamp))
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if kind == raftpb.MsgPreVote && n.hasLiveLeader() {
+			return
+		}
+		if !n.mayVoteFor(position{message.GetLogTerm(), message.GetIndex()}) {
+			n.counters["vote_withheld"]++
+			return
+		}
+	case raftpb.MsgVoteResp:
+		if !message.GetReject() && message.GetTerm() >= sender.vote.term {
+			sender.vote = grantedVote{term: message.GetTerm(), isProved: !envelope.Unproved}
+		}
+	case raftpb.MsgPreVoteResp:
+	default:
+		n.counters["malformed_message"]++
+		return
+	}
+	if err := n.raft.Step(message); err != nil {
+		n.counters["malformed_message"]++
+	}
+}
+
+func (n *Node) sendRaftMessage(message *raftpb.Message) {
+	to := toReplica(message.GetTo())
+	if to >= len(n.peers) {
+		return // The placeholder of resetProgress.
+	}
+	follower := &n.peers[to].follower
+	var envelope replicationpb.Envelope
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		envelope.Proof = follower.proof
+		if follower.isReset {
+			message.Commit = nil
+		}
+	case raftpb.MsgHeartbeatResp:
+		envelope.Stamp = int64(n.now)
+	case raftpb.MsgVoteResp:
+		envelope.Unproved = !n.isProved()
+	case raftpb.MsgSnap:
+		n.counters["snapshot_sent"]++
+		follower.snapshotDeadline = n.now + snapshotTimeout + time.Duration(len(message.GetSnapshot().GetData()))*snapshotTimeoutPerByte
+	}
+	var err error
+	if envelope.Raft, err = proto.Marshal(message); err != nil {
+		panic(fmt.Sprintf("marshal %v: %v", message.GetType(), err))
+	}
+	n.sendEnvelope(to, &envelope)
+}
+
+func (n *Node) sendEnvelope(to int, envelope *replicationpb.Envelope) {
+	var incarnations, writeCounts [MaxReplicas]uint64
+	for replica := range n.peers {
+		incarnations[replica], writeCounts[replica] = n.peers[replica].incarnation, n.peers[replica].writeCount
+	}
+	envelope.Incarnations, envelope.WriteCounts = incarnations[:len(n.peers)], writeCounts[:len(n.peers)]
+	data := make([]byte, 1+envelope.SizeVT())
+	data[0] = wireVersion
+	if _, err := envelope.MarshalToSizedBufferVT(data[1:]); err != nil {
+		panic(fmt.Sprintf("marshal envelope: %v", err))
+	}
+	n.outbox = append(n.outbox, Message{To: to, Data: data})
+}

@@ -1,0 +1,77 @@
+package replication
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// witnessWindow is how long a replica that peers cannot prove listens to controllers.
+const witnessWindow = time.Second
+
+type witnessPhase int
+
+const (
+	witnessesNotRequested witnessPhase = iota
+	witnessesCollecting
+	witnessesCollected
+)
+
+// ObserveWitness takes the last committed position that a controller has heard
+// from any leader, or zeros if it has heard none. Call it for every status.
+func (n *Node) ObserveWitness(now time.Duration, term, index uint64) {
+	n.now = now
+	witness, r := position{term, index}, &n.recovery
+	if !r.isTrusted && r.provedFrom == never {
+		r.hasWitness = true
+		r.committed.advanceTo(witness)
+	}
+	// A leader's log holds every entry committed in its own or an earlier term.
+	isMissing := n.status.Leading && term < n.log.term && index > n.log.commit
+	if isMissing || n.log.contradictsCommitted(witness) {
+		n.reportHistoryConflict("controller", witness)
+	}
+}
+
+func (n *Node) openWitnessWindow() {
+	if r := &n.recovery; r.witnessPhase == witnessesNotRequested {
+		r.witnessPhase, r.witnessDeadline, r.provedFrom = witnessesCollecting, n.now+witnessWindow, never
+	}
+}
+
+// closeWitnessWindow ends the collection, but not before a first controller has answered.
+func (n *Node) closeWitnessWindow() {
+	if r := &n.recovery; r.witnessPhase == witnessesCollecting && r.hasWitness && n.now >= r.witnessDeadline {
+		r.witnessPhase = witnessesCollected
+	}
+}
+
+// checkLeaderHistory reports whether a leader's message agrees with the entries
+// committed here. Raft assumes so, and would otherwise diverge silently or panic.
+func (n *Node) checkLeaderHistory(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgApp {
+		return true
+	}
+	end := position{message.GetLogTerm(), message.GetIndex()}
+	for _, entry := range message.GetEntries() {
+		if entry.GetIndex() > n.log.commit {
+			break
+		}
+		end = position{entry.GetTerm(), entry.GetIndex()}
+	}
+	if n.log.contradictsCommitted(end) {
+		n.reportHistoryConflict("leader", end)
+		return false
+	}
+	return true
+}
+
+func (n *Node) reportHistoryConflict(source string, conflict position) {
+	if n.status.HistoryConflict {
+		return
+	}
+	n.status.HistoryConflict = true
+	n.counters["history_conflict"]++
+	n.logger.Error("committed entries were lost; restore the cluster from its most complete replica",
+		"source", source, "term", conflict.term, "index", conflict.index)
+}
