@@ -1,0 +1,133 @@
+// Package driver plays a scenario against a running system. It schedules the
+// events, and is the ordinary API client whose observations go into the trace.
+//
+// A Driver is a pure state machine, shared by runs in real and in virtual time.
+// Every now is the time since time 0.
+package driver
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+// Never is the deadline of a driver that has nothing left to do.
+const Never = time.Duration(math.MaxInt64)
+
+// Config is the input of New.
+type Config struct {
+	Model    *grid.Model
+	Scenario *scenario.Scenario
+	Seed     uint64
+	// Passive makes the driver emit actions only, for every host of a run but
+	// the one with the API client. It learns which replicas "leader" and
+	// "follower" were from that host's failure_start records, through ObserveRecord.
+	Passive bool
+}
+
+// Output is the work that Flush hands to the runtime.
+type Output struct {
+	Actions  []Action
+	Requests []Request
+	Records  []trace.Record
+}
+
+// Driver plays one scenario. It is not safe for concurrent use.
+type Driver struct {
+	Config
+	now    time.Duration
+	random *rand.Rand
+	timers timerQueue
+	output Output
+	done   bool
+
+	schedule schedule
+	failures failures
+	client   client
+	queries  queries
+	plans    plans
+	repairs  repairs
+	tags     map[int][]*tag // by event index
+}
+
+// New returns a driver at time 0.
+func New(config Config) *Driver {
+	d := &Driver{
+		Config:   config,
+		random:   rand.New(rand.NewPCG(config.Seed, 0x64726976)),
+		failures: failures{holds: map[holdKey]hold{}},
+		client:   client{calls: map[uint64]func(result){}},
+		plans:    plans{byID: map[uint64]*seenPlan{}},
+		repairs:  repairs{faulted: map[grid.BusIndex]bool{}},
+		tags:     map[int][]*tag{},
+	}
+	d.scheduleEvents()
+	if !config.Passive {
+		d.sendForecast()
+		d.startQueries()
+		d.pollPlans()
+	}
+	d.setTimer(d.Scenario.Duration(), d.finishRun)
+	return d
+}
+
+// ObserveLeader reports that replica leads.
+func (d *Driver) ObserveLeader(replica int) {
+	d.failures.leader = replica
+	d.client.leader = replica
+}
+
+// ObserveRecord takes each record of the plant and, if the driver is passive,
+// each failure_start record of the active driver.
+func (d *Driver) ObserveRecord(now time.Duration, record trace.Record) {
+	d.now = now
+	switch record.Type {
+	case trace.TypeSwitch:
+		d.fireTriggers(record)
+		d.noteActivity(d.Model.Switches[d.Model.SwitchByID[record.Switch]].Feeder)
+	case trace.TypeFault, trace.TypeFaultCleared:
+		d.observeFault(d.Model.BusByID[record.Bus], record.Type == trace.TypeFault)
+	case trace.TypeFailureStart:
+		d.observeResolution(record)
+	}
+}
+
+// Flush runs the timers that are due, and returns the work that arose since the last call.
+func (d *Driver) Flush(now time.Duration) *Output {
+	d.now = now
+	for d.NextDeadline() <= now {
+		heap.Pop(&d.timers).(timer).run()
+	}
+	output := d.output
+	d.output = Output{}
+	return &output
+}
+
+// NextDeadline returns when Flush must next be called, if no input arrives before.
+func (d *Driver) NextDeadline() time.Duration {
+	if d.done || len(d.timers.timers) == 0 {
+		return Never
+	}
+	return d.timers.timers[0].due
+}
+
+// IsDone reports whether the scenario's duration has passed.
+func (d *Driver) IsDone() bool { return d.done }
+
+func (d *Driver) finishRun() {
+	d.abandonQueries()
+	d.writeRecord(trace.Record{Type: trace.TypeEnd})
+	d.done = true
+}
+
+func (d *Driver) writeRecord(record trace.Record) {
+	if !d.Passive && !d.done {
+		record.T = d.now
+		d.output.Records = append(d.output.Records, record)
+	}
+}

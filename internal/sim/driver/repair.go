@@ -1,0 +1,53 @@
+package driver
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+type repairs struct {
+	// faulted holds a bus from the start of its fault event until the plant records the fault as cleared.
+	faulted map[grid.BusIndex]bool
+	// waiting holds the reports that were withheld because their segments hold a fault.
+	waiting []*fenmarkv1.ReportRepairRequest
+}
+
+func (d *Driver) observeFault(bus grid.BusIndex, present bool) {
+	if present {
+		d.repairs.faulted[bus] = true
+		d.noteActivity(d.getBusFeeder(bus))
+		return
+	}
+	delete(d.repairs.faulted, bus)
+	waiting := d.repairs.waiting
+	d.repairs.waiting = nil
+	for _, request := range waiting {
+		d.reportRepair(request)
+	}
+}
+
+// reportRepair tells the supervisor that a segment holds no fault. A crew would
+// not say so while it held another, so each attempt checks that first.
+func (d *Driver) reportRepair(request *fenmarkv1.ReportRepairRequest) {
+	d.callLeader(func() proto.Message {
+		if d.holdsFault(d.Model.BusByID[request.Bus]) {
+			d.repairs.waiting = append(d.repairs.waiting, request)
+			return nil
+		}
+		return request
+	}, func(result) {})
+}
+
+// holdsFault reports whether the segment of bus holds a fault.
+func (d *Driver) holdsFault(bus grid.BusIndex) bool {
+	segment := &d.Model.Segments[d.Model.Buses[bus].Segment]
+	return slices.ContainsFunc(segment.Buses, func(b grid.BusIndex) bool { return d.repairs.faulted[b] })
+}
+
+func (d *Driver) getBusFeeder(bus grid.BusIndex) grid.FeederIndex {
+	return d.Model.Segments[d.Model.Buses[bus].Segment].Feeder
+}

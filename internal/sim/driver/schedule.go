@@ -1,0 +1,123 @@
+package driver
+
+import (
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+// Action is the start or the end of an event, for the runtime to carry out.
+// Tag and operator events have none.
+//
+// For kills, pauses and full disks, Switches and Replicas hold only the targets
+// whose state changes, because overlapping events each hold. For every other
+// type they hold all targets.
+type Action struct {
+	Index int // in the scenario's events
+	Event *scenario.Event
+	End   bool
+	// Due is the scheduled time.
+	Due      time.Duration
+	Switches []grid.SwitchIndex
+	Replicas []int
+	// Disks is set at the end of a kill: the disk with which each target restarts.
+	Disks []string
+}
+
+type schedule struct {
+	events   []*scenario.Event
+	triggers map[scenario.Trigger][]int // indexes of the events that wait for each
+}
+
+func (d *Driver) scheduleEvents() {
+	d.schedule.triggers = map[scenario.Trigger][]int{}
+	for i := range d.Scenario.Events {
+		d.AddEvent(&d.Scenario.Events[i])
+	}
+}
+
+// AddEvent schedules a validated event after those of the scenario, with the next index.
+func (d *Driver) AddEvent(event *scenario.Event) {
+	index := len(d.schedule.events)
+	d.schedule.events = append(d.schedule.events, event)
+	switch {
+	case d.Passive && needsResolution(event):
+	case event.After != nil:
+		d.schedule.triggers[*event.After] = append(d.schedule.triggers[*event.After], index)
+	default:
+		d.scheduleStart(index, scenario.Seconds(event.AtS))
+	}
+}
+
+func needsResolution(event *scenario.Event) bool {
+	return slices.ContainsFunc(event.Replicas, func(r scenario.ReplicaSelector) bool { return r < 0 })
+}
+
+func (d *Driver) fireTriggers(move trace.Record) {
+	trigger := scenario.Trigger{Switch: move.Switch, Position: string(move.Position)}
+	for _, index := range d.schedule.triggers[trigger] {
+		d.scheduleStart(index, move.T+scenario.Seconds(d.schedule.events[index].AtS))
+	}
+	delete(d.schedule.triggers, trigger)
+}
+
+func (d *Driver) observeResolution(start trace.Record) {
+	if d.Passive && needsResolution(d.schedule.events[start.Event]) {
+		d.setTimer(start.T, func() { d.startEvent(start.Event, start.T, start.Replicas) })
+	}
+}
+
+func (d *Driver) scheduleStart(index int, due time.Duration) {
+	d.setTimer(due, func() { d.startEvent(index, due, d.resolveReplicas(d.schedule.events[index].Replicas)) })
+}
+
+func (d *Driver) startEvent(index int, due time.Duration, replicas []int) {
+	event := d.schedule.events[index]
+	action := Action{Index: index, Event: event, Due: due, Replicas: replicas}
+	if event.Type != scenario.Operator {
+		action.Switches = event.ResolveSwitches(d.Model)
+	}
+	d.emitAction(action)
+	if !d.Passive {
+		d.startClientWork(index, event)
+	}
+	if event.ForS > 0 {
+		action.End, action.Due = true, due+scenario.Seconds(event.ForS)
+		d.setTimer(action.Due, func() {
+			d.emitAction(action)
+			d.endTags(index)
+		})
+	}
+}
+
+func (d *Driver) emitAction(action Action) {
+	switch action.Event.Type {
+	case scenario.Tag, scenario.Operator:
+		return
+	case scenario.Fault, scenario.Repair, scenario.ManualSwitch: // the plant records these
+	default:
+		record := trace.Record{Type: trace.TypeFailureStart, Event: action.Index, Replicas: action.Replicas}
+		if action.End {
+			record.Type = trace.TypeFailureEnd
+		}
+		d.writeRecord(record)
+	}
+	d.output.Actions = append(d.output.Actions, d.failures.applyAction(action))
+}
+
+func (d *Driver) startClientWork(index int, event *scenario.Event) {
+	switch event.Type {
+	case scenario.Fault:
+		d.observeFault(d.Model.BusByID[event.Bus], true)
+	case scenario.Repair:
+		d.reportRepair(&fenmarkv1.ReportRepairRequest{Options: d.makeOptions("repair"), Bus: event.Bus, ReturnToNormal: true})
+	case scenario.Tag:
+		d.placeTag(index, &tag{bus: event.Bus}, nil)
+	case scenario.Operator:
+		d.startOperation(index, event)
+	}
+}

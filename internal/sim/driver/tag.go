@@ -1,0 +1,75 @@
+package driver
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+const tagPollPeriod = 100 * time.Millisecond
+
+// tag is the progress of one tag, on a bus or on a switch.
+type tag struct {
+	bus, switchID string
+	id            uint64 // 0 until the placement is answered
+	confirmed     bool
+	ended         bool
+}
+
+// placeTag places t for an event. onAnswer, if not nil, gets the placement's result.
+func (d *Driver) placeTag(event int, t *tag, onAnswer func(result)) {
+	d.tags[event] = append(d.tags[event], t)
+	d.sendWrite(&fenmarkv1.PlaceTagRequest{Options: d.makeOptions("tag"), Bus: t.bus, Switch: t.switchID}, func(outcome result) {
+		if onAnswer != nil {
+			onAnswer(outcome)
+		}
+		response, placed := outcome.message.(*fenmarkv1.WriteResponse)
+		t.id = response.GetId()
+		if placed && t.ended {
+			d.releaseTag(t)
+		} else if placed && t.bus != "" {
+			d.pollTag(t)
+		}
+	})
+}
+
+func (d *Driver) pollTag(t *tag) {
+	d.callLeader(func() proto.Message {
+		if t.ended {
+			return nil
+		}
+		return &fenmarkv1.ListTagsRequest{}
+	}, func(outcome result) {
+		response, _ := outcome.message.(*fenmarkv1.ListTagsResponse)
+		for _, listed := range response.GetTags() {
+			if listed.Id == t.id && listed.Confirmed && !t.ended {
+				t.confirmed = true
+				d.writeRecord(trace.Record{Type: trace.TypeTagConfirmed, Bus: t.bus})
+				return
+			}
+		}
+		d.setTimer(d.now+tagPollPeriod, func() { d.pollTag(t) })
+	})
+}
+
+// endTags releases an event's tags, each as soon as its placement is answered.
+// Only a confirmed tag gets a tag_released record, so that the two types pair up.
+func (d *Driver) endTags(event int) {
+	for _, t := range d.tags[event] {
+		t.ended = true
+		if t.confirmed {
+			d.writeRecord(trace.Record{Type: trace.TypeTagReleased, Bus: t.bus})
+		}
+		if t.id != 0 {
+			d.releaseTag(t)
+		}
+	}
+	delete(d.tags, event)
+}
+
+func (d *Driver) releaseTag(t *tag) {
+	d.sendWrite(&fenmarkv1.ReleaseTagRequest{Options: d.makeOptions("release"), Id: t.id}, func(result) {})
+}
