@@ -1,0 +1,123 @@
+package cluster
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"net"
+	"time"
+
+	"fenmark.example/fenmark/api/client"
+	"fenmark.example/fenmark/internal/input"
+)
+
+const (
+	day                 = 24 * time.Hour
+	authorityLifetime   = 20 * 365 * day
+	certificateLifetime = 2 * 365 * day
+	// clockAllowance backdates certificates for machines whose clocks are behind.
+	clockAllowance = day
+)
+
+// createIdentity returns a new certificate and its private key, in PEM. With a
+// nil issuer the certificate signs itself.
+func createIdentity(template *x509.Certificate, lifetime time.Duration, issuer *tls.Certificate) ([]byte, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-clockAllowance), time.Now().Add(lifetime)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return append(encodeCertificate(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey})...), nil
+}
+
+func encodeCertificate(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
+
+func createAuthority() ([]byte, error) {
+	return createIdentity(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Fenmark cluster " + rand.Text()[:8]},
+		KeyUsage:              x509.KeyUsageCertSign,
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+	}, authorityLifetime, nil)
+}
+
+// issueIdentity also names the host of apiAddress, which curl and browsers check.
+func issueIdentity(authority *tls.Certificate, replica int, apiAddress string) (identity []byte, serial string, err error) {
+	host, _, err := net.SplitHostPort(apiAddress)
+	if err != nil {
+		return nil, "", err
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: client.ServerName(replica)},
+		DNSNames:    []string{client.ServerName(replica)},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	if ip := net.ParseIP(host); ip != nil {
+		template.IPAddresses = []net.IP{ip}
+	} else {
+		template.DNSNames = append(template.DNSNames, host)
+	}
+	if identity, err = createIdentity(template, certificateLifetime, authority); err != nil {
+		return nil, "", err
+	}
+	parsed, err := parseIdentity(identity)
+	if err != nil {
+		return nil, "", err
+	}
+	return identity, FormatSerial(parsed.Leaf), nil
+}
+
+// parseIdentity parses a certificate and its private key from one PEM document.
+func parseIdentity(identity []byte) (*tls.Certificate, error) {
+	certificate, err := tls.X509KeyPair(identity, identity)
+	if err != nil {
+		return nil, err
+	}
+	return &certificate, nil
+}
+
+func loadIdentity(path string) (*tls.Certificate, error) {
+	certificate, err := tls.LoadX509KeyPair(path, path)
+	if err != nil {
+		return nil, input.Errorf(path, "%v", err)
+	}
+	return &certificate, nil
+}
+
+func loadCertificate(path string) (*x509.Certificate, error) {
+	data, err := input.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil, input.Errorf(path, "the file holds no PEM certificate")
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, input.Errorf(path, "%v", err)
+	}
+	return certificate, nil
+}
+
+// FormatSerial returns the serial number of certificate as a manifest lists it.
+func FormatSerial(certificate *x509.Certificate) string { return certificate.SerialNumber.Text(16) }

@@ -1,0 +1,151 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+)
+
+// ConfigFormat is the value of Config.Format.
+const ConfigFormat = "fenmark-replica/1"
+
+// Endpoints are the three addresses of a replica, each as host:port.
+type Endpoints struct {
+	API   string `json:"api,omitempty"`   // TCP: operators
+	Peer  string `json:"peer,omitempty"`  // TCP: other replicas
+	Field string `json:"field,omitempty"` // UDP: gateways
+}
+
+// NewEndpoints returns three consecutive ports on host, starting at basePort.
+func NewEndpoints(host string, basePort int) Endpoints {
+	formatAddress := func(offset int) string { return net.JoinHostPort(host, strconv.Itoa(basePort+offset)) }
+	return Endpoints{API: formatAddress(0), Peer: formatAddress(1), Field: formatAddress(2)}
+}
+
+// Settings describe the utility to the supervisor. All replicas need the same.
+type Settings struct {
+	// CloseMS is the longest time that a switch takes to close.
+	CloseMS float64 `json:"close_ms"`
+	// PeakScale multiplies every load until a forecast is set.
+	PeakScale      float64  `json:"peak_scale"`
+	CollectorKbitS float64  `json:"collector_kbit_s"`
+	ColdLoad       ColdLoad `json:"cold_load"`
+}
+
+// ColdLoad describes the extra load of a bus that has been dead.
+type ColdLoad struct {
+	Factor float64 `json:"factor"`
+	RampS  float64 `json:"ramp_s"`
+	HoldS  float64 `json:"hold_s"`
+}
+
+// DefaultSettings returns the reference conditions.
+func DefaultSettings() Settings {
+	return Settings{CloseMS: 400, PeakScale: 1, CollectorKbitS: 256, ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900}}
+}
+
+// Config is a replica's config.json, the one file that an administrator edits.
+type Config struct {
+	Format string `json:"format" input:"required"`
+	Index  int    `json:"index" input:"required"`
+	// Listen overrides the manifest's endpoints as the addresses to bind.
+	Listen Endpoints `json:"listen"`
+	// Peers overrides the addresses at which this replica dials the others, by
+	// index. An empty string keeps the manifest's address.
+	Peers []string `json:"peers,omitempty"`
+	// Gateways maps a substation's id to the UDP address of its radio gateway.
+	// Gateway serves the substations that are not listed.
+	Gateway  string            `json:"gateway,omitempty"`
+	Gateways map[string]string `json:"gateways,omitempty"`
+	Settings Settings          `json:"settings"`
+}
+
+// GetGateway returns the gateway address of a substation, or "".
+func (c *Config) GetGateway(substationID string) string {
+	if address, ok := c.Gateways[substationID]; ok {
+		return address
+	}
+	return c.Gateway
+}
+
+func loadConfig(path string, model *grid.Model, replicaCount int) (*Config, error) {
+	data, err := input.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	config := &Config{Settings: DefaultSettings()}
+	problems := &input.Error{File: path}
+	if problems.DecodeJSON(data, config) {
+		config.check(problems, model, replicaCount)
+	}
+	return config, problems.Err()
+}
+
+func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount int) {
+	if c.Format != ConfigFormat {
+		problems.Addf("format is %q, expected %q", c.Format, ConfigFormat)
+	}
+	if c.Index < 0 || c.Index >= replicaCount {
+		problems.Addf("index is %d, expected 0 to %d", c.Index, replicaCount-1)
+	}
+	c.Listen.check(problems, "listen")
+	if len(c.Peers) != 0 && len(c.Peers) != replicaCount {
+		problems.Addf("peers has %d entries, expected %d, one for each replica", len(c.Peers), replicaCount)
+	}
+	for index, address := range c.Peers {
+		checkAddress(problems, fmt.Sprintf("peers[%d]", index), address)
+	}
+	checkAddress(problems, "gateway", c.Gateway)
+	for _, id := range slices.Sorted(maps.Keys(c.Gateways)) {
+		if _, ok := model.SubstationByID[id]; !ok {
+			problems.Addf("gateways: the network has no substation %q", id)
+		}
+		checkAddress(problems, fmt.Sprintf("gateways[%q]", id), c.Gateways[id])
+	}
+	for _, substation := range model.Substations {
+		if c.GetGateway(substation.ID) == "" {
+			problems.Addf("substation %q has no gateway: set gateway, or list it in gateways", substation.ID)
+		}
+	}
+	c.Settings.check(problems)
+}
+
+func (s *Settings) check(problems *input.Error) {
+	for _, field := range []struct {
+		name                    string
+		value, minimum, maximum float64
+	}{
+		{"close_ms", s.CloseMS, 0, 3.6e6},
+		{"peak_scale", s.PeakScale, 0, 1000},
+		{"collector_kbit_s", s.CollectorKbitS, 0.001, 1e12},
+		{"cold_load.factor", s.ColdLoad.Factor, 1, 1000},
+		{"cold_load.ramp_s", s.ColdLoad.RampS, 0, 1e9},
+		{"cold_load.hold_s", s.ColdLoad.HoldS, 0, 1e9},
+	} {
+		if field.value < field.minimum || field.value > field.maximum {
+			problems.Addf("settings.%s is %g, expected %g to %g", field.name, field.value, field.minimum, field.maximum)
+		}
+	}
+}
+
+func (e Endpoints) check(problems *input.Error, field string) {
+	checkAddress(problems, field+".api", e.API)
+	checkAddress(problems, field+".peer", e.Peer)
+	checkAddress(problems, field+".field", e.Field)
+}
+
+// checkAddress accepts an empty address, which stands for the default.
+func checkAddress(problems *input.Error, field, address string) {
+	if address == "" {
+		return
+	}
+	host, port, _ := net.SplitHostPort(address) // both are empty on an error
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 || host == "" {
+		problems.Addf("%s is %q, expected HOST:PORT with a port from 1 to 65535", field, address)
+	}
+}

@@ -1,0 +1,82 @@
+package cluster
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+
+	"fenmark.example/fenmark/api/client"
+	"fenmark.example/fenmark/internal/input"
+)
+
+// namePattern keeps a token's name usable as a file name.
+var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN ._@'-]{0,63}$`)
+
+// ProfilePath returns the path of the profile that AddToken wrote last for name.
+func (d *Directory) ProfilePath(name string) string {
+	return filepath.Join(d.Path, "profiles", name+".json")
+}
+
+// AddToken adds a token to the manifest, and writes its profile to ProfilePath.
+// role is a key of Roles. Call Save afterwards.
+func (d *Directory) AddToken(name, role string) (*client.Profile, error) {
+	if !namePattern.MatchString(name) {
+		return nil, input.Errorf("token", "name is %q, expected 1 to 64 letters, digits, spaces and ._@'- that start with a letter or digit", name)
+	}
+	if _, ok := Roles[role]; !ok {
+		return nil, input.Errorf("token", "role is %q, expected viewer, operator or administrator", role)
+	}
+	profile := d.buildProfile("fenmark_" + rand.Text())
+	d.Manifest.Tokens = append(d.Manifest.Tokens, Token{Name: name, Role: role, SHA256: hashToken(profile.Token)})
+	return profile, WriteSecret(d.ProfilePath(name), encodeJSON(profile))
+}
+
+// buildProfile returns a profile with the manifest's addresses and token.
+func (d *Directory) buildProfile(token string) *client.Profile {
+	profile := &client.Profile{Format: client.ProfileFormat, CACertificate: string(encodeCertificate(d.authority.Leaf.Raw)), Token: token}
+	for _, member := range d.Manifest.Replicas {
+		profile.Replicas = append(profile.Replicas, member.Endpoints.API)
+	}
+	return profile
+}
+
+// updateProfiles writes the manifest's addresses to the profiles that are still
+// in the directory.
+func (d *Directory) updateProfiles() error {
+	for _, token := range d.Manifest.Tokens {
+		profile, err := client.LoadProfile(d.ProfilePath(token.Name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if err := WriteSecret(d.ProfilePath(token.Name), encodeJSON(d.buildProfile(profile.Token))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddCertificate adds a new certificate of a replica to the manifest, and
+// returns it with its key, in PEM. Call Save afterwards.
+func (d *Directory) AddCertificate(index int) ([]byte, error) {
+	if err := d.Manifest.checkReplicaIndex(index); err != nil {
+		return nil, input.Errorf(d.Path, "%v", err)
+	}
+	member := &d.Manifest.Replicas[index]
+	identity, serial, err := issueIdentity(d.authority, index, member.Endpoints.API)
+	if err != nil {
+		return nil, err
+	}
+	member.Certificates = append(member.Certificates, serial)
+	return identity, nil
+}
+
+// AddFieldGeneration adds a generation of field keys to the manifest, and
+// returns its number. Call Save afterwards.
+func (d *Directory) AddFieldGeneration() uint32 {
+	return d.Manifest.FieldKeys.AddGeneration(createFieldSecret())
+}

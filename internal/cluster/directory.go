@@ -1,0 +1,232 @@
+// Package cluster defines the files of a deployment.
+//
+// A cluster directory stays with the administrator. It holds the certificate
+// authority, the current manifest and the clients' profiles. A replica directory
+// holds all that one replica needs; Initialize creates them inside the cluster
+// directory, from where they are run or moved to their machines.
+package cluster
+
+import (
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/diskstore"
+)
+
+// AdminName is the name of the administrator token that Initialize creates.
+const AdminName = "admin"
+
+// Spec describes a new cluster.
+type Spec struct {
+	Model    *grid.Model
+	Replicas []ReplicaSpec
+	// Gateway and Gateways are as in Config.
+	Gateway  string
+	Gateways map[string]string
+	// Settings defaults to DefaultSettings.
+	Settings Settings
+	// Keys defaults to a new random keyring.
+	Keys *fieldlink.Keyring
+}
+
+// ReplicaSpec describes one replica of a new cluster.
+type ReplicaSpec struct {
+	// Listen holds the addresses that the replica binds and that others dial.
+	Listen Endpoints
+	// Peers is optional, and as in Config.
+	Peers []string
+}
+
+// Directory is an open cluster directory. It is not safe for concurrent use.
+type Directory struct {
+	Path     string
+	Manifest *Manifest
+
+	authority *tls.Certificate
+}
+
+// Initialize creates a cluster in path, which must be absent or empty: the
+// credentials, the profile AdminName, and each replica's directory with its
+// initial Raft state.
+func Initialize(path string, spec Spec) (*Directory, error) {
+	if entries, _ := os.ReadDir(path); len(entries) > 0 {
+		return nil, input.Errorf(path, "the directory is not empty, and a new cluster would replace its keys and data")
+	}
+	if err := spec.check(path); err != nil {
+		return nil, err
+	}
+	authority, err := createAuthority()
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{Path: path, Manifest: &Manifest{Format: ManifestFormat, FieldKeys: spec.Keys}}
+	if spec.Keys == nil {
+		d.Manifest.FieldKeys = fieldlink.NewKeyring(createFieldSecret())
+	}
+	if d.authority, err = parseIdentity(authority); err != nil {
+		return nil, err
+	}
+	err = errors.Join(
+		WriteSecret(filepath.Join(path, authorityFile), authority),
+		WriteSecret(filepath.Join(path, certificateFile), encodeCertificate(d.authority.Leaf.Raw)),
+		WriteSecret(d.NetworkPath(), spec.Model.Network().Marshal()))
+	if err != nil {
+		return nil, err
+	}
+	d.Manifest.Replicas = make([]Member, len(spec.Replicas))
+	if err := d.Relocate(spec); err != nil {
+		return nil, err
+	}
+	return d, d.initializeStores(func(store replication.Store) error {
+		return replication.Initialize(store, len(spec.Replicas))
+	})
+}
+
+// Relocate gives a stopped cluster the addresses and settings of spec. It keeps
+// the replicas' data, the field keys and the tokens, and rewrites the profiles.
+func (d *Directory) Relocate(spec Spec) error {
+	if len(spec.Replicas) != len(d.Manifest.Replicas) {
+		return input.Errorf(d.Path, "the replica count is %d, expected %d", len(spec.Replicas), len(d.Manifest.Replicas))
+	}
+	var configs []*Config
+	for index, replica := range spec.Replicas {
+		d.Manifest.Replicas[index].Endpoints = replica.Listen
+		configs = append(configs, spec.buildConfig(index, replica.Peers))
+	}
+	if len(d.Manifest.Tokens) == 0 {
+		if _, err := d.AddToken(AdminName, "administrator"); err != nil {
+			return err
+		}
+	}
+	if err := WriteSecret(filepath.Join(d.Path, configFile), encodeJSON(spec.buildConfig(0, nil))); err != nil {
+		return err
+	}
+	return d.createReplicas(configs)
+}
+
+func (d *Directory) initializeStores(initialize func(replication.Store) error) error {
+	for index := range d.Manifest.Replicas {
+		store, err := diskstore.Open(d.DataDirectory(index), nil)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(initialize(store), store.Close()); err != nil {
+			return fmt.Errorf("%s: %w", d.DataDirectory(index), err)
+		}
+	}
+	return nil
+}
+
+func (s *Spec) buildConfig(index int, peers []string) *Config {
+	config := &Config{Format: ConfigFormat, Index: index, Peers: peers, Gateway: s.Gateway, Gateways: s.Gateways, Settings: s.Settings}
+	if s.Settings == (Settings{}) {
+		config.Settings = DefaultSettings()
+	}
+	return config
+}
+
+func (s *Spec) check(path string) error {
+	problems := &input.Error{File: path}
+	if len(s.Replicas) == 0 || len(s.Replicas) > replication.MaxReplicas {
+		return input.Errorf(path, "the replica count is %d, expected 1 to %d", len(s.Replicas), replication.MaxReplicas)
+	}
+	s.buildConfig(0, nil).check(problems, s.Model, len(s.Replicas))
+	users := map[string]int{}
+	for index, replica := range s.Replicas {
+		replica.Listen.check(problems, fmt.Sprintf("replica %d", index))
+		for _, address := range []string{replica.Listen.API, replica.Listen.Peer} {
+			if other, used := users[address]; used {
+				problems.Addf("replicas %d and %d both use the address %q", other, index, address)
+			}
+			users[address] = index
+		}
+	}
+	return problems.Err()
+}
+
+// Open reads the cluster directory at path.
+func Open(path string) (*Directory, error) {
+	authority, err := loadIdentity(filepath.Join(path, authorityFile))
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := loadManifest(filepath.Join(path, manifestFile), authority.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{Path: path, Manifest: manifest, authority: authority}, nil
+}
+
+// Keyring returns the field keys.
+func (d *Directory) Keyring() *fieldlink.Keyring { return d.Manifest.FieldKeys }
+
+// NetworkPath returns the path of the network file.
+func (d *Directory) NetworkPath() string { return filepath.Join(d.Path, networkFile) }
+
+// ReplicaDirectory returns the path of a replica's directory.
+func (d *Directory) ReplicaDirectory(index int) string {
+	return filepath.Join(d.Path, fmt.Sprintf("replica-%d", index))
+}
+
+// DataDirectory returns the path of a replica's Raft log and snapshot. A replica
+// that finds it absent or empty recovers from the others.
+func (d *Directory) DataDirectory(index int) string {
+	return filepath.Join(d.ReplicaDirectory(index), dataDirectory)
+}
+
+// Save signs the manifest as its next version, and stores it.
+func (d *Directory) Save() error {
+	d.Manifest.Version++
+	if err := d.Manifest.sign(d.authority); err != nil {
+		return err
+	}
+	return WriteSecret(filepath.Join(d.Path, manifestFile), d.Manifest.Marshal())
+}
+
+// createReplicas gives each configured replica a new certificate in place of
+// its earlier ones, saves the manifest, and writes the replica's directory
+// except for its data.
+func (d *Directory) createReplicas(configs []*Config) error {
+	network, err := input.ReadFile(d.NetworkPath())
+	if err != nil {
+		return err
+	}
+	identities := make([][]byte, len(configs))
+	for i, config := range configs {
+		d.Manifest.Replicas[config.Index].Certificates = nil
+		if identities[i], err = d.AddCertificate(config.Index); err != nil {
+			return err
+		}
+	}
+	if err := d.Save(); err != nil {
+		return err
+	}
+	for i, config := range configs {
+		for name, data := range map[string][]byte{
+			certificateFile: encodeCertificate(d.authority.Leaf.Raw),
+			manifestFile:    d.Manifest.Marshal(),
+			networkFile:     network,
+			configFile:      encodeJSON(config),
+			identityFile:    identities[i],
+		} {
+			if err := WriteSecret(filepath.Join(d.ReplicaDirectory(config.Index), name), data); err != nil {
+				return err
+			}
+		}
+	}
+	return d.updateProfiles()
+}
+
+func createFieldSecret() []byte {
+	secret := make([]byte, fieldlink.SecretBytes)
+	rand.Read(secret)
+	return secret
+}

@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// The names in a cluster directory and in a replica directory.
+const (
+	authorityFile   = "authority.pem"
+	certificateFile = "ca.crt"
+	manifestFile    = "manifest.json"
+	networkFile     = "network.json"
+	configFile      = "config.json"
+	identityFile    = "identity.pem"
+	dataDirectory   = "data"
+)
+
+// WriteSecret replaces the file at path atomically and durably. Only its owner
+// can read the file and any directory created for it.
+func WriteSecret(path string, data []byte) error {
+	parent := filepath.Dir(path)
+	if err := os.MkdirAll(parent, 0o700); err != nil {
+		return err
+	}
+	err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(parent), renameio.IgnoreUmask())
+	if err != nil {
+		return err
+	}
+	directory, err := os.Open(parent)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func encodeJSON(value any) []byte {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		panic(err)
+	}
+	return append(data, '\n')
+}

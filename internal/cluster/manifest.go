@@ -1,0 +1,131 @@
+package cluster
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/input"
+)
+
+// ManifestFormat is the value of Manifest.Format.
+const ManifestFormat = "fenmark-manifest/1"
+
+// Roles maps the role names of tokens to the API's roles.
+var Roles = map[string]fenmarkv1.Role{
+	"viewer":        fenmarkv1.Role_ROLE_VIEWER,
+	"operator":      fenmarkv1.Role_ROLE_OPERATOR,
+	"administrator": fenmarkv1.Role_ROLE_ADMINISTRATOR,
+}
+
+// Manifest says who belongs to the cluster: its replicas, API tokens and field
+// keys. The certificate authority signs it, and a replica keeps the highest
+// version that it has seen. It is kept outside the Raft log because replicas
+// need it to form a majority, and so that a restore revives no revoked credential.
+type Manifest struct {
+	Format    string             `json:"format"`
+	Version   uint64             `json:"version"`
+	Replicas  []Member           `json:"replicas"`
+	Tokens    []Token            `json:"tokens"`
+	FieldKeys *fieldlink.Keyring `json:"field_keys"`
+	// Signature covers the compact JSON encoding of the other fields.
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// Member is one replica in a Manifest.
+type Member struct {
+	Endpoints Endpoints `json:"endpoints"`
+	// Certificates lists the accepted serial numbers: two during a rotation.
+	Certificates []string `json:"certificates"`
+}
+
+// Token is the public part of an API token. Tokens that share a name are one
+// caller, which is how a token is rotated without interruption.
+type Token struct {
+	Name   string `json:"name"`
+	Role   string `json:"role"`
+	SHA256 string `json:"sha256"`
+}
+
+// ID returns the prefix of the hash by which commands refer to the token.
+func (t Token) ID() string { return t.SHA256[:12] }
+
+func hashToken(secret string) string {
+	hash := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(hash[:])
+}
+
+// FindToken returns the token whose secret is given.
+func (m *Manifest) FindToken(secret string) (Token, bool) {
+	hash := []byte(hashToken(secret))
+	for _, token := range m.Tokens {
+		if subtle.ConstantTimeCompare([]byte(token.SHA256), hash) == 1 {
+			return token, true
+		}
+	}
+	return Token{}, false
+}
+
+// FindReplica returns the index of the replica for which certificate is
+// accepted. The caller has verified the certificate's chain.
+func (m *Manifest) FindReplica(certificate *x509.Certificate) (int, bool) {
+	serial := FormatSerial(certificate)
+	index := slices.IndexFunc(m.Replicas, func(member Member) bool { return slices.Contains(member.Certificates, serial) })
+	return index, index >= 0
+}
+
+// Marshal returns the contents of manifest.json.
+func (m *Manifest) Marshal() []byte { return encodeJSON(m) }
+
+func (m *Manifest) encodeSignedPart() []byte {
+	unsigned := *m
+	unsigned.Signature = nil
+	data, _ := json.Marshal(&unsigned) // every field is encodable
+	return data
+}
+
+func (m *Manifest) sign(authority *tls.Certificate) (err error) {
+	m.Signature, err = crypto.SignMessage(authority.PrivateKey.(crypto.Signer), rand.Reader, m.encodeSignedPart(), crypto.SHA256)
+	return err
+}
+
+// ParseManifest decodes a manifest and checks that authority signed it. name
+// labels errors.
+func ParseManifest(name string, data []byte, authority *x509.Certificate) (*Manifest, error) {
+	m := new(Manifest)
+	if err := json.NewDecoder(bytes.NewReader(data)).Decode(m); err != nil {
+		return nil, input.Errorf(name, "%v", err)
+	}
+	if m.Format != ManifestFormat {
+		return nil, input.Errorf(name, "format is %q, expected %q", m.Format, ManifestFormat)
+	}
+	if err := authority.CheckSignature(x509.ECDSAWithSHA256, m.encodeSignedPart(), m.Signature); err != nil {
+		return nil, input.Errorf(name, "the signature is invalid: the manifest was edited, or belongs to another cluster")
+	}
+	return m, nil
+}
+
+func loadManifest(path string, authority *x509.Certificate) (*Manifest, error) {
+	data, err := input.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return ParseManifest(path, data, authority)
+}
+
+func (m *Manifest) checkReplicaIndex(index int) error {
+	if index < 0 || index >= len(m.Replicas) {
+		return fmt.Errorf("replica index is %d, expected 0 to %d", index, len(m.Replicas)-1)
+	}
+	return nil
+}

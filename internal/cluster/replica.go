@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+)
+
+// ErrOldManifest reports a manifest that is behind the installed one, or that
+// differs from it at the same version.
+var ErrOldManifest = errors.New("the installed manifest is newer or different")
+
+// Replica is a loaded replica directory. Its manifest and identity can be
+// replaced while other goroutines read them.
+type Replica struct {
+	Path   string
+	Config *Config
+	Model  *grid.Model
+	// Roots holds the cluster's certificate authority.
+	Roots *x509.CertPool
+
+	authority    *x509.Certificate
+	installMutex sync.Mutex
+	manifest     atomic.Pointer[Manifest]
+	identity     atomic.Pointer[tls.Certificate]
+}
+
+// LoadReplica reads and checks the replica directory at path.
+func LoadReplica(path string) (*Replica, error) {
+	authority, err := loadCertificate(filepath.Join(path, certificateFile))
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{Path: path, authority: authority, Roots: x509.NewCertPool()}
+	r.Roots.AddCert(authority)
+	manifest, err := loadManifest(filepath.Join(path, manifestFile), authority)
+	if err != nil {
+		return nil, err
+	}
+	r.manifest.Store(manifest)
+	if r.Model, err = grid.Load(filepath.Join(path, networkFile)); err != nil {
+		return nil, err
+	}
+	if r.Config, err = loadConfig(filepath.Join(path, configFile), r.Model, len(manifest.Replicas)); err != nil {
+		return nil, err
+	}
+	identityPath := filepath.Join(path, identityFile)
+	identity, err := loadIdentity(identityPath)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkIdentity(identity); err != nil {
+		return nil, input.Errorf(identityPath, "%v", err)
+	}
+	r.identity.Store(identity)
+	return r, nil
+}
+
+// DataDirectory returns the path of the Raft log and snapshot.
+func (r *Replica) DataDirectory() string { return filepath.Join(r.Path, dataDirectory) }
+
+// Manifest returns the installed manifest, which the caller must not modify.
+func (r *Replica) Manifest() *Manifest { return r.manifest.Load() }
+
+// Identity returns the installed TLS certificate and key.
+func (r *Replica) Identity() *tls.Certificate { return r.identity.Load() }
+
+// GetListenEndpoints returns the addresses to bind.
+func (r *Replica) GetListenEndpoints() Endpoints {
+	listen, advertised := r.Config.Listen, r.Manifest().Replicas[r.Config.Index].Endpoints
+	return Endpoints{cmp.Or(listen.API, advertised.API), cmp.Or(listen.Peer, advertised.Peer), cmp.Or(listen.Field, advertised.Field)}
+}
+
+// GetPeerAddress returns the address at which to dial the replica with that index.
+func (r *Replica) GetPeerAddress(index int) string {
+	if len(r.Config.Peers) > 0 && r.Config.Peers[index] != "" {
+		return r.Config.Peers[index]
+	}
+	return r.Manifest().Replicas[index].Endpoints.Peer
+}
+
+// InstallManifest verifies and stores a manifest, and reports whether it
+// differs from the installed one.
+func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
+	manifest, err := ParseManifest("manifest", data, r.authority)
+	if err != nil {
+		return false, err
+	}
+	r.installMutex.Lock()
+	defer r.installMutex.Unlock()
+	installed := r.Manifest()
+	if bytes.Equal(manifest.Signature, installed.Signature) {
+		return false, nil
+	}
+	if manifest.Version <= installed.Version {
+		return false, fmt.Errorf("%w: received version %d, installed version %d", ErrOldManifest, manifest.Version, installed.Version)
+	}
+	// A revocation takes effect even if the disk is full.
+	r.manifest.Store(manifest)
+	return true, WriteSecret(filepath.Join(r.Path, manifestFile), data)
+}
+
+// InstallIdentity verifies and stores a certificate and key in PEM.
+func (r *Replica) InstallIdentity(data []byte) error {
+	r.installMutex.Lock()
+	defer r.installMutex.Unlock()
+	identity, err := parseIdentity(data)
+	if err == nil {
+		err = r.checkIdentity(identity)
+	}
+	if err != nil {
+		return input.Errorf("identity", "%v", err)
+	}
+	if err := WriteSecret(filepath.Join(r.Path, identityFile), data); err != nil {
+		return err
+	}
+	r.identity.Store(identity)
+	return nil
+}
+
+func (r *Replica) checkIdentity(identity *tls.Certificate) error {
+	if _, err := identity.Leaf.Verify(x509.VerifyOptions{Roots: r.Roots}); err != nil {
+		return err
+	}
+	if index, ok := r.Manifest().FindReplica(identity.Leaf); !ok || index != r.Config.Index {
+		return fmt.Errorf("manifest version %d does not accept certificate %s for replica %d",
+			r.Manifest().Version, FormatSerial(identity.Leaf), r.Config.Index)
+	}
+	return nil
+}
