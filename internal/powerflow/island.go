@@ -10,37 +10,36 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 	baseOhm := 1000 * source.KV * source.KV
 	r.Nodes, s.phasors, r.LoadKW = r.Nodes[:0], s.phasors[:0], 0
 	s.addNode(Node{Bus: source.Bus, Parent: grid.None, Line: grid.None, Switch: grid.None, Feeder: grid.None},
-		phasor{impedance: complex(source.ROhm/baseOhm, source.XOhm/baseOhm)})
-	if !options.OnlyFeeder {
-		s.phasors[0].scale, s.phasors[0].power = state.LoadScale(source.Segment), complex(source.NoLoadKW, 0)
-	}
+		phasor{
+			impedance: complex(source.ROhm/baseOhm, source.XOhm/baseOhm),
+			power:     complex(source.NoLoadKW, 0),
+			scale:     state.LoadScale(source.Segment),
+		})
 	for index := int32(0); int(index) < len(r.Nodes); index++ {
 		node, scale := r.Nodes[index], s.phasors[index].scale
 		bus := &m.Buses[node.Bus]
-		if index > 0 || !options.OnlyFeeder {
-			power := computeBusPower(bus, scale, options)
-			s.phasors[index].power += power
-			r.LoadKW += real(power)
+		power := complex(bus.KW*scale, bus.KVAR*scale)
+		if options.NetGeneration {
+			power -= complex(bus.GenKW, bus.GenKVAR)
 		}
+		s.phasors[index].power += power
+		r.LoadKW += real(power)
 		for _, lineIndex := range bus.Lines {
 			if lineIndex == node.Line {
 				continue
 			}
 			line := &m.Lines[lineIndex]
 			child := phasor{scale: scale, impedance: complex(line.ROhm/baseOhm, line.XOhm/baseOhm)}
-			if !options.NoSupport {
-				child.halfCharging = line.BMicroS * 0.5e-6 * baseOhm
-				child.susceptance = child.halfCharging
-				s.phasors[index].susceptance += child.halfCharging
-			}
+			child.halfCharging = line.BMicroS * 0.5e-6 * baseOhm
+			child.susceptance = child.halfCharging
+			s.phasors[index].susceptance += child.halfCharging
 			if !s.addNode(Node{Bus: line.Across(node.Bus), Parent: index, Line: lineIndex, Switch: grid.None, Feeder: node.Feeder}, child) {
 				return ErrLoop
 			}
 		}
 		for _, switchIndex := range bus.Switches {
 			device := &m.Switches[switchIndex]
-			isExcluded := index == 0 && options.OnlyFeeder && device.Heads != options.Feeder
-			if switchIndex == node.Switch || isExcluded || !state.IsClosed(switchIndex) {
+			if switchIndex == node.Switch || !state.IsClosed(switchIndex) {
 				continue
 			}
 			child := Node{Bus: device.Buses[grid.From] + device.Buses[grid.To] - node.Bus, Parent: index, Line: grid.None, Switch: switchIndex, Feeder: node.Feeder}
@@ -66,15 +65,4 @@ func (s *Solver) addNode(node Node, p phasor) bool {
 	r.nodeOfBus[node.Bus] = int32(len(r.Nodes))
 	r.Nodes, s.phasors = append(r.Nodes, node), append(s.phasors, p)
 	return true
-}
-
-func computeBusPower(bus *grid.Bus, scale float64, options Options) complex128 {
-	kw, kvar := bus.KW*scale, bus.KVAR*scale
-	if options.NetGeneration {
-		kw, kvar = kw-bus.GenKW, kvar-bus.GenKVAR
-	}
-	if options.NoSupport {
-		kw, kvar = max(kw, 0), max(kvar, 0)
-	}
-	return complex(kw, kvar)
 }

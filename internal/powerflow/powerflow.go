@@ -37,16 +37,10 @@ func (s NormalState) IsClosed(index grid.SwitchIndex) bool {
 // LoadScale implements State.
 func (s NormalState) LoadScale(grid.SegmentIndex) float64 { return s.Scale }
 
-// Options select what a load flow counts. The zero value is gross load on the whole island.
+// Options select what a load flow counts. The zero value is gross load.
 type Options struct {
 	// NetGeneration subtracts each bus's generation, which is never scaled.
 	NetGeneration bool
-	// NoSupport clamps negative kW and kvar to 0 and drops line charging.
-	NoSupport bool
-	// OnlyFeeder solves Feeder alone: the source's other breakers count as open,
-	// and the load on the source's bus and its no-load loss as 0.
-	OnlyFeeder bool
-	Feeder     grid.FeederIndex
 }
 
 // Node is one supplied bus, with the line or switch that supplies it.
@@ -128,17 +122,14 @@ func (s *Solver) Solve(source grid.SourceIndex, state State, options Options) (*
 	if err := s.iterateSweeps(s.model.Sources[source].VoltagePU); err != nil {
 		return nil, err
 	}
-	s.fillResult(&s.model.Sources[source], options)
+	s.fillResult(&s.model.Sources[source])
 	return &s.result, nil
 }
 
-func (s *Solver) fillResult(source *grid.Source, options Options) {
+func (s *Solver) fillResult(source *grid.Source) {
 	r := &s.result
 	baseAmps := 1 / (math.Sqrt(3) * source.KV)
-	r.Feeders, r.LossKW, r.MinVoltagePU = r.Feeders[:0], 0, math.Inf(1)
-	if !options.OnlyFeeder {
-		r.LossKW = source.NoLoadKW
-	}
+	r.Feeders, r.LossKW, r.MinVoltagePU = r.Feeders[:0], source.NoLoadKW, math.Inf(1)
 	for index := range r.Nodes {
 		node, p := &r.Nodes[index], &s.phasors[index]
 		currentSquared := squareMagnitude(p.current)

@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/generate"
+)
+
+func init() {
+	register("generate", "Write a synthetic network or storm.", &generateCommand{})
+}
+
+type generateCommand struct {
+	Network generateNetworkCommand `cmd:"" help:"Write a synthetic utility."`
+	Storm   generateStormCommand   `cmd:"" help:"Write a storm scenario for a network."`
+}
+
+// outputFileFlag is shared by the commands that write one file.
+type outputFileFlag struct {
+	Output string `short:"o" required:"" placeholder:"FILE" help:"File to write."`
+}
+
+func (f *outputFileFlag) writeOutput(console *Console, data []byte, description string) error {
+	if err := os.WriteFile(f.Output, data, 0o644); err != nil {
+		return usageError("--output: %w", err)
+	}
+	_, err := fmt.Fprintf(console.Err, "wrote %s: %s\n", f.Output, description)
+	return err
+}
+
+func describeNetwork(n *grid.Network) string {
+	return fmt.Sprintf("%d sources, %d feeders, %d switches, %d buses, %d lines",
+		len(n.Sources), len(n.Feeders), len(n.Switches), len(n.Buses), len(n.Lines))
+}
+
+type generateNetworkCommand struct {
+	Feeders  int    `default:"1500" help:"Exact number of feeders."`
+	Switches *int   `placeholder:"N" help:"Exact number of switches, 3 to 40 a feeder (default: 8 a feeder)."`
+	Seed     uint64 `default:"1" help:"Random seed."`
+	outputFileFlag
+}
+
+func (c *generateNetworkCommand) Run(_ context.Context, console *Console) error {
+	options := generate.NetworkOptions{FeederCount: c.Feeders, SwitchCount: 8 * c.Feeders, Seed: c.Seed}
+	if c.Switches != nil {
+		options.SwitchCount = *c.Switches
+	}
+	network, err := generate.Network(options)
+	if err != nil {
+		return usageError("%w", err)
+	}
+	return c.writeOutput(console, network.Marshal(), describeNetwork(network))
+}
+
+type generateStormCommand struct {
+	Network          string        `required:"" placeholder:"FILE" help:"Network file."`
+	Faults           int           `default:"400" help:"Number of faults."`
+	Duration         time.Duration `default:"90m" help:"Time in which the faults and failures begin."`
+	Tail             time.Duration `default:"30s" help:"Quiet time after the storm, in which restoration finishes."`
+	Seed             uint64        `default:"1" help:"Random seed. It gives the same faults whichever failures are on."`
+	MinPassage       int           `placeholder:"N" help:"Put every fault behind N or more closed switches."`
+	BurstFaults      int           `placeholder:"N" help:"Add N faults within one second under neighboring substations."`
+	BurstSubstations int           `default:"3" help:"Number of substations under the burst."`
+	RadioOutages     float64       `default:"0.1" help:"Radio outages per fault; 0 for none."`
+	DeviceFailures   float64       `default:"0" help:"Controller kills, stuck switches and failed indicators per fault."`
+	Repairs          float64       `default:"0.25" help:"Share of faults that a crew is sent to; 0 for none."`
+	ReplicaFailures  *int          `placeholder:"N" help:"Number of replica failures, one at a time; 0 for none (default: a leader kill, and one more failure every 10 minutes)."`
+	KillLeaderAtPeak bool          `help:"Also kill the leader in the second with the most faults."`
+	SlowMesh         bool          `help:"Use a slow mesh radio: uplink median 400 ms, p99 2 s, 10% loss."`
+	Replicas         int           `default:"3" help:"Number of supervisor replicas."`
+	QueriesPerS      float64       `default:"20" help:"Switch-state queries per second."`
+	outputFileFlag
+}
+
+func (c *generateStormCommand) Run(_ context.Context, console *Console) error {
+	model, err := grid.Load(c.Network)
+	if err != nil {
+		return err
+	}
+	options := generate.StormOptions{
+		FaultCount: c.Faults, Duration: c.Duration, Tail: c.Tail, Seed: c.Seed, MinPassage: c.MinPassage,
+		BurstFaultCount: c.BurstFaults, BurstSubstationCount: c.BurstSubstations,
+		RadioOutageRate: c.RadioOutages, DeviceFailureRate: c.DeviceFailures, RepairShare: c.Repairs,
+		ReplicaFailureCount: generate.AutomaticCount, KillLeaderAtPeak: c.KillLeaderAtPeak,
+		SlowMesh: c.SlowMesh, ReplicaCount: c.Replicas, QueriesPerS: c.QueriesPerS,
+	}
+	if c.ReplicaFailures != nil {
+		options.ReplicaFailureCount = *c.ReplicaFailures
+	}
+	storm, err := generate.Storm(model, options)
+	if err != nil {
+		return usageError("%w", err)
+	}
+	faultCount := c.Faults + c.BurstFaults
+	return c.writeOutput(console, storm.Marshal(),
+		fmt.Sprintf("%d faults and %d other events in %v", faultCount, len(storm.Events)-faultCount, storm.Duration()))
+}

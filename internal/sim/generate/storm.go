@@ -1,0 +1,103 @@
+package generate
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/scenario"
+)
+
+// AutomaticCount selects a number of replica failures that suits the duration.
+const AutomaticCount = -1
+
+// StormOptions describes a storm. Start from DefaultStormOptions.
+type StormOptions struct {
+	FaultCount int
+	// Duration holds every fault and failure. The scenario lasts Tail longer.
+	Duration, Tail time.Duration
+	Seed           uint64
+	// MinPassage is the least number of closed switches between a fault and its source.
+	MinPassage int
+	// BurstFaultCount adds faults within one second, under BurstSubstationCount
+	// substations, or more if those have too few buses.
+	BurstFaultCount, BurstSubstationCount int
+	// RadioOutageRate and DeviceFailureRate are per fault.
+	RadioOutageRate, DeviceFailureRate float64
+	// RepairShare is the share of faults for which a crew is sent.
+	RepairShare float64
+	// ReplicaFailureCount is reduced to what fits in Duration without overlap.
+	ReplicaFailureCount int
+	// KillLeaderAtPeak adds a leader kill in the second with the most faults.
+	KillLeaderAtPeak bool
+	// SlowMesh replaces the reference radio with a metering-class mesh.
+	SlowMesh     bool
+	ReplicaCount int
+	QueriesPerS  float64
+}
+
+// DefaultStormOptions returns the reference ice storm.
+func DefaultStormOptions() StormOptions {
+	reference := scenario.Default()
+	return StormOptions{
+		FaultCount: 400, Duration: 90 * time.Minute, Tail: 30 * time.Second, Seed: 1,
+		BurstSubstationCount: 3, RadioOutageRate: 0.1, RepairShare: 0.25, ReplicaFailureCount: AutomaticCount,
+		ReplicaCount: reference.Replicas, QueriesPerS: reference.QueriesPerS,
+	}
+}
+
+func (o *StormOptions) validate() error {
+	var problems []error
+	checkRange := func(name string, value, low, high float64) {
+		if !(value >= low && value <= high) {
+			problems = append(problems, fmt.Errorf("%s is %g, expected %g to %g", name, value, low, high))
+		}
+	}
+	checkRange("fault count", float64(o.FaultCount), 0, 1e6)
+	checkRange("duration in seconds", o.Duration.Seconds(), 1, 1e7)
+	checkRange("tail in seconds", o.Tail.Seconds(), 0, 1e7)
+	checkRange("minimum passage", float64(o.MinPassage), 0, 1e6)
+	checkRange("burst fault count", float64(o.BurstFaultCount), 0, 1e6)
+	checkRange("burst substation count", float64(o.BurstSubstationCount), 1, 1e6)
+	checkRange("radio outage rate", o.RadioOutageRate, 0, 10)
+	checkRange("device failure rate", o.DeviceFailureRate, 0, 10)
+	checkRange("repair share", o.RepairShare, 0, 1)
+	checkRange("replica failure count", float64(o.ReplicaFailureCount), AutomaticCount, 1e6)
+	return errors.Join(problems...)
+}
+
+// Storm draws a scenario for model. The error describes an impossible option.
+// Each kind of event has its own random stream, so that the same seed gives the
+// same faults whichever failures are on.
+func Storm(model *grid.Model, options StormOptions) (*scenario.Scenario, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	faults, err := drawFaults(model, &options)
+	if err != nil {
+		return nil, err
+	}
+	s := scenario.Default()
+	s.Name = fmt.Sprintf("storm-%d-faults-seed-%d", len(faults), options.Seed)
+	s.DurationS, s.Replicas, s.QueriesPerS = (options.Duration + options.Tail).Seconds(), options.ReplicaCount, options.QueriesPerS
+	if options.SlowMesh {
+		s.Radio.UplinkMS, s.Radio.Loss = scenario.Delay{Median: 400, P99: 2000}, 0.1
+	}
+	for _, f := range faults {
+		s.Events = append(s.Events, scenario.Event{AtS: f.atS, Type: scenario.Fault, Bus: model.Buses[f.bus].ID})
+	}
+	s.Events = slices.Concat(s.Events, drawRepairs(model, faults, &options), drawRadioOutages(model, faults, &options),
+		drawDeviceFailures(model, faults, &options), drawReplicaFailures(faults, &options))
+	for index := range s.Events {
+		e := &s.Events[index]
+		e.AtS, e.ForS, e.DelayS = roundDecimals(e.AtS, 3), roundDecimals(e.ForS, 3), roundDecimals(e.DelayS, 3)
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	if err := s.Validate(model); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
