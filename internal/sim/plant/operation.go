@@ -1,0 +1,215 @@
+package plant
+
+import (
+	"slices"
+	"strconv"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+var traceCauses = map[switchio.Cause]trace.Cause{
+	switchio.CauseProtection: trace.CauseProtection,
+	switchio.CauseGrant:      trace.CauseGrant,
+	switchio.CauseCommand:    trace.CauseCommand,
+	switchio.CauseManual:     trace.CauseManual,
+}
+
+// applyOperation changes the locked state. collectRegion must have succeeded.
+func (t *transaction) applyOperation() {
+	operation := &t.operation
+	feeder, _ := t.findFeeder(operation.Target.Feeder)
+	state := feeder.State
+	switch operation.Kind {
+	case OperationMove:
+		t.moveSwitch(t.switches[0])
+	case OperationFault:
+		t.addFault(state)
+	case OperationEndFault, OperationRepair:
+		t.removeFault(state)
+	case OperationTrip:
+		t.tripProtection(t.segments[0])
+	case OperationLoadChange:
+		state.LoadChanges = append(state.LoadChanges, LoadChange{Event: operation.Event, Bus: operation.Bus, Factor: operation.Factor})
+	case OperationEndLoadChange:
+		state.LoadChanges = slices.DeleteFunc(state.LoadChanges, func(c LoadChange) bool { return c.Event == operation.Event })
+	}
+	t.updateSupply()
+}
+
+func (t *transaction) addRecord(record trace.Record) {
+	record.T = max(t.time, 0)
+	t.records = append(t.records, record)
+}
+
+func findFault(state *State, bus string) int {
+	return slices.IndexFunc(state.Faults, func(f Fault) bool { return f.Bus == bus })
+}
+
+func (t *transaction) addFault(state *State) {
+	index := findFault(state, t.operation.Bus)
+	if index < 0 {
+		index = len(state.Faults)
+		state.Faults = append(state.Faults, Fault{Bus: t.operation.Bus, Segment: t.operation.Target.Index})
+		t.addRecord(trace.Record{Type: trace.TypeFault, Bus: t.operation.Bus})
+	}
+	state.Faults[index].Events = append(state.Faults[index].Events, t.operation.Event)
+}
+
+func (t *transaction) removeFault(state *State) {
+	index := findFault(state, t.operation.Bus)
+	if index < 0 {
+		return
+	}
+	fault := &state.Faults[index]
+	fault.Events = slices.DeleteFunc(fault.Events, func(event int) bool { return event == t.operation.Event })
+	if len(fault.Events) == 0 || t.operation.Kind == OperationRepair {
+		state.Faults = slices.Delete(state.Faults, index, index+1)
+		t.addRecord(trace.Record{Type: trace.TypeFaultCleared, Bus: t.operation.Bus})
+	}
+}
+
+// moveSwitch decides the end of a mechanism's travel, or a move by hand, which
+// has no interlock and no line test.
+func (t *transaction) moveSwitch(s *regionSwitch) {
+	request := &t.operation.Request
+	record := trace.Record{Switch: s.layout.ID}
+	if request.Cause == switchio.CauseCommand {
+		record.Epoch, record.Plan, record.Probe = request.Epoch, strconv.FormatUint(request.Plan, 10), request.Probe
+		record.CommandT = max(t.operation.SubmittedAt-t.operation.Elapsed, 0)
+	}
+	outcome := switchio.OutcomeDone
+	if request.Cause != switchio.CauseManual {
+		outcome = checkInterlocks(s, request)
+		s.sense.Outcome = outcome
+	}
+	switch {
+	case outcome == switchio.OutcomeLineTestFailed:
+		record.Type = trace.TypeLineTestFailed
+		t.addRecord(record)
+	case outcome == switchio.OutcomeDone && s.Closed != request.Close:
+		t.moveContacts(s, request.Cause, record)
+	}
+}
+
+func (t *transaction) moveContacts(s *regionSwitch, cause switchio.Cause, record trace.Record) {
+	s.Closed, s.sense.Moved = !s.Closed, cause
+	record.Type, record.Position, record.Cause = trace.TypeSwitch, trace.PositionOf(s.Closed), traceCauses[cause]
+	t.addRecord(record)
+}
+
+func checkInterlocks(s *regionSwitch, request *switchio.Request) switchio.Outcome {
+	fromLive, toLive := s.Live[grid.From], s.Live[grid.To]
+	switch {
+	case s.Closed == request.Close:
+	case request.Close && fromLive && toLive, !request.Close && request.OnlyIfDead && (fromLive || toLive):
+		return switchio.OutcomeLive
+	case request.Close && s.layout.LineTest && fromLive && reachesFault(s.sides[grid.To]),
+		request.Close && s.layout.LineTest && toLive && reachesFault(s.sides[grid.From]):
+		return switchio.OutcomeLineTestFailed
+	}
+	return switchio.OutcomeDone
+}
+
+// reachesFault reports whether closed switches join the dead segment start to a fault.
+func reachesFault(start *regionSegment) bool {
+	reached := []*regionSegment{start}
+	for next := 0; next < len(reached); next++ {
+		if len(reached[next].listFaults()) > 0 {
+			return true
+		}
+		for _, s := range reached[next].boundary {
+			if across := s.getAcross(reached[next]); s.Closed && !slices.Contains(reached, across) {
+				reached = append(reached, across)
+			}
+		}
+	}
+	return false
+}
+
+// tripProtection opens the nearest protective switch toward the source, unless
+// the fault has gone or lost its supply since the timer was set.
+func (t *transaction) tripProtection(faulted *regionSegment) {
+	index := findFault(faulted.feeder.State, t.operation.Bus)
+	if index < 0 {
+		return
+	}
+	fault := &faulted.feeder.State.Faults[index]
+	if !fault.Energized || fault.TripAt > t.time {
+		return
+	}
+	if fault.TripAt > 0 {
+		t.tripDelay = t.time - fault.TripAt
+	}
+	t.traceSupply()
+	protected := faulted
+	for !protected.supply.layout.Protective {
+		protected = protected.parent
+	}
+	for _, segment := range t.segments {
+		if len(segment.listFaults()) > 0 && segment.isSuppliedThrough(protected) {
+			segment.latchPassage()
+		}
+	}
+	root := protected
+	for root.parent != nil {
+		root = root.parent
+	}
+	t.sagged = root.supply.feeder.Layout.Siblings
+	for _, segment := range t.segments {
+		if segment.supply != nil && !segment.isSuppliedThrough(protected) {
+			segment.supply.sense.Sag = true
+		}
+	}
+	t.moveContacts(protected.supply, switchio.CauseProtection, trace.Record{Switch: protected.supply.layout.ID})
+	// A loop or a second source may still supply the fault.
+	t.timers = append(t.timers, timer{t.time, t.operation})
+}
+
+func (s *regionSegment) isSuppliedThrough(ancestor *regionSegment) bool {
+	for s != nil && s != ancestor {
+		s = s.parent
+	}
+	return s != nil
+}
+
+// latchPassage flags fault current on every switch between the source and the segment.
+func (s *regionSegment) latchPassage() {
+	for ; s != nil; s = s.parent {
+		s.supply.sense.Passage = s.supply.getDirectionInto(s)
+	}
+}
+
+// updateSupply recomputes voltages, cold load, protection timers and currents.
+func (t *transaction) updateSupply() {
+	trees := t.traceSupply()
+	for _, segment := range t.segments {
+		live := segment.supply != nil
+		switch {
+		case live && !segment.Live:
+			t.addColdLoad(segment)
+		case !live && segment.Live:
+			segment.DeadSince = t.time
+		}
+		segment.Live = live
+		for _, fault := range segment.listFaults() {
+			if live && !fault.Energized {
+				fault.TripAt = t.time + t.settings.TripTime
+				t.timers = append(t.timers, timer{fault.TripAt, Operation{Kind: OperationTrip, Target: segment.ref, Bus: fault.Bus}})
+			}
+			fault.Energized = live
+		}
+	}
+	for _, s := range t.switches {
+		s.CurrentA, s.Flow = 0, switchio.NoPassage
+		for side, segment := range s.sides {
+			if segment != nil {
+				s.Live[side] = segment.Live
+			}
+		}
+	}
+	for _, tree := range trees {
+		t.updateCurrents(tree)
+	}
+}

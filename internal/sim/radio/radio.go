@@ -1,0 +1,220 @@
+// Package radio emulates the field network as a pure state machine: delay,
+// loss, duplication, bandwidth and injected outages. It routes by the cleartext
+// header of each datagram, and holds no key.
+package radio
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/schedule"
+)
+
+const (
+	// controllerKbitS bounds all that one controller sends.
+	controllerKbitS = 64
+	// overheadBytes is the size of the IP and UDP headers.
+	overheadBytes = 28
+	// queueCapacity is the transmission time that a queue holds.
+	queueCapacity = time.Second
+	// normalP99 is the 99th percentile of the standard normal distribution.
+	normalP99 = 2.3263478740408408
+	// maxDelayMS keeps the tail of a very wide distribution within time.Duration.
+	maxDelayMS = 1e11
+)
+
+// Config describes the field network.
+type Config struct {
+	Settings scenario.Radio
+	// Substations gives the collector of each switch's controller.
+	Substations     []grid.SubstationIndex
+	SubstationCount int
+	Seed            uint64
+}
+
+// NewConfig returns the field network of a model under a scenario.
+func NewConfig(model *grid.Model, s *scenario.Scenario, seed uint64) Config {
+	config := Config{Settings: s.Radio, SubstationCount: len(model.Substations), Seed: seed}
+	for index := range model.Switches {
+		config.Substations = append(config.Substations, model.Switches[index].Substation)
+	}
+	return config
+}
+
+// Counters counts the datagrams that entered the radio, and those dropped by cause.
+type Counters struct {
+	Sent, Malformed, Outage, ControllerOverflow, CollectorOverflow, Lost int
+}
+
+// Radio holds the datagrams in flight. Several instances can share one network
+// if each substation's traffic enters only one of them.
+type Radio struct {
+	config      Config
+	random      *rand.Rand
+	controllers []controller
+	collectors  [][2]transmitter // by substation, then direction
+	inFlight    schedule.Queue[packet]
+	delivered   []fieldlink.Datagram
+	status      fieldpb.Status
+	reportCount int
+	counters    Counters
+}
+
+type controller struct {
+	transmitter     transmitter
+	failures        []Effect
+	reportedReading uint64
+}
+
+type packet struct {
+	from, to fieldlink.Address
+	data     []byte
+	// extraDelay and replayDelay come from the failures in force when it was sent.
+	extraDelay, replayDelay time.Duration
+	// arrived is false while the packet waits in its controller's queue.
+	arrived bool
+}
+
+// transmitter is a first-in, first-out queue that drains at a fixed rate.
+type transmitter struct{ idleAt time.Duration }
+
+// enqueuePacket returns when the packet's last bit leaves, or false if the queue is full.
+func (t *transmitter) enqueuePacket(now time.Duration, p *packet, kbitS float64) (time.Duration, bool) {
+	sentAt := max(now, t.idleAt) + scenario.Milliseconds(float64(8*(len(p.data)+overheadBytes))/kbitS)
+	if t.idleAt > now && sentAt-now > queueCapacity {
+		return 0, false
+	}
+	t.idleAt = sentAt
+	return sentAt, true
+}
+
+// New returns an idle radio.
+func New(config Config) *Radio {
+	return &Radio{
+		config:      config,
+		random:      rand.New(rand.NewPCG(config.Seed, 0x7261_6469_6f)),
+		controllers: make([]controller, len(config.Substations)),
+		collectors:  make([][2]transmitter, config.SubstationCount),
+	}
+}
+
+// ParseHeader returns the addresses of a datagram, if it names a link of this network.
+func (r *Radio) ParseHeader(data []byte) (from, to fieldlink.Address, ok bool) {
+	from, to, ok = fieldlink.ParseHeader(data)
+	isKnown := func(a fieldlink.Address) bool { return a.IsReplica() || a.Index() < len(r.controllers) }
+	return from, to, ok && isKnown(from) && isKnown(to) && (!from.IsReplica() || !to.IsReplica())
+}
+
+// Send takes a datagram from any node, and retains data.
+func (r *Radio) Send(now time.Duration, data []byte) {
+	r.counters.Sent++
+	from, to, ok := r.ParseHeader(data)
+	if !ok {
+		r.counters.Malformed++
+		return
+	}
+	p := packet{from: from, to: to, data: data}
+	if to.IsReplica() {
+		r.countReport(&r.controllers[from.Index()], data)
+	}
+	if !r.applyFailures(&p) {
+		r.counters.Outage++
+		return
+	}
+	if from.IsReplica() {
+		r.transmitPacket(now, p)
+	} else if sentAt, ok := r.controllers[from.Index()].transmitter.enqueuePacket(now, &p, controllerKbitS); ok {
+		r.inFlight.Push(sentAt, p)
+	} else {
+		r.counters.ControllerOverflow++
+	}
+}
+
+func (r *Radio) countReport(sender *controller, data []byte) {
+	r.status.Reset()
+	if r.status.UnmarshalVT(fieldlink.PeekPayload(data)) != nil {
+		return
+	}
+	isEvent := r.status.Flags&uint32(fieldpb.Flag_FLAG_EVENT|fieldpb.Flag_FLAG_SAG) != 0
+	if isEvent && r.status.Reading > sender.reportedReading {
+		sender.reportedReading = r.status.Reading
+		r.reportCount++
+	}
+}
+
+// transmitPacket passes an uplink packet through its collector, then draws the
+// fate of any packet. A packet that is lost has used its bandwidth.
+func (r *Radio) transmitPacket(now time.Duration, p packet) {
+	settings := &r.config.Settings
+	delay := settings.PeerMS
+	if p.from.IsReplica() || p.to.IsReplica() {
+		end, direction := p.from, 0
+		if p.from.IsReplica() {
+			end, direction = p.to, 1
+		}
+		var ok bool
+		if now, ok = r.collectors[r.config.Substations[end.Index()]][direction].enqueuePacket(now, &p, settings.CollectorKbitS); !ok {
+			r.counters.CollectorOverflow++
+			return
+		}
+		delay = settings.UplinkMS
+	}
+	if r.random.Float64() < settings.Loss {
+		r.counters.Lost++
+		return
+	}
+	p.arrived = true
+	arrival := now + p.extraDelay + r.drawDelay(delay)
+	r.inFlight.Push(arrival, p)
+	if r.random.Float64() < settings.Duplicate {
+		r.inFlight.Push(now+p.extraDelay+r.drawDelay(delay), p)
+	}
+	if p.replayDelay > 0 {
+		r.inFlight.Push(arrival+p.replayDelay, p)
+	}
+}
+
+func (r *Radio) drawDelay(delay scenario.Delay) time.Duration {
+	if delay.Median == 0 {
+		return 0
+	}
+	sigma := math.Log(delay.P99/delay.Median) / normalP99
+	return scenario.Milliseconds(min(delay.Median*math.Exp(sigma*r.random.NormFloat64()), maxDelayMS))
+}
+
+// NextDeadline returns the time at which Flush is next needed.
+func (r *Radio) NextDeadline() time.Duration { return r.inFlight.NextDeadline() }
+
+// Flush returns the datagrams that have arrived. The slice is valid until the next Flush.
+func (r *Radio) Flush(now time.Duration) []fieldlink.Datagram {
+	r.delivered = r.delivered[:0]
+	for {
+		due := r.inFlight.NextDeadline()
+		p, ok := r.inFlight.PopDue(now)
+		switch {
+		case !ok:
+			return r.delivered
+		case !p.arrived:
+			r.transmitPacket(due, p)
+		case r.CanReceive(p.from, p.to):
+			r.delivered = append(r.delivered, fieldlink.Datagram{To: p.to, Data: p.data})
+		default:
+			r.counters.Outage++
+		}
+	}
+}
+
+// ReportCount returns the number of distinct event reports that controllers
+// have sent: the distinct readings in statuses that flag an event or a sag.
+func (r *Radio) ReportCount() int { return r.reportCount }
+
+// ResetReportCount discards the reports so far, such as the boots before time 0.
+func (r *Radio) ResetReportCount() { r.reportCount = 0 }
+
+// GetCounters returns the datagram counts since New.
+func (r *Radio) GetCounters() Counters { return r.counters }
