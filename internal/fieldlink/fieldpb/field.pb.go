@@ -2,7 +2,7 @@
 // protoc-gen-go-lite version: v0.20.0
 // source: fieldlink/fieldpb/field.proto
 
-package fenmark_field_v1
+package fieldpb
 
 import (
 	fmt "fmt"
@@ -606,17 +606,21 @@ func (x *Downlink) GetReachableReplicas() uint32 {
 // segment's other boundary controllers.
 type PeerReport struct {
 	unknownFields []byte
-	Boot          uint32 `protobuf:"fixed32,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	TimeMs        uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
-	Reading       uint64 `protobuf:"varint,3,opt,name=reading,proto3" json:"reading,omitempty"`
-	Segment       uint32 `protobuf:"varint,4,opt,name=segment,proto3" json:"segment,omitempty"`
+	// The sender's boot, and its switch's reading number.
+	Boot    uint32 `protobuf:"fixed32,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Reading uint64 `protobuf:"varint,2,opt,name=reading,proto3" json:"reading,omitempty"`
+	Segment uint32 `protobuf:"varint,3,opt,name=segment,proto3" json:"segment,omitempty"`
 	// The segment is dead, and has been for dead_ms.
-	Dead       bool   `protobuf:"varint,5,opt,name=dead,proto3" json:"dead,omitempty"`
-	DeadMs     uint64 `protobuf:"varint,6,opt,name=dead_ms,json=deadMs,proto3" json:"deadMs,omitempty"`
-	PassageIn  bool   `protobuf:"varint,7,opt,name=passage_in,json=passageIn,proto3" json:"passageIn,omitempty"`
-	PassageOut bool   `protobuf:"varint,8,opt,name=passage_out,json=passageOut,proto3" json:"passageOut,omitempty"`
-	// The sender lacks the receiver's evidence.
-	ReplyRequested bool `protobuf:"varint,9,opt,name=reply_requested,json=replyRequested,proto3" json:"replyRequested,omitempty"`
+	Dead       bool   `protobuf:"varint,4,opt,name=dead,proto3" json:"dead,omitempty"`
+	DeadMs     uint64 `protobuf:"varint,5,opt,name=dead_ms,json=deadMs,proto3" json:"deadMs,omitempty"`
+	PassageIn  bool   `protobuf:"varint,6,opt,name=passage_in,json=passageIn,proto3" json:"passageIn,omitempty"`
+	PassageOut bool   `protobuf:"varint,7,opt,name=passage_out,json=passageOut,proto3" json:"passageOut,omitempty"`
+	// The sender lacks the receiver's evidence or, while live, its echo.
+	ReplyRequested bool `protobuf:"varint,8,opt,name=reply_requested,json=replyRequested,proto3" json:"replyRequested,omitempty"`
+	// The newest boot and reading that the sender holds from the receiver. They
+	// prove that the report was sampled after the receiver sent that reading.
+	EchoBoot    uint32 `protobuf:"fixed32,9,opt,name=echo_boot,json=echoBoot,proto3" json:"echoBoot,omitempty"`
+	EchoReading uint64 `protobuf:"varint,10,opt,name=echo_reading,json=echoReading,proto3" json:"echoReading,omitempty"`
 }
 
 func (x *PeerReport) Reset() {
@@ -628,13 +632,6 @@ func (*PeerReport) ProtoMessage() {}
 func (x *PeerReport) GetBoot() uint32 {
 	if x != nil {
 		return x.Boot
-	}
-	return 0
-}
-
-func (x *PeerReport) GetTimeMs() uint64 {
-	if x != nil {
-		return x.TimeMs
 	}
 	return 0
 }
@@ -686,6 +683,20 @@ func (x *PeerReport) GetReplyRequested() bool {
 		return x.ReplyRequested
 	}
 	return false
+}
+
+func (x *PeerReport) GetEchoBoot() uint32 {
+	if x != nil {
+		return x.EchoBoot
+	}
+	return 0
+}
+
+func (x *PeerReport) GetEchoReading() uint64 {
+	if x != nil {
+		return x.EchoReading
+	}
+	return 0
 }
 
 func (m *Status) CloneVT() *Status {
@@ -828,7 +839,6 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	}
 	r := new(PeerReport)
 	r.Boot = m.Boot
-	r.TimeMs = m.TimeMs
 	r.Reading = m.Reading
 	r.Segment = m.Segment
 	r.Dead = m.Dead
@@ -836,6 +846,8 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.PassageIn = m.PassageIn
 	r.PassageOut = m.PassageOut
 	r.ReplyRequested = m.ReplyRequested
+	r.EchoBoot = m.EchoBoot
+	r.EchoReading = m.EchoReading
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1320,43 +1332,48 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.EchoReading != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoReading))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.EchoBoot != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.EchoBoot))
+		i--
+		dAtA[i] = 0x4d
+	}
 	if m.ReplyRequested {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReplyRequested)
 		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x40
 	}
 	if m.PassageOut {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.PassageOut)
 		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0x38
 	}
 	if m.PassageIn {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.PassageIn)
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x30
 	}
 	if m.DeadMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DeadMs))
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x28
 	}
 	if m.Dead {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Dead)
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x20
 	}
 	if m.Segment != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Segment))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x18
 	}
 	if m.Reading != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reading))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.TimeMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1494,7 +1511,6 @@ func (m *PeerReport) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Boot)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reading)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Segment)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Dead)
@@ -1502,6 +1518,8 @@ func (m *PeerReport) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.PassageIn)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.PassageOut)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoBoot)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoReading)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2230,15 +2248,6 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			m.Boot = uint32(_v32)
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
-			}
-			m.TimeMs = 0
-			m.TimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 3:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
 			}
 			m.Reading = 0
@@ -2246,7 +2255,7 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Segment", wireType)
 			}
@@ -2255,7 +2264,7 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dead", wireType)
 			}
@@ -2265,7 +2274,7 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Dead = bool(v)
-		case 6:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeadMs", wireType)
 			}
@@ -2274,7 +2283,7 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 7:
+		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassageIn", wireType)
 			}
@@ -2284,7 +2293,7 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.PassageIn = bool(v)
-		case 8:
+		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassageOut", wireType)
 			}
@@ -2294,7 +2303,7 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.PassageOut = bool(v)
-		case 9:
+		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplyRequested", wireType)
 			}
@@ -2304,6 +2313,26 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ReplyRequested = bool(v)
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoBoot", wireType)
+			}
+			m.EchoBoot = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.EchoBoot = uint32(_v32)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoReading", wireType)
+			}
+			m.EchoReading = 0
+			m.EchoReading, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,217 @@
+// Package controller is the field controller of one switch, as a pure state
+// machine. It reports the switch to the supervisor, carries out fenced and
+// expiring commands, and isolates an adjacent faulted segment with its peers
+// under a grant.
+//
+// The runtime calls Flush after each batch of inputs and at NextDeadline. It
+// must deliver every pending switch reading before a datagram or a Flush, since
+// a status asserts that its reading was current at `now`. All times are on the
+// cabinet clock, which the switch shares.
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Never is the deadline of a timer that is not running.
+const Never = time.Duration(math.MaxInt64)
+
+// Config describes one boot of a controller.
+type Config struct {
+	Address      fieldlink.Address
+	Key          fieldlink.ControllerKey
+	ReplicaCount int
+	// Boot is random and nonzero, and is drawn afresh at each boot.
+	Boot uint32
+	// Seed drives the jitter.
+	Seed  uint64
+	Store Store
+	// Pacing defaults to DefaultPacing.
+	Pacing Pacing
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Output is the work that a Flush releases. The state that it depends on is
+// already durable. It is valid until the next call on the controller.
+type Output struct {
+	Datagrams []fieldlink.Datagram
+	Requests  []switchio.Request
+}
+
+// Controller is one boot of a field controller. It is not safe for concurrent use.
+type Controller struct {
+	boot         uint32
+	bootTime     time.Duration
+	replicaCount int
+	endpoint     *fieldlink.ControllerEndpoint
+	random       rand.PCG
+	output       Output
+	// linkIdleAt estimates when the radio's transmit queue drains.
+	linkIdleAt time.Duration
+
+	sensor    sensor
+	uplink    uplink
+	echo      clockEcho
+	durable   durableState
+	storage   storage
+	actuator  actuator
+	isolation isolation
+
+	pacing   Pacing
+	counters counters
+	logger   *slog.Logger
+}
+
+// New boots a controller from its store. It sends nothing before its first reading.
+func New(config Config, now time.Duration) (*Controller, error) {
+	if config.Boot == 0 {
+		return nil, errors.New("controller Boot is 0; expected a random nonzero ID")
+	}
+	if config.ReplicaCount < 1 || config.ReplicaCount > fieldlink.MaxReplicas {
+		return nil, fmt.Errorf("controller ReplicaCount is %d; expected 1 to %d", config.ReplicaCount, fieldlink.MaxReplicas)
+	}
+	endpoint, err := fieldlink.NewControllerEndpoint(config.Address, config.Key)
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", config.Address, err)
+	}
+	c := &Controller{
+		boot:         config.Boot,
+		bootTime:     now,
+		replicaCount: config.ReplicaCount,
+		endpoint:     endpoint,
+		storage:      storage{store: config.Store, address: config.Address, saveAt: Never},
+		isolation:    isolation{deadline: Never},
+		pacing:       config.Pacing,
+		logger:       config.Logger,
+	}
+	if c.pacing == (Pacing{}) {
+		c.pacing = DefaultPacing()
+	}
+	if err := c.pacing.Validate(); err != nil {
+		return nil, err
+	}
+	if c.logger == nil {
+		c.logger = slog.New(slog.DiscardHandler)
+	}
+	c.random.Seed(config.Seed, uint64(config.Address))
+	if err := c.loadState(); err != nil {
+		return nil, fmt.Errorf("%v: %w", config.Address, err)
+	}
+	c.startUplink(now)
+	return c, nil
+}
+
+// HandleReading takes the switch's next reading.
+func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) {
+	previous, isFirst := c.sensor.Reading, !c.sensor.isAttached
+	c.sensor.update(reading)
+	c.observeOutcome()
+	if isFirst {
+		c.resetIsolation(now)
+		return
+	}
+	c.reportChange(now, &previous)
+	c.observeVoltage(now, &previous)
+}
+
+// HandleDatagram takes a datagram from the radio. It does not retain data.
+func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
+	if !c.sensor.isAttached {
+		return
+	}
+	from, payload, err := c.endpoint.Open(data)
+	switch {
+	case err != nil:
+	case !from.IsReplica():
+		var report fieldpb.PeerReport
+		if err = report.UnmarshalVT(payload); err == nil {
+			c.handlePeerReport(now, from, &report)
+		}
+	case from.Index() >= c.replicaCount:
+		err = fieldlink.ErrMisaddressed
+	default:
+		var downlink fieldpb.Downlink
+		if err = downlink.UnmarshalVT(payload); err == nil {
+			c.handleDownlink(now, from.Index(), &downlink)
+		}
+	}
+	if err != nil {
+		c.counters.countDrop(err)
+	}
+}
+
+// Flush runs the timers that are due, persists, and returns what to send and actuate.
+func (c *Controller) Flush(now time.Duration) *Output {
+	c.output.Datagrams, c.output.Requests = c.output.Datagrams[:0], c.output.Requests[:0]
+	if !c.sensor.isAttached {
+		return &c.output
+	}
+	c.advanceCommand(now)
+	c.isolateIfFaulted(now)
+	if now >= c.storage.saveAt {
+		c.saveState(now)
+	}
+	// Peer evidence is on the critical path of a restoration, and a report of a
+	// loss of voltage is not. A finished move is, and no evidence is due then.
+	c.sendPeerReports(now)
+	c.sendStatuses(now)
+	return &c.output
+}
+
+// NextDeadline returns when Flush must next be called, or Never. It is valid after a Flush.
+func (c *Controller) NextDeadline() time.Duration {
+	if !c.sensor.isAttached {
+		return Never
+	}
+	return min(c.getUplinkDeadline(), c.isolation.deadline, c.actuator.getDeadline(), c.storage.saveAt)
+}
+
+func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.Downlink) {
+	if m.WitnessTerm == 0 {
+		if m.Poll {
+			c.queueRecoveryReply(now, replica, m)
+		}
+		return
+	}
+	if m.WitnessTerm < c.durable.witnessTerm {
+		c.counters.add(downlinksOfOldTerm)
+		return
+	}
+	c.observeWitness(now, m)
+	if c.echo.observeStamp(now, m.Clock, m.StampMs) {
+		c.uplink.followLeader(replica, m)
+	}
+	c.uplink.acknowledge(m.AcknowledgedReading)
+	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)
+	if m.Command != nil {
+		c.handleCommand(now, m.Command)
+	}
+	if m.Poll || m.Command != nil || isNewGrant {
+		c.uplink.replyTo |= 1 << replica
+	}
+}
+
+func (c *Controller) transmit(now time.Duration, datagram fieldlink.Datagram) {
+	const ipAndUDPHeaderBytes = 28
+	bits := float64(8 * (len(datagram.Data) + ipAndUDPHeaderBytes))
+	c.linkIdleAt = max(c.linkIdleAt, now) + time.Duration(bits/c.pacing.RadioKbitS*float64(time.Millisecond))
+	c.output.Datagrams = append(c.output.Datagrams, datagram)
+}
+
+// drawDelay returns a uniform duration from low to high.
+func (c *Controller) drawDelay(low, high time.Duration) time.Duration {
+	if high <= low {
+		return low
+	}
+	return low + time.Duration(c.random.Uint64()%uint64(high-low))
+}

@@ -1,0 +1,197 @@
+package controller
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+const (
+	// authorityWindow is how long after a loss of voltage a grant may act on it.
+	authorityWindow = time.Minute
+	// maxSensingSkew bounds how far apart two switches sense one loss of voltage.
+	maxSensingSkew    = 250 * time.Millisecond
+	grantOpenLifetime = time.Second
+)
+
+// isolation locates a fault in an adjacent segment from the evidence of that
+// segment's boundary controllers.
+//
+// A peer's report is evidence only if it echoes a reading that this controller
+// sent after the segment last became live. It was then sampled after that
+// moment, so the loss of voltage that it shows is the present one, and a
+// delayed or replayed report of an earlier outage cannot pass. Peers exchange
+// readings once the segment is live, so the proof costs no round trip at a fault.
+type isolation struct {
+	// deadline is when the next peer report is due.
+	deadline time.Duration
+	sides    [2]segmentView
+}
+
+// segmentView is what the controller knows about the segment on one side.
+type segmentView struct {
+	segment    uint32 // 0 without a grant
+	mayIsolate bool
+	// liveReading is the first reading of this boot and grant that is not older
+	// than the segment's latest energization.
+	liveReading uint64
+	hasActed    bool
+	peers       []peer
+}
+
+// peer is another boundary controller of a segment.
+type peer struct {
+	address fieldlink.Address
+	// boot and reading are the peer's newest, which reports to it echo.
+	boot    uint32
+	reading uint64
+	// isEchoing is set once the peer has echoed liveReading or a later one.
+	isEchoing bool
+	evidence  *evidence
+	schedule  peerSchedule
+}
+
+// evidence is a peer's view of the segment's loss of voltage.
+type evidence struct {
+	isIn, isOut bool
+	// lostBy is the latest local time at which the peer can have lost voltage.
+	lostBy time.Duration
+}
+
+// acceptGrant reports whether the grant replaced the stored one.
+func (c *Controller) acceptGrant(now time.Duration, grant *fieldpb.Grant) bool {
+	if grant.Version <= c.durable.grant.GetVersion() {
+		return false
+	}
+	if err := c.endpoint.SetPeers(grant); err != nil {
+		c.counters.add(grantsRejected)
+		c.logger.Warn("grant rejected", "version", grant.Version, "error", err)
+		return false
+	}
+	c.durable.grant = grant
+	c.storage.saveAt = now
+	c.resetIsolation(now)
+	return true
+}
+
+// resetIsolation builds both views from the stored grant.
+func (c *Controller) resetIsolation(now time.Duration) {
+	for side, granted := range []*fieldpb.GrantSide{c.durable.grant.GetFrom(), c.durable.grant.GetTo()} {
+		view := segmentView{segment: granted.GetSegment(), mayIsolate: granted.GetIsolate()}
+		for _, p := range granted.GetPeers() {
+			view.peers = append(view.peers, peer{address: fieldlink.Address(p.GetAddress())})
+		}
+		c.isolation.sides[side] = view
+		c.forgetOutage(side)
+		c.schedulePeerReports(now, side)
+	}
+}
+
+func (c *Controller) forgetOutage(side int) {
+	view := &c.isolation.sides[side]
+	view.liveReading, view.hasActed = c.sensor.Number, false
+	for i := range view.peers {
+		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
+	}
+}
+
+// observeVoltage starts the peer exchange of each side whose voltage changed.
+func (c *Controller) observeVoltage(now time.Duration, previous *switchio.Reading) {
+	for side, terminal := range c.sensor.Terminals {
+		before := previous.Terminals[side]
+		if terminal.Live == before.Live && terminal.LossNumber == before.LossNumber {
+			continue
+		}
+		if terminal.Live || !before.Live {
+			c.forgetOutage(side)
+		}
+		c.schedulePeerReports(now, side)
+	}
+}
+
+func (c *Controller) handlePeerReport(now time.Duration, from fieldlink.Address, report *fieldpb.PeerReport) {
+	for side := range c.isolation.sides {
+		view := &c.isolation.sides[side]
+		for i := range view.peers {
+			if view.segment == report.Segment && view.peers[i].address == from {
+				c.observePeer(now, side, &view.peers[i], report)
+			}
+		}
+	}
+}
+
+func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *fieldpb.PeerReport) {
+	// A reading that the peer sent while live is not echoed from a dead side: if
+	// this switch has yet to sense the return of voltage, the echo would vouch
+	// for evidence of the previous outage.
+	if (report.Dead || c.sensor.Terminals[side].Live) && (report.Boot != p.boot || report.Reading > p.reading) {
+		p.boot, p.reading = report.Boot, report.Reading
+	}
+	isFresh := report.EchoBoot == c.boot && report.EchoReading >= c.isolation.sides[side].liveReading
+	p.isEchoing = p.isEchoing || isFresh
+	switch {
+	case !report.Dead:
+	case !isFresh:
+		c.counters.add(peerReportsStale)
+	default:
+		deadFor := time.Duration(min(report.DeadMs, toMilliseconds(2*authorityWindow))) * time.Millisecond
+		p.evidence = &evidence{isIn: report.PassageIn, isOut: report.PassageOut, lostBy: now - deadFor + computeDrift(deadFor)}
+		if !report.ReplyRequested {
+			p.schedule.copiesLeft = 0
+		}
+	}
+	if report.ReplyRequested {
+		c.schedulePeerReply(now, p)
+	}
+}
+
+// hasAuthority reports whether the grant lets the controller open for the
+// side's present loss of voltage. Any command or move since the loss ends it.
+func (c *Controller) hasAuthority(now time.Duration, side int) bool {
+	view, s := &c.isolation.sides[side], &c.sensor
+	terminal := s.Terminals[side]
+	return view.mayIsolate && !view.hasActed && s.Closed && s.isDead() &&
+		terminal.LossNumber > max(c.durable.commandReading, s.MoveNumber) &&
+		now-terminal.LossTime <= authorityWindow
+}
+
+func (c *Controller) hasEvidence(side int, p *peer) bool {
+	return p.evidence != nil && p.evidence.lostBy >= c.sensor.Terminals[side].LossTime-maxSensingSkew
+}
+
+// sumEvidence combines this switch's passage with that of the peers heard so far.
+func (c *Controller) sumEvidence(side int) (isIn, isOut, isComplete bool) {
+	isIn, isOut = c.sensor.getPassage(side)
+	isComplete = true
+	peers := c.isolation.sides[side].peers
+	for i := range peers {
+		if p := &peers[i]; c.hasEvidence(side, p) {
+			isIn, isOut = isIn || p.evidence.isIn, isOut || p.evidence.isOut
+		} else {
+			isComplete = false
+		}
+	}
+	return isIn, isOut, isComplete
+}
+
+// isolateIfFaulted opens the switch once fault current is known to have entered
+// an adjacent segment and left it through no boundary switch.
+func (c *Controller) isolateIfFaulted(now time.Duration) {
+	if !c.sensor.isDead() || c.sensor.Local || c.sensor.Moving || c.actuator.isBusy() {
+		return
+	}
+	for side := range c.isolation.sides {
+		if !c.hasAuthority(now, side) {
+			continue
+		}
+		if isIn, isOut, isComplete := c.sumEvidence(side); isIn && !isOut && isComplete {
+			c.isolation.sides[side].hasActed = true
+			c.counters.add(grantOpens)
+			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)
+			c.actuate(&switchio.Request{OnlyIfDead: true, Deadline: now + grantOpenLifetime, Cause: switchio.CauseGrant})
+			return
+		}
+	}
+}

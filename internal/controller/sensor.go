@@ -1,0 +1,90 @@
+package controller
+
+import (
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// The indexes of switchio.Reading.Terminals.
+const (
+	fromSide = 0
+	toSide   = 1
+)
+
+// sensor is the latest reading and its interpretation.
+type sensor struct {
+	switchio.Reading
+	isAttached bool
+	// wasConducting tells for each side whether the contacts were closed when
+	// it lost voltage. If not, passage latched at that loss is a false flag.
+	wasConducting [2]bool
+}
+
+func (s *sensor) update(reading switchio.Reading) {
+	for side, terminal := range reading.Terminals {
+		if s.isAttached && terminal.LossNumber == s.Terminals[side].LossNumber {
+			continue
+		}
+		switch {
+		case reading.MoveNumber < terminal.LossNumber:
+			s.wasConducting[side] = reading.Closed
+		case reading.MoveNumber == terminal.LossNumber:
+			s.wasConducting[side] = reading.Cause == switchio.CauseProtection
+		default:
+			// The loss and a later move both precede this boot. Closed contacts
+			// lose voltage on both sides in one reading.
+			s.wasConducting[side] = !reading.Closed || reading.Terminals[1-side].LossNumber == terminal.LossNumber
+		}
+	}
+	s.Reading, s.isAttached = reading, true
+}
+
+// getPassage reports whether fault current entered or left the segment on that
+// side through this switch, at the side's present loss of voltage.
+func (s *sensor) getPassage(side int) (isIn, isOut bool) {
+	terminal := s.Terminals[side]
+	if terminal.Live || terminal.LossNumber == 0 || !s.wasConducting[side] {
+		return false, false
+	}
+	isTrip := s.Cause == switchio.CauseProtection && s.MoveNumber == terminal.LossNumber
+	if isTrip && s.Terminals[1-side].LossNumber != terminal.LossNumber {
+		return true, false // a trip is evidence even if the indicator missed
+	}
+	if s.Passage == switchio.NoPassage || s.PassageNumber != terminal.LossNumber {
+		return false, false
+	}
+	isIn = (s.Passage == switchio.Forward) == (side == toSide)
+	return isIn, !isIn
+}
+
+func (s *sensor) hasPassage() bool {
+	fromIn, fromOut := s.getPassage(fromSide)
+	toIn, toOut := s.getPassage(toSide)
+	return fromIn || fromOut || toIn || toOut
+}
+
+func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Terminals[toSide].Live }
+
+// getFlags returns the status flags that the reading alone determines.
+func (s *sensor) getFlags() uint32 {
+	fromIn, fromOut := s.getPassage(fromSide)
+	toIn, toOut := s.getPassage(toSide)
+	return selectFlag(s.Closed, fieldpb.Flag_FLAG_CLOSED) |
+		selectFlag(s.Terminals[fromSide].Live, fieldpb.Flag_FLAG_FROM_LIVE) |
+		selectFlag(s.Terminals[toSide].Live, fieldpb.Flag_FLAG_TO_LIVE) |
+		selectFlag(s.Moving, fieldpb.Flag_FLAG_MOVING) |
+		selectFlag(s.Local, fieldpb.Flag_FLAG_LOCAL) |
+		selectFlag(fromIn, fieldpb.Flag_FLAG_FROM_IN) |
+		selectFlag(fromOut, fieldpb.Flag_FLAG_FROM_OUT) |
+		selectFlag(toIn, fieldpb.Flag_FLAG_TO_IN) |
+		selectFlag(toOut, fieldpb.Flag_FLAG_TO_OUT) |
+		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
+		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
+}
+
+func selectFlag(isSet bool, flag fieldpb.Flag) uint32 {
+	if isSet {
+		return uint32(flag)
+	}
+	return 0
+}

@@ -1,0 +1,142 @@
+package controller
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+)
+
+// Store holds a controller's one durable record.
+type Store interface {
+	// Load returns the record, or nil if there is none.
+	Load() ([]byte, error)
+	// Save replaces the record, and returns once it is durable. It may retain record.
+	Save(record []byte) error
+}
+
+// The record is stateMagic, a version byte, five big-endian 64-bit fields (the
+// address, then those of durableState), the encoded grant, and a CRC-32 of all that.
+const (
+	stateMagic       = "FMCS"
+	stateVersion     = 1
+	stateHeaderBytes = len(stateMagic) + 1 + 5*8
+
+	// lazySaveDelay bounds how long a witness or a failed write stays unsaved.
+	lazySaveDelay = 30 * time.Second
+)
+
+var errCorruptState = errors.New("state record is truncated or fails its checksum")
+
+// durableState outlives a boot. Losing it is safe, since commands are tied to
+// one boot and the supervisor reissues grants.
+type durableState struct {
+	epoch uint64
+	// commandReading is the switch's reading number when that epoch was accepted.
+	commandReading uint64
+	witnessTerm    uint64
+	witnessIndex   uint64
+	grant          *fieldpb.Grant
+}
+
+type storage struct {
+	// saveAt is when unsaved state is written, or Never if there is none.
+	saveAt  time.Duration
+	store   Store
+	address fieldlink.Address
+}
+
+func encodeState(address fieldlink.Address, state *durableState) ([]byte, error) {
+	grant, err := state.grant.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	record := append(make([]byte, 0, stateHeaderBytes+len(grant)+crc32.Size), stateMagic...)
+	record = append(record, stateVersion)
+	for _, field := range []uint64{uint64(address), state.epoch, state.commandReading, state.witnessTerm, state.witnessIndex} {
+		record = binary.BigEndian.AppendUint64(record, field)
+	}
+	record = append(record, grant...)
+	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record)), nil
+}
+
+func decodeState(address fieldlink.Address, record []byte) (durableState, error) {
+	end := len(record) - crc32.Size
+	if end <= len(stateMagic) || string(record[:len(stateMagic)]) != stateMagic ||
+		crc32.ChecksumIEEE(record[:end]) != binary.BigEndian.Uint32(record[end:]) {
+		return durableState{}, errCorruptState
+	}
+	if version := record[len(stateMagic)]; version != stateVersion {
+		return durableState{}, fmt.Errorf("state record has format version %d; this build reads version %d", version, stateVersion)
+	}
+	if end < stateHeaderBytes {
+		return durableState{}, errCorruptState
+	}
+	getField := func(i int) uint64 { return binary.BigEndian.Uint64(record[len(stateMagic)+1+8*i:]) }
+	if owner := fieldlink.Address(getField(0)); owner != address {
+		return durableState{}, fmt.Errorf("state record belongs to %v", owner)
+	}
+	state := durableState{getField(1), getField(2), getField(3), getField(4), &fieldpb.Grant{}}
+	if err := state.grant.UnmarshalVT(record[stateHeaderBytes:end]); err != nil {
+		return durableState{}, errCorruptState
+	}
+	return state, nil
+}
+
+// loadState treats a corrupt record as an empty disk, and refuses an unreadable
+// one, one of another format version and one of another controller.
+func (c *Controller) loadState() error {
+	record, err := c.storage.store.Load()
+	if err != nil || record == nil {
+		return err
+	}
+	c.durable, err = decodeState(c.storage.address, record)
+	if errors.Is(err, errCorruptState) {
+		c.counters.add(corruptRecords)
+		c.logger.Warn("starting with empty state", "error", err)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.endpoint.SetPeers(c.durable.grant); err != nil {
+		c.logger.Warn("stored grant discarded", "error", err)
+		c.durable.grant = nil
+	}
+	return nil
+}
+
+// saveState reports whether the state is now durable.
+func (c *Controller) saveState(now time.Duration) bool {
+	record, err := encodeState(c.storage.address, &c.durable)
+	if err == nil {
+		err = c.storage.store.Save(record)
+	}
+	if err != nil {
+		c.counters.add(failedWrites)
+		c.logger.Warn("state not saved", "error", err)
+		c.storage.saveAt = now + lazySaveDelay
+		return false
+	}
+	c.storage.saveAt = Never
+	return true
+}
+
+// observeWitness records the leader's committed position. A poll makes it
+// durable before the reply, since a tag's confirmation may rest on that reply.
+func (c *Controller) observeWitness(now time.Duration, m *fieldpb.Downlink) {
+	d := &c.durable
+	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex {
+		d.witnessTerm, d.witnessIndex = m.WitnessTerm, m.WitnessIndex
+		if c.storage.saveAt == Never {
+			c.storage.saveAt = now + c.drawDelay(lazySaveDelay/2, lazySaveDelay)
+		}
+	}
+	if m.Poll && c.storage.saveAt != Never {
+		c.storage.saveAt = now
+	}
+}

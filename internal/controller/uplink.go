@@ -1,0 +1,284 @@
+package controller
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+const (
+	// After this many unanswered statuses, the leader's list of reachable
+	// replicas is presumed out of date and every replica gets a turn.
+	unansweredBeforeAllReplicas = 4
+	// After this many, the supervisor or the collector is down, and heartbeat
+	// retries drop to one a period so that they do not fill the collector.
+	unansweredBeforeRestraint = 9
+	maxRoundTripScale         = 10
+	minHeartbeat              = 100 * time.Millisecond
+)
+
+// uplink schedules the statuses that go to the replicas.
+type uplink struct {
+	leader     int
+	cursor     int // the replica that got the last scheduled status
+	reachable  uint32
+	roundTrip  time.Duration
+	unanswered int // statuses sent since the last acknowledgement
+
+	heartbeatAt      time.Duration
+	heartbeatRetryAt time.Duration
+	heartbeatRetries int // sent in this period
+
+	eventReading uint64 // the reading of the newest unacknowledged event, or 0
+	sagReading   uint64
+	eventAt      time.Duration
+	copiesLeft   int
+	retryWait    time.Duration
+
+	replyTo    uint32 // bit i: replica i is owed a reply
+	replyAfter time.Duration
+	// recoveryPolls holds the stamp of each recovering replica that is owed a reply.
+	recoveryPolls map[int]clockEcho
+	// sampleAfter keeps status timestamps strictly increasing.
+	sampleAfter time.Duration
+}
+
+func (c *Controller) startUplink(now time.Duration) {
+	first := int(c.random.Uint64() % uint64(c.replicaCount))
+	c.uplink = uplink{
+		leader:           first,
+		cursor:           first,
+		heartbeatAt:      now + c.pacing.BootJitter + c.drawDelay(0, c.getHeartbeat()),
+		heartbeatRetryAt: now + c.drawDelay(0, c.pacing.BootJitter),
+		eventAt:          Never,
+		sampleAfter:      now + time.Millisecond,
+	}
+}
+
+func (c *Controller) getHeartbeat() time.Duration {
+	if ms := c.durable.grant.GetHeartbeatMs(); ms != 0 {
+		return max(time.Duration(ms)*time.Millisecond, minHeartbeat)
+	}
+	return c.pacing.Heartbeat
+}
+
+func (c *Controller) scaleByRoundTrip(d time.Duration) time.Duration {
+	scale := float64(c.uplink.roundTrip) / float64(c.pacing.RoundTrip)
+	return time.Duration(float64(d) * min(max(scale, 1), maxRoundTripScale))
+}
+
+// followLeader takes the routing hints of the leader's newest Downlink.
+func (u *uplink) followLeader(replica int, m *fieldpb.Downlink) {
+	u.leader, u.reachable = replica, m.ReachableReplicas
+	if m.RoundTripMs != 0 {
+		u.roundTrip = time.Duration(m.RoundTripMs) * time.Millisecond
+	}
+	if m.AcknowledgedReading != 0 {
+		u.unanswered, u.heartbeatRetryAt = 0, Never
+	}
+}
+
+func (u *uplink) acknowledge(reading uint64) {
+	if reading >= u.sagReading {
+		u.sagReading = 0
+	}
+	if reading >= u.eventReading {
+		u.eventReading, u.eventAt, u.copiesLeft = 0, Never, 0
+	}
+}
+
+// reportChange schedules the report of the difference from the previous reading.
+func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading) {
+	s, p := &c.sensor, &c.pacing
+	var hasLost, hasReturned bool
+	for side, terminal := range s.Terminals {
+		hasLost = hasLost || terminal.LossNumber != previous.Terminals[side].LossNumber
+		hasReturned = hasReturned || terminal.Live && !previous.Terminals[side].Live
+	}
+	hasSagged := s.SagCount != previous.SagCount
+	if hasSagged {
+		c.uplink.sagReading = s.Number
+	}
+	hasOutcome := s.Outcome != switchio.OutcomeMoving && (s.RequestID != previous.RequestID || s.Outcome != previous.Outcome)
+	switch {
+	case s.Closed != previous.Closed || hasOutcome:
+		c.reportEvent(now, p.UrgentCopies)
+	case hasLost && (!s.Closed || s.hasPassage()):
+		c.reportEvent(now, p.EvidenceCopies)
+	case hasLost || s.Local != previous.Local:
+		c.reportEvent(now+c.drawDelay(0, p.LossJitter), 1)
+	case hasReturned:
+		c.reportEvent(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter), 1)
+	case hasSagged || s.PassageNumber != previous.PassageNumber:
+		c.reportEvent(Never, 0) // the next heartbeat carries it
+	}
+}
+
+// reportEvent merges an event with any unacknowledged one: the earlier time and
+// the larger number of copies apply.
+func (c *Controller) reportEvent(at time.Duration, copies int) {
+	u := &c.uplink
+	c.counters.add(reports)
+	u.eventReading = c.sensor.Number
+	if copies == 0 {
+		return
+	}
+	u.eventAt, u.copiesLeft = min(u.eventAt, at), max(u.copiesLeft, copies)
+	u.retryWait = c.scaleByRoundTrip(c.pacing.Retry)
+}
+
+// queueRecoveryReply answers a recovering replica. The reply echoes that
+// replica's own stamp, which proves it fresh, and nothing else changes.
+func (c *Controller) queueRecoveryReply(now time.Duration, replica int, m *fieldpb.Downlink) {
+	if c.uplink.recoveryPolls == nil {
+		c.uplink.recoveryPolls = map[int]clockEcho{}
+	}
+	var echo clockEcho
+	echo.observeStamp(now, m.Clock, m.StampMs)
+	c.uplink.recoveryPolls[replica] = echo
+	c.uplink.replyTo |= 1 << replica
+}
+
+func (c *Controller) getUplinkDeadline() time.Duration {
+	u := &c.uplink
+	deadline := min(u.heartbeatAt, u.heartbeatRetryAt, u.eventAt)
+	if u.replyTo != 0 {
+		deadline = min(deadline, u.replyAfter)
+	}
+	return max(deadline, u.sampleAfter)
+}
+
+// sendStatuses samples one status and sends it to every replica that is due one.
+func (c *Controller) sendStatuses(now time.Duration) {
+	u := &c.uplink
+	if now < c.getUplinkDeadline() {
+		return
+	}
+	var replyTo, scheduledTo uint32
+	if u.replyTo != 0 && now >= u.replyAfter {
+		replyTo, u.replyTo, u.replyAfter = u.replyTo, 0, now+c.pacing.ReplyGap
+	}
+	isEvent, isHeartbeat := c.advanceEventTimer(now), c.advanceHeartbeatTimers(now)
+	if isEvent || isHeartbeat {
+		scheduledTo = 1 << c.chooseReplica()
+	}
+	u.sampleAfter = now - (now-c.bootTime)%time.Millisecond + time.Millisecond
+	for targets := replyTo | scheduledTo; targets != 0; targets &= targets - 1 {
+		replica := bits.TrailingZeros32(targets)
+		echo, isRecovery := u.recoveryPolls[replica]
+		if isRecovery {
+			delete(u.recoveryPolls, replica)
+		} else {
+			echo = c.echo
+		}
+		status := c.sampleStatus(now, &echo)
+		status.Flags |= selectFlag(scheduledTo&(1<<replica) == 0, fieldpb.Flag_FLAG_REPLY)
+		c.transmit(now, c.endpoint.SealStatus(fieldlink.ReplicaAddress(replica), status))
+		c.counters.add(statusesSent)
+	}
+}
+
+// advanceEventTimer reports whether a copy or a retry of the event is due.
+func (c *Controller) advanceEventTimer(now time.Duration) bool {
+	u := &c.uplink
+	if now < u.eventAt {
+		return false
+	}
+	if u.copiesLeft == 0 {
+		c.counters.add(eventRetries)
+	} else {
+		u.copiesLeft--
+	}
+	switch {
+	case u.copiesLeft > 0:
+		u.eventAt = now + c.pacing.CopyGap
+	case u.retryWait < c.getHeartbeat():
+		u.eventAt = now + c.drawDelay(u.retryWait, u.retryWait*5/4)
+		u.retryWait = time.Duration(float64(u.retryWait) * c.pacing.RetryBackoff)
+	default:
+		u.eventAt = Never
+	}
+	return true
+}
+
+// advanceHeartbeatTimers reports whether a heartbeat or its retry is due.
+func (c *Controller) advanceHeartbeatTimers(now time.Duration) bool {
+	u := &c.uplink
+	switch {
+	case now >= u.heartbeatAt:
+		// Whole periods are skipped after a pause, which keeps the random phase.
+		period := c.getHeartbeat()
+		u.heartbeatAt += ((now-u.heartbeatAt)/period + 1) * period
+		u.heartbeatRetries = 0
+	case now >= u.heartbeatRetryAt:
+		u.heartbeatRetries++
+		c.counters.add(heartbeatRetries)
+	default:
+		return false
+	}
+	limit := c.pacing.HeartbeatRetries
+	if u.unanswered >= unansweredBeforeRestraint {
+		limit = min(limit, 1)
+	}
+	u.heartbeatRetryAt = Never
+	if u.heartbeatRetries < limit {
+		u.heartbeatRetryAt = now + c.scaleByRoundTrip(c.pacing.HeartbeatTimeout)
+	}
+	return true
+}
+
+// chooseReplica returns the leader first, and then the others in turn. Each
+// relays what it gets, so a failover needs no redirect.
+func (c *Controller) chooseReplica() int {
+	u := &c.uplink
+	u.unanswered++
+	if u.unanswered == 1 {
+		u.cursor = u.leader
+		return u.cursor
+	}
+	eligible := u.reachable | 1<<u.leader
+	if u.reachable == 0 || u.unanswered > unansweredBeforeAllReplicas {
+		eligible = math.MaxUint32
+	}
+	for {
+		u.cursor = (u.cursor + 1) % c.replicaCount
+		if eligible&(1<<u.cursor) != 0 {
+			return u.cursor
+		}
+	}
+}
+
+func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) *fieldpb.Status {
+	s := &c.sensor
+	echoMs := echo.getBoundMs(now)
+	status := &fieldpb.Status{
+		Boot:    c.boot,
+		TimeMs:  toMilliseconds(now - c.bootTime),
+		Reading: s.Number,
+		Flags: s.getFlags() |
+			selectFlag(c.actuator.isBusy(), fieldpb.Flag_FLAG_MOVING) |
+			selectFlag(c.uplink.eventReading != 0, fieldpb.Flag_FLAG_EVENT) |
+			selectFlag(c.uplink.sagReading != 0, fieldpb.Flag_FLAG_SAG),
+		Clock:          echo.clock,
+		EchoMs:         echoMs,
+		ContactMs:      uint32(min(echoMs-echo.newestMs, math.MaxUint32)),
+		Epoch:          c.durable.epoch,
+		Result:         c.actuator.result,
+		WitnessTerm:    c.durable.witnessTerm,
+		WitnessIndex:   c.durable.witnessIndex,
+		GrantVersion:   c.durable.grant.GetVersion(),
+		CurrentA:       uint32(max(s.CurrentA, 0) + 0.5),
+		LineTestFailed: c.actuator.result == fieldpb.Result_RESULT_UNKNOWN && s.Outcome == switchio.OutcomeLineTestFailed,
+	}
+	if from := s.Terminals[fromSide]; !from.Live {
+		status.FromLoss, status.FromDeadMs = from.LossNumber, toMilliseconds(now-from.LossTime)
+	}
+	if to := s.Terminals[toSide]; !to.Live {
+		status.ToLoss, status.ToDeadMs = to.LossNumber, toMilliseconds(now-to.LossTime)
+	}
+	return status
+}

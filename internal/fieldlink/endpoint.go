@@ -1,0 +1,160 @@
+package fieldlink
+
+import (
+	"errors"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+)
+
+// ReplicaEndpoint seals and opens a replica's datagrams. It is not safe for concurrent use.
+type ReplicaEndpoint struct {
+	self Address
+	keys *Keyring
+	// links holds each controller's key in the newest generation that it has
+	// used. Unauthenticated datagrams add no entry.
+	links map[Address]*linkKey
+}
+
+// NewReplicaEndpoint returns the endpoint of the replica at self.
+func NewReplicaEndpoint(self Address, keys *Keyring) *ReplicaEndpoint {
+	return &ReplicaEndpoint{self: self, keys: keys, links: map[Address]*linkKey{}}
+}
+
+// SetKeys replaces the keyring after a rotation or a revocation. Grants issued
+// earlier hold the old peer keys until they are reissued.
+func (e *ReplicaEndpoint) SetKeys(keys *Keyring) {
+	e.keys = keys
+	clear(e.links)
+}
+
+// Open authenticates a datagram from a controller. The payload, an encoded
+// fieldpb.Status, aliases data.
+func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err error) {
+	h, payload, err := splitDatagram(data)
+	if err != nil {
+		return 0, nil, err
+	}
+	if h.to != e.self || h.from.IsReplica() {
+		return 0, nil, ErrMisaddressed
+	}
+	cached := e.links[h.from]
+	key := cached
+	if key == nil || key.generation != h.generation {
+		if !e.keys.isValid(h.from, h.generation) {
+			return 0, nil, ErrUnknownKey
+		}
+		key = e.deriveLinkKey(h.from, h.generation)
+	}
+	if !key.verifyTag(data) {
+		return 0, nil, ErrForged
+	}
+	if cached == nil || key.generation > cached.generation {
+		e.links[h.from] = key
+	}
+	return h.from, payload, nil
+}
+
+// Seal returns the datagram for a controller. For a revoked controller Data is
+// nil, which every receiver and gateway drops as malformed.
+func (e *ReplicaEndpoint) Seal(to Address, m *fieldpb.Downlink) Datagram {
+	key := e.links[to]
+	if key == nil {
+		generation := e.keys.findOldestGeneration(to, to)
+		if generation == 0 {
+			return Datagram{To: to}
+		}
+		key = e.deriveLinkKey(to, generation)
+		e.links[to] = key
+	}
+	return key.seal(e.self, to, m)
+}
+
+func (e *ReplicaEndpoint) deriveLinkKey(controller Address, generation uint32) *linkKey {
+	return GenerationKey{generation, e.keys.deriveControllerSecret(controller, generation)}.deriveUplinkKey()
+}
+
+// ControllerEndpoint seals and opens a controller's datagrams. It is not safe for concurrent use.
+type ControllerEndpoint struct {
+	self    Address
+	key     ControllerKey
+	uplinks []*linkKey // parallel to key
+	peers   map[Address]*linkKey
+}
+
+// NewControllerEndpoint returns the endpoint of the controller at self, with no peers.
+func NewControllerEndpoint(self Address, key ControllerKey) (*ControllerEndpoint, error) {
+	if len(key) == 0 {
+		return nil, errors.New("controller key is empty")
+	}
+	e := &ControllerEndpoint{self: self, key: key}
+	for _, generation := range key {
+		e.uplinks = append(e.uplinks, generation.deriveUplinkKey())
+	}
+	return e, nil
+}
+
+// SetPeers replaces the peer links with those of a grant. A peer with an empty
+// wrapped key, which is a revoked one, gets no link. On an error nothing changes.
+func (e *ControllerEndpoint) SetPeers(grant *fieldpb.Grant) error {
+	peers := map[Address]*linkKey{}
+	for _, side := range []*fieldpb.GrantSide{grant.GetFrom(), grant.GetTo()} {
+		for _, peer := range side.GetPeers() {
+			if len(peer.GetWrappedKey()) == 0 {
+				continue
+			}
+			key, err := e.key.unwrapPeerKey(Address(peer.Address), peer.WrappedKey)
+			if err != nil {
+				return err
+			}
+			peers[Address(peer.Address)] = key
+		}
+	}
+	e.peers = peers
+	return nil
+}
+
+// Open authenticates a datagram. The payload aliases data. It is an encoded
+// fieldpb.Downlink if the sender is a replica, and otherwise a fieldpb.PeerReport.
+func (e *ControllerEndpoint) Open(data []byte) (from Address, payload []byte, err error) {
+	h, payload, err := splitDatagram(data)
+	if err != nil {
+		return 0, nil, err
+	}
+	if h.to != e.self {
+		return 0, nil, ErrMisaddressed
+	}
+	key := e.findKey(h)
+	if key == nil || key.generation != h.generation {
+		return 0, nil, ErrUnknownKey
+	}
+	if !key.verifyTag(data) {
+		return 0, nil, ErrForged
+	}
+	return h.from, payload, nil
+}
+
+func (e *ControllerEndpoint) findKey(h header) *linkKey {
+	if !h.from.IsReplica() {
+		return e.peers[h.from]
+	}
+	for _, key := range e.uplinks {
+		if key.generation == h.generation {
+			return key
+		}
+	}
+	return nil
+}
+
+// SealStatus returns the datagram for a replica.
+func (e *ControllerEndpoint) SealStatus(to Address, m *fieldpb.Status) Datagram {
+	return e.uplinks[len(e.uplinks)-1].seal(e.self, to, m)
+}
+
+// SealPeerReport returns the datagram for a peer, or false if there is no link to it.
+func (e *ControllerEndpoint) SealPeerReport(to Address, m *fieldpb.PeerReport) (Datagram, bool) {
+	key := e.peers[to]
+	if key == nil {
+		return Datagram{}, false
+	}
+	return key.seal(e.self, to, m), true
+}
