@@ -1,0 +1,164 @@
+// Package limits decides whether a switching state keeps every feeder, source,
+// line and switch within its rating and every supplied bus above the minimum
+// voltage. The planner and the admission check share it.
+//
+// The check covers the given state and every state with more switches open: it
+// takes no help from generation, nor from negative load or line charging that an
+// open could remove. A quantity that breaks its limit in the normal state is held
+// to its normal-state value instead, cold load aside.
+package limits
+
+import (
+	"math"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// State gives switch positions and load levels.
+type State interface {
+	IsClosed(grid.SwitchIndex) bool
+	// LoadScale multiplies the segment's nominal load: the forecast peak, times
+	// cold load, times any measured factor.
+	LoadScale(grid.SegmentIndex) float64
+	// WarmScale is LoadScale without cold load.
+	WarmScale(grid.SegmentIndex) float64
+}
+
+// Demand bounds the power that feeders draw from their source, in kW and kvar.
+type Demand struct {
+	KW, KVAR, ReverseKW, ReverseKVAR float64
+}
+
+// Add adds other to d.
+func (d *Demand) Add(other *Demand) {
+	d.KW += other.KW
+	d.KVAR += other.KVAR
+	d.ReverseKW += other.ReverseKW
+	d.ReverseKVAR += other.ReverseKVAR
+}
+
+// Assessment is the result of one load flow.
+type Assessment struct {
+	// Violation is the first broken limit. Its Kind is 0 if there is none.
+	Violation Violation
+	// Margin is the smallest unused fraction of a rating or of the permitted voltage drop.
+	Margin float64
+	// Demand is that of the feeder. Only AssessFeeder sets it.
+	Demand Demand
+	// BusCount is the size of the load flow.
+	BusCount int
+}
+
+// Checker checks states of one model. Its cost is proportional to the buses of
+// one source. It is not safe for concurrent use.
+type Checker struct {
+	model      *grid.Model
+	flow       flow
+	variants   [variantCount]variant
+	normalFlow flow
+	normal     map[grid.SourceIndex]*normalExcesses
+	excesses   []measurement
+}
+
+// NewChecker returns a Checker for model.
+func NewChecker(model *grid.Model) *Checker {
+	return &Checker{model: model, normal: map[grid.SourceIndex]*normalExcesses{}}
+}
+
+// Check returns the first limit that s breaks among those that feeder's load
+// affects, or nil. These are the limits of the feeder as now switched, of its
+// source, and, if the source has an impedance, of the source's other feeders.
+// peakScale is the forecast scale at which the normal state is evaluated.
+func (c *Checker) Check(s State, feeder grid.FeederIndex, peakScale float64) *Violation {
+	if violation := c.Assess(s, feeder, peakScale).Violation; violation.Kind != 0 {
+		result := violation
+		return &result
+	}
+	return nil
+}
+
+// Assess is Check with the margin.
+func (c *Checker) Assess(s State, feeder grid.FeederIndex, peakScale float64) Assessment {
+	source := c.model.Feeders[feeder].Source
+	if !c.IsCoupled(source) && isUnlimited(c.model.Sources[source].RatingKVA) {
+		return c.AssessFeeder(s, feeder, peakScale)
+	}
+	return c.assessScope(s, scope{source: source, feeder: grid.None}, feeder, peakScale)
+}
+
+// IsCoupled reports whether one feeder's load changes the voltage of the source's other feeders.
+func (c *Checker) IsCoupled(source grid.SourceIndex) bool { return hasImpedance(c.model, source) }
+
+// AssessFeeder checks one feeder of a source that is not coupled, without the
+// source's rating. With ComputeSourceKVA it lets a search reuse the results of
+// the feeders that it has not changed.
+func (c *Checker) AssessFeeder(s State, feeder grid.FeederIndex, peakScale float64) Assessment {
+	return c.assessScope(s, scope{source: c.model.Feeders[feeder].Source, feeder: feeder}, feeder, peakScale)
+}
+
+// ComputeSourceKVA returns the loading of a source that is not coupled, given
+// the sum of its feeders' demands.
+func (c *Checker) ComputeSourceKVA(s State, index grid.SourceIndex, feeders Demand) float64 {
+	source := &c.model.Sources[index]
+	bus, scale := &c.model.Buses[source.Bus], s.LoadScale(source.Segment)
+	kw, kvar := bus.KW*scale+source.NoLoadKW, bus.KVAR*scale
+	p, q := max(math.Abs(kw+feeders.KW), feeders.ReverseKW-kw), max(math.Abs(kvar+feeders.KVAR), feeders.ReverseKVAR-kvar)
+	return math.Sqrt(p*p + q*q)
+}
+
+// IsNormallyOverloaded reports whether the normal-state exception applies to the source's rating.
+func (c *Checker) IsNormallyOverloaded(source grid.SourceIndex, peakScale float64) bool {
+	_, isBroken := c.getNormalExcesses(source, peakScale).worstCase[element{SourceRating, int32(source)}]
+	return isBroken
+}
+
+func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64) Assessment {
+	f := &c.flow
+	f.buildTree(c.model, s, in)
+	result := Assessment{BusCount: len(f.nodes)}
+	for _, loop := range f.loops {
+		if loop.feeders[0] == feeder || loop.feeders[1] == feeder {
+			result.Violation = c.describe(measurement{element: element{Loop, int32(loop.index)}})
+			return result
+		}
+	}
+	if !f.solve(true) {
+		result.Violation = c.describe(measurement{element: element{Divergence, int32(feeder)}})
+		result.Demand.KW = math.Inf(1)
+		return result
+	}
+	affected := feeder
+	if c.IsCoupled(in.source) {
+		affected = grid.None
+	}
+	c.excesses, result.Margin = f.findExcesses(c.excesses[:0], affected)
+	if in.feeder == grid.None {
+		c.excesses = f.findSourceExcess(c.excesses)
+		result.Margin = min(result.Margin, 1-f.getSourceKVA()/f.source.RatingKVA)
+	} else if len(f.nodes) > 1 {
+		head := &f.nodes[1]
+		result.Demand = Demand{1000 * clampNegative(head.p), 1000 * clampNegative(head.q), 1000 * head.reverseP, 1000 * head.reverseQ}
+	}
+	for i := range c.variants {
+		c.variants[i].isSolved = false
+	}
+	for i := range c.excesses {
+		if m := &c.excesses[i]; !c.isExcused(s, in, m, peakScale) {
+			result.Violation = c.describe(*m)
+			break
+		}
+	}
+	return result
+}
+
+// findSourceExcess appends the source's loading if it is above the rating.
+func (f *flow) findSourceExcess(excesses []measurement) []measurement {
+	if m := f.measure(0, SourceRating); m.isWorse(m.value, m.limit) {
+		return append(excesses, m)
+	}
+	return excesses
+}
+
+func (c *Checker) describe(m measurement) Violation {
+	return Violation{m.kind, m.index, m.getID(c.model), m.value, m.limit, c.flow.nodes[m.node].segment}
+}

@@ -1,0 +1,193 @@
+package limits
+
+import (
+	"math"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+const (
+	// tolerance is the relative error that a comparison with a limit accepts.
+	tolerance = 1e-9
+	// convergence is the relative change of V² at which the sweeps stop.
+	convergence   = 1e-10
+	maxSweepCount = 200
+	// collapseVoltage2 is the V², in pu, below which a flow counts as divergent.
+	collapseVoltage2 = 0.1
+)
+
+// solve runs backward/forward sweeps of the branch flow (DistFlow) equations and
+// reports whether they converged. With worstCase, a subtree behind a switch
+// never offsets the load upstream of it, so the results bound those of every
+// state with more switches open. Without it they are the exact solution. The two
+// are equal unless negative load or line charging reverses the flow at a switch.
+func (f *flow) solve(worstCase bool) bool {
+	nodes := f.nodes
+	sourceVoltage := f.source.VoltagePU * f.source.KV
+	sourceVoltage2 := sourceVoltage * sourceVoltage
+	for i := range nodes {
+		nodes[i].voltage2, nodes[i].p, nodes[i].q = sourceVoltage2, nodes[i].ownP, nodes[i].ownQ
+	}
+	if worstCase {
+		f.boundReverseFlow(sourceVoltage2)
+	}
+	for range maxSweepCount {
+		for i := len(nodes) - 1; i >= 0; i-- {
+			n := &nodes[i]
+			seriesQ := n.q - n.shunt*n.voltage2
+			n.current2 = n.boundPower2(n.p, seriesQ) / n.voltage2
+			if i == 0 {
+				break
+			}
+			parent := &nodes[n.parent]
+			p, q := n.p+n.r*n.current2, seriesQ+n.x*n.current2-n.shunt*parent.voltage2
+			if worstCase && n.branch.kind == SwitchRating {
+				p, q = clampNegative(p), clampNegative(q)
+			}
+			parent.p += p
+			parent.q += q
+		}
+		converged := true
+		for i := range nodes {
+			n := &nodes[i]
+			voltage2 := sourceVoltage2
+			if i > 0 {
+				voltage2 = nodes[n.parent].voltage2
+			}
+			voltage2 -= 2*(n.r*n.p+n.x*(n.q-n.shunt*n.voltage2)) + (n.r*n.r+n.x*n.x)*n.current2
+			if !(voltage2 > collapseVoltage2*sourceVoltage2) {
+				return false
+			}
+			if math.Abs(voltage2-n.voltage2) > convergence*sourceVoltage2 {
+				converged = false
+			}
+			n.voltage2 = voltage2
+		}
+		if converged {
+			return true
+		}
+		for i := range nodes {
+			nodes[i].p, nodes[i].q = nodes[i].ownP, nodes[i].ownQ
+		}
+	}
+	return false
+}
+
+// boundReverseFlow sets reverseP and reverseQ to the largest flow toward the
+// source that any set of opens could leave. Losses only reduce it.
+func (f *flow) boundReverseFlow(sourceVoltage2 float64) {
+	for i := len(f.nodes) - 1; i >= 0; i-- {
+		n := &f.nodes[i]
+		p, q := n.reverseP-n.ownP, n.reverseQ-n.ownQ+2*n.shunt*sourceVoltage2
+		n.reverseP, n.reverseQ = clampNegative(p), clampNegative(q)
+		if n.branch.kind == SwitchRating {
+			p, q = n.reverseP, n.reverseQ
+		}
+		if i > 0 {
+			f.nodes[n.parent].reverseP += p
+			f.nodes[n.parent].reverseQ += q
+		}
+	}
+}
+
+// boundPower2 returns the largest |S|² of a branch whose forward flow is at most p and q.
+func (n *node) boundPower2(p, q float64) float64 {
+	p, q = math.Abs(p), math.Abs(q)
+	if n.reverseP > p {
+		p = n.reverseP
+	}
+	if n.reverseQ > q {
+		q = n.reverseQ
+	}
+	return p*p + q*q
+}
+
+func clampNegative(value float64) float64 {
+	if value < 0 {
+		return 0
+	}
+	return value
+}
+
+// getAmps2 returns the square of the larger terminal current of a line or switch, in A².
+func (f *flow) getAmps2(n *node) float64 {
+	current2 := n.current2
+	if n.shunt != 0 {
+		parentVoltage2 := f.nodes[n.parent].voltage2
+		sentQ := n.q - n.shunt*(n.voltage2+parentVoltage2) + n.x*n.current2
+		current2 = max(n.boundPower2(n.p, n.q)/n.voltage2, n.boundPower2(n.p+n.r*n.current2, sentQ)/parentVoltage2)
+	}
+	return current2 * (1e6 / 3)
+}
+
+// getKVA returns the apparent power that the node's branch delivers.
+func (n *node) getKVA() float64 { return 1000 * math.Sqrt(n.boundPower2(n.p, n.q)) }
+
+// getSourceKVA returns the larger of the apparent powers on the two sides of the source's impedance.
+func (f *flow) getSourceKVA() float64 {
+	root := &f.nodes[0]
+	return max(root.getKVA(), 1000*math.Sqrt(root.current2)*f.source.VoltagePU*f.source.KV)
+}
+
+// isFeederHead reports whether the node is the first bus behind a feeder breaker.
+func (f *flow) isFeederHead(n *node) bool {
+	return n.feeder != grid.None && f.nodes[n.parent].feeder == grid.None
+}
+
+// measure returns the value of the quantity of the given kind at a node.
+func (f *flow) measure(index int32, kind Kind) measurement {
+	n := &f.nodes[index]
+	switch kind {
+	case LowVoltage:
+		return measurement{element{kind, int32(n.bus)}, index, math.Sqrt(n.voltage2) / f.source.KV, f.model.MinVoltagePU}
+	case FeederRating:
+		return measurement{element{kind, int32(n.feeder)}, index, n.getKVA(), f.model.Feeders[n.feeder].RatingKVA}
+	case SourceRating:
+		return measurement{n.branch, index, f.getSourceKVA(), n.rating}
+	default:
+		return measurement{n.branch, index, math.Sqrt(f.getAmps2(n)), n.rating}
+	}
+}
+
+// findExcesses appends the quantities that are beyond their limits: ratings from
+// the source outward, then voltages. With a feeder other than None, only that
+// feeder's elements count. It also returns the smallest relative margin.
+func (f *flow) findExcesses(excesses []measurement, feeder grid.FeederIndex) ([]measurement, float64) {
+	margin := 1.0
+	record := func(index int, kind Kind) {
+		if m := f.measure(int32(index), kind); m.isWorse(m.value, m.limit) {
+			excesses = append(excesses, m)
+		}
+	}
+	loading2, lowestVoltage2 := 0.0, math.Inf(1)
+	for i := 1; i < len(f.nodes); i++ {
+		n := &f.nodes[i]
+		if feeder != grid.None && n.feeder != feeder {
+			continue
+		}
+		if f.isFeederHead(n) {
+			margin = min(margin, 1-n.getKVA()/f.model.Feeders[n.feeder].RatingKVA)
+			record(i, FeederRating)
+		}
+		if amps2, rating2 := f.getAmps2(n), n.rating*n.rating; amps2 > rating2*loading2 || amps2 > rating2 {
+			loading2 = max(loading2, amps2/rating2)
+			if amps2 > rating2 {
+				record(i, n.branch.kind)
+			}
+		}
+		if n.voltage2 < lowestVoltage2 {
+			lowestVoltage2 = n.voltage2
+		}
+	}
+	minimum := f.model.MinVoltagePU
+	lowest := math.Sqrt(min(lowestVoltage2, f.nodes[0].voltage2)) / f.source.KV
+	if lowest < minimum {
+		for i := range f.nodes {
+			if feeder == grid.None || f.nodes[i].feeder == feeder {
+				record(i, LowVoltage)
+			}
+		}
+	}
+	voltageMargin := (lowest - minimum) / max(f.source.VoltagePU-minimum, 0.01)
+	return excesses, min(margin, 1-math.Sqrt(loading2), voltageMargin)
+}

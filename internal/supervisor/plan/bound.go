@@ -1,0 +1,107 @@
+package plan
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// bound describes the plans that the current branch of the search can still reach.
+type bound struct {
+	// score is at least as good as each of them.
+	score
+	// isViable is false if an interrupted live segment can no longer be supplied.
+	isViable bool
+	// frontier is the next switch to decide, which has one energized side, or None.
+	frontier grid.SwitchIndex
+}
+
+// computeBound assumes that every segment which undecided switches can reach is restored.
+func (p *Planner) computeBound() bound {
+	b := bound{isViable: true, frontier: grid.None}
+	b.operationCount = len(p.trail)
+	mark := p.newVisitMark()
+	queue, bestRank := p.queue[:0], -1
+	for _, segments := range [...][]grid.SegmentIndex{p.interrupted, p.active} {
+		for _, index := range segments {
+			s := &p.segments[index]
+			if s.isEnergized() {
+				continue
+			}
+			for _, e := range s.edges {
+				if !p.isClosable(e.index) || p.getSupplyFeeder(p.getSegment(e.across), e.index) == grid.None {
+					continue
+				}
+				queue = append(queue, index)
+				if rank := p.rankFrontier(s, e.index); rank > bestRank {
+					b.frontier, bestRank = e.index, rank
+				}
+			}
+		}
+	}
+	// Each tree of closed switches needs one close.
+	closeCount := 0
+	for i := 0; i < len(queue); i++ {
+		if p.segments[queue[i]].visitMark != mark {
+			closeCount++
+			queue = p.markTree(queue[i], mark, queue)
+		}
+	}
+	p.queue = queue
+	p.work += 2 * (len(p.interrupted) + len(p.active))
+
+	for _, index := range p.interrupted {
+		if s := &p.segments[index]; !s.isEnergized() && s.visitMark != mark {
+			b.isViable = false
+		}
+	}
+	isCapped, isolatingOpenCount := false, 0
+	for _, r := range p.activeRegions {
+		var weight int64
+		for _, index := range r {
+			if s := &p.segments[index]; s.isEnergized() || s.visitMark == mark {
+				weight += s.weight
+				b.segmentCount++
+				isolatingOpenCount += int(s.isolatingOpenCount)
+			}
+		}
+		limit := p.weightLimits[p.segments[r[0]].region]
+		isCapped = isCapped || weight > limit
+		b.weight += min(weight, limit)
+	}
+	if !isCapped {
+		b.operationCount += closeCount + isolatingOpenCount
+	}
+	b.interruption = p.computeInterruption()
+	return b
+}
+
+// markTree marks a dead tree of closed switches, and appends the dead segments that a close could join to it.
+func (p *Planner) markTree(index grid.SegmentIndex, mark uint32, queue []grid.SegmentIndex) []grid.SegmentIndex {
+	s := &p.segments[index]
+	s.visitMark = mark
+	p.work += 2
+	for _, e := range s.edges {
+		if p.switches[e.index].isClosed {
+			if p.segments[e.across].visitMark != mark {
+				queue = p.markTree(e.across, mark, queue)
+			}
+		} else if p.isClosable(e.index) {
+			if across := &p.segments[e.across]; across.feeder == grid.None && (across.isActive || across.class == liveSegment) {
+				queue = append(queue, e.across)
+			}
+		}
+	}
+	return queue
+}
+
+// rankFrontier orders the decisions: interrupted live segments first, since
+// they must be supplied, then normally closed switches, then ties.
+func (p *Planner) rankFrontier(deadSide *segmentState, index grid.SwitchIndex) int {
+	rank := 0
+	if deadSide.class == liveSegment {
+		rank += 2
+	}
+	if !p.model.Switches[index].NormallyOpen {
+		rank++
+	}
+	return rank
+}

@@ -1,0 +1,245 @@
+package plan
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// segmentClass is a segment's role in the state from which the plan starts.
+type segmentClass uint8
+
+const (
+	unusableSegment  segmentClass = iota // dead and not restorable, or part of a live loop
+	candidateSegment                     // dead and restorable
+	liveSegment
+	sourceSegment
+)
+
+// edge is a boundary switch and the segment on its other side.
+type edge struct {
+	index  grid.SwitchIndex
+	across grid.SegmentIndex
+}
+
+type segmentState struct {
+	generation  uint32
+	visitMark   uint32
+	class       segmentClass
+	isDead      bool // in the initial state
+	isInOutage  bool
+	isActive    bool // a candidate of the regions being searched
+	canEnergize bool
+	feeder      grid.FeederIndex // None while not supplied through a breaker
+	parent      grid.SwitchIndex // the switch through which it is supplied
+	// interruptionCount is the number of applied opens under load that de-energized it.
+	interruptionCount int32
+	// isolatingOpenCount is the number of opens that energizing it requires in any plan.
+	isolatingOpenCount int32
+	region             int32
+	root               grid.SegmentIndex // union-find over the closed switches of candidates
+	weight             int64             // in thousandths, so that sums are exact
+	edges              []edge
+}
+
+func (s *segmentState) isEnergized() bool { return s.feeder != grid.None || s.class == sourceSegment }
+
+// permission caches an answer of the View.
+type permission uint8
+
+const (
+	permissionUnknown permission = iota
+	permissionGranted
+	permissionDenied
+)
+
+type switchState struct {
+	generation uint32
+	isClosed   bool // in the state under consideration
+	wasClosed  bool // in the View
+	isLive     bool // closed and energized in the View
+	// isCleared marks a dead switch that is closed in the View and that the search
+	// takes as open, because it leads to an unusable segment or closes a loop.
+	isCleared bool
+	isFixed   bool // the current branch of the search has decided its position
+	canMove   permission
+}
+
+type feederState struct {
+	generation uint32
+	// hash identifies the feeder's tree and which of its segments were interrupted.
+	hash uint64
+	// assessment indexes evaluator.assessments, and is valid while hash equals assessedHash.
+	assessedHash uint64
+	assessment   int32
+}
+
+// network is the switching state under consideration. It reads each part of
+// the View on first use, so its cost does not depend on the size of the model.
+// A table entry is valid if its generation is the current one.
+type network struct {
+	model      *grid.Model
+	view       View
+	generation uint32
+	visitMark  uint32
+	segments   []segmentState
+	switches   []switchState
+	feeders    []feederState
+	edgeArena  []edge
+	component  []grid.SegmentIndex
+
+	outage []grid.SegmentIndex // the dead segments among Plan's argument, ascending
+	// trail lists the applied moves in order, and interrupted the live segments that they interrupt.
+	trail       []grid.SwitchIndex
+	interrupted []grid.SegmentIndex
+	work        int
+}
+
+// reset starts a new generation for v.
+func (n *network) reset(v View) {
+	n.generation++
+	if n.segments == nil || n.generation == 0 || n.visitMark > 1<<31 {
+		n.segments = make([]segmentState, len(n.model.Segments))
+		n.switches = make([]switchState, len(n.model.Switches))
+		n.feeders = make([]feederState, len(n.model.Feeders))
+		n.generation, n.visitMark = 1, 0
+	}
+	n.view, n.work = v, 0
+	n.edgeArena, n.outage, n.trail, n.interrupted = n.edgeArena[:0], n.outage[:0], n.trail[:0], n.interrupted[:0]
+}
+
+// getSegment returns the state of a segment. Its switches are loaded with it.
+func (n *network) getSegment(index grid.SegmentIndex) *segmentState {
+	s := &n.segments[index]
+	if s.generation != n.generation {
+		n.loadComponent(index)
+	}
+	return s
+}
+
+func (n *network) getFeeder(index grid.FeederIndex) *feederState {
+	f := &n.feeders[index]
+	if f.generation != n.generation {
+		*f = feederState{generation: n.generation, hash: hashKey(feederKey, int32(index))}
+		for _, segment := range n.model.Switches[n.model.Feeders[index].Breaker].Segments {
+			n.getSegment(segment)
+		}
+	}
+	return f
+}
+
+func (n *network) loadSegment(index grid.SegmentIndex) *segmentState {
+	start := len(n.edgeArena)
+	for _, sw := range n.model.Segments[index].Switches {
+		n.edgeArena = append(n.edgeArena, edge{sw, n.model.Switches[sw].Across(index)})
+		if w := &n.switches[sw]; w.generation != n.generation {
+			isClosed := n.view.IsClosed(sw)
+			*w = switchState{generation: n.generation, isClosed: isClosed, wasClosed: isClosed}
+		}
+	}
+	s := &n.segments[index]
+	*s = segmentState{generation: n.generation, feeder: grid.None, parent: grid.None, root: index, edges: n.edgeArena[start:]}
+	return s
+}
+
+// loadComponent loads and classifies all that closed switches join to start, up to the source's bus.
+func (n *network) loadComponent(start grid.SegmentIndex) {
+	if s := n.loadSegment(start); n.model.Segments[start].Source != grid.None {
+		s.class = sourceSegment
+		return
+	}
+	n.component = append(n.component[:0], start)
+	breaker, head := grid.SwitchIndex(grid.None), start
+	breakerCount, innerEndCount := 0, 0
+	for i := 0; i < len(n.component); i++ {
+		index := n.component[i]
+		for _, e := range n.segments[index].edges {
+			switch {
+			case !n.switches[e.index].wasClosed:
+			case n.model.Segments[e.across].Source != grid.None:
+				breaker, head = e.index, index
+				breakerCount++
+			default:
+				innerEndCount++
+				if n.segments[e.across].generation != n.generation {
+					n.loadSegment(e.across)
+					n.component = append(n.component, e.across)
+				}
+			}
+		}
+	}
+	isRadial := breakerCount == 1 && innerEndCount == 2*(len(n.component)-1) && n.model.Switches[breaker].Heads != grid.None
+	for _, index := range n.component {
+		s := &n.segments[index]
+		s.isDead = breakerCount == 0
+		if isRadial {
+			s.class = liveSegment
+			for _, e := range s.edges {
+				n.switches[e.index].isLive = n.switches[e.index].wasClosed
+			}
+		}
+	}
+	if isRadial {
+		feeder := n.model.Switches[breaker].Heads
+		n.getFeeder(feeder)
+		n.attachTree(head, breaker, feeder)
+	}
+}
+
+// canMove reports whether the View permits moving the switch from its position there.
+func (n *network) canMove(index grid.SwitchIndex) bool {
+	w := &n.switches[index]
+	if w.canMove == permissionUnknown {
+		var isPermitted bool
+		switch {
+		case w.isLive:
+			isPermitted = n.view.CanOpenUnderLoad(index)
+		case w.wasClosed:
+			isPermitted = n.view.CanOpen(index)
+		default:
+			isPermitted = n.view.CanClose(index)
+		}
+		w.canMove = permissionDenied
+		if isPermitted {
+			w.canMove = permissionGranted
+		}
+	}
+	return w.canMove == permissionGranted
+}
+
+// isClosable reports whether the current branch of the search may still close the switch.
+func (n *network) isClosable(index grid.SwitchIndex) bool {
+	w := &n.switches[index]
+	return !w.isClosed && !w.isFixed && n.canMove(index)
+}
+
+// getSupplyFeeder returns the feeder that would supply the far side of a switch of from, or None.
+func (n *network) getSupplyFeeder(from *segmentState, index grid.SwitchIndex) grid.FeederIndex {
+	if from.class == sourceSegment {
+		return n.model.Switches[index].Heads
+	}
+	return from.feeder
+}
+
+// newVisitMark returns a value that no segment's visitMark holds.
+func (n *network) newVisitMark() uint32 {
+	n.visitMark++
+	return n.visitMark
+}
+
+// IsClosed implements limits.State.
+func (n *network) IsClosed(index grid.SwitchIndex) bool {
+	if w := &n.switches[index]; w.generation == n.generation {
+		return w.isClosed
+	}
+	return n.view.IsClosed(index)
+}
+
+// LoadScale implements limits.State.
+func (n *network) LoadScale(index grid.SegmentIndex) float64 {
+	if s := &n.segments[index]; s.generation == n.generation && s.interruptionCount > 0 {
+		return n.view.InterruptedScale(index)
+	}
+	return n.view.LoadScale(index)
+}
+
+// WarmScale implements limits.State.
+func (n *network) WarmScale(index grid.SegmentIndex) float64 { return n.view.WarmScale(index) }

@@ -1,0 +1,134 @@
+// Package plan computes switching sequences that restore dead segments.
+//
+// In order, a plan maximizes the restored weight, minimizes the live customers
+// that it interrupts, and minimizes the switch operations. Among equal plans it
+// prefers fewer consecutive closes, then fewer ties, then the largest margin. The
+// search is exact until it reaches a deterministic work limit; docs/planner.md
+// describes it. A plan depends only on the arguments of Plan.
+package plan
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/limits"
+)
+
+// View is the state from which a plan starts. IsClosed gives projected
+// positions, and a segment is supplied if closed switches join it to a source.
+// For a dead segment, LoadScale is what it would draw if energized now.
+type View interface {
+	limits.State
+	// CanOpen reports whether the switch can be opened while it is dead.
+	CanOpen(grid.SwitchIndex) bool
+	// CanOpenUnderLoad reports whether the switch can be opened to move live
+	// load, and closed again if the pickup fails.
+	CanOpenUnderLoad(grid.SwitchIndex) bool
+	// CanClose reports whether the open switch can be closed.
+	CanClose(grid.SwitchIndex) bool
+	// CanEnergize is false for a dead segment that must stay dead, and for a
+	// live segment that must not be interrupted.
+	CanEnergize(grid.SegmentIndex) bool
+	// InterruptedScale is the LoadScale of a live segment after a brief interruption.
+	InterruptedScale(grid.SegmentIndex) float64
+}
+
+// DefaultWorkLimit bounds one call of Plan to a few milliseconds.
+const DefaultWorkLimit = 200_000
+
+// Options controls one call of Plan.
+type Options struct {
+	// PeakScale is the forecast scale at which the normal state is evaluated.
+	PeakScale float64
+	// MoveLiveLoad permits transfers of live segments that make room on a backup.
+	MoveLiveLoad bool
+	// WorkLimit bounds the search, in visits of segments and buses. 0 selects
+	// DefaultWorkLimit. The first plan and the final pickup pass always finish.
+	WorkLimit int
+	// Explain fills Result.Unrestored.
+	Explain bool
+}
+
+// Step is one switch operation.
+type Step struct {
+	Switch grid.SwitchIndex
+	Close  bool
+	// UnderLoad marks an open that interrupts live load. The next step is the
+	// close that supplies that load again.
+	UnderLoad bool
+}
+
+// Result is a plan. It shares no memory with the Planner.
+type Result struct {
+	// Steps moves each switch at most once, and every prefix is within limits:
+	// dead opens, then live transfers (each preceded by any close of dead
+	// segments through which it is supplied), then closes from the source outward.
+	// It has only the opens that a close needs.
+	Steps []Step
+	// RestoredWeight and RestoredKW cover the outage segments that the plan energizes.
+	RestoredWeight, RestoredKW float64
+	// UnrestoredKW covers the outage segments that may be energized and stay dead.
+	UnrestoredKW float64
+	// Unrestored has one entry for each outage segment that stays dead, if Options.Explain is set.
+	Unrestored []Reason
+	// Limited reports that a rating or the voltage limit leaves a segment dead.
+	Limited bool
+	// Truncated reports that the search stopped at the work limit, so a better plan may exist.
+	Truncated bool
+	// Work is the amount of work done, in the unit of Options.WorkLimit.
+	Work int
+}
+
+// Planner plans for one model and reuses its memory between calls. It is not
+// safe for concurrent use.
+type Planner struct {
+	network
+	evaluator
+	searchState
+	options   Options
+	truncated bool
+}
+
+// NewPlanner returns a Planner for model. Its tables are allocated by the first call of Plan.
+func NewPlanner(model *grid.Model) *Planner {
+	return &Planner{
+		network:   network{model: model},
+		evaluator: evaluator{checker: limits.NewChecker(model), indexByHash: map[uint64]int32{}},
+	}
+}
+
+// Plan returns the best plan for the dead segments in outage, considered
+// jointly. It never energizes any other dead segment.
+func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
+	if o.WorkLimit <= 0 {
+		o.WorkLimit = DefaultWorkLimit
+	}
+	p.options, p.truncated = o, false
+	p.resetEvaluator()
+	regions := p.loadOutage(v, outage)
+
+	p.solveRegions(regions)
+	steps, ok := p.orderSteps()
+	if !ok {
+		// Transfers of separate regions can each have a safe order and their union none.
+		p.options.MoveLiveLoad = false
+		p.solveRegions(regions)
+		steps, _ = p.orderSteps()
+	}
+
+	result := Result{Steps: steps, Truncated: p.truncated}
+	for _, index := range p.outage {
+		segment := &p.model.Segments[index]
+		if s := &p.segments[index]; s.isEnergized() {
+			result.RestoredWeight += segment.Weight
+			result.RestoredKW += segment.KW
+		} else if s.canEnergize {
+			result.UnrestoredKW += segment.KW
+		}
+	}
+	result.Limited = p.computeBound().frontier != grid.None
+	if o.Explain {
+		result.Unrestored = p.explainUnrestored()
+	}
+	result.Work = p.work
+	p.view = nil
+	return result
+}

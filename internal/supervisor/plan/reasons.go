@@ -1,0 +1,121 @@
+package plan
+
+import (
+	"fmt"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// The values of Reason.Cause.
+const (
+	// CauseExcluded means that the View forbids energizing the segment.
+	CauseExcluded = "excluded"
+	// CauseInseparable means that switches which cannot be opened join the
+	// segment to one that must stay dead, or form a loop.
+	CauseInseparable = "inseparable"
+	// CauseNoPath means that no operable switches lead to a live segment.
+	CauseNoPath = "no_path"
+	// CauseLimit means that every path would break a rating or the voltage limit.
+	CauseLimit = "limit"
+)
+
+// Reason says why a segment stays dead.
+type Reason struct {
+	Segment grid.SegmentIndex
+	Cause   string
+	// Detail is a sentence; with CauseLimit it names the limit that binds.
+	Detail string
+	// RejectedTies has one "switch: why" entry for each switch that could have
+	// supplied the segment, directly or through other dead segments.
+	RejectedTies []string
+}
+
+// explainUnrestored returns a Reason for each outage segment that is dead in the final state.
+func (p *Planner) explainUnrestored() []Reason {
+	var reasons []Reason
+	shared := map[grid.SegmentIndex]Reason{}
+	for _, index := range p.outage {
+		var reason Reason
+		switch s := &p.segments[index]; {
+		case s.isEnergized():
+			continue
+		case !s.canEnergize:
+			reason = Reason{Cause: CauseExcluded, Detail: "the segment must not be energized"}
+		case s.class != candidateSegment:
+			reason = Reason{Cause: CauseInseparable, Detail: "switches that cannot be opened join the segment to one that must stay dead, or form a loop"}
+		default:
+			if _, exists := shared[index]; !exists {
+				p.explainComponent(index, shared)
+			}
+			reason = shared[index]
+		}
+		reason.Segment = index
+		reasons = append(reasons, reason)
+	}
+	return reasons
+}
+
+// explainComponent stores one Reason for all dead candidates that switching could join to start.
+func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.SegmentIndex]Reason) {
+	reason := Reason{Cause: CauseNoPath, Detail: "no operable switch leads to a live segment"}
+	members := []grid.SegmentIndex{start}
+	shared[start] = reason
+	for i := 0; i < len(members); i++ {
+		for _, e := range p.segments[members[i]].edges {
+			across, sw := p.getSegment(e.across), &p.model.Switches[e.index]
+			isOperable := p.switches[e.index].isClosed || p.canMove(e.index)
+			var why string
+			switch {
+			case across.class == candidateSegment && !across.isEnergized() && isOperable:
+				if _, exists := shared[e.across]; !exists {
+					shared[e.across], members = reason, append(members, e.across)
+				}
+				continue
+			case !across.isEnergized() && !sw.NormallyOpen:
+				continue
+			case !across.isEnergized():
+				why = "its other side has no usable supply"
+			case !isOperable:
+				why = "it cannot be closed"
+			default:
+				why = p.explainPickup(e.index)
+				if reason.Cause != CauseLimit {
+					reason.Cause, reason.Detail = CauseLimit, why
+				}
+			}
+			reason.RejectedTies = append(reason.RejectedTies, fmt.Sprintf("%s: %s", sw.ID, why))
+		}
+	}
+	for _, index := range members {
+		shared[index] = reason
+	}
+}
+
+// explainPickup returns the limit that the smallest pickup through a switch would break.
+func (p *Planner) explainPickup(index grid.SwitchIndex) string {
+	child, feeder := p.findDeadSide(index)
+	if feeder == grid.None {
+		return "it is not a feeder breaker"
+	}
+	defer p.undoMoves(len(p.trail))
+	p.openAround(child, index)
+	p.applyMove(index)
+	if violation := p.checker.Check(&p.network, feeder, p.options.PeakScale); violation != nil {
+		return violation.String()
+	}
+	return "no order of the steps keeps every transfer within limits"
+}
+
+// openAround opens the nearest operable switches around a dead segment.
+func (p *Planner) openAround(index grid.SegmentIndex, parent grid.SwitchIndex) {
+	for _, e := range p.segments[index].edges {
+		if e.index == parent || !p.switches[e.index].isClosed {
+			continue
+		}
+		if p.canMove(e.index) {
+			p.applyMove(e.index)
+		} else {
+			p.openAround(e.across, e.index)
+		}
+	}
+}
