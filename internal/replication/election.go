@@ -21,11 +21,15 @@ const (
 	// stepDownHeartbeats is how many unanswered heartbeats make a follower unreachable.
 	// Counting heartbeats rather than time excludes the leader's own stalls.
 	stepDownHeartbeats = 7
+	// A campaign timer that fires more than timerTolerance late is extended once,
+	// by stallFactor times its lateness.
+	timerTolerance = 2 * time.Millisecond
+	stallFactor    = 5
 
-	// After repeated terms shorter than shortTerm, all timeouts double, up to
-	// maxBackoff times. One doubling expires every backoffDecay.
+	// After repeated terms shorter than shortTerm plus the election timeout, all
+	// timeouts double, up to maxBackoff times. One doubling expires every backoffDecay.
 	shortTerm    = 1500 * time.Millisecond
-	maxBackoff   = 4
+	maxBackoff   = 3
 	backoffDecay = 10 * time.Second
 
 	never   = time.Duration(math.MaxInt64)
@@ -59,7 +63,7 @@ func (n *Node) getShortTermCount() int {
 
 func (n *Node) observeNewTerm() {
 	e := &n.election
-	if n.now-e.termStartedAt < shortTerm*n.getTimeoutScale() {
+	if n.now-e.termStartedAt < shortTerm+electionTimeout*n.getTimeoutScale() {
 		e.shortTermCount, e.shortTermAt = min(n.getShortTermCount()+1, maxBackoff+1), n.now
 		n.counters["short_term"]++
 	}
@@ -110,13 +114,14 @@ func (n *Node) hasLiveLeader() bool {
 
 func (n *Node) runElectionTimer() {
 	e := &n.election
-	switch {
-	case n.now < e.deadline || !n.recovery.hasJoined:
+	switch lateness := n.now - e.deadline; {
+	case lateness < 0 || !n.recovery.hasJoined:
 	case e.role == raft.StateLeader:
 		n.sendHeartbeats()
-	case n.now-e.deadline > heartbeatInterval && !e.isExtended:
-		// This process stalled, so the leader's messages may still be queued.
-		e.deadline, e.isExtended = n.now+2*heartbeatInterval, true
+	case lateness > timerTolerance && !e.isExtended:
+		// This process stalled. The leader's messages may still be queued, or the
+		// leader may have stalled with it.
+		e.deadline, e.isExtended = n.now+min(stallFactor*lateness, 2*heartbeatInterval), true
 	default:
 		n.status.Leader = -1
 		n.resetElectionTimer()

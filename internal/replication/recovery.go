@@ -131,7 +131,7 @@ func (n *Node) advanceRecovery() {
 }
 
 // reportCounts counts the peers that have reported.
-type reportCounts struct{ all, trusted, intact int }
+type reportCounts struct{ all, trusted, intact, newer int }
 
 func (n *Node) countReports() (counts reportCounts) {
 	for replica := range n.peers {
@@ -139,6 +139,9 @@ func (n *Node) countReports() (counts reportCounts) {
 			counts.all++
 			if report.Trusted {
 				counts.trusted++
+			}
+			if report.Term > n.log.term {
+				counts.newer++
 			}
 			if !report.Lost {
 				counts.intact++
@@ -151,6 +154,10 @@ func (n *Node) countReports() (counts reportCounts) {
 func (n *Node) evaluateReports() {
 	r, counts := &n.recovery, n.countReports()
 	hasWitnesses := r.witnessPhase == witnessesCollected
+	if counts.newer > 0 {
+		// The group has run before, and this store may be an early copy of one that took part.
+		r.isFirstStart = false
+	}
 	switch {
 	case counts.trusted > n.config.Count-n.getQuorum():
 		// Every quorum that included this replica also includes a trusted reporter.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,7 +55,7 @@ func openOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) 
 	err := s.openDatabase()
 	if isCorruption(err) {
 		setAsidePath := fs.PathJoin(directory, setAsideName)
-		logger.Error("store is corrupt and is set aside", "path", setAsidePath, "error", err)
+		logger.Error("store is corrupt and is set aside", "path", setAsidePath, "error", err.Error())
 		s.wasCorrupt = true
 		if err = errors.Join(fs.RemoveAll(setAsidePath), fs.Rename(s.path, setAsidePath)); err == nil {
 			err = s.openDatabase()
@@ -69,12 +70,14 @@ func openOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) 
 // isCorruption separates damaged or missing files from errors of the environment,
 // such as a held lock or a denied permission, which must not discard data.
 func isCorruption(err error) bool {
-	return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist)
+	return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) ||
+		errors.Is(err, pebble.ErrDBNotPristine) || // The format marker is missing.
+		err != nil && strings.Contains(err.Error(), "object size mismatch") // Pebble has no error value for a truncated table.
 }
 
 func (s *Store) openDatabase() error {
 	options := &pebble.Options{
-		FS: s.fs,
+		FS: orderedFS{s.fs},
 		// This format tells a damaged write-ahead log from one with a torn tail.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		Logger:             pebbleLogger{s.logger},
@@ -195,16 +198,3 @@ func (s *Store) Close() error {
 	}
 	return s.database.Close()
 }
-
-// pebbleLogger adapts slog to pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, values ...any) {
-	l.logger.Debug("pebble: " + fmt.Sprintf(format, values...))
-}
-
-func (l pebbleLogger) Errorf(format string, values ...any) {
-	l.logger.Error("pebble: " + fmt.Sprintf(format, values...))
-}
-
-func (pebbleLogger) Fatalf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }

@@ -101,6 +101,8 @@ type Proof struct {
 	unknownFields []byte
 	Stamp         int64  `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The term of the entry at `index`, which is the leader's.
+	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 }
 
 func (x *Proof) Reset() {
@@ -119,6 +121,13 @@ func (x *Proof) GetStamp() int64 {
 func (x *Proof) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Proof) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -222,6 +231,7 @@ func (m *Proof) CloneVT() *Proof {
 	r := new(Proof)
 	r.Stamp = m.Stamp
 	r.Index = m.Index
+	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -368,6 +378,11 @@ func (m *Proof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Term != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Index != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -480,6 +495,7 @@ func (m *Proof) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Stamp)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
 	n += len(m.unknownFields)
 	return n
 }
@@ -709,6 +725,15 @@ func (m *Proof) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Index = 0
 			m.Index, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

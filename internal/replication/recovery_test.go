@@ -1,0 +1,258 @@
+package replication_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/memstore"
+)
+
+func (c *cluster) restartOnStore(index int, store *memstore.Store) {
+	c.crashReplica(index)
+	c.replicas[index].store = store
+	c.startReplica(index)
+}
+
+// createDamagedStores returns, by the counter that detects it, each way for a store to lose later writes.
+func createDamagedStores(store *memstore.Store) map[string]*memstore.Store {
+	corrupt := store.Clone()
+	corrupt.Corrupt()
+	return map[string]*memstore.Store{"empty_store": memstore.New(), "corrupt_store": corrupt, "rollback_detected": store.Clone()}
+}
+
+var damageCounters = []string{"empty_store", "corrupt_store", "rollback_detected"}
+
+func TestFollowerWithLostDataCatchesUpUnderSameLeader(t *testing.T) {
+	for _, counter := range damageCounters {
+		for _, entryCount := range []uint64{3, 60} { // without and with a snapshot
+			runStory(t, 3, func(c *cluster, order []int) {
+				term := c.getStatus(order[0]).Term
+				damaged := createDamagedStores(c.replicas[order[1]].store)[counter]
+				c.commitEntries(entryCount, time.Second)
+				c.runFor(100 * millisecond)
+				c.restartOnStore(order[1], damaged)
+				c.waitUntil("a lower MinMatch", 5*millisecond, func() bool { return c.getStatus(order[0]).MinMatch == 0 })
+				c.waitForConvergence(500 * millisecond)
+				c.requireCounter(order[1], counter)
+				if actual := c.getStatus(order[0]).Term; actual != term {
+					failf("term is %d, expected %d", actual, term)
+				}
+				c.crashReplica(order[0])
+				c.commitEntries(2, 300*millisecond)
+			})
+		}
+	}
+}
+
+// Entries are committed on the leader and one follower only. The leader dies and
+// that follower loses them. An election by the two followers would drop them.
+func TestReplicaWithLostDataDoesNotVote(t *testing.T) {
+	for _, counter := range damageCounters {
+		runStory(t, 3, func(c *cluster, order []int) {
+			c.hasWitnesses, c.witness = false, [2]uint64{}
+			damaged := createDamagedStores(c.replicas[order[1]].store)[counter]
+			c.commitEntries(1, time.Second)
+			c.runFor(100 * millisecond)
+			c.blockLinks(order[2], true, true)
+			c.commitEntries(3, time.Second)
+			c.crashReplica(order[0])
+			c.restartOnStore(order[1], damaged)
+			c.healLinks()
+			c.requireNoCommit(10 * time.Second)
+			c.startAll()
+			c.commitEntries(3, 2*time.Second)
+			c.waitForConvergence(time.Second)
+		})
+	}
+}
+
+// As above, but no running replica remembers the lost writes. Only controllers do.
+func TestWitnessesBlockUndetectedRollback(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		old := c.replicas[order[1]].store.Clone()
+		c.crashReplica(order[2])
+		c.commitEntries(3, time.Second)
+		c.crashReplica(order[0])
+		c.restartOnStore(order[1], old)
+		c.startReplica(order[2])
+		c.requireNoCommit(10 * time.Second)
+		c.startAll()
+		c.commitEntries(3, 2*time.Second)
+		c.waitForConvergence(time.Second)
+	})
+}
+
+// With the witnesses behind too, the loss happens. It must be flagged, and the
+// replica that still has the entries must not adopt the other history.
+func TestUncoveredRollbackIsReported(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		old, shared := c.replicas[order[1]].store.Clone(), c.getStatus(order[0])
+		c.hasWitnesses = false
+		c.crashReplica(order[2])
+		c.commitEntries(3, time.Second)
+		lost := c.getStatus(order[0])
+		c.blockLinks(order[0], true, true)
+		c.runFor(time.Second)
+		c.restartOnStore(order[1], old)
+		c.startReplica(order[2])
+		c.commits = c.commits[:shared.Applied]
+		clear(c.hashes)
+		c.commitEntries(1, 2*time.Second)
+		leader := c.replicas[c.findLeader()]
+		leader.node.ObserveWitness(c.now-leader.bootedAt, lost.AppliedTerm, lost.Applied)
+		c.healLinks()
+		c.runFor(time.Second)
+		if status := leader.node.Status(); !status.UnprovedElection || !status.HistoryConflict {
+			failf("leader has status %+v, expected UnprovedElection and HistoryConflict", status)
+		}
+		if status := c.getStatus(order[0]); !status.HistoryConflict || status.Applied != lost.Applied || status.ProvedAt > c.now-time.Second {
+			failf("former leader has status %+v, expected HistoryConflict, applied index %d and no new proof", status, lost.Applied)
+		}
+	})
+}
+
+func TestAllReplicasRestartAtOnce(t *testing.T) {
+	for _, replicaCount := range []int{1, 3, 5} {
+		runStory(t, replicaCount, func(c *cluster, _ []int) {
+			c.crashAll()
+			c.startAll()
+			c.commitEntries(1, 1800*millisecond)
+			if !c.getStatus(c.findLeader()).UnprovedElection {
+				failf("election after a restart of all replicas is proved")
+			}
+			c.waitForConvergence(time.Second)
+		})
+	}
+}
+
+func TestBareMajorityNeedsOneController(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.areControllersDown = true
+		c.crashReplica(order[0])
+		c.restartOnStore(order[1], c.replicas[order[1]].store)
+		c.requireNoCommit(3 * time.Second)
+		c.areControllersDown = false
+		c.commitEntries(1, 700*millisecond)
+		if !c.getStatus(c.findLeader()).UnprovedElection {
+			failf("election by a bare majority with a restarted replica is proved")
+		}
+	})
+}
+
+func TestRestartProvedByPeersNeedsNoController(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.areControllersDown = true
+		c.restartOnStore(order[1], c.replicas[order[1]].store)
+		c.runFor(10 * millisecond)
+		c.crashReplica(order[0])
+		c.commitEntries(1, 600*millisecond)
+		if c.getStatus(c.findLeader()).UnprovedElection {
+			failf("election with a proved replica is unproved")
+		}
+	})
+}
+
+func TestOneIntactDiskRecoversGroupWhenAllReplicasRun(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.restartOnStore(order[0], memstore.New())
+		c.restartOnStore(order[1], memstore.New())
+		c.commitEntries(1, 2*time.Second)
+		c.waitForConvergence(time.Second)
+		c.requireCounter(order[0], "recovery_from_minority")
+	})
+}
+
+func TestGroupWithNoDataWaitsForOperator(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.hasWitnesses, c.witness = false, [2]uint64{}
+		for _, index := range order {
+			c.restartOnStore(index, memstore.New())
+		}
+		if c.runUntil(5*time.Second, func() bool { return c.findLeader() >= 0 }) {
+			failf("replicas with empty stores elected a leader")
+		}
+	})
+}
+
+func TestReinitializedReplicaIsTreatedAsLost(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		store := memstore.New()
+		if err := replication.Initialize(store, 3); err != nil {
+			failf("initialize: %v", err)
+		}
+		c.restartOnStore(order[1], store)
+		c.waitForConvergence(time.Second)
+		c.requireCounter(order[1], "rollback_detected")
+	})
+}
+
+func TestFullDisksSuspendCommitsUntilSpaceReturns(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.replicas[order[0]].store.SetFull(true)
+		c.commitEntries(3, 500*millisecond)
+		c.runFor(10 * millisecond)
+		c.replicas[order[1]].store.SetFull(true)
+		c.requireNoCommit(3 * time.Second)
+		if !c.getStatus(order[0]).DiskFull {
+			failf("DiskFull is not set")
+		}
+		c.replicas[order[0]].store.SetFull(false)
+		c.replicas[order[1]].store.SetFull(false)
+		c.commitEntries(3, time.Second)
+		c.waitForConvergence(time.Second)
+	})
+}
+
+func TestCompactionBoundsStoredLog(t *testing.T) {
+	c, _ := newSettledCluster(1, 3)
+	c.commitEntries(1000, 20*time.Second)
+	for index, r := range c.replicas {
+		if contents, _ := r.store.Load(); len(contents.Entries) > c.snapshotEntries+1 {
+			t.Errorf("replica %d stores %d entries, expected at most %d", index, len(contents.Entries), c.snapshotEntries+1)
+		}
+	}
+}
+
+func TestRestoreJumpsPastEarlierGroups(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.commitEntries(30, time.Second)
+		backup := c.replicas[order[0]].node.TakeSnapshot()
+		offline, err := replication.ReadSnapshot(c.replicas[order[0]].store, &hashMachine{check: c.checkMachine})
+		if err != nil || offline.Index < backup.Index {
+			failf("ReadSnapshot returned index %d and error %v, expected at least %d", offline.Index, err, backup.Index)
+		}
+		// The same backup is restored twice. One replica keeps its store from before.
+		for minute := range int64(2) {
+			c.commitEntries(30, time.Second)
+			witness := c.witness
+			c.crashAll()
+			for _, index := range order[1:] {
+				c.replicas[index].store = memstore.New()
+				if err := replication.InitializeFromSnapshot(c.replicas[index].store, 3, backup, time.Unix(1.8e9+60*minute, 0)); err != nil {
+					failf("restore: %v", err)
+				}
+			}
+			c.startAll()
+			if machine := c.replicas[order[1]].machine; machine.hash != c.hashes[backup.Index] || machine.index <= witness[1] {
+				failf("restored machine has index %d and hash %x, expected the backup's hash above index %d", machine.index, machine.hash, witness[1])
+			}
+			c.commitEntries(3, time.Second)
+			c.waitForConvergence(time.Second)
+			if c.witness[0] <= witness[0] {
+				failf("term is %d after the restore, expected above %d", c.witness[0], witness[0])
+			}
+		}
+	})
+}
+
+func TestStoreOfAnotherGroupIsRefused(t *testing.T) {
+	store := newCluster(1, 3).replicas[0].store
+	if err := replication.Initialize(store, 3); !errors.Is(err, replication.ErrInitialized) {
+		t.Errorf("second Initialize returned %v, expected ErrInitialized", err)
+	}
+	if _, err := replication.NewNode(replication.Config{Count: 5, Store: store}, 0); err == nil {
+		t.Error("NewNode accepted a store of 3 replicas with count 5")
+	}
+}
