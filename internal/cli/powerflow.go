@@ -25,12 +25,12 @@ func (c *powerflowCommand) Run(_ context.Context, console *Console) error {
 	}
 	summary, err := powerflow.SummarizeNormalState(model)
 	if err != nil {
-		return input.Errorf(c.Network, "%v; check the units of kw, kv, r_ohm and x_ohm", err)
+		return input.Errorf(c.Network, "%v", err)
 	}
 	if c.JSON {
 		return console.printJSON(summary)
 	}
-	_, err = fmt.Fprintf(console.Out, "load            %.1f kW\ngeneration      %.1f kW\nloss            %.2f kW\nlowest voltage  %.4f pu at bus %q\n",
+	_, err = fmt.Fprintf(console.Out, "net load        %.1f kW\ngeneration      %.1f kW\nloss            %.2f kW\nlowest voltage  %.4f pu at bus %q\n",
 		summary.LoadKW, summary.GenerationKW, summary.LossKW, summary.MinVoltagePU, summary.MinVoltageBus)
 	return err
 }

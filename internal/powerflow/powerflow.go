@@ -74,8 +74,9 @@ type Result struct {
 	// LoadKW is the load that was counted, net of generation if that was requested.
 	LoadKW float64
 	// LossKW covers the lines, the source impedance and the no-load loss.
-	LossKW        float64
-	MinVoltagePU  float64
+	LossKW       float64
+	MinVoltagePU float64
+	// MinVoltageBus is the lowest index among the buses at MinVoltagePU.
 	MinVoltageBus grid.BusIndex
 
 	// nodeOfBus is a sparse set: an entry is valid only if its node names the bus.
@@ -141,7 +142,7 @@ func (s *Solver) fillResult(source *grid.Source) {
 		}
 		current := math.Sqrt(currentSquared)
 		node.VoltagePU, node.Amps = math.Sqrt(squareMagnitude(p.voltage)), current*baseAmps
-		if node.VoltagePU < r.MinVoltagePU {
+		if node.VoltagePU < r.MinVoltagePU || node.VoltagePU == r.MinVoltagePU && node.Bus < r.MinVoltageBus {
 			r.MinVoltagePU, r.MinVoltageBus = node.VoltagePU, node.Bus
 		}
 		if index == 0 {

@@ -9,7 +9,7 @@ import (
 
 // Summary totals the normal state of a whole network, with generation netted off.
 type Summary struct {
-	// LoadKW is the gross load; the sources supply LoadKW - GenerationKW + LossKW.
+	// LoadKW is net of GenerationKW, so the sources supply LoadKW + LossKW.
 	LoadKW        float64 `json:"load_kw"`
 	GenerationKW  float64 `json:"generation_kw"`
 	LossKW        float64 `json:"loss_kw"`
@@ -21,14 +21,14 @@ type Summary struct {
 func SummarizeNormalState(model *grid.Model) (Summary, error) {
 	summary := Summary{MinVoltagePU: math.Inf(1)}
 	for index := range model.Buses {
-		summary.LoadKW += model.Buses[index].KW
+		summary.LoadKW += model.Buses[index].KW - model.Buses[index].GenKW
 		summary.GenerationKW += model.Buses[index].GenKW
 	}
 	solver := NewSolver(model)
 	for index := range model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(index), NormalState{Model: model, Scale: 1}, Options{NetGeneration: true})
 		if err != nil {
-			return Summary{}, fmt.Errorf("source %q: %w", model.Sources[index].ID, err)
+			return Summary{}, fmt.Errorf("source %q: %w; check the units of its loads and impedances", model.Sources[index].ID, err)
 		}
 		summary.LossKW += result.LossKW
 		if result.MinVoltagePU < summary.MinVoltagePU {

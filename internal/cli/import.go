@@ -1,0 +1,46 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"fenmark.example/fenmark/internal/importer"
+	"fenmark.example/fenmark/internal/input"
+)
+
+func init() {
+	register("import", "Convert a pandapower JSON file or a MATPOWER case to a network.", &importCommand{})
+}
+
+type importCommand struct {
+	File       string   `arg:"" help:"pandapower .json or MATPOWER .m file."`
+	Remote     []string `default:"all" placeholder:"all|file|ID" help:"Switches with a controller: all (the default, which adds one to each line without), file (those that the file lists), or a list of ids. Feeder breakers always have one."`
+	MinVoltage *float64 `placeholder:"PU" help:"Lowest allowed voltage (default: 0.92)."`
+	PerPhase   *bool    `negatable:"" help:"Whether a MATPOWER case lists one phase's powers (default: yes if baseKV is a round number over sqrt(3))."`
+	OpenLoops  bool     `help:"Open one branch in each loop, instead of refusing a meshed network."`
+	outputFileFlag
+}
+
+func (c *importCommand) Run(_ context.Context, console *Console) error {
+	options := importer.Options{MinVoltagePU: c.MinVoltage, PerPhase: c.PerPhase, OpensLoops: c.OpenLoops}
+	switch strings.ToLower(strings.Join(c.Remote, ",")) {
+	case "all":
+	case "file":
+		options.Remote = importer.RemoteFile
+	default:
+		options.Remote, options.RemoteSwitches = importer.RemoteList, c.Remote
+	}
+	data, err := input.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	result, err := importer.Import(c.File, data, options)
+	if err != nil {
+		return err
+	}
+	if _, err := fmt.Fprintln(console.Out, strings.Join(result.Notes, "\n")); err != nil {
+		return err
+	}
+	return c.writeOutput(console, result.Network.Marshal(), describeNetwork(result.Network))
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/importer"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+func init() {
+	register("validate", "Check network, scenario, trace, pandapower and MATPOWER files.", &validateCommand{})
+}
+
+type validateCommand struct {
+	Files    []string `arg:"" optional:"" name:"file" help:"Files of any kind. A scenario is checked against the last network before it."`
+	Network  string   `placeholder:"FILE" help:"Network file, checked first."`
+	Scenario string   `placeholder:"FILE" help:"Scenario file, checked last."`
+
+	model *grid.Model
+}
+
+// The kind of a file is recognized by pattern, so that a file with a syntax
+// error still reaches the decoder that can describe it.
+var (
+	scenarioPattern   = regexp.MustCompile(`(?i)"fenmark-scenario/|"(duration_s|events)"\s*:`)
+	importablePattern = regexp.MustCompile(`(?im)"pandapowerNet"|"DataFrame"|^\s*mpc\.\w+\s*=`)
+)
+
+func (c *validateCommand) Run(_ context.Context, console *Console) error {
+	if c.Network == "" && c.Scenario == "" && len(c.Files) == 0 {
+		return usageError("expected a file, --network or --scenario")
+	}
+	var problems []error
+	validateFile := func(path string, check func(path string, text []byte) (string, error)) {
+		if path == "" {
+			return
+		}
+		description := ""
+		data, err := input.ReadFile(path)
+		if err == nil {
+			description, err = check(path, data)
+		}
+		if err == nil {
+			_, err = fmt.Fprintf(console.Out, "%s: %s\n", path, description)
+		}
+		problems = append(problems, err)
+	}
+	validateFile(c.Network, c.checkNetwork)
+	for _, path := range c.Files {
+		validateFile(path, c.checkAnyKind)
+	}
+	validateFile(c.Scenario, c.checkScenario)
+	return errors.Join(problems...)
+}
+
+func (c *validateCommand) checkAnyKind(path string, data []byte) (string, error) {
+	text, err := input.DecodeText(path, data)
+	switch extension := strings.ToLower(filepath.Ext(path)); {
+	case err != nil:
+		return "", err
+	case extension == ".jsonl":
+		records, err := trace.ReadFile(path)
+		if err != nil {
+			return "", usageError("%w", err)
+		}
+		return fmt.Sprintf("valid trace: %d records", len(records)), nil
+	case extension == ".m" || importablePattern.Match(text):
+		result, err := importer.Import(path, text, importer.Options{})
+		if err != nil {
+			return "", err
+		}
+		return "valid for import: " + describeNetwork(result.Network), nil
+	case scenarioPattern.Match(text):
+		return c.checkScenario(path, text)
+	}
+	return c.checkNetwork(path, text)
+}
+
+func (c *validateCommand) checkNetwork(path string, data []byte) (description string, err error) {
+	if c.model, err = grid.Parse(path, data); err != nil {
+		return "", err
+	}
+	summary, err := powerflow.SummarizeNormalState(c.model)
+	if err != nil {
+		return "", input.Errorf(path, "%v", err)
+	}
+	description = "valid network: " + describeNetwork(c.model.Network())
+	if summary.MinVoltagePU < c.model.MinVoltagePU {
+		description += fmt.Sprintf("; bus %q starts at %.4f pu, below min_voltage_pu", summary.MinVoltageBus, summary.MinVoltagePU)
+	}
+	return description, nil
+}
+
+func (c *validateCommand) checkScenario(path string, data []byte) (string, error) {
+	s, err := scenario.Parse(path, data, c.model)
+	if err != nil {
+		return "", err
+	}
+	description := fmt.Sprintf("valid scenario: %d events in %v", len(s.Events), s.Duration())
+	if c.model == nil {
+		description += "; ids not checked, since no valid network was given"
+	}
+	return description, nil
+}

@@ -1,0 +1,164 @@
+package importer
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/input"
+)
+
+// circuit is a file's content, independent of its format. Impedances and
+// susceptances are in per unit of 1 MVA and the buses' nominal voltages, and
+// powers in kW + j kvar.
+type circuit struct {
+	buses    []bus
+	busByID  map[string]int
+	branches []*branch
+	slacks   []slack
+	sources  []*source
+
+	problems *input.Error
+	notes    []note
+}
+
+type bus struct {
+	id               string
+	kv               float64
+	inService        bool
+	load, generation complex128
+	// capacitorKVAR is a constant susceptance, rated at nominal voltage.
+	capacitorKVAR float64
+	position      *[2]float64
+	branches      []*branch
+
+	// isUpstream is set for a bus between a slack and its transformers.
+	isUpstream bool
+	// isFused is set for a busbar section that was merged into a source's bus.
+	isFused bool
+	// source supplies the bus in the normal state, through parent.
+	source *source
+	parent *branch
+}
+
+type branchKind uint8
+
+const (
+	lineBranch branchKind = iota
+	transformerBranch
+	// couplerBranch is a switch between two buses; switches[0] describes it.
+	couplerBranch
+)
+
+// branch is an ideal ratio at ends[0], followed by an impedance.
+type branch struct {
+	id          string
+	kind        branchKind
+	ends        [2]int
+	inService   bool
+	impedance   complex128
+	susceptance float64
+	// ratio is the no-load voltage at ends[1] over that at ends[0], in per unit.
+	ratio float64
+	// ratingKVA is at nominal voltage, and 0 if unknown.
+	ratingKVA float64
+	noLoadKW  float64
+	switches  [2]*fileSwitch
+}
+
+// fileSwitch is a switch that the file lists.
+type fileSwitch struct {
+	id        string
+	isClosed  bool
+	isBreaker bool
+	ratingA   float64
+}
+
+type slack struct {
+	bus       int
+	voltagePU float64
+}
+
+type source struct {
+	id        string
+	bus       int
+	voltagePU float64
+	impedance complex128
+	ratingKVA float64
+	noLoadKW  float64
+}
+
+func (b *branch) isClosed() bool {
+	return b.inService && !slices.ContainsFunc(b.switches[:], func(s *fileSwitch) bool { return s != nil && !s.isClosed })
+}
+
+func (b *branch) getOppositeBus(bus int) int { return b.ends[0] + b.ends[1] - bus }
+
+// referTo returns the ratio toward bus, and the impedance as seen from there.
+func (b *branch) referTo(bus int) (float64, complex128) {
+	if bus == b.ends[1] {
+		return b.ratio, b.impedance
+	}
+	return 1 / b.ratio, b.impedance / complex(b.ratio*b.ratio, 0)
+}
+
+func (c *circuit) addBus(b bus) {
+	if _, exists := c.busByID[b.id]; exists {
+		c.problems.Addf("bus %s: duplicate number", b.id)
+	}
+	if !(b.kv > 0) {
+		c.problems.Addf("bus %s: nominal voltage is %g kV, expected a positive value", b.id, b.kv)
+	}
+	if !b.inService {
+		c.addNote("dropped: buses out of service, with all that is attached", b.id)
+	}
+	c.busByID[b.id] = len(c.buses)
+	c.buses = append(c.buses, b)
+}
+
+// findBus reports an unknown id as a problem of element. It returns false for
+// such an id, and for a bus out of service.
+func (c *circuit) findBus(element, id string) (int, bool) {
+	index, exists := c.busByID[id]
+	if !exists {
+		c.problems.Addf("%s: refers to unknown bus %s", element, id)
+	}
+	return index, exists && c.buses[index].inService
+}
+
+// addBranch connects b to two buses, and reports whether both are in service.
+func (c *circuit) addBranch(b *branch, from, to string) bool {
+	var hasFrom, hasTo bool
+	b.ends[0], hasFrom = c.findBus(b.id, from)
+	b.ends[1], hasTo = c.findBus(b.id, to)
+	if !hasFrom || !hasTo {
+		return false
+	}
+	c.branches = append(c.branches, b)
+	for _, end := range b.ends {
+		c.buses[end].branches = append(c.buses[end].branches, b)
+	}
+	return true
+}
+
+// addDemand counts negative active power as generation, which drops off in an outage.
+func (c *circuit) addDemand(index int, power complex128) {
+	b := &c.buses[index]
+	if real(power) < 0 {
+		b.generation -= power
+		c.addNote("assumed: a negative load is generation, at buses", b.id)
+	} else {
+		b.load += power
+	}
+}
+
+// addShunt takes the power that the shunt draws at nominal voltage.
+func (c *circuit) addShunt(index int, power complex128) {
+	b := &c.buses[index]
+	if imag(power) < 0 {
+		b.capacitorKVAR -= imag(power)
+		power = complex(real(power), 0)
+	}
+	if power != 0 {
+		b.load += power
+		c.addNote("assumed: resistive and inductive shunts draw constant power, at buses", b.id)
+	}
+}

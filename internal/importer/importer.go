@@ -1,0 +1,123 @@
+// Package importer converts pandapower JSON files and MATPOWER cases to
+// networks. A reader turns a file into a per-unit circuit, and one converter
+// finds the circuit's sources, places its switches and emits the network.
+package importer
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/powerflow"
+)
+
+// RemoteMode selects the switches that get a controller. Feeder breakers always do.
+type RemoteMode int
+
+// The remote modes.
+const (
+	// RemoteAll also adds a sectionalizer to each line that has no switch.
+	RemoteAll RemoteMode = iota
+	// RemoteFile selects the file's own switches and ties.
+	RemoteFile
+	// RemoteList selects Options.RemoteSwitches.
+	RemoteList
+)
+
+// Options control an import. The zero value is the default.
+type Options struct {
+	Remote RemoteMode
+	// RemoteSwitches holds ids as an import with RemoteAll gives them.
+	RemoteSwitches []string
+	MinVoltagePU   *float64
+	// PerPhase says whether a MATPOWER case lists one phase's powers and
+	// line-to-neutral voltages. If nil, the base voltages decide.
+	PerPhase *bool
+	// OpensLoops opens a branch in each loop instead of refusing a meshed file.
+	OpensLoops bool
+}
+
+// Result is a valid network, and one line for each thing dropped or assumed.
+type Result struct {
+	Network *grid.Network
+	Notes   []string
+}
+
+// Import converts the contents of the file called name. The error is an *input.Error.
+func Import(name string, data []byte, options Options) (*Result, error) {
+	c := &circuit{problems: &input.Error{File: name}, busByID: map[string]int{}}
+	text, err := input.DecodeText(name, data)
+	if err != nil {
+		return nil, err
+	}
+	if strings.EqualFold(filepath.Ext(name), ".json") || bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+		c.readPandapower(text)
+	} else {
+		c.readMatpower(string(text), options.PerPhase)
+	}
+	var network *grid.Network
+	for _, runStage := range []func(){
+		c.findSources,
+		func() { c.traceSupply(options.OpensLoops) },
+		func() { network = c.emitNetwork(options) },
+		func() { c.checkNetwork(network) },
+	} {
+		if c.problems.Err() == nil {
+			runStage()
+		}
+	}
+	if err := c.problems.Err(); err != nil {
+		return nil, err
+	}
+	network.Name = strings.TrimSuffix(filepath.Base(name), filepath.Ext(name))
+	return &Result{Network: network, Notes: c.formatNotes()}, nil
+}
+
+// checkNetwork validates the result, and notes a normal state that breaks the voltage limit.
+func (c *circuit) checkNetwork(network *grid.Network) {
+	model, err := network.Build()
+	if err != nil {
+		c.problems.Addf("the converted network is invalid:\n%v", err)
+		return
+	}
+	summary, err := powerflow.SummarizeNormalState(model)
+	if err != nil {
+		c.problems.Addf("%v", err)
+	} else if summary.MinVoltagePU < model.MinVoltagePU {
+		c.addNote(fmt.Sprintf("warning: bus %s starts at %.4f pu, below min_voltage_pu %g; set the limit with --min-voltage",
+			summary.MinVoltageBus, summary.MinVoltagePU, model.MinVoltagePU))
+	}
+}
+
+// note is one kind of loss or assumption, with the elements that it affects.
+type note struct {
+	text     string
+	elements []string
+}
+
+func (c *circuit) addNote(text string, elements ...string) {
+	index := slices.IndexFunc(c.notes, func(n note) bool { return n.text == text })
+	if index < 0 {
+		index, c.notes = len(c.notes), append(c.notes, note{text: text})
+	}
+	c.notes[index].elements = append(c.notes[index].elements, elements...)
+}
+
+func (c *circuit) formatNotes() []string {
+	const maxListedElements = 8
+	var lines []string
+	for _, n := range c.notes {
+		line := n.text
+		if count := len(n.elements); count > maxListedElements {
+			line += fmt.Sprintf(": %s and %d more", strings.Join(n.elements[:maxListedElements], ", "), count-maxListedElements)
+		} else if count > 0 {
+			line += ": " + strings.Join(n.elements, ", ")
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}

@@ -1,0 +1,171 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"fenmark.example/fenmark/internal/importer/matlab"
+)
+
+// Zero-based columns of the MATPOWER case format, version 2.
+const (
+	busNumber, busType, busPD, busQD, busGS, busBS, busVM, busBaseKV = 0, 1, 2, 3, 4, 5, 7, 9
+	genBus, genPG, genQG, genVG, genStatus                           = 0, 1, 2, 5, 7
+	branchFrom, branchTo, branchR, branchX, branchB                  = 0, 1, 2, 3, 4
+	branchRateA, branchTap, branchStatus                             = 5, 8, 10
+
+	voltageControlledBus, slackBus, isolatedBus = 2, 3, 4
+)
+
+// matpowerLibrary holds the results of MATPOWER's index functions, in their order.
+var matpowerLibrary = matlab.Library{
+	"idx_bus": parseConstants("PQ=1 PV REF NONE BUS_I=1 BUS_TYPE PD QD GS BS BUS_AREA VM VA BASE_KV ZONE VMAX VMIN LAM_P LAM_Q MU_VMAX MU_VMIN"),
+	"idx_brch": parseConstants("F_BUS=1 T_BUS BR_R BR_X BR_B RATE_A RATE_B RATE_C TAP SHIFT BR_STATUS PF=14 QF PT QT MU_SF MU_ST " +
+		"ANGMIN=12 ANGMAX MU_ANGMIN=20 MU_ANGMAX"),
+	"idx_gen": parseConstants("GEN_BUS=1 PG QG QMAX QMIN VG MBASE GEN_STATUS PMAX PMIN MU_PMAX=22 MU_PMIN MU_QMAX MU_QMIN " +
+		"PC1=11 PC2 QC1MIN QC1MAX QC2MIN QC2MAX RAMP_AGC RAMP_10 RAMP_30 RAMP_Q APF"),
+	"idx_cost": parseConstants("PW_LINEAR=1 POLYNOMIAL MODEL=1 STARTUP SHUTDOWN NCOST COST"),
+}
+
+// parseConstants numbers names as a C enum does.
+func parseConstants(list string) []matlab.Constant {
+	var constants []matlab.Constant
+	value := 0
+	for entry := range strings.FieldsSeq(list) {
+		name, number, hasNumber := strings.Cut(entry, "=")
+		if value++; hasNumber {
+			value, _ = strconv.Atoi(number)
+		}
+		constants = append(constants, matlab.Constant{Name: name, Value: float64(value)})
+	}
+	return constants
+}
+
+type matpowerReader struct {
+	*circuit
+	// fields holds the fields of the case struct that are not read yet, by lower-case name.
+	fields map[string]matlab.Matrix
+	// phaseCount converts the file's powers to three-phase totals.
+	phaseCount float64
+}
+
+func (c *circuit) readMatpower(text string, perPhase *bool) {
+	script, err := matlab.Evaluate(text, matpowerLibrary)
+	if err != nil {
+		c.problems.Addf("not valid as a MATPOWER case: %v", err)
+		return
+	}
+	r := &matpowerReader{circuit: c, fields: map[string]matlab.Matrix{}, phaseCount: 1}
+	for _, name := range slices.Sorted(maps.Keys(script.Variables)) {
+		// A version 1 case assigns plain variables instead of fields.
+		field, isField := strings.CutPrefix(name, cmp.Or(script.Output, "mpc")+".")
+		if isField || script.Output == "[" && slices.Contains([]string{"baseMVA", "bus", "gen", "branch"}, name) {
+			r.fields[strings.ToLower(field)] = script.Variables[name]
+		}
+	}
+	base, buses := r.takeTable("baseMVA", 1), r.takeTable("bus", busBaseKV+1)
+	generators, branches := r.takeTable("gen", genStatus+1), r.takeTable("branch", branchStatus+1)
+	if len(base) > 0 && !(base[0][0] > 0) {
+		c.problems.Addf("mpc.baseMVA is %g, expected a positive value", base[0][0])
+	}
+	if c.problems.Err() != nil {
+		return
+	}
+	delete(r.fields, "version")
+	for _, name := range slices.Sorted(maps.Keys(r.fields)) {
+		c.addNote("dropped: other fields of the case", name)
+	}
+	c.addNote("dropped: per-bus voltage limits, angles, areas and short-term ratings")
+	if perPhase == nil && isLineToNeutral(buses[0][busBaseKV]) || perPhase != nil && *perPhase {
+		r.phaseCount = 3
+		c.addNote("assumed: powers are per phase and voltages line to neutral, so they are multiplied by 3 and sqrt(3); override with --per-phase")
+	}
+	r.readBuses(buses)
+	r.readGenerators(generators, buses)
+	r.readBranches(branches, base[0][0]*r.phaseCount)
+}
+
+// takeTable returns the rows of a required field, of which columnCount columns are used.
+func (r *matpowerReader) takeTable(name string, columnCount int) [][]float64 {
+	table := r.fields[strings.ToLower(name)]
+	delete(r.fields, strings.ToLower(name))
+	if table.ColumnCount < columnCount || table.RowCount == 0 {
+		r.problems.Addf("mpc.%s is missing or has %d columns, expected at least %d", name, table.ColumnCount, columnCount)
+		return nil
+	}
+	rows := make([][]float64, table.RowCount)
+	for index := range rows {
+		rows[index] = table.Row(index)
+		if column := slices.IndexFunc(rows[index][:columnCount], math.IsNaN); column >= 0 {
+			r.problems.Addf("mpc.%s row %d, column %d is NaN", name, index+1, column+1)
+		}
+	}
+	return rows
+}
+
+// isLineToNeutral recognizes a round line-to-line voltage divided by sqrt(3).
+func isLineToNeutral(kv float64) bool {
+	isRound := func(value, scale, tolerance float64) bool {
+		return math.Abs(value-math.Round(value*scale)/scale) < tolerance
+	}
+	return !isRound(kv, 1000, 1e-9) && isRound(kv*math.Sqrt(3), 100, 2e-4)
+}
+
+func formatNumber(number float64) string { return strconv.FormatFloat(number, 'f', -1, 64) }
+
+func (r *matpowerReader) convertPower(mw, mvar float64) complex128 {
+	return complex(1000*r.phaseCount*mw, 1000*r.phaseCount*mvar)
+}
+
+func (r *matpowerReader) readBuses(rows [][]float64) {
+	for index, row := range rows {
+		r.addBus(bus{id: formatNumber(row[busNumber]), kv: row[busBaseKV] * math.Sqrt(r.phaseCount), inService: row[busType] != isolatedBus})
+		r.addDemand(index, r.convertPower(row[busPD], row[busQD]))
+		r.addShunt(index, r.convertPower(row[busGS], -row[busBS]))
+	}
+}
+
+func (r *matpowerReader) readGenerators(rows, buses [][]float64) {
+	setpoints := map[int]float64{}
+	for rowIndex, row := range rows {
+		element := fmt.Sprintf("mpc.gen row %d", rowIndex+1)
+		switch index, exists := r.findBus(element, formatNumber(row[genBus])); {
+		case !exists || row[genStatus] <= 0:
+			r.addNote("dropped: elements out of service", element)
+		case buses[index][busType] == slackBus:
+			setpoints[index] = row[genVG]
+		default:
+			r.buses[index].generation += r.convertPower(row[genPG], row[genQG])
+			if buses[index][busType] == voltageControlledBus {
+				r.addNote("dropped: the voltage control of generators", element)
+			}
+		}
+	}
+	for index, row := range buses {
+		if row[busType] == slackBus {
+			r.slacks = append(r.slacks, slack{bus: index, voltagePU: cmp.Or(setpoints[index], row[busVM])})
+		}
+	}
+}
+
+func (r *matpowerReader) readBranches(rows [][]float64, baseMVA float64) {
+	for index, row := range rows {
+		b := &branch{
+			id: fmt.Sprintf("branch%d", index+1), inService: row[branchStatus] != 0, ratio: 1 / cmp.Or(row[branchTap], 1),
+			impedance: complex(row[branchR]/baseMVA, row[branchX]/baseMVA), susceptance: row[branchB] * baseMVA,
+			ratingKVA: 1000 * r.phaseCount * row[branchRateA],
+		}
+		if math.IsInf(b.ratingKVA, 1) {
+			b.ratingKVA = 0
+		}
+		isAdded := r.addBranch(b, formatNumber(row[branchFrom]), formatNumber(row[branchTo]))
+		if isAdded && (b.ratio != 1 || r.buses[b.ends[0]].kv != r.buses[b.ends[1]].kv) {
+			b.kind = transformerBranch
+		}
+	}
+}

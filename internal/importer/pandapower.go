@@ -1,0 +1,188 @@
+package importer
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"fenmark.example/fenmark/internal/input"
+)
+
+type pandapowerReader struct {
+	*circuit
+	// members holds the members of the net that are not read yet.
+	members map[string]jsontext.Value
+	// branchByID maps an element that was dropped with its bus to nil.
+	branchByID map[string]*branch
+}
+
+func (c *circuit) readPandapower(text []byte) {
+	text, err := input.NormalizeJSON(c.problems.File, text)
+	r := &pandapowerReader{circuit: c, branchByID: map[string]*branch{}}
+	if err == nil {
+		r.members, err = decodeObject(nonFinitePattern.ReplaceAll(text, []byte("${1}null")))
+	}
+	if err != nil {
+		c.problems.Addf("%v", err)
+		return
+	}
+	if r.members["bus"] == nil {
+		c.problems.Addf(`not a pandapower network: it has no "bus" table`)
+		return
+	}
+	r.readBuses()
+	r.readInjections()
+	r.readLines()
+	r.readTransformers()
+	r.readSwitches()
+	for _, table := range []string{"trafo3w", "impedance", "dcline", "tcsc"} {
+		for _, element := range r.takeActiveRows(table) {
+			c.problems.Addf("%s %s: this kind of branch is not supported; replace it with lines or two-winding transformers", table, element.index)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.members)) {
+		// A member that does not decode as a table is a setting, such as the version.
+		if rows, _ := decodeDataFrame(name, r.members[name], c.problems); len(rows) > 0 && !strings.HasPrefix(name, "res_") {
+			c.addNote("dropped: other tables", name)
+		}
+	}
+}
+
+// takeRows returns no rows for an absent table.
+func (r *pandapowerReader) takeRows(table string) []row {
+	raw := r.members[table]
+	if raw == nil {
+		return nil
+	}
+	delete(r.members, table)
+	rows, err := decodeDataFrame(table, raw, r.problems)
+	if err != nil {
+		r.problems.Addf("table %q: %v", table, err)
+	}
+	return rows
+}
+
+func (r *pandapowerReader) takeActiveRows(table string) []row {
+	return slices.DeleteFunc(r.takeRows(table), func(element row) bool {
+		inService := element.getBool("in_service", true)
+		if !inService {
+			r.addNote("dropped: elements out of service", element.getID())
+		}
+		return !inService
+	})
+}
+
+func (r *pandapowerReader) readBuses() {
+	for _, element := range r.takeRows("bus") {
+		b := bus{id: element.index, kv: element.requireNumber("vn_kv"), inService: element.getBool("in_service", true)}
+		if geometry := element.getKeyword("geo"); geometry != "" {
+			var point struct {
+				Coordinates *[2]float64 `json:"coordinates"`
+			}
+			if json.Unmarshal([]byte(geometry), &point) != nil {
+				point.Coordinates = nil
+				r.addNote("dropped: coordinates that are not a point, at buses", b.id)
+			}
+			b.position = point.Coordinates
+		}
+		r.addBus(b)
+	}
+	for _, element := range r.takeRows("bus_geodata") {
+		if index, exists := r.busByID[element.index]; exists && element.getCell("x") != nil && element.getCell("y") != nil {
+			r.buses[index].position = &[2]float64{element.getNumber("x", 0), element.getNumber("y", 0)}
+		}
+	}
+	r.projectCoordinates()
+}
+
+// projectCoordinates converts longitude and latitude to km. The file does not
+// name its units, so a map less than 2 degrees across is taken as geographic.
+func (c *circuit) projectCoordinates() {
+	const kmPerDegree = 111.2
+	var positions []*[2]float64
+	low, high := [2]float64{math.Inf(1), math.Inf(1)}, [2]float64{math.Inf(-1), math.Inf(-1)}
+	for _, b := range c.buses {
+		if b.position != nil {
+			positions = append(positions, b.position)
+			for axis, value := range b.position {
+				low[axis], high[axis] = min(low[axis], value), max(high[axis], value)
+			}
+		}
+	}
+	if len(positions) == 0 {
+		return
+	}
+	if max(high[0]-low[0], high[1]-low[1]) >= 2 || math.Abs(low[0]) > 180 || math.Abs(low[1]) > 85 {
+		c.addNote("assumed: coordinates are in km")
+		return
+	}
+	c.addNote("assumed: coordinates are longitude and latitude, converted to km")
+	for _, position := range positions {
+		position[0] = (position[0] - low[0]) * kmPerDegree * math.Cos(low[1]*math.Pi/180)
+		position[1] = (position[1] - low[1]) * kmPerDegree
+	}
+}
+
+// forEachInjection visits the elements of table that are in service on a bus in service.
+func (r *pandapowerReader) forEachInjection(table string, visit func(element row, busIndex int)) {
+	for _, element := range r.takeActiveRows(table) {
+		if index, exists := r.findBus(element.getID(), element.getReference("bus")); exists {
+			visit(element, index)
+		}
+	}
+}
+
+// getPower returns scaled kW + j kvar from two columns in MW and Mvar.
+func (r row) getPower(activeColumn, reactiveColumn string) complex128 {
+	scale := 1000 * r.getNumber("scaling", 1)
+	return complex(scale*r.requireNumber(activeColumn), scale*r.getNumber(reactiveColumn, 0))
+}
+
+func (r *pandapowerReader) readInjections() {
+	addSlack := func(element row, index int) {
+		r.slacks = append(r.slacks, slack{bus: index, voltagePU: element.getNumber("vm_pu", 1)})
+	}
+	sumPhases := func(element row) complex128 {
+		r.addNote("assumed: asymmetric elements are balanced", element.getID())
+		return element.getPower("p_a_mw", "q_a_mvar") + element.getPower("p_b_mw", "q_b_mvar") + element.getPower("p_c_mw", "q_c_mvar")
+	}
+	r.forEachInjection("ext_grid", addSlack)
+	r.forEachInjection("load", func(element row, index int) {
+		r.addDemand(index, element.getPower("p_mw", "q_mvar"))
+		for _, column := range []string{"const_z", "const_i", "const_z_p", "const_i_p", "const_z_q", "const_i_q"} {
+			if element.getNumber(column+"_percent", 0) != 0 {
+				r.addNote("assumed: voltage-dependent loads draw constant power", element.getID())
+				break
+			}
+		}
+	})
+	r.forEachInjection("asymmetric_load", func(element row, index int) { r.addDemand(index, sumPhases(element)) })
+	r.forEachInjection("storage", func(element row, index int) { r.addDemand(index, element.getPower("p_mw", "q_mvar")) })
+	r.forEachInjection("motor", func(element row, index int) {
+		kw := real(element.getPower("pn_mech_mw", "")) * element.getNumber("loading_percent", 100) / element.getNumber("efficiency_percent", 100)
+		r.addDemand(index, complex(kw, kw*math.Tan(math.Acos(element.requireNumber("cos_phi")))))
+	})
+	r.forEachInjection("ward", func(element row, index int) {
+		r.addDemand(index, element.getPower("ps_mw", "qs_mvar"))
+		r.addShunt(index, element.getPower("pz_mw", "qz_mvar"))
+	})
+	r.forEachInjection("shunt", func(element row, index int) {
+		kv := r.buses[index].kv
+		factor := element.getNumber("step", 1) * math.Pow(kv/element.getNumber("vn_kv", kv), 2)
+		r.addShunt(index, element.getPower("p_mw", "q_mvar")*complex(factor, 0))
+	})
+	r.forEachInjection("sgen", func(element row, index int) { r.buses[index].generation += element.getPower("p_mw", "q_mvar") })
+	r.forEachInjection("asymmetric_sgen", func(element row, index int) { r.buses[index].generation += sumPhases(element) })
+	r.forEachInjection("gen", func(element row, index int) {
+		if element.getBool("slack", false) {
+			addSlack(element, index)
+			return
+		}
+		r.buses[index].generation += element.getPower("p_mw", "")
+		r.addNote("dropped: the voltage control of generators", element.getID())
+	})
+}
