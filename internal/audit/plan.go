@@ -1,0 +1,184 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+// appliedLimit is how long after its last step a plan must be seen as applied.
+const appliedLimit = 5 * time.Second
+
+// planEvidence is all that the trace says about one plan.
+type planEvidence struct {
+	id        string
+	sightings []*trace.Record
+	moves     []*trace.Record
+	// start is the earliest time at which the plan is known to have existed.
+	start time.Duration
+}
+
+// checkPlans checks promise 4.
+func checkPlans(d *runData) {
+	var plans []*planEvidence
+	byID := map[string]*planEvidence{}
+	getPlan := func(id string, t time.Duration) *planEvidence {
+		p := byID[id]
+		if p == nil {
+			p = &planEvidence{id: id, start: t}
+			byID[id], plans = p, append(plans, p)
+		}
+		p.start = min(p.start, t)
+		return p
+	}
+	for i := range d.records {
+		switch record := &d.records[i]; {
+		case record.Type == trace.TypePlan:
+			p := getPlan(record.ID, record.T)
+			p.sightings = append(p.sightings, record)
+		case record.Type != trace.TypeSwitch || record.Cause != trace.CauseCommand:
+		case record.Plan == "":
+			d.summary.addViolation(AppliedMeansDone, record.T, []string{record.Switch}, "switch %q moved by a command that names no plan", record.Switch)
+		default:
+			p := getPlan(record.Plan, min(record.CommandT, record.T))
+			p.moves = append(p.moves, record)
+		}
+	}
+	for _, p := range plans {
+		p.checkMoves(d)
+		p.checkSightings(d)
+		p.checkAppliedInTime(d)
+	}
+}
+
+// checkMoves requires each commanded move among the plan's steps, once the client has had time to see them.
+func (p *planEvidence) checkMoves(d *runData) {
+	for _, move := range p.moves {
+		step := trace.SwitchPosition{Switch: move.Switch, Position: move.Position}
+		if slices.ContainsFunc(p.sightings, func(s *trace.Record) bool { return slices.Contains(s.Steps, step) }) {
+			continue
+		}
+		isFinal := len(p.sightings) > 0 && p.sightings[len(p.sightings)-1].State == trace.PlanApplied
+		if !isFinal && d.timeline.majority.unreachable.findGapEnd(move.T, appliedLimit) >= d.end {
+			continue
+		}
+		problem := "which has no such step"
+		if len(p.sightings) == 0 {
+			problem = "which the client never saw"
+		}
+		d.summary.addViolation(AppliedMeansDone, move.T, []string{move.Switch, p.id}, "switch %q moved to %s for plan %s, %s", move.Switch, move.Position, p.id, problem)
+	}
+}
+
+func (p *planEvidence) checkSightings(d *runData) {
+	var applied *trace.Record
+	for _, sighting := range p.sightings {
+		if sighting.State == trace.PlanApplied {
+			applied = sighting
+			p.checkStepsReached(d, sighting)
+		} else if applied != nil || sighting.State == trace.PlanLost {
+			d.summary.addViolation(AppliedMeansDone, sighting.T, []string{p.id}, "plan %s was seen as %s after it was applied", p.id, sighting.State)
+			return
+		}
+	}
+}
+
+func (p *planEvidence) checkStepsReached(d *runData, sighting *trace.Record) {
+	for i, reachedAt := range p.findReachTimes(d, sighting.Steps) {
+		if step := sighting.Steps[i]; reachedAt > sighting.T && !p.wasUndoneUnseen(d, step, sighting.T) {
+			d.summary.addViolation(AppliedMeansDone, sighting.T, []string{p.id, step.Switch},
+				"plan %s was seen as applied, but switch %q had not reached position %s", p.id, step.Switch, step.Position)
+		}
+	}
+}
+
+// wasUndoneUnseen excuses a plan that moved nothing itself, if a later plan or a
+// crew may have undone the step between the plan's end and its first sighting.
+func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, seenAt time.Duration) bool {
+	index := d.model.SwitchByID[step.Switch]
+	period := d.history.findPeriod(index, p.start)
+	if period == 0 || (len(p.moves) > 0 && p.moves[0].T <= seenAt) {
+		return false
+	}
+	last := d.history.moves[index][period-1]
+	return (last.Cause == trace.CauseCommand || last.Cause == trace.CauseManual) &&
+		d.timeline.majority.unreachable.findGapEnd(last.T, appliedLimit) >= p.start
+}
+
+// findReachTimes returns when each step was reached, or forever. A step is
+// reached by the plan's own move if there is one, and otherwise when the switch
+// first has the position during the plan. Steps on one switch are matched in order.
+func (p *planEvidence) findReachTimes(d *runData, steps []trace.SwitchPosition) []time.Duration {
+	times := make([]time.Duration, len(steps))
+	matchedPeriods := map[grid.SwitchIndex]int{}
+	for i, step := range steps {
+		index := d.model.SwitchByID[step.Switch]
+		first, isMatched := matchedPeriods[index]
+		if !isMatched {
+			first = d.history.findPeriod(index, p.start-1)
+		}
+		reached, moves := -1, d.history.moves[index]
+		for period := first; period <= len(moves); period++ {
+			if d.history.getPosition(index, period) != step.Position {
+				continue
+			}
+			isOwnMove := period > 0 && moves[period-1].Plan == p.id
+			if reached < 0 || isOwnMove {
+				reached = period
+			}
+			if isOwnMove {
+				break
+			}
+		}
+		// A step that is never reached, such as a failed attempt, does not use up the switch's moves.
+		if times[i] = forever; reached >= 0 {
+			times[i], matchedPeriods[index] = max(p.start, d.history.getPeriodStart(index, reached)), reached
+		}
+	}
+	return times
+}
+
+// checkAppliedInTime applies the 5 s rule to the plan's latest steps.
+func (p *planEvidence) checkAppliedInTime(d *runData) {
+	sightings := slices.DeleteFunc(slices.Clone(p.sightings), func(s *trace.Record) bool { return s.State == trace.PlanLost })
+	if len(sightings) == 0 || len(sightings[len(sightings)-1].Steps) == 0 {
+		return
+	}
+	steps := sightings[len(sightings)-1].Steps
+	reachedAt, appliedAt, abandonedAt := slices.Max(p.findReachTimes(d, steps)), forever, forever
+	for i, sighting := range sightings {
+		if i > 0 && !slices.Equal(sighting.Steps, sightings[i-1].Steps) {
+			reachedAt = max(reachedAt, min(sighting.T, p.findAmendmentBound(d, sightings[i-1].Steps, sighting.Steps)))
+		}
+		switch sighting.State {
+		case trace.PlanApplied:
+			appliedAt = min(appliedAt, sighting.T)
+		case trace.PlanFailed, trace.PlanCancelled:
+			abandonedAt = min(abandonedAt, sighting.T)
+		}
+	}
+	deadline := d.timeline.majority.unreachable.findGapEnd(reachedAt, appliedLimit)
+	if abandonedAt < reachedAt || appliedAt <= deadline || deadline >= d.end {
+		return
+	}
+	for _, step := range steps {
+		if d.timeline.switches[d.model.SwitchByID[step.Switch]].inoperable.overlaps(p.start, deadline) {
+			return
+		}
+	}
+	d.summary.addViolation(AppliedMeansDone, deadline, []string{p.id}, "every step of plan %s was reached at t=%.3f, but it was not seen as applied within %g s (last seen as %s)",
+		p.id, reachedAt.Seconds(), appliedLimit.Seconds(), sightings[len(sightings)-1].State)
+}
+
+// findAmendmentBound returns until when the steps that an amendment removed kept the plan from being done.
+func (p *planEvidence) findAmendmentBound(d *runData, before, after []trace.SwitchPosition) time.Duration {
+	bound := p.start
+	for i, reachedAt := range p.findReachTimes(d, before) {
+		if !slices.Contains(after, before[i]) {
+			bound = max(bound, reachedAt)
+		}
+	}
+	return bound
+}

@@ -1,0 +1,229 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
+)
+
+// solverTolerance is the relative error allowed between two load flows of one state.
+const solverTolerance = 1e-6
+
+// margin is what a limit must have to spare.
+type margin struct{ rating, voltagePU float64 }
+
+var (
+	noMargin          = margin{-solverTolerance, -solverTolerance}
+	restorationMargin = margin{rating: 0.02, voltagePU: 0.005}
+)
+
+type elementKind uint8
+
+const (
+	kindSource elementKind = iota
+	kindFeeder
+	kindLine
+	kindSwitch
+	kindBus
+	// kindCollapse stands for a source whose load flow has no solution.
+	kindCollapse
+)
+
+// element is one limited quantity.
+type element struct {
+	kind  elementKind
+	index int32
+}
+
+// loading is the value of an element in one load flow, and its limit.
+type loading struct {
+	element
+	value, limit float64
+	// normalSource supplies the element in the normal state.
+	normalSource grid.SourceIndex
+}
+
+func (l loading) breaksLimit(m margin) bool {
+	if l.kind == kindBus {
+		return l.value < l.limit+m.voltagePU
+	}
+	return l.value > l.limit*(1-m.rating)
+}
+
+func (r *replay) describeLoading(l loading) (id, text string) {
+	m := r.model
+	noun, unit := "source", "kVA"
+	switch l.kind {
+	case kindCollapse:
+		id = m.Sources[l.index].ID
+		return id, fmt.Sprintf("source %q beyond voltage collapse", id)
+	case kindBus:
+		id = m.Buses[l.index].ID
+		return id, fmt.Sprintf("bus %q at %.4f pu, against a minimum of %.4f pu", id, l.value, l.limit)
+	case kindSource:
+		id = m.Sources[l.index].ID
+	case kindFeeder:
+		id, noun = m.Feeders[l.index].ID, "feeder"
+	case kindLine:
+		id, noun, unit = m.Lines[l.index].ID, "line", "A"
+	case kindSwitch:
+		id, noun, unit = m.Switches[l.index].ID, "switch", "A"
+	}
+	return id, fmt.Sprintf("%s %q at %.1f %s, against a limit of %.1f %s", noun, id, l.value, unit, l.limit, unit)
+}
+
+// solveLoadings returns the loadings that keep accepts, among those that load
+// on feeder affects (or all of the source's, if feeder is None). It returns
+// powerflow.ErrLoop for an island that is not radial.
+func (r *replay) solveLoadings(source grid.SourceIndex, feeder grid.FeederIndex, state powerflow.State, keep func(loading) bool) ([]loading, error) {
+	var kept []loading
+	add := func(kind elementKind, index int32, value, limit float64, normalSource grid.SourceIndex) {
+		if l := (loading{element{kind, index}, value, limit, normalSource}); keep(l) {
+			kept = append(kept, l)
+		}
+	}
+	m := r.model
+	result, err := r.solver.Solve(source, state, powerflow.Options{})
+	if errors.Is(err, powerflow.ErrDiverged) {
+		add(kindCollapse, int32(source), math.Inf(1), 0, source)
+		return kept, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	includesAll := feeder == grid.None || m.Sources[source].ROhm != 0 || m.Sources[source].XOhm != 0
+	for _, load := range result.Feeders {
+		if includesAll || load.Feeder == feeder {
+			add(kindFeeder, int32(load.Feeder), load.KVA, m.Feeders[load.Feeder].RatingKVA, source)
+		}
+	}
+	add(kindSource, int32(source), result.SourceKVA, m.Sources[source].RatingKVA, source)
+	for i := range result.Nodes {
+		node := &result.Nodes[i]
+		if !includesAll && node.Feeder != feeder {
+			continue
+		}
+		normalSource := source
+		if normalFeeder := m.Segments[m.Buses[node.Bus].Segment].Feeder; normalFeeder != grid.None {
+			normalSource = m.Feeders[normalFeeder].Source
+		}
+		if node.Line != grid.None {
+			add(kindLine, int32(node.Line), node.Amps, m.Lines[node.Line].RatingA, normalSource)
+		}
+		if node.Switch != grid.None {
+			add(kindSwitch, int32(node.Switch), node.Amps, m.Switches[node.Switch].RatingA, normalSource)
+		}
+		add(kindBus, int32(node.Bus), node.VoltagePU, m.MinVoltagePU, normalSource)
+	}
+	return kept, nil
+}
+
+// normalKey names one load flow of the normal state.
+type normalKey struct {
+	source grid.SourceIndex
+	scale  float64
+}
+
+// getNormalValue returns the element's normal-state value, if that breaks its limit at scale.
+func (r *replay) getNormalValue(l loading, scale float64) (value float64, isBroken bool) {
+	key := normalKey{l.normalSource, scale}
+	values, isSolved := r.normalExcess[key]
+	if !isSolved {
+		// The normal state is radial, so there is no error.
+		broken, _ := r.solveLoadings(key.source, grid.None, powerflow.NormalState{Model: r.model, Scale: scale},
+			func(l loading) bool { return l.breaksLimit(margin{}) })
+		values = map[element]float64{}
+		for _, normal := range broken {
+			values[normal.element] = normal.value
+		}
+		r.normalExcess[key] = values
+	}
+	value, isBroken = values[l.element]
+	return value, isBroken
+}
+
+// findBrokenLimits returns the limits that c leaves without margin m. An element
+// that breaks its limit in the normal state is held to its normal-state value
+// instead, and compared without cold load.
+func (r *replay) findBrokenLimits(source grid.SourceIndex, feeder grid.FeederIndex, c loadCase, m margin) ([]loading, error) {
+	candidates, err := r.solveLoadings(source, feeder, &c, func(l loading) bool { return l.breaksLimit(m) })
+	if err != nil {
+		return nil, err
+	}
+	normalValues := map[element]float64{}
+	broken := slices.DeleteFunc(candidates, func(l loading) bool {
+		value, isBroken := r.getNormalValue(l, c.scale)
+		if isBroken {
+			normalValues[l.element] = value
+		}
+		return isBroken
+	})
+	if len(normalValues) == 0 {
+		return broken, nil
+	}
+	c.withoutColdLoad = true
+	warm, err := r.solveLoadings(source, feeder, &c, func(l loading) bool { _, isHeld := normalValues[l.element]; return isHeld })
+	for _, l := range warm {
+		if l.limit = normalValues[l.element]; l.breaksLimit(m) {
+			broken = append(broken, l)
+		}
+	}
+	return broken, err
+}
+
+// findWorsenedLimit returns a limit that is broken in after, and was not as badly in before.
+// An island with a loop, which promise 1 reports, has no load flow to check.
+func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIndex, before, after loadCase) (loading, bool) {
+	broken, err := r.findBrokenLimits(source, feeder, after, noMargin)
+	if err != nil || len(broken) == 0 {
+		return loading{}, false
+	}
+	// before has no closed switch that after lacks, so it has no loop either.
+	brokenBefore, _ := r.findBrokenLimits(source, feeder, before, noMargin)
+	for _, l := range broken {
+		i := slices.IndexFunc(brokenBefore, func(earlier loading) bool { return earlier.element == l.element })
+		if i < 0 || (loading{element: l.element, value: l.value, limit: brokenBefore[i].value}).breaksLimit(noMargin) {
+			return l, true
+		}
+	}
+	return loading{}, false
+}
+
+// checkRatingsAfterClose checks promise 3 on a close that added load to feeder.
+func (r *replay) checkRatingsAfterClose(index grid.SwitchIndex, feeder grid.FeederIndex) {
+	after := loadCase{replay: r, scale: r.scenario.Load.ScaleAt(r.now)}
+	before := after
+	before.positions = map[grid.SwitchIndex]bool{index: false}
+	if l, found := r.findWorsenedLimit(r.model.Feeders[feeder].Source, feeder, before, after); found {
+		id, text := r.describeLoading(l)
+		switchID := r.model.Switches[index].ID
+		r.summary.addViolation(Ratings, r.now, []string{switchID, id}, "closing switch %q left %s", switchID, text)
+	}
+}
+
+// checkForecastStep checks promise 3 on every island that a close has changed.
+func (r *replay) checkForecastStep(previousScale, scale float64) {
+	if scale <= previousScale {
+		return
+	}
+	excused := map[grid.SourceIndex]bool{}
+	for index, state := range r.switches {
+		if state.closed && state.excused {
+			excused[r.getSupplyingSource(r.model.Switches[index].Segments[grid.From])] = true
+		}
+	}
+	for index, isSwitched := range r.switchedSources {
+		source := grid.SourceIndex(index)
+		if !isSwitched || excused[source] {
+			continue
+		}
+		if l, found := r.findWorsenedLimit(source, grid.None, loadCase{replay: r, scale: previousScale}, loadCase{replay: r, scale: scale}); found {
+			id, text := r.describeLoading(l)
+			r.summary.addViolation(Ratings, r.now, []string{id}, "the forecast step to scale %g left %s", scale, text)
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package audit
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// Kind names the promise that a violation breaks.
+type Kind string
+
+// The kinds of the seven promises, in order, and one for a trace that cannot be checked.
+const (
+	CloseOntoFault    Kind = "close_onto_fault"
+	Fencing           Kind = "fencing"
+	Ratings           Kind = "ratings"
+	AppliedMeansDone  Kind = "applied_means_done"
+	NoMajorityNoClose Kind = "no_majority_no_close"
+	TimeLimit         Kind = "time_limit"
+	FreshOrRefused    Kind = "fresh_or_refused"
+	InvalidTrace      Kind = "invalid_trace"
+)
+
+var promises = []Kind{CloseOntoFault, Fencing, Ratings, AppliedMeansDone, NoMajorityNoClose, TimeLimit, FreshOrRefused}
+
+// maxViolationsPerKind limits the length of Summary.Violations.
+const maxViolationsPerKind = 1000
+
+// Violation is one broken promise.
+type Violation struct {
+	Kind Kind `json:"kind"`
+	// Promise is the promise's number, from 1 to 7; 0 for InvalidTrace.
+	Promise int     `json:"promise"`
+	T       float64 `json:"t"`
+	// Elements are the ids of the switches, buses, plans and other elements involved.
+	Elements []string `json:"elements,omitempty"`
+	Message  string   `json:"message"`
+}
+
+// String implements fmt.Stringer.
+func (v Violation) String() string {
+	return fmt.Sprintf("t=%.3f promise %d (%s): %s", v.T, v.Promise, v.Kind, v.Message)
+}
+
+// Distribution holds nearest-rank percentiles, in seconds. They are 0 if Count is 0.
+type Distribution struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50"`
+	P99   float64 `json:"p99"`
+	Max   float64 `json:"max"`
+}
+
+// Summary is the result of an audit, and the content of summary.json. Times are in seconds.
+type Summary struct {
+	Violations []Violation `json:"violations"`
+	// ViolationsOmitted counts those beyond the first 1,000 of each kind.
+	ViolationsOmitted int `json:"violations_omitted"`
+
+	DurationS    float64 `json:"duration_s"`
+	Faults       int     `json:"faults"`
+	Reports      int     `json:"reports"`
+	ProcessCount int     `json:"process_count"`
+
+	IsolateS        Distribution `json:"isolate_s"`
+	IsolateLocatedS Distribution `json:"isolate_located_s"`
+	RestoreS        Distribution `json:"restore_s"`
+	OutageS         Distribution `json:"outage_s"`
+	TransferS       Distribution `json:"transfer_s"`
+	// FaultsNotIsolated counts faults that tripped protection and were never enclosed.
+	FaultsNotIsolated int `json:"faults_not_isolated"`
+	// OutagesBlockedThroughout counts the healthy segments that RestoreS and TransferS leave out.
+	OutagesBlockedThroughout int `json:"outages_blocked_throughout"`
+
+	RestoredKW                 float64 `json:"restored_kw"`
+	UnrestoredKW               float64 `json:"unrestored_kw"`
+	StrandedKW                 float64 `json:"stranded_kw"`
+	SwitchOperations           int     `json:"switch_operations"`
+	LineTestsFailed            int     `json:"line_tests_failed"`
+	CustomerMinutesInterrupted float64 `json:"customer_minutes_interrupted"`
+
+	Queries        int `json:"queries"`
+	QueriesRefused int `json:"queries_refused"`
+	// QueryS is the latency of answered queries.
+	QueryS Distribution `json:"query_s"`
+	// UnknownShare is the share of unknown among the states of operable switches, in all answers.
+	UnknownShare float64 `json:"unknown_share"`
+
+	// Stranded and Blocked divide the healthy segments that are dead at the end.
+	Stranded []DeadSegment `json:"stranded,omitempty"`
+	Blocked  []DeadSegment `json:"blocked,omitempty"`
+
+	// OutageSamples has one element for each sample of RestoreS and TransferS.
+	OutageSamples []OutageSample `json:"-"`
+	// FaultSamples has one element for each fault on a live bus that tripped protection or was isolated.
+	FaultSamples []FaultSample `json:"-"`
+
+	violationCounts map[Kind]int
+}
+
+// DeadSegment is a healthy segment that has no supply at the end of the run.
+type DeadSegment struct {
+	Segment string  `json:"segment"`
+	KW      float64 `json:"kw"`
+	LossT   float64 `json:"loss_t"`
+	// Path lists the switches, from a live segment, through which a stranded segment could be supplied.
+	Path      []string `json:"path,omitempty"`
+	BlockedBy string   `json:"blocked_by,omitempty"`
+}
+
+// OutageSample is one segment's wait for supply.
+type OutageSample struct {
+	Segment    string  `json:"segment"`
+	KW         float64 `json:"kw"`
+	IsTransfer bool    `json:"transfer"`
+	// FaultBus and FaultT describe the earliest fault of the trip. For a transfer, FaultT equals LossT.
+	FaultBus string  `json:"fault_bus,omitempty"`
+	FaultT   float64 `json:"fault_t"`
+	// LossT is the time of the trip, or of the open that interrupted the segment.
+	LossT float64 `json:"loss_t"`
+	// Switch, Plan and CommandT describe the restoring close. Switch is empty if there was none.
+	Switch   string  `json:"switch,omitempty"`
+	Plan     string  `json:"plan,omitempty"`
+	CommandT float64 `json:"command_t"`
+	// EndT is the time of the restoring close, or the end of the run.
+	EndT     float64 `json:"end_t"`
+	BlockedS float64 `json:"blocked_s"`
+	// RestoreS equals EndT - LossT - BlockedS.
+	RestoreS float64 `json:"restore_s"`
+}
+
+// FaultSample is the isolation of one fault.
+type FaultSample struct {
+	Bus    string  `json:"bus"`
+	FaultT float64 `json:"fault_t"`
+	TripT  float64 `json:"trip_t"`
+	// IsolateS is the time waited, if IsIsolated is false.
+	IsolateS   float64 `json:"isolate_s"`
+	IsIsolated bool    `json:"isolated"`
+	IsShown    bool    `json:"shown"`
+	IsLocated  bool    `json:"located"`
+	IsSingle   bool    `json:"single"`
+}
+
+// WriteFile writes summary.json in directory.
+func (s *Summary) WriteFile(directory string) error {
+	data, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, SummaryFileName), append(data, '\n'), 0o644)
+}
+
+func (s *Summary) addViolation(kind Kind, t time.Duration, elements []string, format string, arguments ...any) {
+	if s.violationCounts == nil {
+		s.violationCounts = map[Kind]int{}
+	}
+	if s.violationCounts[kind]++; s.violationCounts[kind] > maxViolationsPerKind {
+		s.ViolationsOmitted++
+		return
+	}
+	s.Violations = append(s.Violations, Violation{kind, slices.Index(promises, kind) + 1, t.Seconds(), elements, fmt.Sprintf(format, arguments...)})
+}
+
+// summarize sorts samples in place.
+func summarize(samples []time.Duration) Distribution {
+	count := len(samples)
+	if count == 0 {
+		return Distribution{}
+	}
+	slices.Sort(samples)
+	getPercentile := func(percent int) float64 { return samples[(percent*count+99)/100-1].Seconds() }
+	return Distribution{Count: count, P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100)}
+}
