@@ -82,6 +82,9 @@ func (c *Client) ReplicaCount() int { return len(c.replicas) }
 // Replica returns a client that addresses only the replica with that index.
 func (c *Client) Replica(index int) *Replica { return c.replicas[index] }
 
+// LastReplica returns the index of the replica that answered last.
+func (c *Client) LastReplica() int { return int(c.preferred.Load()) }
+
 // Call invokes the SupervisorService method that takes request.
 func (c *Client) Call(ctx context.Context, request proto.Message) (proto.Message, error) {
 	return callMethod(ctx, c.SupervisorServiceClient, request)
@@ -102,7 +105,7 @@ type targetKey struct{}
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
 	target, ok := request.Context().Value(targetKey{}).(int)
 	if !ok {
-		target = int(c.preferred.Load())
+		target = c.LastReplica()
 	}
 	return c.replicas[target].Do(request)
 }
@@ -110,7 +113,7 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 func (c *Client) addRetries(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		request.Header().Set(IdempotencyKeyHeader, rand.Text())
-		target := int(c.preferred.Load())
+		target := c.LastReplica()
 		var cause error // the latest refusal, or else the latest failure
 		for attempt := 1; ; attempt++ {
 			attemptContext, cancel := context.WithTimeout(context.WithValue(ctx, targetKey{}, target), attemptTimeout)

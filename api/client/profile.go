@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -18,6 +19,9 @@ type Profile struct {
 	// CACertificate is the cluster's certificate authority, in PEM.
 	CACertificate string `json:"ca_certificate"`
 	Token         string `json:"token"`
+	// CheckCertificate, if set, can reject a replica's certificate after the
+	// usual verification, such as one that the caller knows to be revoked.
+	CheckCertificate func(*x509.Certificate) error `json:"-"`
 }
 
 // LoadProfile reads the profile at path. An unknown field or format is an error.

@@ -42,6 +42,9 @@ func newReplica(index int, profile *Profile, roots *x509.CertPool) *Replica {
 			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
 		},
 	}
+	if check := profile.CheckCertificate; check != nil {
+		r.transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error { return check(state.PeerCertificates[0]) }
+	}
 	r.SupervisorServiceClient = fenmarkv1connect.NewSupervisorServiceClient(r, r.URL())
 	r.AdminServiceClient = fenmarkv1connect.NewAdminServiceClient(r, r.URL())
 	return r

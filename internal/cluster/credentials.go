@@ -2,10 +2,13 @@ package cluster
 
 import (
 	"crypto/rand"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"fenmark.example/fenmark/api/client"
 	"fenmark.example/fenmark/internal/input"
@@ -21,16 +24,48 @@ func (d *Directory) ProfilePath(name string) string {
 
 // AddToken adds a token to the manifest, and writes its profile to ProfilePath.
 // role is a key of Roles. Call Save afterwards.
-func (d *Directory) AddToken(name, role string) (*client.Profile, error) {
+func (d *Directory) AddToken(name, role string) error {
 	if !namePattern.MatchString(name) {
-		return nil, input.Errorf("token", "name is %q, expected 1 to 64 letters, digits, spaces and ._@'- that start with a letter or digit", name)
+		return input.Errorf("token", "name is %q, expected 1 to 64 letters, digits, spaces and ._@'- that start with a letter or digit", name)
 	}
 	if _, ok := Roles[role]; !ok {
-		return nil, input.Errorf("token", "role is %q, expected viewer, operator or administrator", role)
+		return input.Errorf("token", "role is %q, expected viewer, operator or administrator", role)
+	}
+	if name == AdminName && role != "administrator" {
+		return input.Errorf("token", "role is %q, and the name %q needs the role administrator", role, name)
 	}
 	profile := d.buildProfile("fenmark_" + rand.Text())
 	d.Manifest.Tokens = append(d.Manifest.Tokens, Token{Name: name, Role: role, SHA256: hashToken(profile.Token)})
-	return profile, WriteSecret(d.ProfilePath(name), encodeJSON(profile))
+	return WriteSecret(d.ProfilePath(name), encodeJSON(profile))
+}
+
+// RevokeTokens removes the tokens of a name from the manifest, except for the
+// newest if keepNewest is set. Call Save afterwards.
+func (d *Directory) RevokeTokens(name string, keepNewest bool) error {
+	if name == AdminName && !keepNewest {
+		return input.Errorf("token", "administration needs a token named %q: add a new one, then revoke with --keep-newest", name)
+	}
+	var newest Token
+	for _, token := range d.Manifest.Tokens {
+		if token.Name == name {
+			newest = token
+		}
+	}
+	if newest == (Token{}) {
+		return input.Errorf("token", "no token has the name %q", name)
+	}
+	d.Manifest.Tokens = slices.DeleteFunc(d.Manifest.Tokens, func(token Token) bool {
+		return token.Name == name && (!keepNewest || token != newest)
+	})
+	return nil
+}
+
+// CheckCertificate returns an error if the manifest does not accept certificate.
+func (d *Directory) CheckCertificate(certificate *x509.Certificate) error {
+	if _, ok := d.Manifest.FindReplica(certificate); !ok {
+		return fmt.Errorf("certificate %s is revoked", FormatSerial(certificate))
+	}
+	return nil
 }
 
 // buildProfile returns a profile with the manifest's addresses and token.

@@ -14,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sys/unix"
+
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
@@ -102,7 +104,7 @@ func (d *Directory) Relocate(spec Spec) error {
 		configs = append(configs, spec.buildConfig(index, replica.Peers))
 	}
 	if len(d.Manifest.Tokens) == 0 {
-		if _, err := d.AddToken(AdminName, "administrator"); err != nil {
+		if err := d.AddToken(AdminName, "administrator"); err != nil {
 			return err
 		}
 	}
@@ -163,6 +165,22 @@ func Open(path string) (*Directory, error) {
 		return nil, err
 	}
 	return &Directory{Path: path, Manifest: manifest, authority: authority}, nil
+}
+
+// OpenLocked is like Open, but first waits until no other process holds the
+// directory, so that two changes never get the same manifest version.
+func OpenLocked(path string) (d *Directory, unlock func(), err error) {
+	lock, err := os.Open(path)
+	if err != nil {
+		return nil, nil, input.Errorf(path, "%v", err)
+	}
+	if err = unix.Flock(int(lock.Fd()), unix.LOCK_EX); err == nil {
+		d, err = Open(path)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return d, func() { _ = lock.Close() }, nil
 }
 
 // Keyring returns the field keys.

@@ -57,9 +57,6 @@ type Token struct {
 	SHA256 string `json:"sha256"`
 }
 
-// ID returns the prefix of the hash by which commands refer to the token.
-func (t Token) ID() string { return t.SHA256[:12] }
-
 func hashToken(secret string) string {
 	hash := sha256.Sum256([]byte(secret))
 	return hex.EncodeToString(hash[:])

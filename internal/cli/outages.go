@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+func init() {
+	register("outages", "List a running cluster's dead segments, and report their repair.", &outagesCommand{})
+}
+
+type outagesCommand struct {
+	List           listOutagesCommand    `cmd:"" default:"withargs" help:"Print each dead segment and why it is dead."`
+	Repair         repairCommand         `cmd:"" help:"Report that a segment holds no fault any more."`
+	Probe          probeCommand          `cmd:"" help:"Line-test an isolated segment once, in case its fault was temporary."`
+	ReleaseHold    releaseHoldCommand    `cmd:"" help:"Hand held segments back to automatic restoration."`
+	ReturnToNormal returnToNormalCommand `cmd:"" help:"Return a feeder's switches to their normal positions."`
+}
+
+type listOutagesCommand struct{ remoteFlags }
+
+func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
+	return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.ListOutagesRequest{}, func(table io.Writer, response *fenmarkv1.ListOutagesResponse) {
+		printRow(table, "SEGMENT", "FEEDER", "KW", "CUSTOMERS", "SINCE", "CAUSE", "DETAIL")
+		for _, segment := range response.Segments {
+			printRow(table, segment.Id, segment.Feeder, fmt.Sprintf("%.0f", segment.Kw), segment.Customers,
+				formatTime(segment.DeadSinceUnixMs), segment.Cause, segment.Detail)
+			for _, tie := range segment.RejectedTies {
+				printRow(table, "", "", "", "", "", "", tie)
+			}
+		}
+	})
+}
+
+type segmentWriteFlags struct {
+	writeFlags
+	Bus string `arg:"" help:"Any bus of the segment."`
+}
+
+type repairCommand struct {
+	segmentWriteFlags
+	ReturnToNormal bool `help:"Also return the feeder to its normal state."`
+}
+
+func (c *repairCommand) Run(ctx context.Context, console *Console) error {
+	return c.runWrite(ctx, console, &fenmarkv1.ReportRepairRequest{Options: c.buildOptions(), Bus: c.Bus, ReturnToNormal: c.ReturnToNormal})
+}
+
+type probeCommand struct{ segmentWriteFlags }
+
+func (c *probeCommand) Run(ctx context.Context, console *Console) error {
+	return c.runWrite(ctx, console, &fenmarkv1.ProbeSegmentRequest{Options: c.buildOptions(), Bus: c.Bus})
+}
+
+type releaseHoldCommand struct{ segmentWriteFlags }
+
+func (c *releaseHoldCommand) Run(ctx context.Context, console *Console) error {
+	return c.runWrite(ctx, console, &fenmarkv1.ReleaseHoldRequest{Options: c.buildOptions(), Bus: c.Bus})
+}
+
+type returnToNormalCommand struct {
+	writeFlags
+	Feeder string `arg:"" help:"The feeder's id."`
+}
+
+func (c *returnToNormalCommand) Run(ctx context.Context, console *Console) error {
+	return c.runWrite(ctx, console, &fenmarkv1.ReturnToNormalRequest{Options: c.buildOptions(), Feeder: c.Feeder})
+}

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+const (
+	// replicaTimeout bounds a call to one replica, which is never retried.
+	replicaTimeout     = 3 * time.Second
+	statusPollInterval = 100 * time.Millisecond
+)
+
+func init() { register("status", "Show each replica of a running cluster.", &statusCommand{}) }
+
+type statusCommand struct {
+	remoteFlags
+	Wait string `enum:"none,leader,replicas,ready" default:"none" help:"First wait, up to --timeout, for a serving leader (leader), for every replica to serve (replicas), or for that and every controller too (ready)."`
+}
+
+// replicaResult is one replica's answer to a call that went to all.
+type replicaResult[Response any] struct {
+	response Response
+	err      error
+}
+
+func callEachReplica[Response any](ctx context.Context, c *client.Client, call func(context.Context, *client.Replica) (Response, error)) []replicaResult[Response] {
+	ctx, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	results := make([]replicaResult[Response], c.ReplicaCount())
+	var group sync.WaitGroup
+	for index := range results {
+		group.Go(func() { results[index].response, results[index].err = call(ctx, c.Replica(index)) })
+	}
+	group.Wait()
+	return results
+}
+
+type statusResult = replicaResult[*fenmarkv1.GetStatusResponse]
+
+func getStatuses(ctx context.Context, api *client.Client) []statusResult {
+	return callEachReplica(ctx, api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetStatusResponse, error) {
+		return replica.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
+	})
+}
+
+func (c *statusCommand) Run(ctx context.Context, console *Console) error {
+	return c.useClient(ctx, func(timeout context.Context, api *client.Client) error {
+		for {
+			results := getStatuses(ctx, api)
+			err := c.checkStatuses(results)
+			if connect.CodeOf(err) == connect.CodeUnauthenticated {
+				return err
+			}
+			if err == nil || c.Wait == "none" || timeout.Err() != nil {
+				return errors.Join(c.printStatuses(console, api, results), err)
+			}
+			time.Sleep(statusPollInterval)
+		}
+	})
+}
+
+func (c *statusCommand) checkStatuses(results []statusResult) error {
+	leader := slices.IndexFunc(results, func(r statusResult) bool {
+		return r.err == nil && r.response.Serving && r.response.Leader == r.response.Replica
+	})
+	notServing := slices.IndexFunc(results, func(r statusResult) bool { return !r.response.GetServing() })
+	rejecting := slices.IndexFunc(results, func(r statusResult) bool { return connect.CodeOf(r.err) == connect.CodeUnauthenticated })
+	switch {
+	case leader < 0 && rejecting >= 0:
+		return results[rejecting].err
+	case leader < 0:
+		return errors.New("no reachable replica leads a majority")
+	case notServing >= 0 && (c.Wait == "replicas" || c.Wait == "ready"):
+		return fmt.Errorf("replica %d is not serving", notServing)
+	case c.Wait == "ready" && !results[leader].response.Ready:
+		return errors.New("some controller is silent or lacks its grant")
+	}
+	return nil
+}
+
+func (c *statusCommand) printStatuses(console *Console, api *client.Client, results []statusResult) error {
+	if c.JSON {
+		return printStatusesAsJSON(console, api, results)
+	}
+	return printTable(console, func(table io.Writer) {
+		printRow(table, "REPLICA", "URL", "STATE", "TERM", "VERSION", "REACHES", "HEARD", "GRANTED", "MODE", "CLOSING")
+		for index, result := range results {
+			status, closing := result.response, "enabled"
+			if result.err != nil {
+				printRow(table, index, api.Replica(index).URL(), "no answer", "", "", "", "", "", "", result.err)
+				continue
+			}
+			if status.ClosingStopped {
+				closing = "STOPPED"
+			}
+			printRow(table, index, api.Replica(index).URL(), describeReplica(status), status.Term, status.Version, status.ReachableReplicas,
+				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted, formatEnum(status.Mode), closing)
+		}
+	})
+}
+
+func printStatusesAsJSON(console *Console, api *client.Client, results []statusResult) (err error) {
+	replicas := make([]struct {
+		URL    string          `json:"url"`
+		Status json.RawMessage `json:"status,omitempty"`
+		Error  string          `json:"error,omitempty"`
+	}, len(results))
+	for index, result := range results {
+		replicas[index].URL = api.Replica(index).URL()
+		if result.err != nil {
+			replicas[index].Error = result.err.Error()
+		} else if replicas[index].Status, err = jsonOptions.Marshal(result.response); err != nil {
+			return err
+		}
+	}
+	return console.printJSON(map[string]any{"replicas": replicas})
+}
+
+func describeReplica(status *fenmarkv1.GetStatusResponse) string {
+	switch {
+	case status.Recovering:
+		return "recovering"
+	case !status.Serving:
+		return "stale"
+	case status.Leader == status.Replica:
+		return "leader"
+	}
+	return "follower"
+}

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"strings"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+func init() {
+	register("switches", "List, move or mark a running cluster's switches.", &switchesCommand{})
+}
+
+type switchesCommand struct {
+	List  listSwitchesCommand `cmd:"" default:"withargs" help:"Print positions that are at most 5 s stale."`
+	Open  openSwitchCommand   `cmd:"" help:"Open a switch, through the admission check."`
+	Close closeSwitchCommand  `cmd:"" help:"Close a switch, through the admission check."`
+	Mark  markSwitchCommand   `cmd:"" help:"Mark an indicator as bad or good, or a stuck switch as fixed."`
+}
+
+type listSwitchesCommand struct {
+	remoteFlags
+	Switch []string `placeholder:"ID" sep:"none" help:"Only this switch; repeatable."`
+	Feeder []string `placeholder:"ID" sep:"none" help:"Only this feeder's switches; repeatable."`
+}
+
+func (c *listSwitchesCommand) Run(ctx context.Context, console *Console) error {
+	request := &fenmarkv1.GetSwitchStatesRequest{Switches: c.Switch, Feeders: c.Feeder}
+	return runQuery(ctx, console, &c.remoteFlags, request, func(table io.Writer, response *fenmarkv1.GetSwitchStatesResponse) {
+		printRow(table, "SWITCH", "POSITION", "NORMAL", "NOTES")
+		for _, state := range response.Switches {
+			printRow(table, state.Id, formatEnum(state.Position), formatEnum(state.NormalPosition), describeSwitch(state))
+		}
+		printRow(table, "version", response.Version)
+	})
+}
+
+func describeSwitch(state *fenmarkv1.SwitchState) string {
+	var notes []string
+	addNote := func(applies bool, note string) {
+		if applies {
+			notes = append(notes, note)
+		}
+	}
+	addNote(state.Position == fenmarkv1.Position_POSITION_UNKNOWN, "last known "+formatEnum(state.LastKnownPosition))
+	addNote(state.CommandedPosition != fenmarkv1.Position_POSITION_UNKNOWN, "commanded "+formatEnum(state.CommandedPosition))
+	addNote(state.Local, "local")
+	addNote(state.Stuck, "stuck")
+	addNote(state.IndicatorBad, "bad indicator")
+	addNote(state.Tagged, "tagged")
+	return strings.Join(notes, ", ")
+}
+
+type switchWriteFlags struct {
+	writeFlags
+	Switch string `arg:"" help:"The switch's id."`
+}
+
+func (f *switchWriteFlags) operateSwitch(ctx context.Context, console *Console, position fenmarkv1.Position) error {
+	return f.runWrite(ctx, console, &fenmarkv1.OperateSwitchRequest{Options: f.buildOptions(), Switch: f.Switch, Position: position})
+}
+
+type openSwitchCommand struct{ switchWriteFlags }
+
+func (c *openSwitchCommand) Run(ctx context.Context, console *Console) error {
+	return c.operateSwitch(ctx, console, fenmarkv1.Position_POSITION_OPEN)
+}
+
+type closeSwitchCommand struct{ switchWriteFlags }
+
+func (c *closeSwitchCommand) Run(ctx context.Context, console *Console) error {
+	return c.operateSwitch(ctx, console, fenmarkv1.Position_POSITION_CLOSED)
+}
+
+type markSwitchCommand struct {
+	switchWriteFlags
+	Mark string `arg:"" enum:"indicator-bad,indicator-good,fixed" help:"One of ${enum}."`
+}
+
+func (c *markSwitchCommand) Run(ctx context.Context, console *Console) error {
+	mark := parseEnum[fenmarkv1.MarkSwitchRequest_Mark](fenmarkv1.MarkSwitchRequest_Mark_value, "MARK", c.Mark)
+	return c.runWrite(ctx, console, &fenmarkv1.MarkSwitchRequest{Options: c.buildOptions(), Switch: c.Switch, Mark: mark})
+}

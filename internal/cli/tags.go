@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+const tagPollInterval = 100 * time.Millisecond
+
+func init() {
+	register("tags", "List, place or release a running cluster's safety tags.", &tagsCommand{})
+}
+
+type tagsCommand struct {
+	List    listTagsCommand   `cmd:"" default:"withargs" help:"Print every tag."`
+	Place   placeTagCommand   `cmd:"" help:"Place a tag, and wait until it is confirmed."`
+	Release releaseTagCommand `cmd:"" help:"Release a tag."`
+}
+
+type listTagsCommand struct{ remoteFlags }
+
+func (c *listTagsCommand) Run(ctx context.Context, console *Console) error {
+	return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.ListTagsRequest{}, func(table io.Writer, response *fenmarkv1.ListTagsResponse) {
+		printRow(table, "TAG", "BUS", "SWITCH", "CONFIRMED", "PLACED", "HOLDER", "REASON")
+		for _, tag := range response.Tags {
+			printRow(table, tag.Id, tag.Bus, tag.Switch, tag.Confirmed, formatTime(tag.PlacedUnixMs), tag.Holder, tag.Reason)
+		}
+	})
+}
+
+type placeTagCommand struct {
+	writeFlags
+	Bus    string `required:"" xor:"target" placeholder:"ID" help:"Do not energize this bus's segment."`
+	Switch string `required:"" xor:"target" placeholder:"ID" help:"Do not operate this switch."`
+}
+
+func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
+	request := &fenmarkv1.PlaceTagRequest{Options: c.buildOptions(), Bus: c.Bus, Switch: c.Switch}
+	if c.DryRun {
+		return c.runWrite(ctx, console, request)
+	}
+	return c.useClient(ctx, func(ctx context.Context, api *client.Client) error {
+		placed, err := api.PlaceTag(ctx, request)
+		if err != nil {
+			return err
+		}
+		if err := waitUntilConfirmed(ctx, api, placed.Id); err != nil {
+			return fmt.Errorf("tag %d is placed but NOT confirmed, so it protects nobody yet; see `fenmark tags list`: %w", placed.Id, err)
+		}
+		return c.printResponse(console, placed, func(output io.Writer) { fmt.Fprintf(output, "tag %d is confirmed\n", placed.Id) })
+	})
+}
+
+func waitUntilConfirmed(ctx context.Context, api *client.Client, id uint64) error {
+	for {
+		response, err := api.ListTags(ctx, &fenmarkv1.ListTagsRequest{})
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(response.Tags, func(tag *fenmarkv1.Tag) bool { return tag.Id == id })
+		if index < 0 {
+			return fmt.Errorf("tag %d has been released", id)
+		}
+		if response.Tags[index].Confirmed {
+			return nil
+		}
+		select {
+		case <-time.After(tagPollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+type releaseTagCommand struct {
+	writeFlags
+	ID       uint64 `arg:"" name:"tag" help:"The tag's id."`
+	Override bool   `help:"Release another holder's tag. Needs the administrator role and --reason."`
+}
+
+func (c *releaseTagCommand) Run(ctx context.Context, console *Console) error {
+	return c.runWrite(ctx, console, &fenmarkv1.ReleaseTagRequest{Options: c.buildOptions(), Id: c.ID, Override: c.Override})
+}

@@ -1,0 +1,58 @@
+package cluster
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/replication"
+)
+
+const backupFormat = "fenmark-backup/1"
+
+// Backup is a decoded backup file: this header as one line of JSON, then the
+// snapshot, then the SHA-256 of both. It holds no secret.
+type Backup struct {
+	Format        string    `json:"format"`
+	Created       time.Time `json:"created"`
+	Index         uint64    `json:"index"`
+	Term          uint64    `json:"term"`
+	NetworkSHA256 string    `json:"network_sha256"`
+	Data          []byte    `json:"-"`
+}
+
+func hashNetwork(model *grid.Model) string {
+	return fmt.Sprintf("%x", sha256.Sum256(model.Network().Marshal()))
+}
+
+// EncodeBackup returns the contents of a backup file.
+func EncodeBackup(snapshot replication.Snapshot, model *grid.Model, created time.Time) []byte {
+	header, _ := json.Marshal(Backup{ // every field is encodable
+		Format: backupFormat, Created: created.UTC(), Index: snapshot.Index, Term: snapshot.Term, NetworkSHA256: hashNetwork(model),
+	})
+	data := append(append(header, '\n'), snapshot.Data...)
+	checksum := sha256.Sum256(data)
+	return append(data, checksum[:]...)
+}
+
+// ParseBackup decodes and verifies a backup file. name labels errors.
+func ParseBackup(name string, data []byte) (*Backup, error) {
+	header, body, _ := bytes.Cut(data, []byte("\n"))
+	backup := new(Backup)
+	if err := json.Unmarshal(header, backup); err != nil {
+		return nil, input.Errorf(name, "the first line is not a backup header: %v", err)
+	}
+	if backup.Format != backupFormat {
+		return nil, input.Errorf(name, "format is %q, expected %q", backup.Format, backupFormat)
+	}
+	end := len(data) - sha256.Size
+	if len(body) < sha256.Size || sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
+		return nil, input.Errorf(name, "the checksum does not match: the backup is truncated or damaged")
+	}
+	backup.Data = body[:len(body)-sha256.Size]
+	return backup, nil
+}

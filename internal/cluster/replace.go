@@ -1,0 +1,73 @@
+package cluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/replication"
+)
+
+// ReplaceReplica writes a new directory, with no data, for the replica with that
+// index, and saves a manifest that no longer accepts the old one's certificate.
+// Empty endpoints keep the replica's addresses.
+func (d *Directory) ReplaceReplica(index int, endpoints Endpoints) error {
+	if err := d.Manifest.checkReplicaIndex(index); err != nil {
+		return input.Errorf(d.Path, "%v", err)
+	}
+	model, err := grid.Load(d.NetworkPath())
+	if err != nil {
+		return err
+	}
+	config, err := d.buildReplacementConfig(index, model)
+	if err != nil {
+		return err
+	}
+	if endpoints != (Endpoints{}) {
+		d.Manifest.Replicas[index].Endpoints = endpoints
+	}
+	return d.createReplicas([]*Config{config})
+}
+
+// Restore writes a new directory for every replica, with backup as its state.
+// The new certificates keep any surviving replica out of the restored cluster.
+func (d *Directory) Restore(backup *Backup) error {
+	model, err := grid.Load(d.NetworkPath())
+	if err != nil {
+		return err
+	}
+	if hash := hashNetwork(model); hash != backup.NetworkSHA256 {
+		return input.Errorf(d.NetworkPath(), "the network has SHA-256 %s, and the backup was taken with %s", hash, backup.NetworkSHA256)
+	}
+	configs := make([]*Config, len(d.Manifest.Replicas))
+	for index := range configs {
+		if configs[index], err = d.buildReplacementConfig(index, model); err != nil {
+			return err
+		}
+	}
+	if err := d.createReplicas(configs); err != nil {
+		return err
+	}
+	snapshot, restoredAt := replication.Snapshot{Index: backup.Index, Term: backup.Term, Data: backup.Data}, time.Now()
+	return d.initializeStores(func(store replication.Store) error {
+		return replication.InitializeFromSnapshot(store, len(configs), snapshot, restoredAt)
+	})
+}
+
+// buildReplacementConfig derives a replica's config from the cluster directory's.
+// It refuses if the replica's directory exists, since that may hold data.
+func (d *Directory) buildReplacementConfig(index int, model *grid.Model) (*Config, error) {
+	if _, err := os.Lstat(d.ReplicaDirectory(index)); !errors.Is(err, fs.ErrNotExist) {
+		return nil, input.Errorf(d.ReplicaDirectory(index), "the directory exists: stop that replica and move its directory away first")
+	}
+	config, err := loadConfig(filepath.Join(d.Path, configFile), model, len(d.Manifest.Replicas))
+	if err != nil {
+		return nil, err
+	}
+	config.Index = index
+	return config, nil
+}

@@ -1,0 +1,187 @@
+// Package fieldnet is a replica's UDP socket. It authenticates, rate-limits and
+// sorts incoming datagrams before they reach the event loop, and sends outgoing
+// ones to their substation's gateway. Both directions use batched system calls.
+package fieldnet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"expvar"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/fieldlink"
+)
+
+const (
+	batchSize = 128
+	// socketBufferBytes is a request. The kernel caps it at net.core.rmem_max.
+	socketBufferBytes = 4 << 20
+	// Each queue holds this many datagrams, and one more for each switch.
+	baseQueueCapacity = 4096
+)
+
+// Socket is a replica's field endpoint.
+type Socket struct {
+	// Urgent holds events and replies, and Routine heartbeats and sag reports.
+	// A datagram that finds its queue full is dropped and counted.
+	Urgent, Routine chan []byte
+
+	replica    *cluster.Replica
+	connection *ipv4.PacketConn
+	gateways   []*net.UDPAddr // by substation index
+	outbound   chan fieldlink.Datagram
+	counters   *expvar.Map
+}
+
+// Listen binds the replica's field address and resolves its gateways.
+func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
+	capacity := baseQueueCapacity + len(replica.Model.Switches)
+	s := &Socket{
+		Urgent: make(chan []byte, capacity), Routine: make(chan []byte, capacity), outbound: make(chan fieldlink.Datagram, capacity),
+		replica: replica, counters: counters,
+	}
+	for _, substation := range replica.Model.Substations {
+		gateway, err := net.ResolveUDPAddr("udp", replica.Config.GetGateway(substation.ID))
+		if err != nil {
+			return nil, fmt.Errorf("gateway of substation %q: %w", substation.ID, err)
+		}
+		s.gateways = append(s.gateways, gateway)
+	}
+	config := net.ListenConfig{Control: setSocketOptions}
+	connection, err := config.ListenPacket(context.Background(), "udp", replica.GetListenEndpoints().Field)
+	if err != nil {
+		return nil, err
+	}
+	// The batch calls of package ipv4 serve both address families.
+	s.connection = ipv4.NewPacketConn(connection)
+	return s, nil
+}
+
+// setSocketOptions sets SO_REUSEADDR to share the port with a cluster.Reservation.
+func setSocketOptions(_, _ string, raw syscall.RawConn) error {
+	var optionErr error
+	err := raw.Control(func(descriptor uintptr) {
+		optionErr = errors.Join(
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes),
+			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferBytes))
+	})
+	return errors.Join(err, optionErr)
+}
+
+// Run receives and sends until ctx ends, then closes the socket.
+func (s *Socket) Run(ctx context.Context) {
+	context.AfterFunc(ctx, s.Close)
+	var group sync.WaitGroup
+	group.Go(func() { s.sendDatagrams(ctx) })
+	s.receiveDatagrams(ctx)
+	group.Wait()
+}
+
+// Close releases the field address.
+func (s *Socket) Close() { _ = s.connection.Close() }
+
+// Send queues a datagram for a controller, and retains its data. It never
+// blocks: it drops and counts the datagram if the queue is full.
+func (s *Socket) Send(datagram fieldlink.Datagram) {
+	if len(datagram.Data) == 0 {
+		return // the controller is revoked
+	}
+	select {
+	case s.outbound <- datagram:
+	default:
+		s.counters.Add("datagrams_dropped_outbound_queue_full", 1)
+	}
+}
+
+func newBatch() []ipv4.Message {
+	batch := make([]ipv4.Message, batchSize)
+	for i := range batch {
+		batch[i].Buffers = make([][]byte, 1)
+	}
+	return batch
+}
+
+func (s *Socket) receiveDatagrams(ctx context.Context) {
+	batch := newBatch()
+	for i := range batch {
+		// The extra byte reveals an oversized datagram, which the kernel truncates.
+		batch[i].Buffers[0] = make([]byte, fieldlink.MaxDatagramBytes+1)
+	}
+	keys := s.replica.Manifest().FieldKeys
+	filter := newFilter(s.replica.Config.Index, keys, len(s.replica.Model.Switches))
+	start := time.Now()
+	for ctx.Err() == nil {
+		count, err := s.connection.ReadBatch(batch, 0)
+		if err != nil {
+			s.counters.Add("datagram_receive_errors", 1)
+			continue
+		}
+		if current := s.replica.Manifest().FieldKeys; current != keys {
+			keys = current
+			filter.endpoint.SetKeys(keys)
+		}
+		s.counters.Add("datagrams_received", int64(count))
+		now := time.Since(start)
+		for i := range count {
+			s.enqueueDatagram(filter, now, batch[i].Buffers[0][:batch[i].N])
+		}
+	}
+}
+
+func (s *Socket) enqueueDatagram(filter *filter, now time.Duration, data []byte) {
+	urgent, dropReason := filter.classify(now, data)
+	if dropReason == "" {
+		queue := s.Routine
+		if dropReason = "routine_queue_full"; urgent {
+			queue, dropReason = s.Urgent, "urgent_queue_full"
+		}
+		select {
+		case queue <- bytes.Clone(data):
+			return
+		default:
+		}
+	}
+	s.counters.Add("datagrams_dropped_"+dropReason, 1)
+}
+
+func (s *Socket) sendDatagrams(ctx context.Context) {
+	batch := newBatch()
+	for {
+		select {
+		case datagram := <-s.outbound:
+			s.setMessage(&batch[0], datagram)
+		case <-ctx.Done():
+			return
+		}
+		count := 1 + min(len(s.outbound), batchSize-1)
+		for i := 1; i < count; i++ {
+			s.setMessage(&batch[i], <-s.outbound)
+		}
+		for pending := batch[:count]; len(pending) > 0; {
+			sentCount, err := s.connection.WriteBatch(pending, 0)
+			if err != nil {
+				// One unreachable gateway must not cost the rest of the batch.
+				s.counters.Add("datagrams_dropped_send_error", 1)
+				pending = pending[1:]
+				continue
+			}
+			s.counters.Add("datagrams_sent", int64(sentCount))
+			pending = pending[sentCount:]
+		}
+	}
+}
+
+func (s *Socket) setMessage(message *ipv4.Message, datagram fieldlink.Datagram) {
+	message.Buffers[0] = datagram.Data
+	message.Addr = s.gateways[s.replica.Model.Switches[datagram.To.Index()].Substation]
+}

@@ -1,0 +1,79 @@
+package fieldnet
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+)
+
+// A controller may send burstSize datagrams at once and 50 a second after that.
+// A healthy one sends about 10 for an event.
+const (
+	burstSize        = 100
+	datagramInterval = 20 * time.Millisecond
+)
+
+// bucket is a token bucket, stored as the time at which it is full again.
+type bucket time.Duration
+
+func (b *bucket) take(now time.Duration) bool {
+	fullAt := max(time.Duration(*b), now) + datagramInterval
+	if fullAt-now > burstSize*datagramInterval {
+		return false
+	}
+	*b = bucket(fullAt)
+	return true
+}
+
+// senderState rate-limits one controller. Statuses that are not its newest have
+// their own bucket, so that replayed ones cannot crowd out new ones.
+type senderState struct {
+	reading, timeMS uint64
+	newer, repeated bucket
+}
+
+// filter decides what happens to each incoming datagram. It authenticates
+// first, so a forgery never spends the tokens of the controller that it names.
+type filter struct {
+	endpoint *fieldlink.ReplicaEndpoint
+	senders  []senderState // by switch index
+	status   fieldpb.Status
+}
+
+func newFilter(replicaIndex int, keys *fieldlink.Keyring, switchCount int) *filter {
+	return &filter{
+		endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(replicaIndex), keys),
+		senders:  make([]senderState, switchCount),
+	}
+}
+
+// classify returns the datagram's priority, or the reason to drop it.
+func (f *filter) classify(now time.Duration, data []byte) (urgent bool, dropReason string) {
+	if from, _, ok := fieldlink.ParseHeader(data); ok && !from.IsReplica() && from.Index() >= len(f.senders) {
+		return false, fieldlink.NameError(fieldlink.ErrMisaddressed)
+	}
+	from, payload, err := f.endpoint.Open(data)
+	if err != nil {
+		return false, fieldlink.NameError(err)
+	}
+	status := &f.status
+	status.Reset()
+	if status.UnmarshalVT(payload) != nil {
+		return false, fieldlink.NameError(fieldlink.ErrMalformed)
+	}
+	sender := &f.senders[from.Index()]
+	tokens := &sender.repeated
+	if status.Reading > sender.reading || status.Reading == sender.reading && status.TimeMs > sender.timeMS {
+		sender.reading, sender.timeMS, tokens = status.Reading, status.TimeMs, &sender.newer
+	}
+	if !tokens.take(now) {
+		return false, "rate_limited"
+	}
+	return isUrgent(fieldpb.Flag(status.Flags)), ""
+}
+
+func isUrgent(flags fieldpb.Flag) bool {
+	const liveSag = fieldpb.Flag_FLAG_SAG | fieldpb.Flag_FLAG_FROM_LIVE | fieldpb.Flag_FLAG_TO_LIVE
+	return flags&fieldpb.Flag_FLAG_REPLY != 0 || flags&fieldpb.Flag_FLAG_EVENT != 0 && flags&liveSag != liveSag
+}

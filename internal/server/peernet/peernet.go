@@ -1,0 +1,125 @@
+// Package peernet carries messages between replicas over mutual TLS, and spreads
+// the newest manifest among them.
+//
+// Each ordered pair of replicas has one connection, on which only the dialer
+// writes. A frame is a kind byte, a 4-byte big-endian length and a body. The
+// first frame is the dialer's manifest, so a replica that was down during a
+// certificate rotation learns the new certificates before it checks them.
+package peernet
+
+import (
+	"context"
+	"crypto/tls"
+	"expvar"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster"
+)
+
+const (
+	// protocol is the ALPN name, which carries the version of the framing.
+	protocol = "fenmark-peer/1"
+
+	frameManifest    = 1
+	frameMessage     = 2
+	frameHeaderBytes = 5
+
+	// maxMessageBytes bounds one frame, and so a snapshot.
+	maxMessageBytes = 1 << 30
+	// MaxManifestBytes bounds the frame that a replica accepts before it has
+	// checked the sender against the manifest.
+	MaxManifestBytes = 4 << 20
+
+	handshakeTimeout = 2 * time.Second
+	bufferBytes      = 64 << 10
+	inboundCapacity  = 1024
+)
+
+// Message was received from the replica with index From.
+type Message struct {
+	From int
+	Data []byte
+}
+
+// Transport is one replica's connections to the others.
+type Transport struct {
+	// Inbound is never dropped from. While it is full, TCP holds the senders back.
+	Inbound chan Message
+
+	replica  *cluster.Replica
+	listener net.Listener
+	senders  []*sender // by replica index; nil for this replica
+	counters *expvar.Map
+	logger   *slog.Logger
+}
+
+// Listen binds the replica's peer address.
+func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger) (*Transport, error) {
+	listener, err := net.Listen("tcp", replica.GetListenEndpoints().Peer)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{Inbound: make(chan Message, inboundCapacity), replica: replica, listener: listener, counters: counters, logger: logger}
+	t.senders = make([]*sender, len(replica.Manifest().Replicas))
+	for index := range t.senders {
+		if index != replica.Config.Index {
+			t.senders[index] = &sender{Transport: t, index: index, queue: make(chan []byte, outboundCapacity), wakeup: make(chan struct{}, 1)}
+		}
+	}
+	return t, nil
+}
+
+// Run accepts and dials connections until ctx ends, then closes them all.
+func (t *Transport) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, s := range t.senders {
+		if s != nil {
+			group.Go(func() { s.run(ctx) })
+		}
+	}
+	context.AfterFunc(ctx, t.Close)
+	for ctx.Err() == nil {
+		connection, err := t.listener.Accept()
+		if err != nil {
+			time.Sleep(minRedialDelay) // out of descriptors, or closed
+			continue
+		}
+		group.Go(func() { t.serveConnection(ctx, connection) })
+	}
+}
+
+// Close releases the peer address.
+func (t *Transport) Close() { _ = t.listener.Close() }
+
+// Send queues data for the replica with index to, and retains it. It never
+// blocks: it drops and counts the message if the queue is full.
+func (t *Transport) Send(to int, data []byte) { t.senders[to].enqueue(data) }
+
+// AnnounceManifest sends the installed manifest to the peers that lack it.
+func (t *Transport) AnnounceManifest() {
+	for _, s := range t.senders {
+		if s != nil {
+			s.wake()
+		}
+	}
+}
+
+// buildTLSConfig serves both ends of a connection.
+func (t *Transport) buildTLSConfig(serverName string) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		NextProtos:             []string{protocol},
+		Certificates:           []tls.Certificate{*t.replica.Identity()},
+		RootCAs:                t.replica.Roots,
+		ServerName:             serverName,
+		ClientCAs:              t.replica.Roots,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		SessionTicketsDisabled: true,
+		// Small records only help a reader that acts on part of a message.
+		DynamicRecordSizingDisabled: true,
+	}
+}

@@ -1,0 +1,99 @@
+package peernet
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster"
+)
+
+// errRefused marks a connection that this replica ends on purpose.
+var errRefused = errors.New("peer refused")
+
+func (t *Transport) serveConnection(ctx context.Context, plain net.Conn) {
+	defer plain.Close()
+	defer context.AfterFunc(ctx, func() { _ = plain.Close() })()
+	_ = plain.SetDeadline(time.Now().Add(handshakeTimeout))
+	connection := tls.Server(plain, t.buildTLSConfig(""))
+	if err := connection.Handshake(); err != nil {
+		t.counters.Add("peer_handshakes_failed", 1)
+		t.logger.Debug("peer handshake failed", "address", plain.RemoteAddr().String(), "error", err)
+		return
+	}
+	if err := t.receiveFrames(ctx, connection); errors.Is(err, errRefused) {
+		t.counters.Add("peer_connections_refused", 1)
+		t.logger.Debug("peer connection refused", "address", plain.RemoteAddr().String(), "error", err)
+	}
+}
+
+func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) error {
+	reader := bufio.NewReaderSize(connection, bufferBytes)
+	certificate := connection.ConnectionState().PeerCertificates[0]
+	var checked *cluster.Manifest // the latest manifest that accepted certificate
+	from, limit := -1, uint32(MaxManifestBytes)
+	for {
+		kind, body, err := readFrame(reader, limit)
+		if err != nil {
+			return err
+		}
+		if kind == frameManifest {
+			if err := t.receiveManifest(body); err != nil {
+				return err
+			}
+		}
+		if manifest := t.replica.Manifest(); manifest != checked {
+			var accepted bool
+			if from, accepted = manifest.FindReplica(certificate); !accepted || from == t.replica.Config.Index {
+				return fmt.Errorf("%w: certificate %s is not a peer's in manifest version %d", errRefused, cluster.FormatSerial(certificate), manifest.Version)
+			}
+			checked, limit = manifest, maxMessageBytes
+			_ = connection.SetDeadline(time.Time{})
+			// The peer is up, so do not wait out the redial delay.
+			t.senders[from].wake()
+		}
+		if kind == frameMessage {
+			select {
+			case t.Inbound <- Message{From: from, Data: body}:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+func (t *Transport) receiveManifest(data []byte) error {
+	changed, err := t.replica.InstallManifest(data)
+	if changed {
+		t.AnnounceManifest()
+		if err != nil {
+			t.logger.Error("manifest is in force but not stored", "error", err)
+		}
+		return nil
+	}
+	if err != nil && !errors.Is(err, cluster.ErrOldManifest) {
+		return fmt.Errorf("%w: %w", errRefused, err)
+	}
+	return nil
+}
+
+func readFrame(reader *bufio.Reader, limit uint32) (kind byte, body []byte, err error) {
+	header, err := reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return 0, nil, err
+	}
+	kind, length := header[0], binary.BigEndian.Uint32(header[1:])
+	if kind != frameManifest && kind != frameMessage || length > limit {
+		return 0, nil, fmt.Errorf("%w: frame has kind %d and %d bytes, expected kind 1 or 2 and at most %d bytes", errRefused, kind, length, limit)
+	}
+	_, _ = reader.Discard(frameHeaderBytes) // already buffered
+	body = make([]byte, length)
+	_, err = io.ReadFull(reader, body)
+	return kind, body, err
+}
