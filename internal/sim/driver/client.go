@@ -69,7 +69,7 @@ func (d *Driver) sendRequest(replica int, message proto.Message, handle func(res
 	id := d.client.lastID
 	d.client.calls[id] = handle
 	d.output.Requests = append(d.output.Requests, Request{ID: id, Replica: replica, Message: message})
-	d.setTimer(d.now+RequestTimeout, func() { d.completeCall(id, result{}) })
+	d.timers.Push(d.now+RequestTimeout, func() { d.completeCall(id, result{}) })
 	return id
 }
 
@@ -89,7 +89,7 @@ func (d *Driver) callLeader(build func() proto.Message, handle func(result)) {
 		if d.client.leader == replica {
 			d.client.leader = d.chooseNextLeader(replica, outcome.refusal)
 		}
-		d.setTimer(d.now+retryDelay, func() { d.callLeader(build, handle) })
+		d.timers.Push(d.now+retryDelay, func() { d.callLeader(build, handle) })
 	})
 }
 

@@ -6,18 +6,17 @@
 package driver
 
 import (
-	"container/heap"
-	"math"
 	"math/rand/v2"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/trace"
 )
 
 // Never is the deadline of a driver that has nothing left to do.
-const Never = time.Duration(math.MaxInt64)
+const Never = schedule.Never
 
 // Config is the input of New.
 type Config struct {
@@ -42,11 +41,11 @@ type Driver struct {
 	Config
 	now    time.Duration
 	random *rand.Rand
-	timers timerQueue
+	timers schedule.Queue[func()]
 	output Output
 	done   bool
 
-	schedule schedule
+	timeline timeline
 	failures failures
 	client   client
 	queries  queries
@@ -72,7 +71,7 @@ func New(config Config) *Driver {
 		d.startQueries()
 		d.pollPlans()
 	}
-	d.setTimer(d.Scenario.Duration(), d.finishRun)
+	d.timers.Push(d.Scenario.Duration(), d.finishRun)
 	return d
 }
 
@@ -101,7 +100,8 @@ func (d *Driver) ObserveRecord(now time.Duration, record trace.Record) {
 func (d *Driver) Flush(now time.Duration) *Output {
 	d.now = now
 	for d.NextDeadline() <= now {
-		heap.Pop(&d.timers).(timer).run()
+		run, _ := d.timers.PopDue(now)
+		run()
 	}
 	output := d.output
 	d.output = Output{}
@@ -110,10 +110,10 @@ func (d *Driver) Flush(now time.Duration) *Output {
 
 // NextDeadline returns when Flush must next be called, if no input arrives before.
 func (d *Driver) NextDeadline() time.Duration {
-	if d.done || len(d.timers.timers) == 0 {
+	if d.done {
 		return Never
 	}
-	return d.timers.timers[0].due
+	return d.timers.NextDeadline()
 }
 
 // IsDone reports whether the scenario's duration has passed.

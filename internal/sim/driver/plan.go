@@ -48,7 +48,7 @@ func (d *Driver) pollPlans() {
 		}
 	})
 	p.pollCount++
-	d.setTimer(d.now+planPollPeriod, d.pollPlans)
+	d.timers.Push(d.now+planPollPeriod, d.pollPlans)
 }
 
 func (d *Driver) handlePlans(sentAt time.Duration, isFull bool, response *fenmarkv1.ListPlansResponse) {

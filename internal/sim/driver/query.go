@@ -41,7 +41,7 @@ func (d *Driver) startQueries() {
 	if d.Scenario.QueriesPerS > 0 {
 		d.scheduleQuery(1)
 	}
-	d.setTimer(max(0, d.Scenario.Duration()-sweepLead), d.startSweep)
+	d.timers.Push(max(0, d.Scenario.Duration()-sweepLead), d.startSweep)
 }
 
 func (d *Driver) noteActivity(feeder grid.FeederIndex) {
@@ -60,7 +60,7 @@ func (d *Driver) scheduleQuery(ordinal int) {
 	if seconds > (d.Scenario.Duration() - queryMargin).Seconds() {
 		return
 	}
-	d.setTimer(scenario.Seconds(seconds), func() {
+	d.timers.Push(scenario.Seconds(seconds), func() {
 		feeder := grid.FeederIndex(d.random.IntN(len(d.Model.Feeders)))
 		if recent := d.queries.recent; len(recent) > 0 && d.random.Float64() < recentShare {
 			feeder = recent[d.random.IntN(len(recent))]
@@ -85,7 +85,7 @@ func (d *Driver) startSweep() {
 			ids = append(ids, feeder.ID)
 		}
 		offset := sweepSpread * time.Duration(first) / time.Duration(len(feeders))
-		d.setTimer(d.now+offset, func() { d.sweepFeeders(ids, d.Scenario.Replicas) })
+		d.timers.Push(d.now+offset, func() { d.sweepFeeders(ids, d.Scenario.Replicas) })
 	}
 }
 

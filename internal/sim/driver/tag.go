@@ -51,7 +51,7 @@ func (d *Driver) pollTag(t *tag) {
 				return
 			}
 		}
-		d.setTimer(d.now+tagPollPeriod, func() { d.pollTag(t) })
+		d.timers.Push(d.now+tagPollPeriod, func() { d.pollTag(t) })
 	})
 }
 

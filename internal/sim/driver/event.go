@@ -28,13 +28,13 @@ type Action struct {
 	Disks []string
 }
 
-type schedule struct {
+type timeline struct {
 	events   []*scenario.Event
 	triggers map[scenario.Trigger][]int // indexes of the events that wait for each
 }
 
 func (d *Driver) scheduleEvents() {
-	d.schedule.triggers = map[scenario.Trigger][]int{}
+	d.timeline.triggers = map[scenario.Trigger][]int{}
 	for i := range d.Scenario.Events {
 		d.AddEvent(&d.Scenario.Events[i])
 	}
@@ -42,16 +42,19 @@ func (d *Driver) scheduleEvents() {
 
 // AddEvent schedules a validated event after those of the scenario, with the next index.
 func (d *Driver) AddEvent(event *scenario.Event) {
-	index := len(d.schedule.events)
-	d.schedule.events = append(d.schedule.events, event)
+	index := len(d.timeline.events)
+	d.timeline.events = append(d.timeline.events, event)
 	switch {
 	case d.Passive && needsResolution(event):
 	case event.After != nil:
-		d.schedule.triggers[*event.After] = append(d.schedule.triggers[*event.After], index)
+		d.timeline.triggers[*event.After] = append(d.timeline.triggers[*event.After], index)
 	default:
 		d.scheduleStart(index, scenario.Seconds(event.AtS))
 	}
 }
+
+// GetEvent returns the event with that index, which may be one from AddEvent.
+func (d *Driver) GetEvent(index int) *scenario.Event { return d.timeline.events[index] }
 
 func needsResolution(event *scenario.Event) bool {
 	return slices.ContainsFunc(event.Replicas, func(r scenario.ReplicaSelector) bool { return r < 0 })
@@ -59,24 +62,24 @@ func needsResolution(event *scenario.Event) bool {
 
 func (d *Driver) fireTriggers(move trace.Record) {
 	trigger := scenario.Trigger{Switch: move.Switch, Position: string(move.Position)}
-	for _, index := range d.schedule.triggers[trigger] {
-		d.scheduleStart(index, move.T+scenario.Seconds(d.schedule.events[index].AtS))
+	for _, index := range d.timeline.triggers[trigger] {
+		d.scheduleStart(index, move.T+scenario.Seconds(d.timeline.events[index].AtS))
 	}
-	delete(d.schedule.triggers, trigger)
+	delete(d.timeline.triggers, trigger)
 }
 
 func (d *Driver) observeResolution(start trace.Record) {
-	if d.Passive && needsResolution(d.schedule.events[start.Event]) {
-		d.setTimer(start.T, func() { d.startEvent(start.Event, start.T, start.Replicas) })
+	if d.Passive && needsResolution(d.timeline.events[start.Event]) {
+		d.timers.Push(start.T, func() { d.startEvent(start.Event, start.T, start.Replicas) })
 	}
 }
 
 func (d *Driver) scheduleStart(index int, due time.Duration) {
-	d.setTimer(due, func() { d.startEvent(index, due, d.resolveReplicas(d.schedule.events[index].Replicas)) })
+	d.timers.Push(due, func() { d.startEvent(index, due, d.resolveReplicas(d.timeline.events[index].Replicas)) })
 }
 
 func (d *Driver) startEvent(index int, due time.Duration, replicas []int) {
-	event := d.schedule.events[index]
+	event := d.timeline.events[index]
 	action := Action{Index: index, Event: event, Due: due, Replicas: replicas}
 	if event.Type != scenario.Operator {
 		action.Switches = event.ResolveSwitches(d.Model)
@@ -87,7 +90,7 @@ func (d *Driver) startEvent(index int, due time.Duration, replicas []int) {
 	}
 	if event.ForS > 0 {
 		action.End, action.Due = true, due+scenario.Seconds(event.ForS)
-		d.setTimer(action.Due, func() {
+		d.timers.Push(action.Due, func() {
 			d.emitAction(action)
 			d.endTags(index)
 		})
