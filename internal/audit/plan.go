@@ -86,7 +86,7 @@ func (p *planEvidence) checkSightings(d *runData) {
 }
 
 func (p *planEvidence) checkStepsReached(d *runData, sighting *trace.Record) {
-	for i, reachedAt := range p.findReachTimes(d, sighting.Steps) {
+	for i, reachedAt := range p.findReachTimes(d, sighting.Steps, false) {
 		if step := sighting.Steps[i]; reachedAt > sighting.T && !p.wasUndoneUnseen(d, step, sighting.T) {
 			d.summary.addViolation(AppliedMeansDone, sighting.T, []string{p.id, step.Switch},
 				"plan %s was seen as applied, but switch %q had not reached position %s", p.id, step.Switch, step.Position)
@@ -108,9 +108,10 @@ func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, se
 }
 
 // findReachTimes returns when each step was reached, or forever. A step is
-// reached by the plan's own move if there is one, and otherwise when the switch
-// first has the position during the plan. Steps on one switch are matched in order.
-func (p *planEvidence) findReachTimes(d *runData, steps []trace.SwitchPosition) []time.Duration {
+// reached when the switch first has the position during the plan, or with
+// preferOwnMove, by the plan's own move if there is one. Steps on one switch
+// are matched in order.
+func (p *planEvidence) findReachTimes(d *runData, steps []trace.SwitchPosition, preferOwnMove bool) []time.Duration {
 	times := make([]time.Duration, len(steps))
 	matchedPeriods := map[grid.SwitchIndex]int{}
 	for i, step := range steps {
@@ -128,7 +129,7 @@ func (p *planEvidence) findReachTimes(d *runData, steps []trace.SwitchPosition) 
 			if reached < 0 || isOwnMove {
 				reached = period
 			}
-			if isOwnMove {
+			if isOwnMove || !preferOwnMove {
 				break
 			}
 		}
@@ -147,7 +148,7 @@ func (p *planEvidence) checkAppliedInTime(d *runData) {
 		return
 	}
 	steps := sightings[len(sightings)-1].Steps
-	reachedAt, appliedAt, abandonedAt := slices.Max(p.findReachTimes(d, steps)), forever, forever
+	reachedAt, appliedAt, abandonedAt := slices.Max(p.findReachTimes(d, steps, true)), forever, forever
 	for i, sighting := range sightings {
 		if i > 0 && !slices.Equal(sighting.Steps, sightings[i-1].Steps) {
 			reachedAt = max(reachedAt, min(sighting.T, p.findAmendmentBound(d, sightings[i-1].Steps, sighting.Steps)))
@@ -175,7 +176,7 @@ func (p *planEvidence) checkAppliedInTime(d *runData) {
 // findAmendmentBound returns until when the steps that an amendment removed kept the plan from being done.
 func (p *planEvidence) findAmendmentBound(d *runData, before, after []trace.SwitchPosition) time.Duration {
 	bound := p.start
-	for i, reachedAt := range p.findReachTimes(d, before) {
+	for i, reachedAt := range p.findReachTimes(d, before, true) {
 		if !slices.Contains(after, before[i]) {
 			bound = max(bound, reachedAt)
 		}

@@ -1,13 +1,13 @@
 package audit
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/trace"
 )
 
@@ -18,7 +18,7 @@ type replay struct {
 	now      time.Duration
 	segments []segmentState
 	switches []switchState
-	timers   timerHeap
+	timers   schedule.Queue[func()]
 
 	faults      []*fault // in order of their start
 	outages     []*outage
@@ -120,15 +120,12 @@ func (r *replay) scheduleTimeline() {
 
 func (r *replay) playRecords() {
 	for next := 0; next < len(r.records); {
-		r.now = r.records[next].T
-		if len(r.timers) > 0 {
-			r.now = min(r.now, r.timers[0].due)
-		}
+		r.now = min(r.records[next].T, r.timers.NextDeadline())
 		for ; next < len(r.records) && r.records[next].T == r.now; next++ {
 			r.handleRecord(&r.records[next])
 		}
-		for len(r.timers) > 0 && r.timers[0].due <= r.now {
-			heap.Pop(&r.timers).(timer).handle()
+		for handle, isDue := r.timers.PopDue(r.now); isDue; handle, isDue = r.timers.PopDue(r.now) {
+			handle()
 		}
 		r.evaluateNotified()
 	}
@@ -186,24 +183,6 @@ func (r *replay) handleOperable(index grid.SwitchIndex) {
 // setTimer calls handle at time due, after the records of that moment.
 func (r *replay) setTimer(due time.Duration, handle func()) {
 	if due > -forever && due <= r.end {
-		heap.Push(&r.timers, timer{due, handle})
+		r.timers.Push(due, handle)
 	}
-}
-
-type timer struct {
-	due    time.Duration
-	handle func()
-}
-
-// timerHeap implements heap.Interface.
-type timerHeap []timer
-
-func (h timerHeap) Len() int           { return len(h) }
-func (h timerHeap) Less(i, j int) bool { return h[i].due < h[j].due }
-func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap) Push(value any)    { *h = append(*h, value.(timer)) }
-func (h *timerHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }

@@ -1,0 +1,127 @@
+package audit
+
+import "testing"
+
+var noLineTest = []string{`"to": "a2"}`, `"to": "a2", "line_test": false}`}
+
+func TestPromise1NoCloseOntoFault(t *testing.T) {
+	const hiddenFault = isolation + "10.5 fault a3\n11 line_test_failed tieB\n"
+	const repairA3 = `{"at_s": 12, "type": "repair", "bus": "a3"}`
+	runPromiseCases(t, CloseOntoFault, []promiseCase{
+		{"clean", "", story{script: restoration}},
+		{"fault energized", `energized the fault on bus "a2"`, story{script: restoration + "12 close sA1"}},
+		{"fault energized through closed switches", `fault on bus "a2"`, story{script: "10 fault a2\n10.1 trip cbA\n11 close cbA"}},
+		{"cleared fault energized", "", story{script: restoration + "11.5 fault_cleared a2\n12 close sA1"}},
+		{"shown fault without line test", `fault on bus "a2"`, story{network: noLineTest, script: restoration + "12 close sA1"}},
+		{"masked fault without line test", "", story{network: noLineTest, script: "10 fault a2\n10 fault a4\n10.1 trip cbA\n10.3 open sA1\n10.3 open sA2\n11 close cbA\n12 close sA1"}},
+		{"missed fault without line test", "", story{network: noLineTest, events: failIndicator("sA1", "miss"), script: "1 failure_start 0" + restoration + "12 close sA1"}},
+		{"hidden fault with line test", `fault on bus "a3"`, story{script: isolation + "10.5 fault a3\n11 close tieB"}},
+		{"confirmed tag", "confirmed tag", story{script: "5 tag_confirmed a3" + restoration}},
+		{"one of two tags released", "confirmed tag", story{script: "5 tag_confirmed a3\n6 tag_confirmed a3\n7 tag_released a3" + restoration}},
+		{"released tag", "", story{script: "5 tag_confirmed a3\n6 tag_released a3" + restoration}},
+		{"loop", "closed a loop", story{script: "5 close tieC"}},
+		{"two sources", "joined sources", story{script: "5 close tieB"}},
+		{"dead loop", "closed a loop", story{network: []string{`"from": "c1", "to": "a4"`, `"from": "a3", "to": "a4"`}, script: isolation + "11 close tieC"}},
+		{"test against located fault", "located fault", story{script: restoration + "12 line_test_failed sA1"}},
+		{"test against hidden fault", "", story{script: hiddenFault}},
+		{"test with an inoperable boundary", "", story{events: failSwitch("radio_down", "sA2"), script: "1 failure_start 0\n10 fault a2\n10.1 trip cbA\n11 line_test_failed cbA"}},
+		{"test with a false indicator on the feeder", "", story{events: failIndicator("sA3", "false"), script: "1 failure_start 0" + restoration + "12 line_test_failed sA1"}},
+		{"repeated test", "repeated", story{script: hiddenFault + "13 line_test_failed tieC"}},
+		{"narrowed test", "", story{script: hiddenFault + "12 open sA3\n13 close tieB\n14 line_test_failed sA3"}},
+		{"test repeated after a repair", "", story{events: repairA3, script: hiddenFault + "12 fault_cleared a3\n12.5 fault a4\n13 line_test_failed tieB"}},
+		{"one probe", "", story{script: restoration + "12 line_test_failed sA1 probe"}},
+		{"two probes", "second time", story{script: restoration + "12 line_test_failed sA1 probe\n13 line_test_failed sA2 probe"}},
+		{"probe under a tag", "confirmed tag", story{script: restoration + "11.5 tag_confirmed a2\n12 line_test_failed sA1 probe"}},
+		{"manual close onto a fault", "", story{script: restoration + "12 manual sA1 closed"}},
+		{"close before a manual move is reported", "", story{script: isolation + "11 manual sA2 closed\n12 close tieB"}},
+		{"close after a manual move is reported", `fault on bus "a2"`, story{script: isolation + "11 manual sA2 closed\n11.2 query sA2=closed\n15 close tieB"}},
+	})
+}
+
+func TestPromise2Fencing(t *testing.T) {
+	runPromiseCases(t, Fencing, []promiseCase{
+		{"rising", "", story{script: "5 open sA3 epoch=4\n6 close sA3 epoch=5\n7 open sA2 epoch=1"}},
+		{"equal", "epoch 4 after epoch 4", story{script: "5 open sA3 epoch=4\n6 close sA3 epoch=4"}},
+		{"older across a restart", "epoch 3 after epoch 4", story{events: failSwitch("controller_kill", "sA3"),
+			script: "5 open sA3 epoch=4\n6 failure_start 0\n7 failure_end 0\n8 close sA3 epoch=3"}},
+		{"after a failed test", "epoch 9 after epoch 9", story{script: isolation + "11 line_test_failed tieB epoch=9\n12 close tieB epoch=9"}},
+	})
+}
+
+func TestPromise3Ratings(t *testing.T) {
+	const lateRestoration = isolation + "610.1 close tieB\n700 end" // cold-load multiplier 1.25
+	const risingProfile = `"load": {"profile": [{"at_s": 0, "scale": 1}, {"at_s": 50, "scale": 1.2}]}`
+	overloadedA := []string{`"rating_kva": 9000`, `"rating_kva": 3000`}
+	runPromiseCases(t, Ratings, []promiseCase{
+		{"just within", "", story{network: limitFeederB(3010), script: restoration}},
+		{"feeder", `feeder "B"`, story{network: limitFeederB(2990), script: restoration}},
+		{"source", `source "t2"`, story{network: []string{"40000", "2900"}, script: restoration}},
+		{"line", `line "lineB"`, story{network: []string{`"rating_a": 900`, `"rating_a": 170`}, script: restoration}},
+		{"switch", `switch "tieB" at`, story{network: []string{`"rating_a": 800`, `"rating_a": 110`}, script: restoration}},
+		{"voltage", "minimum of 0.92", story{network: []string{"0.001", "3"}, script: restoration}},
+		{"voltage collapse", "collapse", story{network: []string{"0.001", "15"}, script: restoration}},
+		{"cold load within", "", story{network: limitFeederB(3510), script: lateRestoration}},
+		{"cold load", `feeder "B" at 3500`, story{network: limitFeederB(3490), script: lateRestoration}},
+		{"earlier cold load still held", `feeder "C" at 2250`, story{network: []string{`"rating_kva": 1500`, `"rating_kva": 2200`},
+			script: isolation + "610.1 close tieB\n620 open tieB\n620.5 open sA3\n621 close tieC\n700 end"}},
+		{"later forecast", "forecast step", story{network: limitFeederB(3300), settings: risingProfile, script: restoration}},
+		{"later forecast after a manual close", "", story{network: limitFeederB(3300), settings: risingProfile, script: isolation + "11 manual tieB closed"}},
+		{"forecast in the normal state", "", story{network: []string{`"rating_kva": 9000`, `"rating_kva": 4100`}, settings: risingProfile, script: "5 open sA3\n6 close sA3"}},
+		{"normal overload restored with cold load", "", story{network: overloadedA, script: "5 open sA3\n605 close sA3\n700 end"}},
+		{"normal overload increased", `feeder "A" at 5000`, story{network: overloadedA, script: "5 open cbC\n6 close tieC"}},
+		{"unforecast load", "", story{network: limitFeederB(3100), events: makeEvent("load_change", `"feeder": "B", "factor": 2`), script: "1 failure_start 0" + restoration}},
+		{"manual close", "", story{script: isolation + "11 manual tieC closed"}},
+	})
+}
+
+func TestPromise4AppliedMeansDone(t *testing.T) {
+	const steps = " sA2=open tieB=closed\n"
+	const moved = isolation + "10.6 plan 1 running" + steps + "11 close tieB plan=1\n"
+	runPromiseCases(t, AppliedMeansDone, []promiseCase{
+		{"clean", "", story{script: moved + "16 plan 1 applied" + steps}},
+		{"applied early", "had not reached", story{script: moved + "10.8 plan 1 applied" + steps}},
+		{"reclose missing", `"cbA" had not reached`, story{script: isolation + "11 plan 1 applied cbA=closed"}},
+		{"undone before it was seen", "", story{script: "5 open sA3\n6 close sA3\n6.1 plan 1 applied sA3=open"}},
+		{"regressed", "running after it was applied", story{script: moved + "12 plan 1 applied" + steps + "13 plan 1 running" + steps}},
+		{"lost", "lost", story{script: moved + "12 plan 1 applied" + steps + "13 plan 1 lost"}},
+		{"no plan id", "names no plan", story{script: "5 open sA3 plan="}},
+		{"plan never seen", "never saw", story{script: "5 open sA3 plan=1"}},
+		{"plan not seen in the last seconds", "", story{script: "96 open sA3 plan=1"}},
+		{"move outside the plan", "no such step", story{script: moved + "11.5 close cbA plan=1\n12 plan 1 applied" + steps}},
+		{"applied late", "within 5 s", story{script: moved + "16.1 plan 1 applied" + steps}},
+		{"first seen late", "within 5 s", story{script: "5 open sA3 plan=1\n11 plan 1 applied sA3=open"}},
+		{"never applied", "last seen as running", story{script: moved}},
+		{"run ends first", "", story{script: moved + "15 end"}},
+		{"failed after it was done", "last seen as failed", story{script: moved + "12 plan 1 failed" + steps}},
+		{"cancelled before it was done", "", story{script: moved + "10.8 plan 1 cancelled" + steps}},
+		{"switch became inoperable", "", story{events: failSwitch("radio_down", "tieB"), script: moved + "11 failure_start 0"}},
+		{"majority lost", "", story{events: killReplicas("kept"), script: moved + "11 failure_start 0 0 1\n30 failure_end 0 0 1\n34 plan 1 applied" + steps}},
+		{"late after the majority returned", "within 5 s", story{events: killReplicas("kept"), script: moved + "11 failure_start 0 0 1\n30 failure_end 0 0 1\n36 plan 1 applied" + steps}},
+		{"amended with a step", "", story{script: moved + "12 plan 1 running cbA=closed" + steps + "20 close cbA plan=1\n21 plan 1 applied cbA=closed" + steps}},
+		{"amended without a step", "", story{script: moved + "10.7 plan 1 running cbA=closed" + steps + "20 plan 1 applied" + steps}},
+		{"open and reclose", "", story{script: "4 plan 1 running sA3=open sA3=closed\n5 open sA3 plan=1\n15 close sA3 plan=1\n16 plan 1 applied sA3=open sA3=closed"}},
+	})
+}
+
+func TestPromise5NoMajorityNoClose(t *testing.T) {
+	const lost = isolation + "20 failure_start 0 0 1\n"
+	partition := makeEvent("replica_partition", `"replicas": [0], "direction": "out"`)
+	runPromiseCases(t, NoMajorityNoClose, []promiseCase{
+		{"grant closes", "only a command", story{script: isolation + "11 grant_close cbA"}},
+		{"grant opens a live switch", "while it was live", story{script: "5 grant sA3"}},
+		{"grant opens with one side live", "while it was live", story{network: []string{`{"id": "sA1",`, `{"id": "sA1", "kind": "recloser",`}, script: "5 fault a2\n5.1 trip sA1\n6 grant cbA"}},
+		{"close in flight", "", story{events: killReplicas("kept"), script: lost + "22.39 close tieB"}},
+		{"late close", "2.410 s after", story{events: killReplicas("kept"), script: lost + "22.41 close tieB"}},
+		{"late line test", "majority was lost", story{events: killReplicas("kept"), script: lost + "25 line_test_failed sA1"}},
+		{"late open", "", story{events: killReplicas("kept"), script: lost + "25 open sA3"}},
+		{"manual close", "", story{events: killReplicas("kept"), script: lost + "25 manual tieB closed"}},
+		{"minority killed", "", story{events: killReplicas("kept"), script: isolation + "20 failure_start 0 0\n25 close tieB"}},
+		{"regained", "", story{events: killReplicas("kept"), script: lost + "30 failure_end 0 0 1\n30.5 close tieB"}},
+		{"paused", "majority was lost", story{events: makeEvent("replica_pause", `"replicas": [0, 1]`), script: lost + "25 close tieB"}},
+		{"full disks", "majority was lost", story{events: makeEvent("replica_disk_full", `"replicas": [0, 1]`), script: lost + "25 close tieB"}},
+		{"majority partitioned together", "", story{events: partition, script: lost + "25 close tieB"}},
+		{"overlapping partitions", "majority was lost", story{events: partition + "," + partition, script: isolation + "20 failure_start 0 0\n20 failure_start 1 1\n25 close tieB"}},
+		{"empty disks reach an intact replica", "", story{events: killReplicas("empty"), script: lost + "30 failure_end 0 0 1\n30.5 close tieB"}},
+		{"empty disks alone", "majority was lost", story{events: killReplicas("empty") + "," + killReplicas("kept"), script: lost + "20 failure_start 1 2\n30 failure_end 0 0 1\n40 close tieB"}},
+	})
+}
