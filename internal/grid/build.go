@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"fenmark.example/fenmark/internal/input"
 )
@@ -36,7 +35,7 @@ func (e element) String() string {
 }
 
 func buildModel(n *Network, problems *input.Error) (*Model, error) {
-	if n.Format != "" && !strings.EqualFold(n.Format, Format) {
+	if n.Format != "" && input.NormalizeKeyword(n.Format) != Format {
 		return nil, input.Errorf(problems.File, "format is %.80q, expected %q", n.Format, Format)
 	}
 	b := &builder{problems: problems, model: &Model{Name: n.Name, MinVoltagePU: applyDefault(n.MinVoltagePU, DefaultMinVoltagePU)}}
@@ -152,7 +151,7 @@ func (b *builder) addSwitches(records []SwitchRecord) {
 	for index, r := range records {
 		e := element{"switch", index, r.ID}
 		registerID(b, m.SwitchByID, e)
-		kind := slices.Index(kindNames, strings.ToLower(cmp.Or(r.Kind, Sectionalizer.String())))
+		kind := slices.Index(kindNames, input.NormalizeKeyword(cmp.Or(r.Kind, Sectionalizer.String())))
 		if kind < 0 {
 			b.problems.Addf("%v: kind is %.80q, expected breaker, recloser or sectionalizer", e, r.Kind)
 			kind = int(Breaker) // valid anywhere, so no second problem follows

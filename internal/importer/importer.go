@@ -54,6 +54,9 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, input.Errorf(name, "file is empty")
+	}
 	if strings.EqualFold(filepath.Ext(name), ".json") || bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
 		c.readPandapower(text)
 	} else {

@@ -55,7 +55,8 @@ func (c *circuit) descendFrom(supply *source) {
 		}
 	}
 	isTransmission := c.buses[supply.bus].kv > maxMediumVoltageKV
-	if len(descents) == 0 || !(feedsMediumVoltage && isTransmission || !hasLoad && !hasLines) {
+	isAboveFeeders := feedsMediumVoltage && isTransmission || !hasLoad && !hasLines
+	if len(descents) == 0 || !isAboveFeeders {
 		c.addSource(supply)
 		return
 	}

@@ -3,6 +3,7 @@ package input
 import (
 	"io"
 	"os"
+	"strings"
 
 	"github.com/tidwall/jsonc"
 	"golang.org/x/text/encoding/unicode"
@@ -38,6 +39,9 @@ func DecodeText(name string, data []byte) ([]byte, error) {
 	}
 	return text, nil
 }
+
+// NormalizeKeyword removes the letter case and the outer spaces of an enumerated value.
+func NormalizeKeyword(value string) string { return strings.ToLower(strings.TrimSpace(value)) }
 
 // NormalizeJSON returns data as UTF-8 with comments and trailing commas
 // replaced by spaces, so that line numbers are preserved.

@@ -47,6 +47,10 @@ func (e *Error) DecodeJSON(data []byte, target any) bool {
 	isObject := d.tokens.PeekKind() == '{'
 	err = d.decodeValue(reflect.ValueOf(target).Elem())
 	d.flushProblems()
+	if errors.Is(err, errTooManyProblems) {
+		e.Problems = append(e.Problems, "too many problems; the rest of the file was not checked")
+		return false
+	}
 	if err != nil {
 		e.Addf("%s", DescribeSyntaxError(text, err))
 		return false
@@ -165,9 +169,9 @@ func (d *decoder) decodeValue(target reflect.Value) error {
 func (d *decoder) decodeChild(step pathStep, target reflect.Value, positive bool) error {
 	d.path = append(d.path, step)
 	problemCount := len(d.pending)
-	isNumber := d.tokens.PeekKind() == '0'
+	isPresent := d.tokens.PeekKind() != 'n'
 	err := d.decodeValue(target)
-	if positive && isNumber && problemCount == len(d.pending) && target.CanFloat() && target.Float() <= 0 {
+	if positive && isPresent && err == nil && problemCount == len(d.pending) && target.CanFloat() && target.Float() <= 0 {
 		d.reportProblem("must be greater than 0, found %g", target.Float())
 		target.SetZero()
 	}
@@ -294,16 +298,17 @@ func assignScalar(target reflect.Value, raw jsontext.Value) error {
 	case reflect.Slice:
 		return errors.New("expected an array")
 	default:
-		return assignNumber(target, string(raw))
+		return assignNumber(target, strings.TrimSpace(string(text)))
 	}
 	return nil
 }
 
+// assignNumber takes the text of a number, which may have been quoted.
 func assignNumber(target reflect.Value, text string) error {
 	number, err := strconv.ParseFloat(text, 64)
 	isInteger := number == math.Trunc(number) && math.Abs(number) <= 1<<53
 	switch {
-	case err != nil:
+	case err != nil || math.IsNaN(number) || math.IsInf(number, 0):
 		return errors.New("expected a finite number")
 	case target.CanFloat():
 		target.SetFloat(number)

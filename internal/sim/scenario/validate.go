@@ -36,9 +36,9 @@ func (v validator) checkRange(field string, value, low, high float64) {
 	}
 }
 
-// checkKeyword lowers the case of *value, and reports whether it is allowed.
+// checkKeyword normalizes *value, and reports whether it is allowed.
 func (v validator) checkKeyword(field string, value *string, allowed []string) bool {
-	if keyword := strings.ToLower(*value); slices.Contains(allowed, keyword) {
+	if keyword := input.NormalizeKeyword(*value); slices.Contains(allowed, keyword) {
 		*value = keyword
 		return true
 	}
@@ -47,7 +47,7 @@ func (v validator) checkKeyword(field string, value *string, allowed []string) b
 }
 
 func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
-	if s.Format != "" && !strings.EqualFold(s.Format, Format) {
+	if s.Format != "" && input.NormalizeKeyword(s.Format) != Format {
 		*problems = input.Error{File: problems.File}
 		problems.Addf("format is %.80q, expected %q", s.Format, Format)
 		return
@@ -182,7 +182,7 @@ func (v validator) checkReferences(e *Event) {
 		checkReference(v, v.model.SubstationByID, "substation", e.Substation)
 	}
 	bus, exists := v.model.BusByID[e.Bus]
-	if exists && strings.EqualFold(e.Type, Fault) && v.model.Segments[v.model.Buses[bus].Segment].Source != grid.None {
+	if exists && input.NormalizeKeyword(e.Type) == Fault && v.model.Segments[v.model.Buses[bus].Segment].Source != grid.None {
 		v.reportProblem("bus %q is a source's bus, which no breaker protects", e.Bus)
 	}
 }

@@ -1,0 +1,99 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+)
+
+const sample = `{"format": "fenmark-scenario/1", "radio": {"loss": 0, "uplink_ms": {"p99": 900}},
+ "load": {"profile": [{"at_s": 20, "scale": 0.5}, {"at_s": 10, "scale": 1.2}]},
+ "events": [{"at_s": 5, "type": "Fault", "bus": "b2"},
+  {"at_s": 0.02, "after": {"switch": "s1", "position": "open"}, "type": "replica_kill", "replicas": ["leader", 2], "for_s": 10},
+  {"at_s": 1, "type": "uplink_down", "substation": "north"}]}`
+
+func loadModel(t testing.TB) *grid.Model {
+	t.Helper()
+	model, err := grid.Load("../../grid/testdata/two_feeders.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return model
+}
+
+func TestParseAppliesDefaultsFieldByField(t *testing.T) {
+	model := loadModel(t)
+	s, err := Parse("sample", []byte(sample), model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	expectedRadio := Default().Radio
+	expectedRadio.Loss, expectedRadio.UplinkMS.P99 = 0, 900
+	if s.Radio != expectedRadio || s.Load.ColdLoad != Default().Load.ColdLoad {
+		t.Errorf("radio is %+v and load %+v", s.Radio, s.Load)
+	}
+	fault, kill, outage := s.Events[0], s.Events[1], s.Events[2]
+	if fault.Type != Fault || kill.Disk != DiskKept || !slices.Equal(kill.Replicas, []ReplicaSelector{Leader, 2}) ||
+		outage.Direction != DirectionBoth || !slices.Equal(outage.ResolveSwitches(model), []grid.SwitchIndex{0, 2}) {
+		t.Errorf("events are %+v", s.Events)
+	}
+	for now, expected := range map[time.Duration][2]float64{0: {1, 1.2}, 10 * time.Second: {1.2, 1.2}, time.Hour: {0.5, 0.5}} {
+		if actual := [2]float64{s.Load.ScaleAt(now), s.Load.PeakScaleFrom(now)}; actual != expected {
+			t.Errorf("scale and peak at %v are %v, expected %v", now, actual, expected)
+		}
+	}
+}
+
+func TestParseNamesEventAndCause(t *testing.T) {
+	model := loadModel(t)
+	for _, c := range []struct{ old, replacement, expected string }{
+		{`scenario/1`, `network/1`, `format is "fenmark-network/1"`},
+		{`"loss": 0`, `"loss": 5`, `radio.loss is 5, expected 0 to 1`},
+		{`"p99": 900`, `"p99": 9`, `radio.uplink_ms.p99 is 9, expected at least the median`},
+		{`"at_s": 20`, `"at_s": 10`, `load.profile[1]: duplicate at_s 10`},
+		{`"Fault"`, `"falt"`, `events[0] (falt): type is "falt"`},
+		{`"b2"`, `"b9"`, `events[0] (Fault): bus "b9" is not in the network`},
+		{`"b2"`, `"sub1"`, `bus "sub1" is a source's bus`},
+		{`"bus": "b2"`, `"buss": "b2"`, `events[0]: unknown field "buss"`},
+		{`"bus": "b2"`, `"bus": "b2", "disk": "old"`, `field "disk" does not apply`},
+		{`"at_s": 5, `, ``, `events[0]: required field "at_s" is missing`},
+		{`"at_s": 5`, `"at_s": -5`, `at_s is -5`},
+		{`"for_s": 10`, `"for_s": 0`, `events[1].for_s: must be greater than 0`},
+		{`"s1"`, `"s9"`, `after.switch "s9" is not in the network`},
+		{`"open"`, `"opened"`, `after.position is "opened"`},
+		{`2]`, `3]`, `replicas holds index 3, expected 0 to 2`},
+		{`"leader"`, `"primary"`, `events[1].replicas[0]: expected an index from 0`},
+		{`, "substation": "north"`, ``, `switches or substation is missing`},
+		{`"north"`, `"north", "switches": ["s1"]`, `switches and substation are both given`},
+		{`"north"`, `"north", "direction": "in"`, `direction is "in", expected one of: both, up, down`},
+	} {
+		_, err := Parse("sample", []byte(strings.Replace(sample, c.old, c.replacement, 1)), model)
+		if !errors.As(err, new(*input.Error)) || !strings.Contains(err.Error(), c.expected) {
+			t.Errorf("with %s: error is %v, expected it to contain %s", c.replacement, err, c.expected)
+		}
+	}
+}
+
+// FuzzParse checks that a file is either refused as bad input or survives a round trip.
+func FuzzParse(f *testing.F) {
+	model := loadModel(f)
+	f.Add([]byte(sample))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s, err := Parse("fuzz", data, model)
+		if err != nil {
+			if !errors.As(err, new(*input.Error)) {
+				t.Fatalf("error %v is not an *input.Error", err)
+			}
+			return
+		}
+		if again, err := Parse("fuzz", s.Marshal(), model); err != nil || !bytes.Equal(s.Marshal(), again.Marshal()) {
+			t.Fatalf("round trip changed the scenario; error: %v", err)
+		}
+	})
+}
