@@ -51,6 +51,16 @@ type Counters struct {
 	Sent, Malformed, Outage, ControllerOverflow, CollectorOverflow, Lost int
 }
 
+// Add adds other to c.
+func (c *Counters) Add(other Counters) {
+	c.Sent += other.Sent
+	c.Malformed += other.Malformed
+	c.Outage += other.Outage
+	c.ControllerOverflow += other.ControllerOverflow
+	c.CollectorOverflow += other.CollectorOverflow
+	c.Lost += other.Lost
+}
+
 // Radio holds the datagrams in flight. Several instances can share one network
 // if each substation's traffic enters only one of them.
 type Radio struct {

@@ -1,0 +1,76 @@
+// Command fenmark-controller runs the field controller of one switch, or of many.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"runtime/debug"
+
+	"fenmark.example/fenmark/internal/controller/host"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/posix"
+)
+
+// The exit statuses, as for fenmark itself.
+const (
+	statusUsage   = 2
+	statusFailure = 3
+)
+
+// singleGCPercent lowers the heap size that first triggers a collection from
+// 4 MiB to 200 KiB, in a process that hosts one controller.
+const singleGCPercent = 5
+
+func main() {
+	var config host.Config
+	keyFile := flag.String("keys", "", "key `file`: one line for each controller, with its switch index and its key (required)")
+	flag.TextVar(&config.Gateway, "gateway", netip.AddrPort{}, "`IP:port` of the radio, which carries all datagrams (required)")
+	flag.StringVar(&config.SwitchSocket, "switch", "", "`path` of the Unix socket of the switch (required)")
+	flag.StringVar(&config.StateDirectory, "state", "", "`directory` for each controller's state file (required)")
+	flag.IntVar(&config.ReplicaCount, "replicas", 3, "`number` of supervisor replicas")
+	isControlled := flag.Bool("control", false, "take stop, start, pause and resume commands from the socket on standard input, and exit when it closes")
+	flag.Parse()
+	if *keyFile == "" || !config.Gateway.IsValid() || config.SwitchSocket == "" || config.StateDirectory == "" || flag.NArg() > 0 {
+		exitOnError(statusUsage, errors.New("expected --keys, --gateway, --switch and --state, and no other arguments; see --help"))
+	}
+	if config.ReplicaCount < 1 || config.ReplicaCount > fieldlink.MaxReplicas {
+		exitOnError(statusUsage, fmt.Errorf("--replicas is %d, expected 1 to %d", config.ReplicaCount, fieldlink.MaxReplicas))
+	}
+	var err error
+	config.Controllers, err = host.LoadKeyFile(*keyFile)
+	exitOnError(statusUsage, err)
+	if len(config.Controllers) == 1 {
+		debug.SetGCPercent(singleGCPercent)
+	}
+	exitOnError(statusFailure, runHost(config, *isControlled))
+}
+
+func runHost(config host.Config, isControlled bool) error {
+	h, err := host.Start(config)
+	if err != nil {
+		return err
+	}
+	controlEnded := make(chan error)
+	if isControlled {
+		stream, err := posix.Inherit(0)
+		if err != nil {
+			return err
+		}
+		go func() { controlEnded <- h.ServeControl(stream) }()
+	}
+	select {
+	case err = <-h.Failed():
+	case err = <-controlEnded:
+	}
+	return err
+}
+
+func exitOnError(status int, err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "fenmark-controller:", err)
+		os.Exit(status)
+	}
+}

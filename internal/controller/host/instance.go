@@ -1,0 +1,143 @@
+package host
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"fenmark.example/fenmark/internal/controller"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// maxQueuedDatagrams bounds a controller's unhandled datagrams. Like a socket
+// buffer, the queue drops its tail.
+const maxQueuedDatagrams = 256
+
+// instance is one boot of one controller. It has its own goroutine, so that a
+// disk write delays no other controller.
+type instance struct {
+	host     *Host
+	identity Identity
+	boot     uint32
+	wake     chan struct{}
+	done     chan struct{}
+
+	mutex           sync.Mutex
+	readings        []switchio.Reading
+	datagrams       [][]byte
+	paused, stopped bool
+}
+
+func newInstance(host *Host, identity Identity) *instance {
+	// The global generator is seeded by the operating system in each process.
+	boot := 1 + rand.Uint32N(math.MaxUint32)
+	return &instance{host: host, identity: identity, boot: boot, wake: make(chan struct{}, 1), done: make(chan struct{})}
+}
+
+// updateInput changes the guarded fields, and wakes the goroutine.
+func (i *instance) updateInput(change func()) {
+	i.mutex.Lock()
+	change()
+	i.mutex.Unlock()
+	select {
+	case i.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (i *instance) sendFrame(frame switchio.ControllerFrame) error {
+	frame.Switch, frame.Attachment = uint32(i.identity.Switch), i.boot
+	return switchio.WriteFrame(i.host.link.writer, frame)
+}
+
+// runController returns when the instance is stopped or its switch link fails.
+func (i *instance) runController() error {
+	defer close(i.done)
+	config := &i.host.config
+	machine, err := controller.New(controller.Config{
+		Address: fieldlink.ControllerAddress(i.identity.Switch), Key: i.identity.Key, ReplicaCount: config.ReplicaCount,
+		Boot: i.boot, Seed: rand.Uint64(),
+		Store: &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots},
+	}, posix.ReadClock())
+	if err != nil {
+		return err
+	}
+	if err := i.sendFrame(switchio.ControllerFrame{Attach: true}); err != nil {
+		return err
+	}
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
+	for {
+		select {
+		case <-i.wake:
+		case <-timer.C:
+		}
+		i.mutex.Lock()
+		paused, stopped := i.paused, i.stopped
+		i.mutex.Unlock()
+		if stopped {
+			return nil
+		} else if paused {
+			continue
+		}
+		if err := i.stepController(machine); err != nil {
+			return err
+		}
+		posix.ResetTimer(timer, machine.NextDeadline())
+	}
+}
+
+func (i *instance) stepController(machine *controller.Controller) error {
+	i.mutex.Lock()
+	datagrams := i.datagrams
+	i.datagrams = nil
+	i.mutex.Unlock()
+	for {
+		now, err := i.catchUpWithSwitch(machine)
+		if err != nil {
+			return err
+		}
+		if len(datagrams) > 0 {
+			machine.HandleDatagram(now, datagrams[0])
+			datagrams = datagrams[1:]
+		}
+		output := machine.Flush(now)
+		for _, request := range output.Requests {
+			if err := i.sendFrame(switchio.ControllerFrame{Request: request}); err != nil {
+				return err
+			}
+		}
+		for _, datagram := range output.Datagrams {
+			_, _ = i.host.radio.Write(datagram.Data) // a failed send is a lost datagram, which the protocol repeats
+		}
+		if len(datagrams) == 0 {
+			return nil
+		}
+	}
+}
+
+// catchUpWithSwitch returns a time at which the machine holds the switch's
+// latest reading. The clock is read before the link, so however long the process
+// is paused at any point, no status pairs an old reading with a new timestamp.
+func (i *instance) catchUpWithSwitch(machine *controller.Controller) (time.Duration, error) {
+	for {
+		now := posix.ReadClock()
+		if err := i.host.link.drainFrames(); err != nil {
+			return 0, err
+		}
+		i.mutex.Lock()
+		readings := i.readings
+		i.readings = nil
+		i.mutex.Unlock()
+		if len(readings) == 0 {
+			return now, nil
+		}
+		now = posix.ReadClock()
+		for _, reading := range readings {
+			machine.HandleReading(now, reading)
+		}
+	}
+}
