@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/launch"
+	"fenmark.example/fenmark/internal/sim/scenario"
+)
+
+func init() {
+	register("run", "Play a scenario against real processes in wall-clock time, and audit it.", &runCommand{})
+}
+
+// layoutFlag is shared by the commands that start field devices.
+type layoutFlag struct {
+	Layout string `enum:"process,packed" default:"packed" help:"process: each controller, switch and feeder is a process. packed: a process hosts many."`
+}
+
+// workloadFlags are shared by the commands that define a run on real processes.
+type workloadFlags struct {
+	Network  string `required:"" placeholder:"FILE" help:"Network file."`
+	Scenario string `required:"" placeholder:"FILE" help:"Scenario file."`
+	layoutFlag
+	Seed *uint64 `placeholder:"N" help:"Seed of the radio's draws and the client's queries (default: random)."`
+}
+
+func (f *workloadFlags) loadWorkload() (launch.Workload, error) {
+	workload := launch.Workload{Seed: rand.Uint64(), Packed: f.Layout == "packed"}
+	if f.Seed != nil {
+		workload.Seed = *f.Seed
+	}
+	var err error
+	if workload.Model, err = grid.Load(f.Network); err == nil {
+		workload.Scenario, err = scenario.Load(f.Scenario, workload.Model)
+	}
+	return workload, err
+}
+
+func createEnvironment(console *Console, outputDirectory string) (launch.Environment, error) {
+	binaries, err := launch.FindBinaries()
+	return launch.Environment{BinaryDirectory: binaries, OutputDirectory: outputDirectory, Progress: console.Err}, err
+}
+
+type runCommand struct {
+	workloadFlags
+	Out string `required:"" placeholder:"DIR" help:"Directory for the inputs, trace, summary, resource figures and logs."`
+}
+
+func (c *runCommand) Run(ctx context.Context, console *Console) error {
+	workload, err := c.loadWorkload()
+	if err != nil {
+		return err
+	}
+	environment, err := createEnvironment(console, c.Out)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(console.Err, "%d feeders, %d switches, %d events in %v, layout %s, seed %d\n", len(workload.Model.Feeders),
+		len(workload.Model.Switches), len(workload.Scenario.Events), workload.Scenario.Duration(), c.Layout, workload.Seed)
+	if err := launch.Run(ctx, workload, environment); err != nil {
+		return err
+	}
+	return (&auditCommand{Directory: c.Out}).Run(ctx, console)
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/launch"
+	"fenmark.example/fenmark/internal/sim/panel"
+	"fenmark.example/fenmark/internal/sim/scenario"
+)
+
+func init() {
+	register("up", "Run a lasting simulated utility with its console; a later up on the directory resumes it.", &upCommand{})
+}
+
+// listenFlag is shared by the commands that serve the console.
+type listenFlag struct {
+	Listen string `default:"127.0.0.1:0" placeholder:"HOST:PORT" help:"Address of the console, over plain HTTP (default: a free loopback port)."`
+}
+
+// serveConsole makes environment serve the console and print its address once
+// the utility is ready. The caller must call the returned function afterward.
+func (f *listenFlag) serveConsole(console *Console, environment *launch.Environment) (func(), error) {
+	listener, err := net.Listen("tcp", f.Listen)
+	if err != nil {
+		return nil, usageError("--listen: %w", err)
+	}
+	stop := func() { listener.Close() }
+	environment.OnReady = func(session *launch.Session) error {
+		server, err := panel.Start(listener, session.Cluster, session)
+		if err != nil {
+			return err
+		}
+		stop = server.Close
+		_, err = fmt.Fprintf(console.Out, "console: %s\nprofile: %s\nPress Ctrl-C to stop.\n", server.URL, session.Cluster.ProfilePath(cluster.AdminName))
+		return err
+	}
+	return func() { stop() }, nil
+}
+
+type upCommand struct {
+	Network  string `required:"" placeholder:"FILE" help:"Network file."`
+	Dir      string `required:"" placeholder:"DIR" help:"Directory that holds the utility's state."`
+	Replicas int    `default:"3" help:"Number of supervisor replicas."`
+	layoutFlag
+	listenFlag
+}
+
+func (c *upCommand) Run(ctx context.Context, console *Console) error {
+	model, err := grid.Load(c.Network)
+	if err != nil {
+		return err
+	}
+	conditions := scenario.Default()
+	conditions.Replicas = c.Replicas
+	if err := conditions.Validate(model); err != nil {
+		return err
+	}
+	environment, err := createEnvironment(console, c.Dir)
+	if err != nil {
+		return err
+	}
+	stop, err := c.serveConsole(console, &environment)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	return launch.Serve(ctx, launch.Workload{Model: model, Scenario: conditions, Seed: rand.Uint64(), Packed: c.Layout == "packed"}, environment)
+}

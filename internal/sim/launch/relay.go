@@ -1,0 +1,79 @@
+package launch
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const relayDialTimeout = time.Second
+
+// relay forwards the TCP connections that one replica makes to another, so
+// that a partition needs no support in the product.
+type relay struct {
+	from, to int
+	listener net.Listener
+	target   string
+
+	mutex sync.Mutex
+	// open is cancelled while the relay is blocked, which closes every connection.
+	open  context.Context
+	block context.CancelFunc
+}
+
+// startRelay listens on an ephemeral loopback port, and forwards to target.
+func startRelay(from, to int, target string) (*relay, error) {
+	listener, err := net.Listen("tcp", loopbackAddress+":0")
+	if err != nil {
+		return nil, err
+	}
+	r := &relay{from: from, to: to, listener: listener, target: target}
+	r.open, r.block = context.WithCancel(context.Background())
+	go func() {
+		for {
+			inbound, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go r.forwardConnection(inbound)
+		}
+	}()
+	return r, nil
+}
+
+func (r *relay) forwardConnection(inbound net.Conn) {
+	defer inbound.Close()
+	r.mutex.Lock()
+	ctx, cancel := context.WithCancel(r.open)
+	r.mutex.Unlock()
+	defer cancel()
+	outbound, err := (&net.Dialer{Timeout: relayDialTimeout}).DialContext(ctx, "tcp", r.target)
+	if err != nil {
+		return
+	}
+	defer outbound.Close()
+	copyStream := func(destination, source net.Conn) {
+		_, _ = io.Copy(destination, source) // an error ends the connection, as its end does
+		cancel()
+	}
+	go copyStream(inbound, outbound)
+	go copyStream(outbound, inbound)
+	<-ctx.Done()
+}
+
+func (r *relay) setBlocked(blocked bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if blocked {
+		r.block()
+	} else if r.open.Err() != nil {
+		r.open, r.block = context.WithCancel(context.Background())
+	}
+}
+
+func (r *relay) close() {
+	r.listener.Close()
+	r.setBlocked(true)
+}

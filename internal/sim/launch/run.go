@@ -1,0 +1,84 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+const localHostName = "local"
+
+// Run plays a workload on this machine. It leaves the network, the scenario,
+// the trace and the resource figures in the output directory, ready for the
+// auditor. After a failure the trace holds what happened until then.
+func Run(ctx context.Context, workload Workload, environment Environment) error {
+	output := environment.OutputDirectory
+	if err := workload.checkEvents(); err != nil {
+		return err
+	}
+	if err := prepareOutput(output, &workload); err != nil {
+		return err
+	}
+	state, err := os.MkdirTemp(output, "state-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(state)
+	h := &host{Workload: workload, Environment: environment, stateDirectory: state}
+	runErr := h.runAlone(ctx)
+	if h.injectedEvents != nil { // the trace refers to them
+		workload.Scenario.Events = append(workload.Scenario.Events, h.injectedEvents...)
+		runErr = errors.Join(runErr, workload.writeInputs(output))
+	}
+	parts, err := collectParts([]string{output}, []HostShare{*h.share})
+	if err == nil {
+		err = parts.writeFiles(output)
+	}
+	for _, path := range []string{getTracePath(output, localHostName), getResourcesPath(output, localHostName)} {
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return errors.Join(runErr, err)
+}
+
+// prepareOutput writes the inputs, and removes the results of any earlier run.
+func prepareOutput(directory string, workload *Workload) error {
+	err := workload.writeInputs(directory)
+	for _, name := range []string{trace.FileName, audit.SummaryFileName, ResourcesFile} {
+		if err == nil {
+			err = os.RemoveAll(filepath.Join(directory, name))
+		}
+	}
+	return err
+}
+
+// runAlone makes h the only host, with a cluster on free loopback ports. It
+// resumes the cluster in the state directory if there is one.
+func (h *host) runAlone(ctx context.Context) (err error) {
+	h.share = &HostShare{Name: localHostName, Client: true}
+	for _, substation := range h.Model.Substations {
+		h.share.Substations = append(h.share.Substations, substation.ID)
+	}
+	var endpoints []cluster.Endpoints
+	for index := range h.Scenario.Replicas {
+		reservation, err := cluster.ReserveEndpoints(loopbackAddress)
+		if err != nil {
+			return err
+		}
+		defer reservation.Close()
+		h.share.Replicas, endpoints = append(h.share.Replicas, index), append(endpoints, reservation.Endpoints)
+	}
+	if entries, _ := os.ReadDir(h.stateDirectory); len(entries) == 0 {
+		h.cluster, err = cluster.Initialize(h.stateDirectory, h.buildSpec(endpoints))
+	} else if h.cluster, err = cluster.Open(h.stateDirectory); err == nil {
+		err = h.cluster.Relocate(h.buildSpec(endpoints))
+	}
+	if err != nil {
+		return err
+	}
+	return h.runShare(ctx)
+}

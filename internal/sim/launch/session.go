@@ -1,0 +1,78 @@
+package launch
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/sim/scenario"
+)
+
+// lastingDurationS, a year, is the duration of a utility that runs until it is interrupted.
+const lastingDurationS = 365 * 24 * 3600
+
+// Session is a running utility. It is safe for concurrent use.
+type Session struct {
+	Cluster *cluster.Directory
+
+	host *host
+}
+
+// InjectEvent validates event, and starts it event.AtS from now.
+func (s *Session) InjectEvent(event scenario.Event) error {
+	single := scenario.Default()
+	single.Replicas, single.Events = s.host.Scenario.Replicas, []scenario.Event{event}
+	if err := single.Validate(s.host.Model); err != nil {
+		return err
+	}
+	added := &single.Events[0]
+	isPrepared := added.Type != scenario.ReplicaPartition && added.Type != scenario.ReplicaDiskFull && added.Disk != scenario.DiskOld
+	if !isPrepared || added.After != nil {
+		return input.Errorf("event", "replica_partition, replica_disk_full, an old disk and after need a scenario file")
+	}
+	if err := (&Workload{Scenario: single}).checkEvents(); err != nil {
+		return err
+	}
+	s.host.postInput(func(p *player) {
+		added.AtS += p.getTime().Seconds()
+		p.driver.AddEvent(added)
+		p.injectedEvents = append(p.injectedEvents, *added)
+	})
+	return nil
+}
+
+// GetLeader returns the replica that was last seen to lead.
+func (s *Session) GetLeader() int { return s.host.statuses.getLeader() }
+
+// Serve runs a utility until ctx ends. All of its state is in the output
+// directory, and a later Serve on that directory resumes it.
+func Serve(ctx context.Context, workload Workload, environment Environment) error {
+	directory := environment.OutputDirectory
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	lock, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("%s is in use by another running utility: %w", directory, err)
+	}
+	state := filepath.Join(directory, clusterDirectory)
+	if saved, err := os.ReadFile((&cluster.Directory{Path: state}).NetworkPath()); err == nil && !bytes.Equal(saved, workload.Model.Network().Marshal()) {
+		return input.Errorf(directory, "it holds a utility with another network; give that network, or a new directory")
+	}
+	workload.Scenario.DurationS, workload.Scenario.QueriesPerS = lastingDurationS, 0
+	h := &host{Workload: workload, Environment: environment, stateDirectory: state, lasting: true}
+	if err := h.runAlone(ctx); !errors.Is(err, errInterrupted) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package launch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/sim/driver"
+)
+
+const statusPollPeriod = 100 * time.Millisecond
+
+// statusWatcher polls replicas with GetStatus, to learn who leads and when the cluster is ready.
+type statusWatcher struct {
+	mutex    sync.Mutex
+	statuses []*fenmarkv1.GetStatusResponse // the latest of each replica, or nil
+	leader   int                            // the last one seen
+	term     uint64                         // the leader's
+}
+
+func (w *statusWatcher) pollReplica(ctx context.Context, index int, replica *client.Replica) {
+	for ctx.Err() == nil {
+		callContext, cancel := context.WithTimeout(ctx, driver.RequestTimeout)
+		status, err := replica.GetStatus(callContext, &fenmarkv1.GetStatusRequest{})
+		cancel()
+		if err == nil {
+			w.mutex.Lock()
+			w.statuses[index] = status
+			if int(status.Leader) == index && status.Term >= w.term {
+				w.leader, w.term = index, status.Term
+			}
+			w.mutex.Unlock()
+		}
+		sleepFor(ctx, statusPollPeriod)
+	}
+}
+
+func (w *statusWatcher) getLeader() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.leader
+}
+
+// getStatus returns nil if the replica has never answered.
+func (w *statusWatcher) getStatus(replica int) *fenmarkv1.GetStatusResponse {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.statuses[replica]
+}
+
+// findObstacle returns why the cluster is not ready, or "" if it is.
+func (w *statusWatcher) findObstacle() string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if index := slices.Index(w.statuses, nil); index >= 0 {
+		return fmt.Sprintf("replica %d has not answered", index)
+	}
+	leader := w.statuses[w.leader]
+	if int(leader.Leader) != w.leader {
+		return "there is no leader"
+	}
+	if !leader.Ready {
+		return fmt.Sprintf("the leader has heard from %d of %d controllers, and %d hold their grants",
+			leader.ControllersHeard, leader.ControllerCount, leader.ControllersGranted)
+	}
+	if index := slices.IndexFunc(w.statuses, func(s *fenmarkv1.GetStatusResponse) bool { return !s.Serving }); index >= 0 {
+		return fmt.Sprintf("replica %d does not serve queries", index)
+	}
+	return ""
+}
+
+// sleepFor returns after duration, or as soon as ctx ends.
+func sleepFor(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
