@@ -53,7 +53,7 @@ func (p *Planner) branchOnCuts(loaded grid.FeederIndex, v verdict) {
 		}
 		return cmp.Or(cmp.Compare(a.depth, b.depth), cmp.Compare(a.index, b.index))
 	})
-	cuts = cuts[:p.findInfeasiblePrefix(loaded, cuts)]
+	cuts = cuts[:p.findInfeasiblePrefix(loaded, v.isSourceWide, cuts)]
 	for _, c := range cuts {
 		p.switches[c.index].isFixed = true
 	}
@@ -125,8 +125,9 @@ func (p *Planner) canInterrupt(index grid.SegmentIndex) bool {
 }
 
 // findInfeasiblePrefix returns the smallest count such that the state is beyond
-// a limit with only the first count cuts closed.
-func (p *Planner) findInfeasiblePrefix(loaded grid.FeederIndex, cuts []cut) int {
+// a limit with only the first count cuts closed. The source's rating counts only
+// with isSourceWide, since otherwise cuts lacks the source's other feeders.
+func (p *Planner) findInfeasiblePrefix(loaded grid.FeederIndex, isSourceWide bool, cuts []cut) int {
 	closedCount := len(cuts)
 	setClosedCount := func(count int) {
 		// In these orders each segment is attached or detached once.
@@ -142,7 +143,7 @@ func (p *Planner) findInfeasiblePrefix(loaded grid.FeederIndex, cuts []cut) int 
 	for low < high {
 		middle := (low + high) / 2
 		setClosedCount(middle)
-		if p.evaluateFeeder(loaded).isFeasible {
+		if v := p.evaluateFeeder(loaded); v.isFeasible || (v.isSourceWide && !isSourceWide) {
 			low = middle + 1
 		} else {
 			high = middle

@@ -29,23 +29,12 @@ func (p *Planner) solveRegions(regions []region) {
 		groups[i] = p.solveGroup(regions[i:i+1], (p.options.WorkLimit-p.work)/shareCount, nil)
 		p.weightLimits[i] = groups[i].weight
 	}
-	for {
-		conflicting := p.applyGroups(groups)
-		if conflicting == nil {
-			break
-		}
-		p.undoMoves(0)
-		var merged []region
-		var seeds []solution
-		for _, i := range slices.Backward(conflicting) {
-			merged, seeds = append(merged, groups[i].regions...), append(seeds, groups[i].solution)
-			groups = slices.Delete(groups, i, i+1)
-		}
-		workBudget := (p.options.WorkLimit - p.work) / min(2, len(groups)+1)
-		groups = slices.Insert(groups, conflicting[0], p.solveGroup(merged, workBudget, seeds))
-	}
+	groups = p.resolveConflicts(groups)
 	for i := range p.weightLimits {
 		p.weightLimits[i] = math.MaxInt64
+	}
+	if p.options.MoveLiveLoad && len(regions) > 1 {
+		p.resolveConflicts(p.improveNeighbors(groups))
 	}
 	p.activateRegions(regions)
 	if p.truncated || len(p.interrupted) > 0 {
@@ -53,8 +42,78 @@ func (p *Planner) solveRegions(regions []region) {
 	}
 }
 
+// resolveConflicts merges groups until all their solutions hold together, and leaves them applied.
+func (p *Planner) resolveConflicts(groups []group) []group {
+	for {
+		p.undoMoves(0)
+		conflicting := p.applyGroups(groups)
+		if conflicting == nil {
+			return groups
+		}
+		p.undoMoves(0)
+		var merged []region
+		var seeds [][]grid.SwitchIndex
+		for _, i := range slices.Backward(conflicting) {
+			merged, seeds = append(merged, groups[i].regions...), append(seeds, groups[i].moves)
+			groups = slices.Delete(groups, i, i+1)
+		}
+		workBudget := (p.options.WorkLimit - p.work) / min(2, len(groups)+1)
+		groups = slices.Insert(groups, conflicting[0], p.solveGroup(merged, workBudget, seeds))
+	}
+}
+
+// improveNeighbors spends the remaining work on regions that border a common
+// feeder. They can help each other: live load that moves through one of them
+// makes room for another.
+func (p *Planner) improveNeighbors(groups []group) []group {
+	p.undoMoves(0)
+	var clusters []group
+	for _, g := range groups {
+		cluster := group{regions: slices.Clone(g.regions), solution: solution{slices.Clone(g.moves), g.score}}
+		cluster.loaded, cluster.involved = slices.Clone(g.loaded), append(p.findBorderingFeeders(g.regions), g.involved...)
+		clusters = slices.DeleteFunc(clusters, func(other group) bool {
+			isNeighbor := slices.ContainsFunc(other.involved, func(f grid.FeederIndex) bool { return slices.Contains(cluster.involved, f) })
+			if isNeighbor {
+				cluster.absorb(&other)
+			}
+			return isNeighbor
+		})
+		clusters = append(clusters, cluster)
+	}
+	for i := range clusters {
+		if c := &clusters[i]; len(c.regions) > 1 && p.work < p.options.WorkLimit {
+			p.activateRegions(c.regions)
+			if c.weight < p.computeBound().weight || c.interruption > 0 {
+				*c = p.solveGroup(c.regions, p.options.WorkLimit-p.work, [][]grid.SwitchIndex{c.moves})
+			}
+		}
+	}
+	return clusters
+}
+
+// absorb adds the regions and the solution of a group that does not conflict with g.
+func (g *group) absorb(other *group) {
+	g.regions, g.moves = append(g.regions, other.regions...), append(g.moves, other.moves...)
+	g.loaded, g.involved = append(g.loaded, other.loaded...), append(g.involved, other.involved...)
+	g.weight += other.weight
+	g.interruption += other.interruption
+}
+
+// findBorderingFeeders returns the feeders that have a switch to one of the regions in the initial state.
+func (p *Planner) findBorderingFeeders(regions []region) []grid.FeederIndex {
+	var feeders []grid.FeederIndex
+	for _, index := range slices.Concat(regions...) {
+		for _, e := range p.segments[index].edges {
+			if feeder := p.getSupplyFeeder(p.getSegment(e.across), e.index); feeder != grid.None {
+				feeders = append(feeders, feeder)
+			}
+		}
+	}
+	return feeders
+}
+
 // solveGroup finds the best solution for regions from the initial state.
-func (p *Planner) solveGroup(regions []region, workBudget int, seeds []solution) group {
+func (p *Planner) solveGroup(regions []region, workBudget int, seeds [][]grid.SwitchIndex) group {
 	p.activateRegions(regions)
 	g := group{regions: regions, solution: p.findBestSolution(workBudget, seeds)}
 	for _, index := range g.moves {

@@ -55,14 +55,14 @@ func (p *Planner) activateRegions(regions []region) {
 // findBestSolution searches the active regions from the initial state, first
 // with no transfer and then with more and more of them, within workBudget.
 // Each seed, once extended, is a first solution.
-func (p *Planner) findBestSolution(workBudget int, seeds []solution) solution {
+func (p *Planner) findBestSolution(workBudget int, seeds [][]grid.SwitchIndex) solution {
 	deadline := p.work + workBudget
 	best, hasBest := solution{}, false
 	for _, seed := range seeds {
-		p.applyMoves(seed.moves)
+		p.applyMoves(seed)
 		p.pickUpRemainder()
 		if _, ok := p.orderSteps(); !ok {
-			p.undoMoves(len(seed.moves))
+			p.undoMoves(len(seed))
 		}
 		if s := p.computeScore(); !hasBest || s.isBetter(&best.score) {
 			best, hasBest = solution{slices.Clone(p.trail), s}, true

@@ -25,12 +25,9 @@ func (p *Planner) orderSteps() ([]Step, bool) {
 	deadMoves := q.classifyMoves()
 	p.undoMoves(0)
 	p.applyMoves(deadMoves)
-	isOrdered := true
-	for isOrdered && len(q.liveOpens) > 0 {
-		isOrdered = q.addTransfer() || slices.ContainsFunc(q.supplyCloses, q.addPickup)
-	}
-	for isOrdered && len(q.closes) > 0 {
-		isOrdered = slices.ContainsFunc(q.closes, q.addPickup)
+	isOrdered := q.addTransfers()
+	for isOrdered && slices.ContainsFunc(q.closes, q.isPending) {
+		isOrdered = slices.ContainsFunc(q.closes, q.addClose)
 	}
 	p.undoMoves(0)
 	p.applyMoves(moves)
@@ -82,49 +79,56 @@ func (q *sequencer) classifyMoves() (deadMoves []grid.SwitchIndex) {
 	return deadMoves
 }
 
-// addTransfer emits an open under load and the close that supplies the same segments again.
-func (q *sequencer) addTransfer() bool {
-	length := len(q.trail)
-	for i, open := range q.liveOpens {
+// isPending reports whether a move has not been applied yet.
+func (q *sequencer) isPending(index grid.SwitchIndex) bool {
+	return q.switches[index].isClosed == q.switches[index].wasClosed
+}
+
+// addTransfers emits the remaining transfers by backtracking over the pairs of
+// an open and a close. Where no pair is possible, it energizes dead segments
+// through which moved load is supplied.
+func (q *sequencer) addTransfers() bool {
+	if !slices.ContainsFunc(q.liveOpens, q.isPending) {
+		return true
+	}
+	moveCount, stepCount := len(q.trail), len(q.steps)
+	revertTo := func(addedCount int) {
+		q.undoMoves(moveCount + addedCount)
+		q.steps = q.steps[:stepCount+addedCount]
+	}
+	for _, open := range q.liveOpens {
+		if !q.isPending(open) {
+			continue
+		}
 		child := q.findChild(open)
 		q.applyMove(open)
+		q.steps = append(q.steps, Step{Switch: open, UnderLoad: true})
 		for _, index := range q.supplyCloses {
-			if q.tryClose(index) && q.segments[child].isEnergized() {
-				q.steps = append(q.steps, Step{Switch: open, UnderLoad: true})
-				q.liveOpens = slices.Delete(q.liveOpens, i, i+1)
-				q.emitClose(index)
+			if q.addClose(index) && q.segments[child].isEnergized() && q.addTransfers() {
 				return true
 			}
-			q.undoMoves(length + 1)
+			revertTo(1)
 		}
-		q.undoMoves(length)
+		revertTo(0)
 	}
+	if slices.ContainsFunc(q.supplyCloses, q.addClose) && q.addTransfers() {
+		return true
+	}
+	revertTo(0)
 	return false
 }
 
-// addPickup emits a close that energizes dead segments, if that is within limits.
-func (q *sequencer) addPickup(index grid.SwitchIndex) bool {
-	length := len(q.trail)
-	if !q.tryClose(index) {
-		q.undoMoves(length)
-		return false
-	}
-	q.emitClose(index)
-	return true
-}
-
-// tryClose applies a close that has one energized side, and reports whether the result is within limits.
-func (q *sequencer) tryClose(index grid.SwitchIndex) bool {
+// addClose emits a close if it has one energized side and the result is within limits.
+func (q *sequencer) addClose(index grid.SwitchIndex) bool {
 	child, feeder := q.findDeadSide(index)
 	if child == grid.None {
 		return false
 	}
 	q.applyMove(index)
-	return q.evaluateFeeder(feeder).isFeasible
-}
-
-func (q *sequencer) emitClose(index grid.SwitchIndex) {
+	if !q.evaluateFeeder(feeder).isFeasible {
+		q.undoMoves(len(q.trail) - 1)
+		return false
+	}
 	q.steps = append(q.steps, Step{Switch: index, Close: true})
-	i := slices.Index(q.closes, index)
-	q.closes = slices.Delete(q.closes, i, i+1)
+	return true
 }
