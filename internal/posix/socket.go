@@ -14,7 +14,12 @@ const receiveBufferBytes = 4 << 20
 
 // Inherit adopts a socket or a pipe that the parent process passed as descriptor fd.
 func Inherit(fd int) (*os.File, error) {
-	if err := unix.SetNonblock(fd, true); err != nil {
+	err := unix.SetNonblock(fd, true)
+	if err == nil && fd == unix.Stdin {
+		// os.Stdin may have registered descriptor 0 with the poller, which takes it only once.
+		fd, err = unix.Dup(fd)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("inherited descriptor %d: %w", fd, err)
 	}
 	return os.NewFile(uintptr(fd), "socket"), nil
