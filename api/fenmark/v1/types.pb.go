@@ -319,6 +319,8 @@ const (
 	Plan_PURPOSE_OPERATOR         Plan_Purpose = 3
 	Plan_PURPOSE_PROBE            Plan_Purpose = 4
 	Plan_PURPOSE_RELIEF           Plan_Purpose = 5
+	// Moves live load off a backup to make room.
+	Plan_PURPOSE_TRANSFER Plan_Purpose = 6
 )
 
 // Enum value maps for Plan_Purpose.
@@ -330,6 +332,7 @@ var (
 		3: "PURPOSE_OPERATOR",
 		4: "PURPOSE_PROBE",
 		5: "PURPOSE_RELIEF",
+		6: "PURPOSE_TRANSFER",
 	}
 	Plan_Purpose_value = map[string]int32{
 		"PURPOSE_UNSPECIFIED":      0,
@@ -338,6 +341,7 @@ var (
 		"PURPOSE_OPERATOR":         3,
 		"PURPOSE_PROBE":            4,
 		"PURPOSE_RELIEF":           5,
+		"PURPOSE_TRANSFER":         6,
 	}
 )
 
@@ -999,7 +1003,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x05local\x18\x06 \x01(\bR\x05local\x12\x14\n" +
 	"\x05stuck\x18\a \x01(\bR\x05stuck\x12#\n" +
 	"\rindicator_bad\x18\b \x01(\bR\findicatorBad\x12\x16\n" +
-	"\x06tagged\x18\t \x01(\bR\x06tagged\"\xfc\x03\n" +
+	"\x06tagged\x18\t \x01(\bR\x06tagged\"\x92\x04\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.fenmark.v1.Plan.StateR\x05state\x122\n" +
@@ -1013,14 +1017,15 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\rSTATE_RUNNING\x10\x02\x12\x11\n" +
 	"\rSTATE_APPLIED\x10\x03\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\x05\"\x96\x01\n" +
+	"\x0fSTATE_CANCELLED\x10\x05\"\xac\x01\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13PURPOSE_RESTORATION\x10\x01\x12\x1c\n" +
 	"\x18PURPOSE_RETURN_TO_NORMAL\x10\x02\x12\x14\n" +
 	"\x10PURPOSE_OPERATOR\x10\x03\x12\x11\n" +
 	"\rPURPOSE_PROBE\x10\x04\x12\x12\n" +
-	"\x0ePURPOSE_RELIEF\x10\x05\"\xb6\x02\n" +
+	"\x0ePURPOSE_RELIEF\x10\x05\x12\x14\n" +
+	"\x10PURPOSE_TRANSFER\x10\x06\"\xb6\x02\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12,\n" +

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// A recovering replica polls one controller of every substation at each interval,
+// in rotation, which takes under half of a collector.
+const (
+	witnessPollInterval  = 8 * time.Millisecond
+	minWitnessPollPeriod = 100 * time.Millisecond
+)
+
+// gateway authenticates the field datagrams of a Replica.
+type gateway struct {
+	*Replica
+	endpoint      *fieldlink.ReplicaEndpoint
+	witnessPollAt time.Duration
+	witnessRound  int
+}
+
+// HandleDatagram takes a datagram from the field. It does not retain data.
+func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
+	r.now = now
+	from, payload, err := r.gateway.endpoint.Open(data)
+	if err != nil {
+		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
+		return
+	}
+	if status, isNew := r.takeStatus(uint32(from.Index()), payload); isNew {
+		r.relay.add(uint32(from.Index()), payload, status.Flags&uint32(fieldpb.Flag_FLAG_EVENT|fieldpb.Flag_FLAG_REPLY) != 0)
+	}
+}
+
+// takeStatus records an authenticated status, whether it came directly or through another replica.
+func (r *Replica) takeStatus(index uint32, payload []byte) (status fieldpb.Status, isNew bool) {
+	switches := r.Model().Switches
+	if int64(index) >= int64(len(switches)) || !switches[index].Remote || status.UnmarshalVT(payload) != nil || status.Boot == 0 {
+		r.supervisor.Counters["datagram_invalid_status"]++
+		return status, false
+	}
+	sw := grid.SwitchIndex(index)
+	if !r.supervisor.Links.Record(r.now, sw, &status) {
+		r.supervisor.Counters["datagram_replayed"]++
+		return status, false
+	}
+	// Only a status provably sampled after this boot can vouch for what was committed before it.
+	if r.supervisor.Links.Link(sw).SampledAfter >= r.bootedAt {
+		r.node.ObserveWitness(r.now, status.WitnessTerm, status.WitnessIndex)
+	}
+	if leader := r.supervisor.Leader; leader != nil {
+		leader.HandleStatus(sw)
+		r.inputsPending = true
+	}
+	return status, true
+}
+
+// Send implements execute.Field.
+func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
+	message.Clock, message.StampMs = g.supervisor.Links.Clocks.Local, uint64(g.now.Milliseconds())
+	message.ReachableReplicas = g.relay.getReachableMask()
+	if datagram := g.endpoint.Seal(fieldlink.ControllerAddress(int(sw)), message); datagram.Data != nil {
+		g.output.Datagrams = append(g.output.Datagrams, datagram)
+	}
+}
+
+// GetPeer implements execute.Field.
+func (g *gateway) GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer {
+	address := fieldlink.ControllerAddress(int(peer))
+	return &fieldpb.Peer{Address: uint32(address), WrappedKey: g.endpoint.WrapPeerKey(fieldlink.ControllerAddress(int(holder)), address)}
+}
+
+// pollWitnesses asks the controllers for the log positions that they have seen, while recovery needs them.
+func (g *gateway) pollWitnesses() {
+	if !g.status.NeedsWitnesses || g.now < g.witnessPollAt {
+		return
+	}
+	g.witnessPollAt = g.now + witnessPollInterval
+	g.witnessRound++
+	model := g.Model()
+	for i := range model.Substations {
+		switches := model.Substations[i].Switches
+		if len(switches) == 0 {
+			continue
+		}
+		// A small substation is not polled faster than its controllers can answer.
+		index := g.witnessRound % max(len(switches), int(minWitnessPollPeriod/witnessPollInterval))
+		if index < len(switches) && model.Switches[switches[index]].Remote {
+			g.Send(switches[index], &fieldpb.Downlink{Poll: true})
+		}
+	}
+}

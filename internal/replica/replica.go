@@ -1,0 +1,226 @@
+// Package replica is a whole supervisor replica as one pure state machine: Raft,
+// the supervisor and the field gateway. The server gives it real sockets and a
+// disk; the simulator gives it virtual ones.
+//
+// Feed it inputs, then call Flush and deliver the Output. Call Flush again at NextDeadline.
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/execute"
+)
+
+// Config configures a Replica.
+type Config struct {
+	Index, Count int
+	Model        *grid.Model
+	Keys         *fieldlink.Keyring
+	Store        replication.Store
+	// Seed must differ on every boot.
+	Seed     uint64
+	Settings supervisor.Settings
+	// Logger may be nil.
+	Logger *slog.Logger
+	// SnapshotEntries overrides replication.DefaultSnapshotEntries.
+	SnapshotEntries int
+}
+
+// Output is what a Flush asks the runtime to send. Its slices are valid until the
+// next call on the Replica; their elements may be retained.
+type Output struct {
+	Datagrams []fieldlink.Datagram
+	Messages  []replication.Message
+	Responses []Response
+}
+
+// Replica is one member of the supervisor group. It is not safe for concurrent use.
+type Replica struct {
+	config     Config
+	now        time.Duration
+	bootedAt   time.Duration
+	node       *replication.Node
+	status     replication.Status
+	supervisor *supervisor.Supervisor
+	gateway    *gateway
+	relay      *relay
+	requests   requests
+	output     Output
+	// failure is the first error of the replicated state machine, which is fatal.
+	failure       error
+	keysChanged   bool
+	inputsPending bool
+}
+
+// New loads the store and starts the replica.
+func New(config Config, now time.Duration) (*Replica, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Index)))
+	r := &Replica{config: config, now: now, bootedAt: now}
+	r.gateway = &gateway{Replica: r, endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(config.Index), config.Keys)}
+	r.supervisor = supervisor.New(supervisor.Config{
+		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
+	}, now)
+	r.relay = newRelay(r)
+	node, err := replication.NewNode(replication.Config{
+		Index: config.Index, Count: config.Count, Store: config.Store, Machine: machine{r},
+		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries,
+	}, now)
+	if err != nil {
+		return nil, err
+	}
+	r.node, r.status = node, node.Status()
+	return r, r.failure
+}
+
+// machine connects the supervisor to the log.
+type machine struct{ *Replica }
+
+func (m machine) Apply(index, term uint64, data []byte) {
+	if leader := m.supervisor.Leader; leader != nil && leader.Term != term {
+		m.stepDown()
+	}
+	_, err := m.supervisor.Apply(m.now, index, data)
+	m.failure = cmp.Or(m.failure, err)
+	m.answerCommitted(index)
+}
+
+func (m machine) Snapshot() []byte {
+	data, err := m.supervisor.Snapshot()
+	m.failure = cmp.Or(m.failure, err)
+	return data
+}
+
+func (m machine) Restore(index uint64, data []byte) error {
+	m.stepDown()
+	return m.supervisor.Restore(m.now, index, data)
+}
+
+// The last byte of a message between replicas tells its kind.
+const (
+	kindRaft byte = iota + 1
+	kindRelay
+)
+
+// HandlePeer takes a message from the replica with index from.
+func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
+	r.now = now
+	switch last := len(data) - 1; {
+	case from < 0 || from >= r.config.Count || last < 0:
+		r.supervisor.Counters["peer_message_malformed"]++
+	case data[last] == kindRaft:
+		r.node.HandleMessage(now, from, data[:last])
+	case data[last] == kindRelay:
+		r.relay.handleMessage(from, data[:last])
+	default:
+		r.supervisor.Counters["peer_message_unknown_kind"]++
+	}
+}
+
+// Flush makes the decisions that are due, persists, and returns what to send.
+// After an error the replica must restart.
+func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
+	r.now = now
+	if err := r.flushNode(); err != nil {
+		return nil, err
+	}
+	if leader := r.supervisor.Leader; leader != nil {
+		leader.Begin(now, wall, execute.Progress{
+			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, HistoryConflict: r.status.HistoryConflict,
+		})
+		if r.keysChanged {
+			leader.ReissueAllGrants()
+		}
+	}
+	r.keysChanged, r.inputsPending = false, false
+	r.serveRequests()
+	if leader := r.supervisor.Leader; leader != nil {
+		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
+			r.supervisor.Counters["proposal_refused"]++
+		}
+	}
+	r.gateway.pollWitnesses()
+	r.relay.flush()
+	output := r.output
+	r.output = Output{output.Datagrams[:0], output.Messages[:0], output.Responses[:0]}
+	return &output, nil
+}
+
+func (r *Replica) propose(data []byte) error {
+	_, err := r.node.Propose(data)
+	return err
+}
+
+// flushNode runs Raft, and starts or ends this replica's leadership to match it.
+func (r *Replica) flushNode() error {
+	messages, err := r.node.Flush(r.now)
+	if err = cmp.Or(err, r.failure); err != nil {
+		return err
+	}
+	for _, message := range messages {
+		r.output.Messages = append(r.output.Messages, replication.Message{To: message.To, Data: append(message.Data, kindRaft)})
+	}
+	r.status = r.node.Status()
+	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {
+		r.stepDown()
+	}
+	if r.status.Leading && r.supervisor.Leader == nil {
+		r.supervisor.Lead(r.now, r.status.Term, r.status.UnprovedElection)
+	}
+	return nil
+}
+
+func (r *Replica) stepDown() {
+	r.supervisor.Leader = nil
+	r.abandonRequests()
+}
+
+// NextDeadline returns when Flush is next due. It may be now.
+func (r *Replica) NextDeadline() time.Duration {
+	if r.inputsPending || r.keysChanged {
+		return r.now
+	}
+	deadline := min(r.node.NextDeadline(), r.relay.flushAt)
+	if r.status.NeedsWitnesses {
+		deadline = min(deadline, r.gateway.witnessPollAt)
+	}
+	if r.supervisor.Leader != nil {
+		deadline = min(deadline, r.supervisor.Leader.NextDeadline())
+	}
+	return deadline
+}
+
+// Status returns the replication status as of the last Flush.
+func (r *Replica) Status() replication.Status { return r.status }
+
+// Model returns the network model.
+func (r *Replica) Model() *grid.Model { return r.supervisor.Committed.Model }
+
+// Counters returns the counts of rare events since boot, by name.
+func (r *Replica) Counters() map[string]uint64 {
+	counters := r.node.Counters()
+	maps.Copy(counters, r.supervisor.Counters)
+	return counters
+}
+
+// SetKeys replaces the field keyring. The leader reissues the grants, which hold peer keys.
+func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
+	r.gateway.endpoint.SetKeys(keys)
+	r.keysChanged = true
+}
+
+// Backup returns a snapshot of the committed state, or false if this replica cannot prove it fresh.
+func (r *Replica) Backup(now time.Duration) (replication.Snapshot, bool) {
+	if r.now = now; !r.isServing() {
+		return replication.Snapshot{}, false
+	}
+	return r.node.TakeSnapshot(), true
+}

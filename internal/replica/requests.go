@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+// maxViewAge is how long a proof that the committed state is current lets a
+// replica answer. It outlasts a failover, and is well within the promised 5 s.
+const maxViewAge = 2 * time.Second
+
+// Caller is an authenticated API user.
+type Caller = supervisor.Caller
+
+// Response answers the request with that ID, with either a Message or a Refusal.
+type Response struct {
+	ID      uint64
+	Message proto.Message
+	Refusal *fenmarkv1.Refusal
+}
+
+type request struct {
+	id      uint64
+	caller  Caller
+	message proto.Message
+}
+
+// deferredResponse is sent when the entry at index commits in the leader's term.
+type deferredResponse struct {
+	index uint64
+	build func() Response
+	id    uint64
+}
+
+type requests struct {
+	queued   []request
+	deferred []deferredResponse // ascending by index
+}
+
+func (q *requests) needsEntry(nextIndex uint64) bool {
+	return len(q.deferred) > 0 && q.deferred[len(q.deferred)-1].index == nextIndex
+}
+
+// HandleRequest takes an API request. A later Flush returns its Response.
+func (r *Replica) HandleRequest(now time.Duration, id uint64, caller Caller, message proto.Message) {
+	r.now, r.inputsPending = now, true
+	r.requests.queued = append(r.requests.queued, request{id, caller, message})
+}
+
+func (r *Replica) serveRequests() {
+	for _, queued := range r.requests.queued {
+		r.serveRequest(queued)
+	}
+	clear(r.requests.queued)
+	r.requests.queued = r.requests.queued[:0]
+}
+
+func (r *Replica) serveRequest(q request) {
+	write, isWrite := q.message.(supervisor.WriteRequest)
+	_, isListTags := q.message.(*fenmarkv1.ListTagsRequest)
+	switch {
+	case q.caller.Role < fenmarkv1.Role_ROLE_VIEWER || isWrite && q.caller.Role < fenmarkv1.Role_ROLE_OPERATOR:
+		r.respond(q.id, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_FORBIDDEN, "the role of %q does not allow this request", q.caller.Name))
+	case !isWrite && !isListTags:
+		message, refusal := r.serveRead(q.message)
+		r.respond(q.id, message, refusal)
+	case r.supervisor.Leader == nil:
+		r.respond(q.id, nil, r.refuseAsFollower())
+	case isListTags:
+		r.deferResponse(q.id, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags()} })
+	default:
+		// A refusal rests on uncommitted state too, so it also waits for the commit.
+		response := Response{ID: q.id}
+		if message, refusal := r.supervisor.Write(q.caller, write); refusal != nil {
+			response.Refusal = refusal
+		} else {
+			response.Message = message
+		}
+		r.deferResponse(q.id, func() Response { return response })
+	}
+}
+
+func (r *Replica) serveRead(message proto.Message) (proto.Message, *fenmarkv1.Refusal) {
+	if _, isStatus := message.(*fenmarkv1.GetStatusRequest); isStatus {
+		return r.describeStatus(), nil
+	}
+	if !r.isServing() {
+		return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "replica %d cannot prove that its view is fresh", r.config.Index)
+	}
+	switch read := message.(type) {
+	case *fenmarkv1.GetSwitchStatesRequest:
+		return r.supervisor.GetSwitchStates(r.now, read)
+	case *fenmarkv1.ListPlansRequest:
+		return r.supervisor.ListPlans(read), nil
+	case *fenmarkv1.ListOutagesRequest:
+		if r.supervisor.Leader == nil {
+			return nil, r.refuseAsFollower()
+		}
+		return r.supervisor.ListOutages(), nil
+	}
+	return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "unknown request %s", message.ProtoReflect().Descriptor().Name())
+}
+
+// isServing reports that the committed state is provably recent.
+func (r *Replica) isServing() bool {
+	return !r.status.Recovering && r.status.ProvedAt >= 0 && r.now-r.status.ProvedAt < maxViewAge || planted.IsActive(planted.StaleRead)
+}
+
+func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {
+	status := &fenmarkv1.GetStatusResponse{
+		Replica: int32(r.config.Index), ReplicaCount: int32(r.config.Count), Leader: int32(r.status.Leader), Term: r.status.Term,
+		Version: r.status.Applied, Serving: r.isServing(), Recovering: r.status.Recovering, Counters: r.Counters(),
+	}
+	for i, mask := 0, r.relay.getReachableMask(); i < r.config.Count; i++ {
+		if mask&(1<<i) != 0 {
+			status.ReachableReplicas = append(status.ReachableReplicas, int32(i))
+		}
+	}
+	r.supervisor.FillStatus(status)
+	return status
+}
+
+func (r *Replica) refuseAsFollower() *fenmarkv1.Refusal {
+	refusal := supervisor.Refuse(fenmarkv1.Refusal_CODE_NOT_LEADER, "replica %d is not the leader", r.config.Index)
+	if r.status.Leader != r.config.Index {
+		refusal.Leader = int32(r.status.Leader)
+	}
+	return refusal
+}
+
+func (r *Replica) respond(id uint64, message proto.Message, refusal *fenmarkv1.Refusal) {
+	if refusal != nil {
+		message = nil
+	}
+	r.output.Responses = append(r.output.Responses, Response{id, message, refusal})
+}
+
+// deferResponse ties a response to the next log entry, which makes it linearizable.
+func (r *Replica) deferResponse(id uint64, build func() Response) {
+	r.requests.deferred = append(r.requests.deferred, deferredResponse{r.node.NextIndex(), build, id})
+}
+
+func (r *Replica) answerCommitted(index uint64) {
+	for len(r.requests.deferred) > 0 && r.requests.deferred[0].index <= index {
+		r.output.Responses = append(r.output.Responses, r.requests.deferred[0].build())
+		r.requests.deferred = r.requests.deferred[1:]
+	}
+}
+
+func (r *Replica) abandonRequests() {
+	for _, deferred := range r.requests.deferred {
+		r.respond(deferred.id, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
+			"replica %d stopped leading before the request committed", r.config.Index))
+	}
+	r.requests.deferred = nil
+}

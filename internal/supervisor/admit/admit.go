@@ -1,0 +1,91 @@
+// Package admit is the one check that guards every close.
+//
+// It examines the state in which every switch that may be closed is closed. If
+// that state is radial, every other state that the in-doubt switches allow is a
+// subtree of it, and so carries less load and energizes fewer segments.
+package admit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/limits"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+)
+
+// View is the worst-case state. Its IsClosed must hold for every switch that may be closed.
+type View interface {
+	limits.State
+	IsDead(grid.SegmentIndex) bool
+	// CheckEnergize returns why closing the switch must not energize these
+	// segments together, or nil.
+	CheckEnergize(grid.SwitchIndex, []grid.SegmentIndex) error
+}
+
+// ErrNoSupply refuses a close with no live side.
+var ErrNoSupply = errors.New("neither side has a supply")
+
+// Checker admits closes.
+type Checker struct {
+	model  *grid.Model
+	walker *topology.Walker
+	limits *limits.Checker
+}
+
+// NewChecker returns a Checker for model.
+func NewChecker(model *grid.Model, limitChecker *limits.Checker) *Checker {
+	return &Checker{model: model, walker: topology.NewWalker(model), limits: limitChecker}
+}
+
+type withClosed struct {
+	View
+	sw grid.SwitchIndex
+}
+
+func (v withClosed) IsClosed(sw grid.SwitchIndex) bool { return sw == v.sw || v.View.IsClosed(sw) }
+
+// CheckClose returns the segments that closing sw energizes, the adjacent one
+// first, or the reason why the close is unsafe.
+func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) ([]grid.SegmentIndex, error) {
+	device := &c.model.Switches[sw]
+	if view.IsClosed(sw) {
+		return nil, errors.New("the switch is closed or in doubt")
+	}
+	var sides [2]topology.Component
+	for side, segment := range device.Segments {
+		sides[side] = c.walker.WalkClosed(view.IsClosed, segment)
+		if c.model.Segments[segment].Source != grid.None {
+			sides[side].Breakers = []grid.SwitchIndex{sw}
+		}
+	}
+	supply := grid.From
+	if !sides[supply].IsSupplied() {
+		supply = grid.To
+	}
+	live, dead := sides[supply], sides[supply.Opposite()]
+	switch {
+	case !live.IsSupplied() || view.IsDead(device.Segments[supply]):
+		return nil, ErrNoSupply
+	case slices.Contains(live.Segments, device.Segments[supply.Opposite()]):
+		return nil, errors.New("the close could make a loop")
+	case dead.IsSupplied():
+		return nil, errors.New("the close could join two supplies")
+	case live.HasLoop || dead.HasLoop || len(live.Breakers) > 1:
+		return nil, errors.New("closed or in-doubt switches could form a loop on one side")
+	}
+	for _, segment := range dead.Segments {
+		if !view.IsDead(segment) {
+			return nil, fmt.Errorf("segment %s is live from an unknown supply", c.model.SegmentID(segment))
+		}
+	}
+	if err := view.CheckEnergize(sw, dead.Segments); err != nil {
+		return nil, err
+	}
+	feeder := c.model.Switches[live.Breakers[0]].Heads
+	if violation := c.limits.Check(withClosed{view, sw}, feeder, peakScale); violation != nil {
+		return nil, errors.New(violation.String())
+	}
+	return dead.Segments, nil
+}

@@ -1,0 +1,144 @@
+package execute
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// admissionView is the worst case that the log allows: every switch that may be closed is.
+type admissionView struct {
+	loadView
+	purpose statepb.Purpose
+	// opened and interrupted describe an open under load that is yet to happen.
+	opened      grid.SwitchIndex
+	interrupted []grid.SegmentIndex
+}
+
+func (v admissionView) IsClosed(sw grid.SwitchIndex) bool {
+	if planted.IsActive(planted.NoReservation) || planted.IsActive(planted.InDoubtAsOpen) && v.isSilent(sw) {
+		return sw != v.opened && v.draft.IsClosed(sw)
+	}
+	return sw != v.opened && v.draft.MayBeClosed(sw)
+}
+
+func (v admissionView) IsDead(segment grid.SegmentIndex) bool {
+	return v.draft.IsDead(segment) || slices.Contains(v.interrupted, segment)
+}
+
+func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
+	if slices.Contains(v.interrupted, segment) {
+		return max(v.InterruptedScale(segment), v.loadView.LoadScale(segment))
+	}
+	return v.loadView.LoadScale(segment)
+}
+
+func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
+	for _, segment := range segments {
+		if cause := v.findObstacle(segment, v.model.Switches[sw].LineTest, v.purpose); cause != "" {
+			return fmt.Errorf("segment %s: %s", v.model.SegmentID(segment), causeDetails[cause])
+		}
+	}
+	if v.purpose != statepb.Purpose_PURPOSE_PROBE && v.repeatsFailedTest(segments) {
+		return errors.New("a line test of these segments has already failed")
+	}
+	return nil
+}
+
+// The reasons, apart from limits and missing ties, for which a segment stays dead.
+const (
+	causeTagged     = "tagged"
+	causeFaulted    = "faulted"
+	causeZone       = "fault_zone"
+	causeLocating   = "locating"
+	causeHeld       = "held"
+	causeUnheard    = "unheard"
+	causeMode       = "mode"
+	causeStopped    = "closing_stopped"
+	causeFailedTest = "failed_line_test"
+	causeInDoubt    = "switch_in_doubt"
+	causeRestoring  = "restoring"
+	causeApproval   = "awaiting_approval"
+)
+
+var causeDetails = map[string]string{
+	causeTagged:     "it carries a do-not-energize tag",
+	causeFaulted:    "it holds a fault",
+	causeZone:       "it lies in a fault zone that silent or manual switches keep from being divided",
+	causeLocating:   "the indications that would clear it have not arrived",
+	causeHeld:       "a person de-energized it or rejected its plan",
+	causeUnheard:    "log entries may have been lost, and none of its controllers has been heard since",
+	causeMode:       "its feeder's mode forbids automatic restoration",
+	causeStopped:    "automatic closing is stopped",
+	causeFailedTest: "a line test failed, and no operable switch divides the tested segments",
+	causeInDoubt:    "a switch toward a live segment may be closed, and its controller is silent",
+	causeRestoring:  "a plan is restoring it",
+	causeApproval:   "its plan waits for approval",
+}
+
+// findObstacle returns the cause that forbids energizing segment, or "".
+func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpose statepb.Purpose) string {
+	record, verdict := l.draft.Segment(segment), l.verdicts[segment]
+	switch {
+	case l.draft.IsSegmentTagged(segment):
+		return causeTagged
+	case !record.Dead:
+		return ""
+	case l.UnprovedElection && !l.isHeardInTerm(segment):
+		return causeUnheard
+	case purpose == statepb.Purpose_PURPOSE_PROBE && hasLineTest && !record.Probed:
+		return ""
+	case record.Held && purpose != statepb.Purpose_PURPOSE_OPERATOR:
+		return causeHeld
+	case record.Condition == statepb.Condition_CONDITION_DOUBTFUL && hasLineTest:
+		return ""
+	case l.holdsFault(segment):
+		return causeFaulted
+	case verdict == locate.InZone:
+		return causeZone
+	case verdict == locate.Healthy || verdict == locate.Provisional && hasLineTest:
+		return ""
+	default:
+		return causeLocating
+	}
+}
+
+// isHeardInTerm reports that a boundary controller of segment, which would have
+// witnessed any tag confirmed on it, has reported to this leader.
+func (l *Leader) isHeardInTerm(segment grid.SegmentIndex) bool {
+	boundary := l.model.Segments[segment].Switches
+	return !slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return l.model.Switches[sw].Remote }) ||
+		slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return l.Links.Link(sw).SampledAfter > l.since })
+}
+
+// checkClose runs the admission check, and returns the segments that the close energizes.
+func (l *Leader) checkClose(sw grid.SwitchIndex, purpose statepb.Purpose) ([]grid.SegmentIndex, error) {
+	view := admissionView{loadView: l.newLoadView(), purpose: purpose, opened: grid.None}
+	return l.admission.CheckClose(view, sw, view.peakScale)
+}
+
+// checkTransfer checks that closing one switch would be admitted after opening another under load.
+func (l *Leader) checkTransfer(opened, closed grid.SwitchIndex) error {
+	view := admissionView{loadView: l.newLoadView(), opened: opened, interrupted: l.findInterrupted(opened)}
+	energized, err := l.admission.CheckClose(view, closed, view.peakScale)
+	if err == nil && len(energized) != len(view.interrupted) {
+		return errors.New("the close would not energize exactly the interrupted segments")
+	}
+	return err
+}
+
+// findInterrupted returns the segments that lose their path to a source if sw opens.
+func (l *Leader) findInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex {
+	for _, segment := range l.model.Switches[sw].Segments {
+		side := l.walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && l.draft.MayBeClosed(other) }, segment)
+		if !side.IsSupplied() && len(side.Segments) > 0 {
+			return side.Segments
+		}
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package execute
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// evidence presents the newest statuses to the locator.
+type evidence struct{ *Leader }
+
+func (e evidence) IsDead(segment grid.SegmentIndex) bool { return e.draft.IsDead(segment) }
+func (e evidence) MayBeClosed(sw grid.SwitchIndex) bool  { return e.draft.MayBeClosed(sw) }
+
+func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) locate.Passage {
+	if !e.draft.MayBeClosed(sw) && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) {
+		return locate.NoPassage // It was open before the loss.
+	}
+	terminal, ok := e.getDeadTerminal(sw, segment)
+	switch {
+	case !ok && !e.isSilent(sw):
+		return locate.Awaited
+	case !ok || e.draft.Switch(sw).IndicatorBad:
+		return locate.Unavailable
+	case terminal.PassageIn:
+		return locate.In
+	case terminal.PassageOut:
+		return locate.Out
+	default:
+		return locate.NoPassage
+	}
+}
+
+// IsRepaired also accepts a repair that was reported before the leader knew of the
+// outage, if a status proves that the outage began first.
+func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
+	record := e.draft.Segment(segment)
+	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 {
+		return record.Condition == statepb.Condition_CONDITION_REPAIRED
+	}
+	// Log time can stop and a wall clock can jump, so both must agree.
+	sinceRepair := max(e.draft.LogTime(e.now)-telemetry.FromMilliseconds(record.RepairedMs),
+		time.Duration(e.draft.WallMS()-record.RepairedWallMs)*time.Millisecond)
+	for _, sw := range e.model.Segments[segment].Switches {
+		terminal, ok := e.getDeadTerminal(sw, segment)
+		if ok && telemetry.Shorten(terminal.DeadFor)+e.now-e.Links.Link(sw).ReceivedAt > telemetry.Lengthen(sinceRepair)+expiryMargin {
+			return true
+		}
+	}
+	return false
+}
+
+func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {
+	tolerance := 2 * e.Links.RoundTrip(e.model.Segments[a].Switches[0])
+	return (e.getLossTime(a) - e.getLossTime(b)).Abs() < tolerance
+}
+
+// getDeadTerminal returns the side of sw in segment if its status shows the
+// segment's present loss of supply, and not an earlier one.
+func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex) (telemetry.Terminal, bool) {
+	link := l.Links.Link(sw)
+	terminal := link.Terminal(l.model.Switches[sw].SideOf(segment))
+	return terminal, !terminal.Live && l.isCurrent(sw) &&
+		link.SampledAfter > l.draft.SegmentTimes(segment).EnergizedBefore && link.ReceivedAt >= l.Links.LostAfter(segment)
+}
+
+// getLossTime returns a lower bound on when a dead segment lost supply.
+func (l *Leader) getLossTime(segment grid.SegmentIndex) time.Duration {
+	bound := l.Links.LostAfter(segment)
+	for _, sw := range l.model.Segments[segment].Switches {
+		link := l.Links.Link(sw)
+		if link.Terminal(l.model.Switches[sw].SideOf(segment)).Live && link.ReceivedAt < l.draft.SegmentTimes(segment).DiedBefore {
+			bound = max(bound, link.SampledAfter)
+		}
+	}
+	return bound
+}
+
+// holdsFault reports that the log marks segment as suspect, doubtful or faulted.
+func (l *Leader) holdsFault(segment grid.SegmentIndex) bool {
+	condition := l.draft.Segment(segment).Condition
+	return condition != statepb.Condition_CONDITION_NONE && condition != statepb.Condition_CONDITION_REPAIRED
+}
+
+// locateFaults judges the segments of a dead area, logs those that are faulted,
+// and polls for the indications that are missing.
+func (l *Leader) locateFaults(area []grid.SegmentIndex) {
+	verdicts := l.locator.Locate(evidence{l}, area)
+	for _, segment := range area {
+		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition
+		l.verdicts[segment] = verdict
+		switch {
+		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:
+			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
+		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
+			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+		}
+		for _, sw := range l.model.Segments[segment].Switches {
+			if l.isSilent(sw) && l.isNeededWhileSilent(sw) {
+				l.requestStatus(sw, 0)
+			} else if !l.isSilent(sw) && (evidence{l}).GetPassage(sw, segment) == locate.Awaited {
+				l.requestStatus(sw, l.Links.RoundTrip(sw)) // Its own report is probably on the way.
+			}
+		}
+	}
+}
+
+func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition = condition })
+	if condition != statepb.Condition_CONDITION_DOUBTFUL {
+		l.removeFailedTests(segment)
+	}
+	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)
+}

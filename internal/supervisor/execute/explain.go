@@ -1,0 +1,72 @@
+package execute
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// explanation is a cached answer of Explain.
+type explanation struct {
+	reason  plan.Reason
+	validTo time.Duration
+}
+
+// Explain returns why a dead segment is dead. The planner's part of the answer is
+// kept until the area is next planned, so that many consoles cost no more than one.
+func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason {
+	if cached, ok := l.explanations[segment]; ok && l.now < cached.validTo {
+		return cached.reason
+	}
+	view := l.newPlanView(l.findArea([]grid.SegmentIndex{segment}))
+	l.isolateFaults(view)
+	l.divideFailedTests(view)
+	reasons := map[grid.SegmentIndex]plan.Reason{}
+	for _, reason := range l.runPlanner(view, plan.Options{Explain: true}).Unrestored {
+		reasons[reason.Segment] = reason
+	}
+	for _, member := range view.area {
+		reason, unrestored := reasons[member]
+		if cause := l.findCause(view, member, unrestored); cause != "" {
+			reason = plan.Reason{Segment: member, Cause: cause, Detail: causeDetails[cause]}
+		}
+		l.explanations[member] = explanation{reason, l.now + transferInterval}
+	}
+	return l.explanations[segment].reason
+}
+
+// findCause returns the cause that takes precedence over the planner's, or "".
+func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored bool) string {
+	if l.holdsFault(segment) {
+		return causeFaulted
+	}
+	if cause := l.findObstacle(segment, true, statepb.Purpose_PURPOSE_RESTORATION); cause != "" {
+		return cause
+	}
+	switch {
+	case l.draft.SegmentMode(segment) > state.Advisory:
+		return causeMode
+	case l.draft.Policy().ClosingStopped:
+		return causeStopped
+	case view.findUnexplainedSwitch(segment) != grid.None:
+		return causeInDoubt
+	case view.excluded[segment] && len(l.draft.FailedTestsOf(segment)) > 0:
+		return causeFailedTest
+	case view.excluded[segment] && l.verdicts[segment] != locate.Healthy:
+		return causeLocating
+	case view.excluded[segment]:
+		return causeZone
+	case unrestored:
+		return ""
+	}
+	for _, id := range view.ownPlans {
+		if l.draft.ActivePlan(id).State == statepb.PlanState_PLAN_STATE_PROPOSED {
+			return causeApproval
+		}
+	}
+	return causeRestoring
+}

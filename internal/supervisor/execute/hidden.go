@@ -1,0 +1,149 @@
+package execute
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// A fault that no indicator saw shows only as a failed line test. The log then
+// holds the tested set, no close may energize all of it again, and restoration
+// bisects it until a single segment fails.
+
+// recordFailedTest logs that the segments of a close hold a fault. With assumed,
+// the controller never reported, and the test may or may not have run.
+func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
+	segments := slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](command.Energizes), func(segment grid.SegmentIndex) bool {
+		// A segment that has been live since the close was released does not hold this fault.
+		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
+	})
+	if len(segments) == 0 || len(segments) > 1 && command.Probe {
+		return
+	}
+	l.wakeSegment(segments[0])
+	if len(segments) == 1 && !assumed {
+		l.setCondition(segments[0], statepb.Condition_CONDITION_FAULTED)
+		return
+	}
+	test := &statepb.FailedTest{Id: l.draft.AllocateID(), Segments: state.ConvertIndexes[int32](segments), Switch: int32(sw)}
+	if assumed {
+		test.AssumedEpoch = command.Epoch
+	} else {
+		for _, earlier := range l.draft.FailedTestsOf(segments[0]) {
+			if isSubset(test.Segments, earlier.Segments) {
+				l.draft.Remove(earlier.Id)
+			}
+		}
+	}
+	l.draft.PutFailedTest(test)
+}
+
+// checkAssumedFailures settles the failures assumed for sw, now that its controller reports.
+func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link) {
+	for _, segment := range l.model.Switches[sw].Segments {
+		if !l.draft.IsDead(segment) {
+			continue
+		}
+		for _, test := range l.draft.FailedTestsOf(segment) {
+			if test.AssumedEpoch == 0 || grid.SwitchIndex(test.Switch) != sw || link.SampledAfter <= l.getSettledTime(sw) {
+				continue
+			}
+			l.draft.Remove(test.Id)
+			l.wakeSegment(segment)
+			if hasFailedLineTest(&link.Status, test.AssumedEpoch) {
+				l.recordFailedTest(sw, &statepb.Command{Energizes: test.Segments}, false)
+			}
+		}
+	}
+}
+
+// recordPassedTest takes a segment that is live again out of the failed tests.
+func (l *Leader) recordPassedTest(segment grid.SegmentIndex) {
+	for _, test := range l.draft.FailedTestsOf(segment) {
+		test = test.CloneVT()
+		test.Segments = slices.DeleteFunc(test.Segments, func(member int32) bool { return member == int32(segment) })
+		test.Reduced = true
+		if len(test.Segments) == 0 {
+			l.draft.Remove(test.Id)
+		} else {
+			l.draft.PutFailedTest(test)
+		}
+	}
+}
+
+// removeFailedTests drops the failed tests that a known fault in segment explains.
+func (l *Leader) removeFailedTests(segment grid.SegmentIndex) {
+	for _, test := range l.draft.FailedTestsOf(segment) {
+		l.draft.Remove(test.Id)
+	}
+}
+
+// repeatsFailedTest reports whether energizing segments would repeat a line test that failed.
+func (l *Leader) repeatsFailedTest(segments []grid.SegmentIndex) bool {
+	for _, segment := range segments {
+		for _, test := range l.draft.FailedTestsOf(segment) {
+			if !test.Reduced && isSubset(test.Segments, state.ConvertIndexes[int32](segments)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// divideFailedTests opens, in view, the middle switch of each failed set. It returns
+// the sets that cannot be divided and may be tested, each by itself.
+func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIndex) {
+	for _, segment := range view.area {
+		if l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_DOUBTFUL {
+			testZones = append(testZones, []grid.SegmentIndex{segment})
+		}
+		for _, test := range l.draft.FailedTestsOf(segment) {
+			members := state.ConvertIndexes[grid.SegmentIndex](test.Segments)
+			if members[0] != segment || len(l.walkWithin(view, members, grid.None, segment)) < len(members) {
+				continue
+			}
+			if middle := l.findMiddleSwitch(view, members); middle != grid.None {
+				view.addOpen(middle)
+				continue
+			}
+			if test.Reduced {
+				testZones = append(testZones, members)
+			}
+			for _, member := range members {
+				view.excluded[member] = true
+			}
+		}
+	}
+	return testZones
+}
+
+// findMiddleSwitch returns the operable switch that divides members most evenly, or grid.None.
+func (l *Leader) findMiddleSwitch(view *planView, members []grid.SegmentIndex) grid.SwitchIndex {
+	middle, smallest := grid.SwitchIndex(grid.None), len(members)
+	for _, segment := range members {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if !view.IsClosed(sw) || !view.CanOpen(sw) || !slices.Contains(members, l.model.Switches[sw].Across(segment)) {
+				continue
+			}
+			nearCount := len(l.walkWithin(view, members, sw, segment))
+			if larger := max(nearCount, len(members)-nearCount); larger < smallest {
+				middle, smallest = sw, larger
+			}
+		}
+	}
+	return middle
+}
+
+// walkWithin returns the members that closed switches other than except join to start.
+func (l *Leader) walkWithin(view *planView, members []grid.SegmentIndex, except grid.SwitchIndex, start grid.SegmentIndex) []grid.SegmentIndex {
+	return l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return sw != except && slices.Contains(members, far) && view.IsClosed(sw)
+	}, start).Segments
+}
+
+func isSubset(subset, set []int32) bool {
+	return !slices.ContainsFunc(subset, func(member int32) bool { return !slices.Contains(set, member) })
+}

@@ -1,0 +1,242 @@
+// Package execute is the supervisor leader's logic: it turns statuses into log
+// records, isolates faults, keeps a plan for every outage, and releases each
+// command when it is safe.
+//
+// The logic is level-triggered. An event only marks a switch, a dead area or a
+// plan as due, and the handler derives what to do from the logged state and the
+// newest statuses. A new leader therefore needs no hand-over: it marks
+// everything unfinished as due.
+package execute
+
+import (
+	"log/slog"
+	"math"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/limits"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+)
+
+// maxAreasPerStep bounds one Step, so that Raft's heartbeats go out between Steps under any backlog.
+const maxAreasPerStep = 8
+
+// Field is the radio link to the controllers.
+type Field interface {
+	// Send transmits message, after adding the replica's clock. It does not retain it.
+	Send(grid.SwitchIndex, *fieldpb.Downlink)
+	// GetPeer returns how holder addresses and authenticates peer.
+	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
+}
+
+// Tools holds the model-sized work areas, which outlive a term so that a failover allocates little.
+type Tools struct {
+	walker    *topology.Walker
+	locator   *locate.Locator
+	limits    *limits.Checker
+	admission *admit.Checker
+	planner   *plan.Planner
+	solver    *powerflow.Solver
+}
+
+// NewTools returns the work areas for model.
+func NewTools(model *grid.Model) *Tools {
+	checker := limits.NewChecker(model)
+	return &Tools{topology.NewWalker(model), locate.NewLocator(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model)}
+}
+
+// Config connects a Leader to its replica.
+type Config struct {
+	Settings  Settings
+	Committed *state.State
+	Links     *telemetry.Table
+	Tools     *Tools
+	Field     Field
+	// Counters counts rare events by name.
+	Counters map[string]uint64
+	Logger   *slog.Logger
+	Term     uint64
+	// UnprovedElection means that committed entries may be missing from the log.
+	UnprovedElection bool
+}
+
+// Progress is the replication layer's view at the start of a Step.
+type Progress struct {
+	// NextIndex is the log index of the next entry, and so the epoch of its commands.
+	NextIndex uint64
+	// MinMatch is the highest index that every replica holds.
+	MinMatch uint64
+	// HistoryConflict reports proof that committed entries were lost.
+	HistoryConflict bool
+}
+
+// Leader makes every decision of one term.
+type Leader struct {
+	Config
+	*Tools
+	model    *grid.Model
+	draft    *state.Draft
+	progress Progress
+	now      time.Duration
+	since    time.Duration // the start of this leadership
+	started  bool
+	// inheritedVersion is the end of the log at the start of the term.
+	inheritedVersion uint64
+
+	received []grid.SwitchIndex
+	contacts []contact
+	budgets  []pollBudget // by substation
+	verdicts []locate.Verdict
+
+	switchTimers  timers[grid.SwitchIndex]
+	segmentTimers timers[grid.SegmentIndex]
+	planTimers    timers[uint64]
+	feederTimers  timers[grid.FeederIndex]
+	tagTimers     timers[uint64]
+	proposedAt    time.Duration
+
+	// competitors lists, for each source, dead areas that have a use for its capacity.
+	competitors      map[grid.SourceIndex][]grid.SegmentIndex
+	blockedSince     map[uint64]time.Duration // by plan
+	transferAfter    map[grid.SegmentIndex]time.Duration
+	reviewedAmps     []uint32 // by feeder
+	explanations     map[grid.SegmentIndex]explanation
+	conflictReported bool
+}
+
+// NewLeader starts a term. config.Committed must include an entry of that term.
+func NewLeader(config Config, now time.Duration) *Leader {
+	model := config.Committed.Model
+	l := &Leader{
+		Config: config, Tools: config.Tools, model: model, draft: state.NewDraft(config.Committed),
+		now: now, since: now, proposedAt: now, inheritedVersion: config.Committed.Version,
+		contacts:      make([]contact, len(model.Switches)),
+		budgets:       make([]pollBudget, len(model.Substations)),
+		verdicts:      make([]locate.Verdict, len(model.Segments)),
+		reviewedAmps:  make([]uint32, len(model.Feeders)),
+		competitors:   map[grid.SourceIndex][]grid.SegmentIndex{},
+		blockedSince:  map[uint64]time.Duration{},
+		transferAfter: map[grid.SegmentIndex]time.Duration{},
+		explanations:  map[grid.SegmentIndex]explanation{},
+	}
+	for i := range l.contacts {
+		l.contacts[i] = contact{askedAt: state.Never, heardAt: now}
+	}
+	return l
+}
+
+// Draft returns the state with the leader's uncommitted changes.
+func (l *Leader) Draft() *state.State { return l.draft.State }
+
+// HandleStatus notes that the telemetry table has a newer status for sw.
+func (l *Leader) HandleStatus(sw grid.SwitchIndex) { l.received = append(l.received, sw) }
+
+// HandleCommit sends the commands that entry releases.
+func (l *Leader) HandleCommit(entry *statepb.Entry) {
+	for _, record := range entry.Switches {
+		if record.Pending != nil {
+			l.switchTimers.schedule(grid.SwitchIndex(record.Index), l.now)
+		}
+	}
+}
+
+// Begin sets the clocks for the operator actions and the Step that follow, and
+// takes in the statuses received since the last call.
+func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
+	l.now, l.progress = now, progress
+	l.draft.Begin(now, wall, progress.NextIndex)
+	if !l.started {
+		l.started = true
+		l.resumeWork()
+	}
+	if progress.HistoryConflict && !l.conflictReported {
+		l.conflictReported = true
+		l.SetClosingStopped(true, "committed log entries were lost; check the tags before resuming")
+		l.Logger.Error("committed log entries were lost; automatic closing is stopped")
+	}
+	for _, sw := range l.received {
+		l.ingestStatus(sw)
+		l.answerStatus(sw)
+	}
+	l.received = l.received[:0]
+}
+
+// Step does the work that is due, and passes any resulting log entry to propose.
+// With force it proposes an entry even if nothing changed.
+func (l *Leader) Step(force bool, propose func(data []byte) error) error {
+	l.switchTimers.runDue(l.now, math.MaxInt, l.serviceSwitch)
+	l.segmentTimers.runDue(l.now, maxAreasPerStep, l.reconcileArea)
+	l.feederTimers.runDue(l.now, maxAreasPerStep, l.reviewFeeder)
+	l.planTimers.runDue(l.now, math.MaxInt, l.advancePlan)
+	l.tagTimers.runDue(l.now, math.MaxInt, l.confirmTag)
+	if !force && !l.draft.HasChanges() && l.now < l.proposedAt+logTimeInterval {
+		return nil
+	}
+	l.proposedAt = l.now
+	return l.draft.Propose(propose)
+}
+
+// NextDeadline returns when Step is next due.
+func (l *Leader) NextDeadline() time.Duration {
+	return min(l.switchTimers.getDeadline(), l.segmentTimers.getDeadline(), l.feederTimers.getDeadline(),
+		l.planTimers.getDeadline(), l.tagTimers.getDeadline(), l.proposedAt+logTimeInterval)
+}
+
+// resumeWork marks everything that the previous leader may have left unfinished.
+func (l *Leader) resumeWork() {
+	for i := range l.model.Switches {
+		sw := grid.SwitchIndex(i)
+		if l.UnprovedElection && !l.draft.IsClosed(sw) && l.model.Switches[sw].Remote {
+			l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified = true })
+		}
+		if link := l.Links.Link(sw); link.IsHeard() {
+			l.recordStatus(sw, link)
+		}
+		if record := l.draft.Switch(sw); record.Pending != nil || record.Unverified {
+			l.switchTimers.schedule(sw, l.now)
+		}
+	}
+	l.wakeAllAreas()
+	for _, active := range l.draft.ActivePlans() {
+		l.planTimers.schedule(active.Id, l.now)
+	}
+	for _, tag := range l.draft.Tags() {
+		l.tagTimers.schedule(tag.Id, l.now)
+	}
+	for i := range l.model.Feeders {
+		if l.draft.Feeder(grid.FeederIndex(i)).ReturnRequested {
+			l.feederTimers.schedule(grid.FeederIndex(i), l.now)
+		}
+	}
+}
+
+func (l *Leader) wakeAllAreas() {
+	for _, segment := range l.draft.DeadSegments() {
+		l.wakeSegment(segment)
+	}
+}
+
+// wakeSegment has the dead area of segment, if it is dead, planned again in this Step.
+func (l *Leader) wakeSegment(segment grid.SegmentIndex) {
+	if l.draft.IsDead(segment) {
+		l.segmentTimers.schedule(segment, l.now)
+	}
+}
+
+// wakeSwitch wakes whatever depends on sw: the dead areas beside it and the plan that moves it.
+func (l *Leader) wakeSwitch(sw grid.SwitchIndex) {
+	for _, segment := range l.model.Switches[sw].Segments {
+		l.wakeSegment(segment)
+	}
+	if active, _ := l.draft.FindStep(sw); active != nil {
+		l.planTimers.schedule(active.Id, l.now)
+	}
+}

@@ -1,0 +1,93 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// loadView gives each segment's load multiplier at the highest forecast load.
+type loadView struct {
+	*Leader
+	peakScale float64
+}
+
+func (l *Leader) newLoadView() loadView {
+	// Log time never runs ahead, so no forecast step is dropped early.
+	forecast, logTime := l.draft.Policy().Forecast, l.draft.LogTime(l.now)
+	if len(forecast) == 0 {
+		return loadView{l, l.Settings.PeakScale}
+	}
+	peakScale := 0.0
+	for i, step := range forecast {
+		if i == len(forecast)-1 || logTime < telemetry.FromMilliseconds(forecast[i+1].FromMs) {
+			peakScale = max(peakScale, step.Scale)
+		}
+	}
+	return loadView{l, peakScale}
+}
+
+// WarmScale is the multiplier without cold load.
+func (v loadView) WarmScale(segment grid.SegmentIndex) float64 {
+	return v.peakScale * max(1, v.draft.Segment(segment).MeasuredFactor)
+}
+
+// LoadScale includes cold load: for a dead segment, what a close released now could cause.
+func (v loadView) LoadScale(segment grid.SegmentIndex) float64 {
+	factor := v.getHeldColdFactor(segment)
+	if v.draft.IsDead(segment) {
+		factor = max(factor, v.getPickupFactor(segment, v.getCloseDelay()))
+	}
+	return v.WarmScale(segment) * factor
+}
+
+// InterruptedScale is LoadScale for a live segment after a transfer.
+func (v loadView) InterruptedScale(segment grid.SegmentIndex) float64 {
+	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment), v.getColdFactor(v.getCloseDelay()+blockedTimeout))
+}
+
+// getCloseDelay is the longest time from the release of a close to its contacts closing.
+func (l *Leader) getCloseDelay() time.Duration {
+	return fieldlink.CommandLifetime + l.Settings.CloseTime + expiryMargin
+}
+
+func (l *Leader) getColdFactor(deadFor time.Duration) float64 {
+	cold := l.Settings.ColdLoad
+	if deadFor >= cold.Ramp {
+		return max(1, cold.Factor)
+	}
+	return max(1, 1+(cold.Factor-1)*float64(deadFor)/float64(cold.Ramp))
+}
+
+// getPickupFactor bounds the cold-load factor of a dead segment that is energized within delay.
+func (l *Leader) getPickupFactor(segment grid.SegmentIndex, delay time.Duration) float64 {
+	return max(l.draft.Segment(segment).AdmittedColdFactor, l.getColdFactor(telemetry.Lengthen(l.now+delay-l.getLossTime(segment))))
+}
+
+// getHeldColdFactor returns the factor that earlier outages still cause.
+func (l *Leader) getHeldColdFactor(segment grid.SegmentIndex) float64 {
+	for _, cold := range l.draft.Segment(segment).ColdLoads {
+		if l.isHolding(cold) {
+			return cold.Factor
+		}
+	}
+	return 1
+}
+
+func (l *Leader) isHolding(cold *statepb.ColdLoad) bool {
+	return l.draft.LogTime(l.now) < telemetry.FromMilliseconds(cold.UntilMs)
+}
+
+// addColdLoad returns the cold loads of a dead segment that has just been energized.
+func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
+	until := l.draft.LogTime(l.now) + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin
+	added := &statepb.ColdLoad{Factor: l.getPickupFactor(segment, 0), UntilMs: uint64(until.Milliseconds())}
+	larger := slices.DeleteFunc(slices.Clone(l.draft.Segment(segment).ColdLoads), func(cold *statepb.ColdLoad) bool {
+		return !l.isHolding(cold) || cold.Factor <= added.Factor
+	})
+	return append(larger, added)
+}

@@ -1,0 +1,156 @@
+package execute
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+func isWaitingStep(step *statepb.Step) bool {
+	return step.State == statepb.StepState_STEP_STATE_WAITING
+}
+func isDoneStep(step *statepb.Step) bool   { return step.State == statepb.StepState_STEP_STATE_DONE }
+func isFailedStep(step *statepb.Step) bool { return step.State == statepb.StepState_STEP_STATE_FAILED }
+
+func isSameMove(step *statepb.Step, move plan.Step) bool {
+	return grid.SwitchIndex(step.Switch) == move.Switch && step.Close == move.Close
+}
+
+func newStep(move plan.Step) *statepb.Step {
+	return &statepb.Step{Switch: int32(move.Switch), Close: move.Close, UnderLoad: move.UnderLoad && !move.Close, State: statepb.StepState_STEP_STATE_WAITING}
+}
+
+func (l *Leader) newPlan(purpose statepb.Purpose) *statepb.Plan {
+	return &statepb.Plan{Id: l.draft.AllocateID(), Purpose: purpose, CreatedWallMs: l.draft.WallMS()}
+}
+
+// amendPlans makes the waiting steps of the area's plans equal the view's. A plan
+// keeps its id and its released steps as the evidence changes.
+func (l *Leader) amendPlans(view *planView) {
+	missing := slices.Clone(view.steps)
+	var carrier *statepb.Plan
+	for _, id := range view.ownPlans {
+		amended := l.draft.ActivePlan(id).CloneVT()
+		amended.Steps = slices.DeleteFunc(amended.Steps, func(step *statepb.Step) bool {
+			if !isWaitingStep(step) || l.draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close {
+				return false
+			}
+			index := slices.IndexFunc(missing, func(move plan.Step) bool { return isSameMove(step, move) })
+			if index >= 0 {
+				missing = slices.Delete(missing, index, index+1)
+			}
+			return index < 0
+		})
+		if len(amended.Steps) < len(l.draft.ActivePlan(id).Steps) {
+			l.putPlan(amended)
+		}
+		if carrier == nil && !amended.Cancelled {
+			carrier = amended.CloneVT()
+		}
+		l.planTimers.schedule(id, l.now)
+	}
+	// A switch that another plan still reserves waits until that plan lets it go.
+	missing = slices.DeleteFunc(missing, func(move plan.Step) bool { return l.draft.IsReserved(move.Switch) })
+	if len(missing) == 0 {
+		return
+	}
+	if carrier == nil {
+		carrier = l.newPlan(statepb.Purpose_PURPOSE_RESTORATION)
+	}
+	for _, move := range missing {
+		carrier.Steps = slices.DeleteFunc(carrier.Steps, func(step *statepb.Step) bool { return isFailedStep(step) && isSameMove(step, move) })
+		carrier.Steps = append(carrier.Steps, newStep(move))
+	}
+	carrier.Segments = state.ConvertIndexes[int32](view.area)
+	l.putPlan(carrier)
+}
+
+// startSequence logs a plan whose steps run strictly in order and are never amended.
+func (l *Leader) startSequence(purpose statepb.Purpose, moves []plan.Step, served []grid.SegmentIndex) uint64 {
+	sequence := l.newPlan(purpose)
+	sequence.Segments = state.ConvertIndexes[int32](served)
+	for _, move := range moves {
+		sequence.Steps = append(sequence.Steps, newStep(move))
+	}
+	l.putPlan(sequence)
+	return sequence.Id
+}
+
+// putPlan logs an unfinished plan, and has it advanced in this Step.
+func (l *Leader) putPlan(active *statepb.Plan) {
+	active.State = l.getActiveState(active)
+	l.draft.PutPlan(active)
+	l.planTimers.schedule(active.Id, l.now)
+}
+
+func (l *Leader) getActiveState(active *statepb.Plan) statepb.PlanState {
+	if slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return isWaitingStep(step) && l.needsApproval(active, step) }) {
+		return statepb.PlanState_PLAN_STATE_PROPOSED
+	}
+	return statepb.PlanState_PLAN_STATE_RUNNING
+}
+
+// needsApproval reports that the step touches, or may energize, a feeder in advisory mode.
+func (l *Leader) needsApproval(active *statepb.Plan, step *statepb.Step) bool {
+	if step.Approved || active.Purpose != statepb.Purpose_PURPOSE_RESTORATION {
+		return false
+	}
+	isAdvisory := func(segment grid.SegmentIndex) bool { return l.draft.SegmentMode(segment) == state.Advisory }
+	return slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], isAdvisory) ||
+		step.Close && slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), isAdvisory)
+}
+
+// updateStep changes the unfinished step that moves sw.
+func (l *Leader) updateStep(sw grid.SwitchIndex, update func(*statepb.Step)) {
+	active, step := l.draft.FindStep(sw)
+	if step == nil {
+		return
+	}
+	changed := active.CloneVT()
+	update(changed.Steps[slices.Index(active.Steps, step)])
+	l.putPlan(changed)
+}
+
+func (l *Leader) setStepState(sw grid.SwitchIndex, stepState statepb.StepState, failure string) {
+	l.wakeSwitch(sw)
+	l.updateStep(sw, func(step *statepb.Step) { step.State, step.Failure = stepState, failure })
+}
+
+// cancelPlan fails the plan's waiting steps. Released ones run to their result.
+func (l *Leader) cancelPlan(id uint64, reason string) {
+	cancelled := l.draft.ActivePlan(id).CloneVT()
+	cancelled.Cancelled = true
+	for _, step := range cancelled.Steps {
+		if isWaitingStep(step) {
+			step.State, step.Failure = statepb.StepState_STEP_STATE_FAILED, reason
+			l.wakeSwitch(grid.SwitchIndex(step.Switch))
+		}
+	}
+	l.putPlan(cancelled)
+}
+
+// finishPlan logs the final state of a plan that has no unfinished step.
+func (l *Leader) finishPlan(active *statepb.Plan) {
+	finished := active.CloneVT()
+	switch {
+	case len(finished.Steps) > 0 && !slices.ContainsFunc(finished.Steps, isFailedStep):
+		finished.State = statepb.PlanState_PLAN_STATE_APPLIED
+	case len(finished.Steps) == 0 || finished.Cancelled:
+		finished.State = statepb.PlanState_PLAN_STATE_CANCELLED
+	default:
+		finished.State = statepb.PlanState_PLAN_STATE_FAILED
+	}
+	l.draft.PutPlan(finished)
+	delete(l.blockedSince, finished.Id)
+	for _, segment := range finished.Segments {
+		l.wakeSegment(grid.SegmentIndex(segment))
+	}
+	for _, step := range finished.Steps {
+		if feeder := l.model.Switches[step.Switch].Feeder; feeder != grid.None && finished.State == statepb.PlanState_PLAN_STATE_APPLIED {
+			l.feederTimers.schedule(feeder, l.now)
+		}
+	}
+}

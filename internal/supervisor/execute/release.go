@@ -1,0 +1,246 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// The reasons for which a step waits. They end by themselves or with a timeout of their own.
+var (
+	errAwaitingStatus = errors.New("the controller has not sent a fresh status")
+	errAwaitingOpen   = errors.New("an open that the close needs has not been read back")
+)
+
+// advancePlan releases the steps that are ready, and finishes a plan that has none left.
+func (l *Leader) advancePlan(id uint64) {
+	active := l.draft.ActivePlan(id)
+	if active == nil {
+		return
+	}
+	if active.Purpose == statepb.Purpose_PURPOSE_RESTORATION {
+		l.advanceRestoration(active)
+	} else {
+		l.advanceSequence(active)
+	}
+	active = l.draft.ActivePlan(id)
+	switch {
+	case !slices.ContainsFunc(active.Steps, state.IsUnfinished):
+		l.finishPlan(active)
+	case active.State != l.getActiveState(active):
+		l.putPlan(active.CloneVT())
+	case active.State == statepb.PlanState_PLAN_STATE_RUNNING && slices.ContainsFunc(active.Steps, isWaitingStep):
+		l.planTimers.schedule(id, l.now+stepInterval)
+	}
+}
+
+// advanceRestoration releases every step that is ready, in parallel.
+func (l *Leader) advanceRestoration(active *statepb.Plan) {
+	served := state.ConvertIndexes[grid.SegmentIndex](active.Segments)
+	if slices.ContainsFunc(served, l.isAwaitingReconcile) {
+		return // reconcileArea advances the plan.
+	}
+	blocked := grid.SwitchIndex(grid.None)
+	for _, step := range active.Steps {
+		sw := grid.SwitchIndex(step.Switch)
+		switch {
+		case !isWaitingStep(step):
+		case l.draft.IsClosed(sw) == step.Close && !l.draft.IsInDoubt(sw):
+			l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+		case active.Cancelled || !slices.ContainsFunc(served, l.draft.IsDead):
+			l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the step is no longer needed")
+		case l.needsApproval(active, step):
+		default:
+			err := l.releaseStep(active, step)
+			if err != nil && !errors.Is(err, errAwaitingStatus) && !errors.Is(err, errAwaitingOpen) && !errors.Is(err, admit.ErrNoSupply) {
+				blocked = sw
+			}
+		}
+	}
+	if l.isBlockedTooLong(active.Id, blocked != grid.None) {
+		l.Counters["close_blocked"]++
+		l.avoidSwitch(blocked)
+	}
+}
+
+// isAwaitingReconcile reports that the segment's verdict may be out of date.
+func (l *Leader) isAwaitingReconcile(segment grid.SegmentIndex) bool {
+	due, ok := l.segmentTimers.due[segment]
+	return ok && due <= l.now && l.draft.IsDead(segment)
+}
+
+// advanceSequence releases the next step of an ordered plan. If the plan cannot go
+// on, it is cancelled, and restoration picks up whatever it has interrupted.
+func (l *Leader) advanceSequence(active *statepb.Plan) {
+	index := slices.IndexFunc(active.Steps, func(step *statepb.Step) bool { return !isDoneStep(step) })
+	if index < 0 || !slices.ContainsFunc(active.Steps, isWaitingStep) {
+		return
+	}
+	step := active.Steps[index]
+	sw := grid.SwitchIndex(step.Switch)
+	var next *statepb.Step
+	if step.UnderLoad && index+1 < len(active.Steps) {
+		next = active.Steps[index+1]
+	}
+	switch {
+	case isFailedStep(step) || active.Cancelled || l.isStalled(active):
+		l.cancelPlan(active.Id, "an earlier step failed, or a controller is silent")
+	case !isWaitingStep(step):
+		if next != nil {
+			l.ensureStamp(grid.SwitchIndex(next.Switch), l.getHeartbeatTimeout(sw))
+		}
+	case l.draft.IsClosed(sw) == step.Close && !l.draft.IsInDoubt(sw):
+		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+	default:
+		var err error
+		if next != nil {
+			err = l.prepareTransfer(sw, grid.SwitchIndex(next.Switch))
+		}
+		if err == nil {
+			err = l.releaseStep(active, step)
+		}
+		if l.isBlockedTooLong(active.Id, err != nil && !errors.Is(err, errAwaitingStatus)) {
+			l.cancelPlan(active.Id, err.Error())
+		}
+	}
+}
+
+// prepareTransfer allows an interruption only when the pickup would be admitted
+// and both controllers have just answered.
+func (l *Leader) prepareTransfer(opened, closed grid.SwitchIndex) error {
+	if l.draft.Policy().ClosingStopped {
+		return errors.New(causeDetails[causeStopped])
+	}
+	if !l.isOperable(closed) || l.draft.Switch(closed).Stuck {
+		return errors.New("the switch that would pick up the load is not operable")
+	}
+	if err := l.checkTransfer(opened, closed); err != nil {
+		return err
+	}
+	maxContactAge := minSilenceTimeout + 2*max(l.Links.RoundTrip(opened), l.Links.RoundTrip(closed))
+	if openReady, closeReady := l.ensureStamp(opened, maxContactAge), l.ensureStamp(closed, maxContactAge); !openReady || !closeReady {
+		return errAwaitingStatus
+	}
+	return nil
+}
+
+func (l *Leader) isBlockedTooLong(id uint64, blocked bool) bool {
+	since, wasBlocked := l.blockedSince[id]
+	switch {
+	case blocked && !wasBlocked:
+		l.blockedSince[id] = l.now
+	case !blocked || l.now-since >= blockedTimeout:
+		delete(l.blockedSince, id)
+		return blocked
+	}
+	return false
+}
+
+// releaseStep logs the command of a waiting step, or returns why it cannot yet. The
+// command leaves when its entry commits, and that entry's index is its epoch.
+func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
+	sw := grid.SwitchIndex(step.Switch)
+	link := l.Links.Link(sw)
+	if err := l.checkOperable(sw, step.Close, active.Purpose); err != nil {
+		return err
+	}
+	if !l.ensureStamp(sw, l.getHeartbeatTimeout(sw)) {
+		return errAwaitingStatus
+	}
+	if link.Status.Epoch >= l.draft.Version {
+		return errors.New("the controller holds an epoch that the log has not reached")
+	}
+	command := &statepb.Command{
+		Epoch: l.draft.Version, Boot: link.Status.Boot, TimeMs: link.Status.TimeMs, Reading: link.Status.Reading,
+		Close: step.Close, OnlyIfDead: !step.Close && !step.UnderLoad,
+		Plan: active.Id, Probe: active.Purpose == statepb.Purpose_PURPOSE_PROBE,
+	}
+	if step.Close {
+		energized, err := l.admitClose(active, sw)
+		if err != nil {
+			l.Logger.Debug("close not admitted", "switch", l.model.Switches[sw].ID, "reason", err)
+			return err
+		}
+		command.Energizes = state.ConvertIndexes[int32](energized)
+	}
+	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = command })
+	l.updateStep(sw, func(step *statepb.Step) {
+		step.State, step.Epoch = statepb.StepState_STEP_STATE_RELEASED, command.Epoch
+	})
+	l.contacts[sw].requested = false
+	l.switchTimers.schedule(sw, l.now)
+	l.Logger.Debug("command released", "switch", l.model.Switches[sw].ID, "close", step.Close, "epoch", command.Epoch, "plan", active.Id)
+	return nil
+}
+
+// checkOperable returns why no plan of that purpose may move sw now, or nil.
+func (l *Leader) checkOperable(sw grid.SwitchIndex, closing bool, purpose statepb.Purpose) error {
+	record := l.draft.Switch(sw)
+	automatic := purpose != statepb.Purpose_PURPOSE_OPERATOR && purpose != statepb.Purpose_PURPOSE_PROBE
+	switch {
+	case !l.model.Switches[sw].Remote:
+		return errors.New("the switch has no controller")
+	case l.draft.IsSwitchTagged(sw):
+		return errors.New("the switch carries a do-not-operate tag")
+	case record.Local:
+		return errors.New("the switch is in local mode")
+	case record.Pending != nil:
+		return errors.New("an earlier command to the switch is unresolved")
+	case l.isSilent(sw):
+		return errors.New("the controller is silent")
+	case automatic && l.draft.SwitchMode(sw) == state.Disabled:
+		return errors.New("the feeder is disabled")
+	case automatic && closing && l.draft.Policy().ClosingStopped:
+		return errors.New(causeDetails[causeStopped])
+	case automatic && closing && record.Held:
+		return errors.New("a person opened the switch")
+	}
+	return nil
+}
+
+// admitClose admits a close, and logs the cold load that it may cause.
+func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex) ([]grid.SegmentIndex, error) {
+	if l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MOVING) {
+		l.requestStatus(sw, l.Links.RoundTrip(sw))
+		return nil, errAwaitingStatus
+	}
+	if l.isAwaitingOpen(active, sw) {
+		return nil, errAwaitingOpen
+	}
+	energized, err := l.checkClose(sw, active.Purpose)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(energized, l.isAwaitingReconcile) {
+		return nil, errAwaitingStatus
+	}
+	for _, segment := range energized {
+		factor := l.getPickupFactor(segment, l.getCloseDelay())
+		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			record.AdmittedColdFactor = factor
+			record.Probed = record.Probed || active.Purpose == statepb.Purpose_PURPOSE_PROBE
+		})
+	}
+	return energized, nil
+}
+
+// isAwaitingOpen reports that a planned dead open still has to divide the dead side of sw.
+func (l *Leader) isAwaitingOpen(active *statepb.Plan, sw grid.SwitchIndex) bool {
+	for _, side := range l.model.Switches[sw].Segments {
+		for _, segment := range l.findDeadComponent(side) {
+			for _, boundary := range l.model.Segments[segment].Switches {
+				owner, step := l.draft.FindStep(boundary)
+				if step != nil && !step.Close && !step.UnderLoad && l.draft.IsClosed(boundary) && !l.isSilent(boundary) &&
+					(owner.Id == active.Id || !l.needsApproval(owner, step)) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}

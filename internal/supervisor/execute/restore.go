@@ -1,0 +1,229 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// reconcileArea brings the plan of the dead area around seed up to date.
+func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
+	if !l.draft.IsDead(seed) {
+		return
+	}
+	view, result := l.planArea(l.findArea([]grid.SegmentIndex{seed}))
+	sources := l.findBackupSources(view.area)
+	if result.Limited {
+		// Capacity that no released close holds yet goes to the outage that needs it most.
+		if area := l.findArea(slices.Concat(view.area, l.findCompetitors(sources))); len(area) > len(view.area) {
+			view, result = l.planArea(area)
+		}
+	}
+	l.amendPlans(view)
+	if result.Limited && len(result.Steps) == 0 {
+		l.makeRoom(view)
+	}
+	if result.Limited || len(result.Steps) > 0 {
+		for _, source := range sources {
+			l.addCompetitors(source, view.area)
+		}
+	}
+	for _, segment := range view.area {
+		l.segmentTimers.cancel(segment)
+		delete(l.explanations, segment)
+	}
+	if slices.ContainsFunc(view.area, func(segment grid.SegmentIndex) bool { return !l.isIsolatedFault(segment) }) {
+		// Every member keeps a timer, since any of them may be restored before it fires.
+		due := l.getReviewTime(view.area)
+		for _, segment := range view.area {
+			l.segmentTimers.schedule(segment, due)
+		}
+	}
+}
+
+// getReviewTime returns when the area is planned again if nothing happens.
+func (l *Leader) getReviewTime(area []grid.SegmentIndex) time.Duration {
+	due := l.now + reviewInterval
+	for _, segment := range area {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if until := l.contacts[sw].avoidUntil; until > l.now {
+				due = min(due, until)
+			}
+		}
+	}
+	return due
+}
+
+func (l *Leader) isIsolatedFault(segment grid.SegmentIndex) bool {
+	return l.holdsFault(segment) && l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_DOUBTFUL &&
+		!slices.ContainsFunc(l.model.Segments[segment].Switches, l.draft.MayBeClosed)
+}
+
+// findArea returns the dead segments that any switches or a shared plan join to seeds, in ascending order.
+func (l *Leader) findArea(seeds []grid.SegmentIndex) []grid.SegmentIndex {
+	for {
+		area := l.walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return l.draft.IsDead(far) }, seeds...).Segments
+		slices.Sort(area)
+		seeds = slices.Clone(area)
+		var seen []uint64
+		for _, segment := range area {
+			for _, id := range l.draft.PlansServing(segment) {
+				if slices.Contains(seen, id) {
+					continue
+				}
+				seen = append(seen, id)
+				for _, served := range state.ConvertIndexes[grid.SegmentIndex](l.draft.ActivePlan(id).Segments) {
+					if _, found := slices.BinarySearch(area, served); !found && l.draft.IsDead(served) {
+						seeds = append(seeds, served)
+					}
+				}
+			}
+		}
+		if len(seeds) == len(area) {
+			return area
+		}
+	}
+}
+
+// planArea decides the steps for an area. The result is that of the main pickup.
+func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
+	l.locateFaults(area)
+	view := l.newPlanView(area)
+	l.isolateFaults(view)
+	if l.draft.Policy().ClosingStopped || l.isAwaitingTransfer(area) {
+		return view, plan.Result{}
+	}
+	testZones := l.divideFailedTests(view)
+	result := l.runPlanner(view, plan.Options{})
+	view.addSteps(result.Steps...)
+	for _, zone := range testZones {
+		view.testZone = zone
+		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
+	}
+	view.testZone = nil
+	return view, result
+}
+
+func (l *Leader) runPlanner(view *planView, options plan.Options) plan.Result {
+	if !slices.ContainsFunc(view.area, view.CanEnergize) {
+		return plan.Result{}
+	}
+	l.Counters["planner_run"]++
+	options.PeakScale = view.peakScale
+	return l.planner.Plan(view, view.area, options)
+}
+
+// isolateFaults opens the nearest operable switches around every fault in the area.
+func (l *Leader) isolateFaults(view *planView) {
+	faults := slices.DeleteFunc(slices.Clone(view.area), func(segment grid.SegmentIndex) bool {
+		return !l.holdsFault(segment) && l.verdicts[segment] != locate.InZone
+	})
+	zone := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.IsDead(far) && view.IsClosed(sw) && !view.CanOpen(sw)
+	}, faults...).Segments
+	for _, segment := range zone {
+		view.excluded[segment] = true
+		for _, sw := range l.model.Segments[segment].Switches {
+			if view.IsClosed(sw) && view.CanOpen(sw) {
+				view.addOpen(sw)
+			}
+		}
+	}
+}
+
+// findBackupSources returns the sources of the live segments that border area.
+func (l *Leader) findBackupSources(area []grid.SegmentIndex) []grid.SourceIndex {
+	var sources []grid.SourceIndex
+	for _, segment := range area {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if far := l.model.Switches[sw].Across(segment); !l.draft.IsDead(far) && !l.holdsFault(segment) {
+				if source := l.findSource(far); source != grid.None && !slices.Contains(sources, source) {
+					sources = append(sources, source)
+				}
+			}
+		}
+	}
+	return sources
+}
+
+// addCompetitors notes that the healthy segments of area have a use for the capacity of source.
+func (l *Leader) addCompetitors(source grid.SourceIndex, area []grid.SegmentIndex) {
+	competitors := slices.Concat(l.competitors[source], area)
+	slices.Sort(competitors)
+	l.competitors[source] = slices.DeleteFunc(slices.Compact(competitors), func(segment grid.SegmentIndex) bool {
+		return !l.draft.IsDead(segment) || l.holdsFault(segment)
+	})
+}
+
+// findCompetitors returns the dead segments whose plans hold capacity of the sources in a close not yet released.
+func (l *Leader) findCompetitors(sources []grid.SourceIndex) []grid.SegmentIndex {
+	var competitors []grid.SegmentIndex
+	for _, source := range sources {
+		for _, segment := range l.competitors[source] {
+			if l.draft.IsDead(segment) && slices.ContainsFunc(l.draft.PlansServing(segment), l.hasWaitingClose) {
+				competitors = append(competitors, segment)
+			}
+		}
+	}
+	return competitors
+}
+
+func (l *Leader) hasWaitingClose(id uint64) bool {
+	active := l.draft.ActivePlan(id)
+	return active.Purpose == statepb.Purpose_PURPOSE_RESTORATION && active.State == statepb.PlanState_PLAN_STATE_RUNNING &&
+		slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return step.Close && isWaitingStep(step) })
+}
+
+// wakeCompetitors plans again the areas that could use capacity freed on source.
+func (l *Leader) wakeCompetitors(source grid.SourceIndex) {
+	for _, segment := range l.competitors[source] {
+		l.wakeSegment(segment)
+	}
+}
+
+func (l *Leader) isAwaitingTransfer(area []grid.SegmentIndex) bool {
+	return slices.ContainsFunc(area, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
+			active := l.draft.ActivePlan(id)
+			return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER && !l.isStalled(active)
+		})
+	})
+}
+
+// isStalled reports that a plan waits for a silent controller.
+func (l *Leader) isStalled(active *statepb.Plan) bool {
+	return slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
+		return state.IsUnfinished(step) && l.isSilent(grid.SwitchIndex(step.Switch))
+	})
+}
+
+// makeRoom starts the transfers of live load that would let more of a settled area
+// be picked up. The pickup is planned when they are done, so the interrupted
+// customers can always return to their own feeder.
+func (l *Leader) makeRoom(view *planView) {
+	for _, segment := range view.area {
+		if l.now < l.transferAfter[segment] || slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
+			return !l.isStalled(l.draft.ActivePlan(id))
+		}) {
+			return
+		}
+	}
+	for _, segment := range view.area {
+		l.transferAfter[segment] = l.now + transferInterval
+	}
+	steps := l.runPlanner(view, plan.Options{MoveLiveLoad: true}).Steps
+	var transfers []plan.Step
+	for i, step := range steps {
+		if step.UnderLoad && !step.Close {
+			transfers = append(transfers, step, steps[i+1])
+		}
+	}
+	if len(transfers) > 0 && l.checkTransfer(transfers[0].Switch, transfers[1].Switch) == nil {
+		l.startSequence(statepb.Purpose_PURPOSE_TRANSFER, transfers, view.area)
+	}
+}

@@ -1,0 +1,62 @@
+package execute
+
+import "time"
+
+// Settings describes the utility's equipment and load behaviour.
+type Settings struct {
+	// CloseTime is the longest time that a mechanism takes to close.
+	CloseTime time.Duration
+	ColdLoad  ColdLoad
+	// PeakScale is the load forecast until an operator sets one.
+	PeakScale float64
+	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
+	CollectorKbitS float64
+}
+
+// ColdLoad models the extra demand after an outage: a load that was dead for D
+// draws 1 + (Factor-1) * min(1, D/Ramp) times its normal demand for Hold.
+type ColdLoad struct {
+	Factor     float64
+	Ramp, Hold time.Duration
+}
+
+// Timing of the exchanges with controllers. journal/radio-pacing.md has the measurements.
+const (
+	// A command is sent commandCopies times, copyInterval apart, and then once a round trip.
+	commandCopies = 3
+	copyInterval  = 25 * time.Millisecond
+	// A controller is silent once it has not answered for the longer of these.
+	minSilenceTimeout    = 300 * time.Millisecond
+	silenceRoundTrips    = 3
+	minPollInterval      = 60 * time.Millisecond
+	silentPollInterval   = 200 * time.Millisecond
+	minHeartbeatInterval = 2 * time.Second
+	// maxStampAge leaves a command time for retries before it expires.
+	maxStampAge = 1200 * time.Millisecond
+	// maxAnswerDelay is the slowest answer that shows a usable link.
+	maxAnswerDelay = 1500 * time.Millisecond
+	// expiryMargin covers clock drift and the delay of voltage sensing.
+	expiryMargin = 300 * time.Millisecond
+	// Bytes on the air, used to keep steady traffic within half of a collector.
+	statusBytes = 100
+	pollBytes   = 70
+)
+
+// Timing of decisions.
+const (
+	// retryInterval is how long a switch that failed a command is left out of plans.
+	retryInterval = 2 * time.Second
+	// reviewInterval is how often dead healthy load is planned again with no event,
+	// since cold load decays and the forecast moves.
+	reviewInterval = 2 * time.Second
+	// stepInterval is how often an unfinished plan or an unconfirmed tag is checked with no event.
+	stepInterval = 100 * time.Millisecond
+	// blockedTimeout is how long a step may be refused before its plan gives way to another.
+	blockedTimeout = 1500 * time.Millisecond
+	// transferInterval spaces attempts to interrupt the same live customers.
+	transferInterval = 5 * time.Second
+	// incidentWindow groups neighbouring losses of supply into one incident.
+	incidentWindow = 3 * time.Second
+	// logTimeInterval bounds the log time that a restart of all replicas loses.
+	logTimeInterval = 5 * time.Second
+)

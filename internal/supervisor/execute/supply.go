@@ -1,0 +1,257 @@
+package execute
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// recordVoltages logs a segment as dead or live when a status, provably sampled
+// after the segment's last logged change, says so.
+func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
+	for side, segment := range l.model.Switches[sw].Segments {
+		live, times := link.Terminal(grid.Side(side)).Live, l.draft.SegmentTimes(segment)
+		switch {
+		case live != l.draft.IsDead(segment) || l.model.Segments[segment].Source != grid.None:
+		case live && link.SampledAfter > times.DiedBefore:
+			l.markLive(segment)
+			l.spreadSupply(segment)
+		case !live && link.SampledAfter > times.EnergizedBefore:
+			l.markDead(segment)
+			for _, boundary := range l.model.Segments[segment].Switches {
+				if l.draft.MayBeClosed(boundary) {
+					l.markDeadIfUnsupplied(l.model.Switches[boundary].Across(segment))
+				}
+			}
+		case !live && link.ReceivedAt > times.EnergizedBefore && link.Terminal(grid.Side(side)).DeadFor < maxAnswerDelay:
+			l.requestStatus(sw, 0) // A recent loss that cannot be ordered against the energization.
+		}
+	}
+}
+
+// updateSupply follows a change to the record of sw.
+func (l *Leader) updateSupply(sw grid.SwitchIndex, wasClosed bool) {
+	l.wakeSwitch(sw)
+	if l.draft.MayBeClosed(sw) {
+		return
+	}
+	segments := l.model.Switches[sw].Segments
+	for _, segment := range segments {
+		l.markDeadIfUnsupplied(segment)
+	}
+	for side, segment := range segments {
+		if l.draft.IsDead(segment) {
+			continue
+		}
+		if source := l.findSource(segment); source != grid.None {
+			l.wakeCompetitors(source)
+		}
+		if far := segments[grid.Side(side).Opposite()]; wasClosed && l.draft.Switch(sw).Held {
+			l.setHeld(l.findDeadComponent(far), true)
+		}
+	}
+}
+
+// findSource returns the source that may supply segment, or grid.None.
+func (l *Leader) findSource(segment grid.SegmentIndex) grid.SourceIndex {
+	if source := l.model.Segments[segment].Source; source != grid.None {
+		return source
+	}
+	if feeder := l.findFeeder(segment); feeder != grid.None {
+		return l.model.Feeders[feeder].Source
+	}
+	return grid.None
+}
+
+// findFeeder returns the feeder that may supply segment as now switched, or grid.None.
+func (l *Leader) findFeeder(segment grid.SegmentIndex) grid.FeederIndex {
+	if component := l.walker.WalkClosed(l.draft.MayBeClosed, segment); component.IsSupplied() {
+		return l.model.Switches[component.Breakers[0]].Heads
+	}
+	return grid.None
+}
+
+// findDeadComponent returns the dead segments that closed switches join to segment.
+func (l *Leader) findDeadComponent(segment grid.SegmentIndex) []grid.SegmentIndex {
+	if !l.draft.IsDead(segment) {
+		return nil
+	}
+	return l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.IsClosed(sw) && l.draft.IsDead(far)
+	}, segment).Segments
+}
+
+// markDeadIfUnsupplied marks segment, and the live segments joined to it, as dead
+// if no path of live segments can lead to a source.
+func (l *Leader) markDeadIfUnsupplied(segment grid.SegmentIndex) {
+	if l.draft.IsDead(segment) {
+		return
+	}
+	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.MayBeClosed(sw) && !l.draft.IsDead(far)
+	}, segment)
+	if !component.IsSupplied() {
+		for _, member := range component.Segments {
+			l.markDead(member)
+		}
+	}
+}
+
+func (l *Leader) markDead(segment grid.SegmentIndex) {
+	incident := l.findIncident(segment)
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, l.draft.WallMS()
+	})
+	l.verdicts[segment] = locate.Pending
+	l.wakeSegment(segment)
+}
+
+// findIncident returns the incident of a segment that has just lost supply nearby, or a new one.
+func (l *Leader) findIncident(segment grid.SegmentIndex) uint64 {
+	for _, member := range l.walker.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		return l.draft.IsClosed(sw) || l.now-l.draft.SwitchTimes(sw).OpenedBefore < incidentWindow
+	}, segment).Segments {
+		if l.draft.IsDead(member) && l.now-l.draft.SegmentTimes(member).DiedBefore < incidentWindow {
+			return l.draft.Segment(member).Incident
+		}
+	}
+	return l.draft.AllocateID()
+}
+
+// markLive ends the outage of segment, and with it all that was concluded about it.
+func (l *Leader) markLive(segment grid.SegmentIndex) {
+	coldLoads := l.addColdLoad(segment)
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Dead, record.Held, record.Probed = false, false, false
+		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
+		record.ColdLoads, record.AdmittedColdFactor = coldLoads, 0
+		record.Generation++
+	})
+	l.recordPassedTest(segment)
+	for _, id := range l.draft.PlansServing(segment) {
+		l.planTimers.schedule(id, l.now)
+	}
+	for _, sw := range l.model.Segments[segment].Switches {
+		l.wakeSwitch(sw)
+	}
+	delete(l.transferAfter, segment)
+	if feeder := l.model.Segments[segment].Feeder; l.draft.Feeder(feeder).ReturnRequested {
+		l.feederTimers.schedule(feeder, l.now)
+	}
+}
+
+// spreadSupply marks as live the dead segments that closed switches join to a
+// live one. Only its own voltage clears a segment that holds a fault.
+func (l *Leader) spreadSupply(live grid.SegmentIndex) {
+	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far)
+	}, live)
+	for _, segment := range component.Segments[1:] {
+		l.markLive(segment)
+	}
+}
+
+// recordEnergization follows the read-back of a close. The supply side may have
+// died before the contacts closed, or the energized side may have died since.
+func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Command, link *telemetry.Link) {
+	segment := grid.SegmentIndex(command.Energizes[0])
+	terminal := link.Terminal(l.model.Switches[sw].SideOf(segment))
+	if !l.draft.IsDead(segment) || l.holdsFault(segment) && !command.Probe || !terminal.Live && terminal.LossNumber <= command.Reading {
+		return
+	}
+	// The segment's own outage may be a later one than the outage that the close ended.
+	if l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore {
+		return
+	}
+	l.markLive(segment)
+	l.spreadSupply(segment)
+	l.markDeadIfUnsupplied(segment)
+	if !terminal.Live {
+		l.requestStatus(sw, 0)
+	}
+}
+
+// resolveSilentSwitch does what can be done without the controller of sw: it drops
+// an expired open, and logs the switch as open once its neighbours prove that.
+func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
+	previous := *l.draft.Switch(sw)
+	if (previous.Pending != nil || previous.Unverified) && l.now < l.getSettledTime(sw) {
+		return
+	}
+	if previous.Pending != nil && !previous.Pending.Close {
+		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = nil })
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer")
+		l.contacts[sw].requested = true
+		return
+	}
+	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) {
+		return
+	}
+	l.Counters["open_proved_by_neighbours"]++
+	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Closed, record.Pending, record.Unverified = false, nil, false
+		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
+		record.Tripped = previous.Closed && l.model.Switches[sw].IsProtective()
+	})
+	if previous.Pending != nil {
+		l.noteDoubtResolved(previous.Pending)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch stayed open")
+		if l.model.Switches[sw].LineTest {
+			l.recordFailedTest(sw, previous.Pending, true)
+		}
+	}
+	l.contacts[sw].requested = true
+	l.updateSupply(sw, false)
+}
+
+// isProvedOpen reports that one side of sw was dead at a moment when the other
+// was live. Only a logged close can energize a segment, so a side that is live
+// after the dead sample, and was not energized since, was live during it.
+func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
+	segments := l.model.Switches[sw].Segments
+	live, dead := segments[grid.From], segments[grid.To]
+	if l.draft.IsDead(live) {
+		live, dead = dead, live
+	}
+	if l.draft.IsDead(live) || !l.draft.IsDead(dead) {
+		return false
+	}
+	after := max(l.draft.SegmentTimes(dead).EnergizedBefore, l.draft.SegmentTimes(live).EnergizedBefore)
+	if l.draft.IsInDoubt(sw) {
+		after = max(after, l.getSettledTime(sw))
+	}
+	deadSample := l.findSample(dead, sw, false, after)
+	if deadSample == nil {
+		return false
+	}
+	return l.model.Segments[live].Source != grid.None || l.findSample(live, sw, true, deadSample.ReceivedAt) != nil
+}
+
+// findSample returns the earliest-received status, other than that of except, that
+// shows segment live or dead after a given time. With none it polls for one.
+func (l *Leader) findSample(segment grid.SegmentIndex, except grid.SwitchIndex, live bool, after time.Duration) *telemetry.Link {
+	var earliest *telemetry.Link
+	for _, sw := range l.model.Segments[segment].Switches {
+		link := l.Links.Link(sw)
+		if sw != except && link.SampledAfter > after && link.Terminal(l.model.Switches[sw].SideOf(segment)).Live == live &&
+			(earliest == nil || link.ReceivedAt < earliest.ReceivedAt) {
+			earliest = link
+		}
+	}
+	for _, sw := range l.model.Segments[segment].Switches {
+		if earliest == nil && sw != except && !l.isSilent(sw) {
+			l.requestStatus(sw, 0)
+		}
+	}
+	return earliest
+}
+
+func (l *Leader) setHeld(segments []grid.SegmentIndex, held bool) {
+	for _, segment := range segments {
+		l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Held = held })
+		l.wakeSegment(segment)
+	}
+}

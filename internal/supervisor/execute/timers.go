@@ -1,0 +1,70 @@
+package execute
+
+import (
+	"container/heap"
+	"math"
+	"time"
+)
+
+// noDeadline is later than every event.
+const noDeadline = time.Duration(math.MaxInt64)
+
+type timer[K comparable] struct {
+	due      time.Duration
+	sequence uint64
+	key      K
+}
+
+type timerHeap[K comparable] []timer[K]
+
+func (h timerHeap[K]) Len() int { return len(h) }
+func (h timerHeap[K]) Less(i, j int) bool {
+	return h[i].due < h[j].due || h[i].due == h[j].due && h[i].sequence < h[j].sequence
+}
+func (h timerHeap[K]) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap[K]) Push(x any)   { *h = append(*h, x.(timer[K])) }
+func (h *timerHeap[K]) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// timers keeps the earliest due time of each key. Ties fire in scheduling order.
+type timers[K comparable] struct {
+	heap     timerHeap[K]
+	due      map[K]time.Duration
+	sequence uint64
+}
+
+func (t *timers[K]) schedule(key K, due time.Duration) {
+	if earlier, ok := t.due[key]; ok && earlier <= due {
+		return
+	}
+	if t.due == nil {
+		t.due = map[K]time.Duration{}
+	}
+	t.due[key] = due
+	t.sequence++
+	heap.Push(&t.heap, timer[K]{due, t.sequence, key})
+}
+
+func (t *timers[K]) cancel(key K) { delete(t.due, key) }
+
+func (t *timers[K]) getDeadline() time.Duration {
+	for len(t.heap) > 0 {
+		if due, ok := t.due[t.heap[0].key]; ok && due == t.heap[0].due {
+			return due
+		}
+		heap.Pop(&t.heap)
+	}
+	return noDeadline
+}
+
+// runDue calls handle for each key that is due, at most limit times.
+func (t *timers[K]) runDue(now time.Duration, limit int, handle func(K)) {
+	for ; limit > 0 && t.getDeadline() <= now; limit-- {
+		key := heap.Pop(&t.heap).(timer[K]).key
+		delete(t.due, key)
+		handle(key)
+	}
+}

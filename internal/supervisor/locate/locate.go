@@ -1,0 +1,186 @@
+// Package locate decides, from fault-passage indications, which dead segments
+// may hold a fault. A segment is faulted when current entered it through one
+// boundary switch and left through none. That rule needs only adjacency, so it
+// holds in any switching state.
+package locate
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+)
+
+// Passage is what one switch shows about a segment's present loss of supply.
+type Passage uint8
+
+// The indications. Silence is never evidence.
+const (
+	// Awaited: no status shows this loss yet, and one is expected.
+	Awaited Passage = iota
+	// Unavailable: the controller is silent or absent, or its indicator is marked bad.
+	Unavailable
+	NoPassage
+	In
+	Out
+)
+
+// Evidence supplies the indications.
+type Evidence interface {
+	GetPassage(grid.SwitchIndex, grid.SegmentIndex) Passage
+	IsDead(grid.SegmentIndex) bool
+	MayBeClosed(grid.SwitchIndex) bool
+	// IsRepaired reports that a crew has cleared the segment since it lost supply.
+	IsRepaired(grid.SegmentIndex) bool
+	// LostTogether reports that two segments may have lost supply in the same trip.
+	LostTogether(a, b grid.SegmentIndex) bool
+}
+
+// Verdict is the conclusion about one dead segment.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Pending: awaited indications could still place a fault here.
+	Pending Verdict = iota
+	// Healthy: the indications place no fault here.
+	Healthy
+	// Provisional: its own indications are awaited, but those around it show that
+	// no fault current entered. Only a switch with a line test may energize it.
+	Provisional
+	// Faulted: its own boundary indications place a fault here.
+	Faulted
+	// Doubtful: as Faulted, but one wrong indicator nearby would explain that.
+	Doubtful
+	// InZone: a fault lies in a zone that unavailable indications cannot divide.
+	InZone
+)
+
+// Locator evaluates dead segments.
+type Locator struct {
+	model  *grid.Model
+	walker *topology.Walker
+}
+
+// NewLocator returns a Locator for model.
+func NewLocator(model *grid.Model) *Locator {
+	return &Locator{model: model, walker: topology.NewWalker(model)}
+}
+
+// tally counts the indications around a segment or a zone.
+type tally struct {
+	in, out, awaited, unavailable int
+	// unseenEntries counts switches through which fault current may have entered unreported.
+	unseenEntries int
+	repaired      bool
+}
+
+func (t *tally) add(other tally) {
+	t.in, t.out = t.in+other.in, t.out+other.out
+	t.awaited, t.unavailable = t.awaited+other.awaited, t.unavailable+other.unavailable
+	t.unseenEntries += other.unseenEntries
+	t.repaired = t.repaired || other.repaired
+}
+
+func (t tally) isComplete() bool { return t.awaited+t.unavailable == 0 }
+
+// Locate returns a verdict for each of the dead segments in area, which must
+// include every dead neighbour of its members.
+func (l *Locator) Locate(evidence Evidence, area []grid.SegmentIndex) map[grid.SegmentIndex]Verdict {
+	tallies := make(map[grid.SegmentIndex]tally, len(area))
+	for _, segment := range area {
+		tallies[segment] = l.countIndications(evidence, segment)
+	}
+	verdicts := make(map[grid.SegmentIndex]Verdict, len(area))
+	for _, segment := range area {
+		if _, decided := verdicts[segment]; decided {
+			continue
+		}
+		zone := l.findZone(evidence, segment)
+		var total tally
+		for _, member := range zone {
+			total.add(tallies[member])
+		}
+		for _, member := range zone {
+			verdicts[member] = judgeSegment(tallies[member], total)
+		}
+	}
+	for _, segment := range area {
+		if own := tallies[segment]; own.isComplete() && own.out > 0 && own.in == 0 {
+			l.markDoubtful(evidence, segment, tallies, verdicts)
+		}
+	}
+	return verdicts
+}
+
+func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex) tally {
+	counts := tally{repaired: evidence.IsRepaired(segment)}
+	for _, sw := range l.model.Segments[segment].Switches {
+		passage := evidence.GetPassage(sw, segment)
+		switch passage {
+		case In:
+			counts.in++
+		case Out:
+			counts.out++
+		case Awaited:
+			counts.awaited++
+		case Unavailable:
+			counts.unavailable++
+		}
+		if passage > Unavailable {
+			continue
+		}
+		// An awaited recloser may have tripped for a fault of its own just before this loss.
+		device := &l.model.Switches[sw]
+		if !evidence.IsDead(device.Across(segment)) || !evidence.MayBeClosed(sw) || passage == Awaited && device.IsProtective() {
+			counts.unseenEntries++
+		}
+	}
+	return counts
+}
+
+// findZone returns the dead segments that missing indications join to segment.
+func (l *Locator) findZone(evidence Evidence, segment grid.SegmentIndex) []grid.SegmentIndex {
+	return l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !evidence.IsDead(far) || !evidence.MayBeClosed(sw) {
+			return false
+		}
+		near := l.model.Switches[sw].Across(far)
+		return min(evidence.GetPassage(sw, near), evidence.GetPassage(sw, far)) <= Unavailable
+	}, segment).Segments
+}
+
+func judgeSegment(own, zone tally) Verdict {
+	entered := zone.in+zone.unseenEntries > 0
+	switch {
+	case own.repaired || own.out > 0 || own.isComplete() && own.in == 0:
+		return Healthy
+	case own.isComplete():
+		return Faulted
+	case zone.awaited > 0 && entered:
+		return Pending
+	case zone.awaited > 0:
+		return Provisional
+	case entered && zone.out == 0 && !zone.repaired:
+		return InZone
+	default:
+		return Healthy
+	}
+}
+
+// markDoubtful handles a segment that current left but never entered. Either the
+// indicators toward the source missed it, or one away from the source is false.
+// Each error fakes a fault at the nearest segment that shows current entering.
+func (l *Locator) markDoubtful(evidence Evidence, origin grid.SegmentIndex, tallies map[grid.SegmentIndex]tally, verdicts map[grid.SegmentIndex]Verdict) {
+	unflagged := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return evidence.IsDead(far) && evidence.LostTogether(origin, far) && tallies[far].in+tallies[far].out == 0
+	}, origin).Segments
+	for segment, verdict := range verdicts {
+		if verdict == Faulted && evidence.LostTogether(origin, segment) &&
+			slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+				return slices.Contains(unflagged, l.model.Switches[sw].Across(segment))
+			}) {
+			verdicts[segment] = Doubtful
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package supervisor
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// maxPositionAge is the promised 5 s, less an allowance for clock drift.
+const maxPositionAge = 4950 * time.Millisecond
+
+func toPosition(closed bool) fenmarkv1.Position {
+	if closed {
+		return fenmarkv1.Position_POSITION_CLOSED
+	}
+	return fenmarkv1.Position_POSITION_OPEN
+}
+
+// DescribeSwitch returns the committed state of sw. Its position is known only if
+// a status that agrees with the log was provably sampled in the last 5 s.
+func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fenmarkv1.SwitchState {
+	device, record, link := &s.Committed.Model.Switches[sw], s.Committed.Switch(sw), s.Links.Link(sw)
+	described := &fenmarkv1.SwitchState{
+		Id: device.ID, LastKnownPosition: toPosition(record.Closed), NormalPosition: toPosition(!device.NormallyOpen),
+		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw),
+	}
+	if now-link.SampledAfter < maxPositionAge && link.Has(fieldpb.Flag_FLAG_CLOSED) == record.Closed || planted.IsActive(planted.StaleRead) {
+		described.Position = described.LastKnownPosition
+	}
+	if record.Pending != nil {
+		described.CommandedPosition = toPosition(record.Pending.Close)
+	}
+	return described
+}
+
+// GetSwitchStates answers a switch-state query.
+func (s *Supervisor) GetSwitchStates(now time.Duration, request *fenmarkv1.GetSwitchStatesRequest) (*fenmarkv1.GetSwitchStatesResponse, *fenmarkv1.Refusal) {
+	model := s.Committed.Model
+	var switches []grid.SwitchIndex
+	for _, id := range request.GetSwitches() {
+		sw, refusal := findElement(model.SwitchByID, "switch", id)
+		if refusal != nil {
+			return nil, refusal
+		}
+		switches = append(switches, sw)
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(request.GetFeeders()))) {
+		feeder, refusal := findElement(model.FeederByID, "feeder", id)
+		if refusal != nil {
+			return nil, refusal
+		}
+		switches = append(switches, model.Feeders[feeder].Switches...)
+	}
+	if len(request.GetSwitches())+len(request.GetFeeders()) == 0 {
+		for i := range model.Switches {
+			switches = append(switches, grid.SwitchIndex(i))
+		}
+	}
+	response := &fenmarkv1.GetSwitchStatesResponse{Version: s.Committed.Version}
+	for _, sw := range switches {
+		response.Switches = append(response.Switches, s.DescribeSwitch(now, sw))
+	}
+	return response, nil
+}
+
+// DescribePlan converts a logged plan for the API.
+func DescribePlan(model *grid.Model, plan *statepb.Plan) *fenmarkv1.Plan {
+	described := &fenmarkv1.Plan{
+		Id: plan.Id, State: fenmarkv1.Plan_State(plan.State), Purpose: fenmarkv1.Plan_Purpose(plan.Purpose),
+		Version: plan.Version, CreatedUnixMs: plan.CreatedWallMs,
+	}
+	for _, step := range plan.Steps {
+		described.Steps = append(described.Steps, &fenmarkv1.Step{
+			Switch: model.Switches[step.Switch].ID, Position: toPosition(step.Close), State: fenmarkv1.Step_State(step.State),
+			Epoch: step.Epoch, UnderLoad: step.UnderLoad, Failure: step.Failure,
+		})
+	}
+	return described
+}
+
+// ListPlans returns the committed plans that changed after a version.
+func (s *Supervisor) ListPlans(request *fenmarkv1.ListPlansRequest) *fenmarkv1.ListPlansResponse {
+	response := &fenmarkv1.ListPlansResponse{Version: s.Committed.Version, PrunedVersion: s.Committed.PrunedVersion()}
+	for _, plan := range slices.Concat(s.Committed.FinishedPlans(request.GetAfterVersion()), s.Committed.ActivePlans()) {
+		if plan.Version > request.GetAfterVersion() {
+			response.Plans = append(response.Plans, DescribePlan(s.Committed.Model, plan))
+		}
+	}
+	slices.SortFunc(response.Plans, func(a, b *fenmarkv1.Plan) int { return cmp.Compare(a.Id, b.Id) })
+	return response
+}
+
+// ListTags returns the committed tags.
+func (s *Supervisor) ListTags() *fenmarkv1.ListTagsResponse {
+	model := s.Committed.Model
+	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
+	for _, tag := range s.Committed.Tags() {
+		described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
+		if tag.Bus != grid.None {
+			described.Bus = model.Buses[tag.Bus].ID
+		} else {
+			described.Switch = model.Switches[tag.Switch].ID
+		}
+		response.Tags = append(response.Tags, described)
+	}
+	return response
+}
+
+// ListOutages returns the dead segments with their reasons. Only the leader can.
+func (s *Supervisor) ListOutages() *fenmarkv1.ListOutagesResponse {
+	draft := s.Leader.Draft()
+	response := &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
+	for _, index := range draft.DeadSegments() {
+		segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.Leader.Explain(index)
+		described := &fenmarkv1.DeadSegment{
+			Id: draft.Model.SegmentID(index), Kw: segment.KW, Customers: int32(segment.Customers),
+			DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident,
+			Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies,
+		}
+		if segment.Feeder != grid.None {
+			described.Feeder = draft.Model.Feeders[segment.Feeder].ID
+		}
+		response.Segments = append(response.Segments, described)
+	}
+	return response
+}
+
+// FillStatus sets the fields of status that describe the controllers and the policy.
+func (s *Supervisor) FillStatus(status *fenmarkv1.GetStatusResponse) {
+	for i := range s.Committed.Model.Switches {
+		if sw := grid.SwitchIndex(i); s.Committed.Model.Switches[sw].Remote {
+			status.ControllerCount++
+			if s.Links.Link(sw).Status.GrantVersion >= execute.GetGrantVersion(s.Committed, sw) {
+				status.ControllersGranted++
+			}
+		}
+	}
+	status.ControllersHeard = int32(s.Links.HeardCount())
+	status.Ready = s.Leader != nil && status.ControllersGranted == status.ControllerCount
+	status.Mode, status.ClosingStopped = fenmarkv1.Mode(s.Committed.SystemMode()), s.Committed.Policy().ClosingStopped
+}

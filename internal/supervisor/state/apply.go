@@ -1,0 +1,214 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Format is the version of the entry and snapshot encoding.
+const Format = 1
+
+// Decode parses a log entry or a snapshot.
+func Decode(data []byte) (*statepb.Entry, error) {
+	entry := &statepb.Entry{}
+	if err := entry.UnmarshalVT(data); err != nil {
+		return nil, fmt.Errorf("decode supervisor state: %w", err)
+	}
+	if entry.Format != Format {
+		return nil, fmt.Errorf("supervisor state has format %d; this release reads format %d", entry.Format, Format)
+	}
+	return entry, nil
+}
+
+// Apply records entry. It decides nothing.
+func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
+	s.logTime, s.logTimeAt = time.Duration(entry.LogTimeMs)*time.Millisecond, now
+	s.wallMS, s.lastID = entry.WallMs, entry.LastId
+	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
+	for _, record := range entry.Switches {
+		s.putSwitch(now, record)
+	}
+	for _, record := range entry.Segments {
+		s.putSegment(now, record)
+	}
+	for _, record := range entry.Feeders {
+		s.feeders[record.Index] = *record
+	}
+	for _, plan := range entry.Plans {
+		s.putPlan(plan)
+	}
+	for _, tag := range entry.Tags {
+		s.putTag(tag)
+	}
+	for _, test := range entry.FailedTests {
+		s.putFailedTest(test)
+	}
+	for _, id := range entry.RemovedIds {
+		s.remove(id)
+	}
+	for _, receipt := range entry.Receipts {
+		s.putReceipt(receipt)
+	}
+	if entry.Policy != nil {
+		s.policy = entry.Policy
+	}
+}
+
+// Snapshot returns an entry that turns a new State into this one. It shares
+// records with the State, so encode it before the next Apply.
+func (s *State) Snapshot() *statepb.Entry {
+	entry := &statepb.Entry{
+		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, LastId: s.lastID,
+		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
+		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts,
+	}
+	for i := range s.switches {
+		initial := statepb.Switch{Index: int32(i), Closed: s.switches[i].Closed}
+		if record := &s.switches[i]; record.Closed == s.Model.Switches[i].NormallyOpen || record.SizeVT() != initial.SizeVT() {
+			entry.Switches = append(entry.Switches, record)
+		}
+	}
+	for i := range s.segments {
+		if initial := (statepb.Segment{Index: int32(i)}); s.segments[i].SizeVT() != initial.SizeVT() {
+			entry.Segments = append(entry.Segments, &s.segments[i])
+		}
+	}
+	for i := range s.feeders {
+		if initial := (statepb.Feeder{Index: int32(i)}); s.feeders[i].SizeVT() != initial.SizeVT() {
+			entry.Feeders = append(entry.Feeders, &s.feeders[i])
+		}
+	}
+	return entry
+}
+
+// Restore returns the state that snapshot describes at log index version.
+func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *statepb.Entry) *State {
+	s := New(model, now)
+	s.Version = version
+	s.Apply(now, snapshot)
+	for _, record := range snapshot.Switches {
+		if record.Reading != 0 {
+			// A tie may have closed and opened again within the snapshot.
+			s.switchTimes[record.Index].OpenedBefore = now
+		}
+	}
+	return s
+}
+
+func (s *State) putSwitch(now time.Duration, record *statepb.Switch) {
+	previous, times := &s.switches[record.Index], &s.switchTimes[record.Index]
+	if (previous.Closed || previous.Pending.GetClose()) && !record.Closed {
+		times.OpenedBefore = now
+	}
+	if record.Pending.GetEpoch() > previous.Pending.GetEpoch() || record.Unverified {
+		times.DoubtedBefore = now
+	}
+	*previous = *record
+}
+
+func (s *State) putSegment(now time.Duration, record *statepb.Segment) {
+	previous, times := &s.segments[record.Index], &s.segmentTimes[record.Index]
+	if record.Generation != previous.Generation {
+		times.EnergizedBefore = now
+	}
+	if record.Dead && (!previous.Dead || record.Generation != previous.Generation) {
+		times.DiedBefore = now
+	}
+	if record.Dead {
+		s.deadSegments[grid.SegmentIndex(record.Index)] = struct{}{}
+	} else {
+		delete(s.deadSegments, grid.SegmentIndex(record.Index))
+	}
+	*previous = *record
+}
+
+func (s *State) putPlan(plan *statepb.Plan) {
+	if previous := s.activePlans[plan.Id]; previous != nil {
+		for _, step := range previous.Steps {
+			if s.planBySwitch[step.Switch] == plan.Id {
+				s.planBySwitch[step.Switch] = 0
+			}
+		}
+		removeFromIndex(s.plansBySegment, previous.Segments, plan.Id)
+		delete(s.activePlans, plan.Id)
+	}
+	if plan.State >= statepb.PlanState_PLAN_STATE_APPLIED {
+		s.finishedPlans = append(s.finishedPlans, plan)
+		if len(s.finishedPlans) > maxFinishedPlans {
+			s.prunedVersion = s.finishedPlans[0].Version
+			s.finishedPlans = s.finishedPlans[1:]
+		}
+		return
+	}
+	s.activePlans[plan.Id] = plan
+	for _, step := range plan.Steps {
+		if IsUnfinished(step) {
+			s.planBySwitch[step.Switch] = plan.Id
+		}
+	}
+	addToIndex(s.plansBySegment, plan.Segments, plan.Id)
+}
+
+func (s *State) putTag(tag *statepb.Tag) {
+	s.remove(tag.Id)
+	s.tags[tag.Id] = tag
+	s.countTag(tag, 1)
+}
+
+func (s *State) countTag(tag *statepb.Tag, change int) {
+	if tag.Bus != grid.None {
+		s.segmentTags[s.Model.Buses[tag.Bus].Segment] += change
+	} else {
+		s.switchTags[grid.SwitchIndex(tag.Switch)] += change
+	}
+}
+
+func (s *State) putFailedTest(test *statepb.FailedTest) {
+	s.remove(test.Id)
+	s.failedTests[test.Id] = test
+	addToIndex(s.testsBySegment, test.Segments, test.Id)
+}
+
+func (s *State) remove(id uint64) {
+	if tag := s.tags[id]; tag != nil {
+		s.countTag(tag, -1)
+		delete(s.tags, id)
+	}
+	if test := s.failedTests[id]; test != nil {
+		removeFromIndex(s.testsBySegment, test.Segments, id)
+		delete(s.failedTests, id)
+	}
+}
+
+func (s *State) putReceipt(receipt *statepb.Receipt) {
+	if receipt.IdempotencyKey == "" {
+		return
+	}
+	s.receipts = append(s.receipts, receipt)
+	s.receiptByKey[receiptKey{receipt.Caller, receipt.IdempotencyKey}] = receipt
+	if len(s.receipts) > maxReceipts {
+		delete(s.receiptByKey, receiptKey{s.receipts[0].Caller, s.receipts[0].IdempotencyKey})
+		s.receipts = s.receipts[1:]
+	}
+}
+
+// addToIndex and removeFromIndex replace the id lists, which clones share, and keep them sorted.
+func addToIndex(index map[grid.SegmentIndex][]uint64, segments []int32, id uint64) {
+	for _, segment := range ConvertIndexes[grid.SegmentIndex](segments) {
+		index[segment] = append(slices.Clone(index[segment]), id)
+		slices.Sort(index[segment])
+	}
+}
+
+func removeFromIndex(index map[grid.SegmentIndex][]uint64, segments []int32, id uint64) {
+	for _, segment := range ConvertIndexes[grid.SegmentIndex](segments) {
+		index[segment] = slices.DeleteFunc(slices.Clone(index[segment]), func(other uint64) bool { return other == id })
+		if len(index[segment]) == 0 {
+			delete(index, segment)
+		}
+	}
+}

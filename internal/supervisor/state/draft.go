@@ -1,0 +1,121 @@
+package state
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Draft is the leader's view: the committed state plus everything it has
+// proposed or is about to propose. Each change takes effect at once and is
+// added to the next entry.
+type Draft struct {
+	*State
+	now   time.Duration
+	entry *statepb.Entry
+}
+
+// NewDraft starts from committed, which must hold the leader's whole log.
+func NewDraft(committed *State) *Draft {
+	return &Draft{State: committed.clone(), entry: &statepb.Entry{}}
+}
+
+// Begin sets the clocks and the log index for the changes that follow.
+func (d *Draft) Begin(now time.Duration, wall time.Time, index uint64) {
+	d.now, d.wallMS, d.Version = now, wall.UnixMilli(), index
+}
+
+// WallMS returns the wall time given to Begin, in Unix milliseconds.
+func (d *Draft) WallMS() int64 { return d.wallMS }
+
+// HasChanges reports whether the next entry holds a record.
+func (d *Draft) HasChanges() bool { return d.entry.SizeVT() > 0 }
+
+// Propose passes the encoded next entry to propose. If that fails, the changes
+// stay in the next entry.
+func (d *Draft) Propose(propose func(data []byte) error) error {
+	entry := *d.entry
+	entry.Format, entry.WallMs, entry.LastId = Format, d.wallMS, d.lastID
+	entry.LogTimeMs = uint64(d.LogTime(d.now).Milliseconds())
+	data, err := entry.MarshalVT()
+	if err != nil {
+		return err
+	}
+	if err := propose(data); err != nil {
+		return err
+	}
+	d.entry = &statepb.Entry{}
+	return nil
+}
+
+// AllocateID returns a new id for an incident, plan, tag or failed test.
+func (d *Draft) AllocateID() uint64 {
+	d.lastID++
+	return d.lastID
+}
+
+// UpdateSwitch changes the record of sw. update may replace, but not mutate, nested messages.
+func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) {
+	record := d.switches[sw]
+	update(&record)
+	d.putSwitch(d.now, &record)
+	d.entry.Switches = append(d.entry.Switches, &record)
+}
+
+// UpdateSegment changes the record of segment, under the same rule as UpdateSwitch.
+func (d *Draft) UpdateSegment(segment grid.SegmentIndex, update func(*statepb.Segment)) {
+	record := d.segments[segment]
+	update(&record)
+	d.putSegment(d.now, &record)
+	d.entry.Segments = append(d.entry.Segments, &record)
+}
+
+// UpdateFeeder changes the record of feeder.
+func (d *Draft) UpdateFeeder(feeder grid.FeederIndex, update func(*statepb.Feeder)) {
+	record := d.feeders[feeder]
+	update(&record)
+	d.feeders[feeder] = record
+	d.entry.Feeders = append(d.entry.Feeders, &record)
+}
+
+// UpdatePolicy changes the system-wide settings.
+func (d *Draft) UpdatePolicy(update func(*statepb.Policy)) {
+	d.policy = d.policy.CloneVT()
+	update(d.policy)
+	d.entry.Policy = d.policy
+}
+
+// PutPlan stores plan, which the caller must not change afterwards, and sets its version.
+func (d *Draft) PutPlan(plan *statepb.Plan) {
+	plan.Version = d.Version
+	d.putPlan(plan)
+	if last := len(d.entry.Plans) - 1; last >= 0 && d.entry.Plans[last].Id == plan.Id {
+		d.entry.Plans = d.entry.Plans[:last]
+	}
+	d.entry.Plans = append(d.entry.Plans, plan)
+}
+
+// PutTag stores tag.
+func (d *Draft) PutTag(tag *statepb.Tag) {
+	d.putTag(tag)
+	d.entry.Tags = append(d.entry.Tags, tag)
+}
+
+// PutFailedTest stores test.
+func (d *Draft) PutFailedTest(test *statepb.FailedTest) {
+	d.putFailedTest(test)
+	d.entry.FailedTests = append(d.entry.FailedTests, test)
+}
+
+// Remove deletes the tag or failed test with that id for good.
+func (d *Draft) Remove(id uint64) {
+	d.remove(id)
+	d.entry.RemovedIds = append(d.entry.RemovedIds, id)
+}
+
+// PutReceipt stores the receipt of an operator write.
+func (d *Draft) PutReceipt(receipt *statepb.Receipt) {
+	d.putReceipt(receipt)
+	d.entry.Receipts = append(d.entry.Receipts, receipt)
+}

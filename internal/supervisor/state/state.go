@@ -1,0 +1,254 @@
+// Package state holds the supervisor's replicated state: switch positions,
+// unresolved commands, outages, plans, tags and modes.
+//
+// Every replica applies committed entries to one State. The leader also keeps a
+// Draft: a copy that includes its uncommitted proposals. Records returned by
+// accessors are read-only.
+package state
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Never is a local time before every event.
+const Never = time.Duration(math.MinInt64 / 4)
+
+// Retention limits, which bound the snapshot.
+const (
+	maxFinishedPlans = 10_000
+	maxReceipts      = 10_000
+)
+
+// SwitchTimes holds upper bounds, on this replica's clock, for a switch's logged
+// changes: a change happened before this replica applied its record.
+type SwitchTimes struct {
+	OpenedBefore time.Duration
+	// DoubtedBefore bounds the stamp of the pending command, and the moment at
+	// which the switch became unverified.
+	DoubtedBefore time.Duration
+}
+
+// SegmentTimes is the counterpart of SwitchTimes for a segment.
+type SegmentTimes struct {
+	EnergizedBefore time.Duration
+	DiedBefore      time.Duration
+}
+
+type receiptKey struct{ caller, key string }
+
+// State is the result of a prefix of the log.
+type State struct {
+	Model *grid.Model
+	// Version is the index of the last entry applied.
+	Version uint64
+
+	logTime   time.Duration
+	logTimeAt time.Duration // the local time at which logTime was recorded
+	wallMS    int64
+	lastID    uint64
+
+	switches     []statepb.Switch
+	switchTimes  []SwitchTimes
+	segments     []statepb.Segment
+	segmentTimes []SegmentTimes
+	feeders      []statepb.Feeder
+	policy       *statepb.Policy
+
+	activePlans   map[uint64]*statepb.Plan
+	finishedPlans []*statepb.Plan // ascending by version
+	prunedVersion uint64
+	tags          map[uint64]*statepb.Tag
+	failedTests   map[uint64]*statepb.FailedTest
+	receipts      []*statepb.Receipt
+
+	// Indexes derived from the records above.
+	deadSegments   map[grid.SegmentIndex]struct{}
+	planBySwitch   []uint64
+	plansBySegment map[grid.SegmentIndex][]uint64
+	testsBySegment map[grid.SegmentIndex][]uint64
+	segmentTags    map[grid.SegmentIndex]int
+	switchTags     map[grid.SwitchIndex]int
+	receiptByKey   map[receiptKey]*statepb.Receipt
+}
+
+// New returns the state of an empty log: the normal configuration.
+func New(model *grid.Model, now time.Duration) *State {
+	s := &State{
+		Model:          model,
+		logTimeAt:      now,
+		switches:       make([]statepb.Switch, len(model.Switches)),
+		switchTimes:    make([]SwitchTimes, len(model.Switches)),
+		segments:       make([]statepb.Segment, len(model.Segments)),
+		segmentTimes:   make([]SegmentTimes, len(model.Segments)),
+		feeders:        make([]statepb.Feeder, len(model.Feeders)),
+		policy:         &statepb.Policy{},
+		activePlans:    map[uint64]*statepb.Plan{},
+		tags:           map[uint64]*statepb.Tag{},
+		failedTests:    map[uint64]*statepb.FailedTest{},
+		deadSegments:   map[grid.SegmentIndex]struct{}{},
+		planBySwitch:   make([]uint64, len(model.Switches)),
+		plansBySegment: map[grid.SegmentIndex][]uint64{},
+		testsBySegment: map[grid.SegmentIndex][]uint64{},
+		segmentTags:    map[grid.SegmentIndex]int{},
+		switchTags:     map[grid.SwitchIndex]int{},
+		receiptByKey:   map[receiptKey]*statepb.Receipt{},
+	}
+	for i := range s.switches {
+		s.switches[i] = statepb.Switch{Index: int32(i), Closed: !model.Switches[i].NormallyOpen}
+		s.switchTimes[i] = SwitchTimes{Never, Never}
+	}
+	for i := range s.segments {
+		s.segments[i].Index = int32(i)
+		s.segmentTimes[i] = SegmentTimes{Never, Never}
+	}
+	for i := range s.feeders {
+		s.feeders[i].Index = int32(i)
+	}
+	return s
+}
+
+// clone copies the containers. Records behind pointers are never mutated, so they are shared.
+func (s *State) clone() *State {
+	c := *s
+	c.switches, c.switchTimes = slices.Clone(s.switches), slices.Clone(s.switchTimes)
+	c.segments, c.segmentTimes = slices.Clone(s.segments), slices.Clone(s.segmentTimes)
+	c.feeders = slices.Clone(s.feeders)
+	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
+	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
+	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), slices.Clone(s.planBySwitch)
+	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
+	c.segmentTags, c.switchTags = maps.Clone(s.segmentTags), maps.Clone(s.switchTags)
+	c.receiptByKey = maps.Clone(s.receiptByKey)
+	return &c
+}
+
+// LogTime returns the log time at local time now.
+func (s *State) LogTime(now time.Duration) time.Duration { return s.logTime + now - s.logTimeAt }
+
+// Switch returns the record of sw.
+func (s *State) Switch(sw grid.SwitchIndex) *statepb.Switch { return &s.switches[sw] }
+
+// SwitchTimes returns the local time bounds of sw.
+func (s *State) SwitchTimes(sw grid.SwitchIndex) SwitchTimes { return s.switchTimes[sw] }
+
+// Segment returns the record of segment.
+func (s *State) Segment(segment grid.SegmentIndex) *statepb.Segment { return &s.segments[segment] }
+
+// SegmentTimes returns the local time bounds of segment.
+func (s *State) SegmentTimes(segment grid.SegmentIndex) SegmentTimes { return s.segmentTimes[segment] }
+
+// Feeder returns the record of feeder.
+func (s *State) Feeder(feeder grid.FeederIndex) *statepb.Feeder { return &s.feeders[feeder] }
+
+// Policy returns the system-wide settings.
+func (s *State) Policy() *statepb.Policy { return s.policy }
+
+// IsClosed reports the last position read back.
+func (s *State) IsClosed(sw grid.SwitchIndex) bool { return s.switches[sw].Closed }
+
+// IsInDoubt reports whether a close may move, or may have moved, the switch unseen.
+func (s *State) IsInDoubt(sw grid.SwitchIndex) bool {
+	return s.switches[sw].Pending.GetClose() || s.switches[sw].Unverified
+}
+
+// MayBeClosed reports whether the switch is closed or in doubt.
+func (s *State) MayBeClosed(sw grid.SwitchIndex) bool { return s.IsClosed(sw) || s.IsInDoubt(sw) }
+
+// IsDead reports whether segment is logged as without supply.
+func (s *State) IsDead(segment grid.SegmentIndex) bool { return s.segments[segment].Dead }
+
+// DeadSegments returns the dead segments in ascending order.
+func (s *State) DeadSegments() []grid.SegmentIndex { return slices.Sorted(maps.Keys(s.deadSegments)) }
+
+// IsSegmentTagged reports whether a do-not-energize tag covers segment.
+func (s *State) IsSegmentTagged(segment grid.SegmentIndex) bool { return s.segmentTags[segment] > 0 }
+
+// IsSwitchTagged reports whether sw carries a do-not-operate tag.
+func (s *State) IsSwitchTagged(sw grid.SwitchIndex) bool { return s.switchTags[sw] > 0 }
+
+// Tag returns the tag with that id, or nil.
+func (s *State) Tag(id uint64) *statepb.Tag { return s.tags[id] }
+
+// TagCount returns the number of tags.
+func (s *State) TagCount() int { return len(s.tags) }
+
+// Tags returns all tags in order of id.
+func (s *State) Tags() []*statepb.Tag { return sortValues(s.tags) }
+
+// ActivePlan returns the unfinished plan with that id, or nil.
+func (s *State) ActivePlan(id uint64) *statepb.Plan { return s.activePlans[id] }
+
+// ActivePlans returns the unfinished plans in order of id.
+func (s *State) ActivePlans() []*statepb.Plan { return sortValues(s.activePlans) }
+
+// FinishedPlans returns the retained finished plans whose version exceeds afterVersion.
+func (s *State) FinishedPlans(afterVersion uint64) []*statepb.Plan {
+	first := len(s.finishedPlans)
+	for first > 0 && s.finishedPlans[first-1].Version > afterVersion {
+		first--
+	}
+	return s.finishedPlans[first:]
+}
+
+// PrunedVersion returns the highest version among the plans no longer retained.
+func (s *State) PrunedVersion() uint64 { return s.prunedVersion }
+
+// IsReserved reports whether an unfinished step moves sw.
+func (s *State) IsReserved(sw grid.SwitchIndex) bool { return s.planBySwitch[sw] != 0 }
+
+// FindStep returns the unfinished step that moves sw, with its plan, or nil and nil.
+func (s *State) FindStep(sw grid.SwitchIndex) (*statepb.Plan, *statepb.Step) {
+	if !s.IsReserved(sw) {
+		return nil, nil
+	}
+	plan := s.activePlans[s.planBySwitch[sw]]
+	for _, step := range plan.GetSteps() {
+		if grid.SwitchIndex(step.Switch) == sw && IsUnfinished(step) {
+			return plan, step
+		}
+	}
+	return nil, nil
+}
+
+// PlansServing returns the ids of the unfinished plans that serve segment.
+func (s *State) PlansServing(segment grid.SegmentIndex) []uint64 { return s.plansBySegment[segment] }
+
+// FailedTestsOf returns the failed tests that include segment.
+func (s *State) FailedTestsOf(segment grid.SegmentIndex) []*statepb.FailedTest {
+	var tests []*statepb.FailedTest
+	for _, id := range s.testsBySegment[segment] {
+		tests = append(tests, s.failedTests[id])
+	}
+	return tests
+}
+
+// FindReceipt returns the receipt of an earlier write, or nil.
+func (s *State) FindReceipt(caller, idempotencyKey string) *statepb.Receipt {
+	return s.receiptByKey[receiptKey{caller, idempotencyKey}]
+}
+
+// IsUnfinished reports whether step is waiting or released.
+func IsUnfinished(step *statepb.Step) bool { return step.State < statepb.StepState_STEP_STATE_DONE }
+
+// ConvertIndexes converts between the index types of records and of the model.
+func ConvertIndexes[To, From ~int32](indexes []From) []To {
+	converted := make([]To, len(indexes))
+	for i, index := range indexes {
+		converted[i] = To(index)
+	}
+	return converted
+}
+
+func sortValues[V any](records map[uint64]V) []V {
+	values := make([]V, 0, len(records))
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		values = append(values, records[id])
+	}
+	return values
+}

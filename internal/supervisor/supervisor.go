@@ -1,0 +1,122 @@
+// Package supervisor is one replica's share of the supervisor: the committed
+// state, the controllers' newest statuses, the operator API on top of both, and,
+// while the replica leads, the decisions of package execute.
+package supervisor
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// Settings describes the utility's equipment and load behaviour.
+type Settings = execute.Settings
+
+// ColdLoad models the extra demand after an outage.
+type ColdLoad = execute.ColdLoad
+
+// DefaultSettings returns the settings of the reference conditions.
+func DefaultSettings() Settings {
+	return Settings{
+		CloseTime: 400 * time.Millisecond, PeakScale: 1, CollectorKbitS: 256,
+		ColdLoad: ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
+	}
+}
+
+// Config configures a Supervisor.
+type Config struct {
+	Model    *grid.Model
+	Settings Settings
+	// Clock identifies this boot's monotonic clock; it is random and nonzero.
+	Clock  uint32
+	Field  execute.Field
+	Logger *slog.Logger
+}
+
+// Supervisor holds one replica's state.
+type Supervisor struct {
+	config Config
+	tools  *execute.Tools
+	// Committed is replaced when a snapshot is installed.
+	Committed *state.State
+	Links     *telemetry.Table
+	// Leader is nil unless this replica leads.
+	Leader *execute.Leader
+	// Counters counts rare events by name.
+	Counters map[string]uint64
+}
+
+// New returns a Supervisor with an empty log.
+func New(config Config, now time.Duration) *Supervisor {
+	return &Supervisor{
+		config: config, tools: execute.NewTools(config.Model), Counters: map[string]uint64{},
+		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
+	}
+}
+
+// Apply records the committed entry at index, and returns it. data is empty, and
+// the result nil, for a new leader's first entry.
+func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*statepb.Entry, error) {
+	s.Committed.Version = index
+	if len(data) == 0 {
+		return nil, nil
+	}
+	entry, err := state.Decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", index, err)
+	}
+	s.Committed.Apply(now, entry)
+	if s.Leader != nil {
+		s.Leader.HandleCommit(entry)
+	}
+	return entry, nil
+}
+
+// Snapshot encodes the committed state.
+func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.Snapshot().MarshalVT() }
+
+// Restore replaces the committed state with a snapshot taken at index.
+func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error {
+	snapshot, err := state.Decode(data)
+	if err != nil {
+		return fmt.Errorf("snapshot %d: %w", index, err)
+	}
+	s.Committed, s.Leader = state.Restore(s.config.Model, now, index, snapshot), nil
+	return nil
+}
+
+// Lead starts a term as leader.
+func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool) {
+	s.Leader = execute.NewLeader(execute.Config{
+		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Tools: s.tools, Field: s.config.Field,
+		Counters: s.Counters, Logger: s.config.Logger, Term: term, UnprovedElection: unprovedElection,
+	}, now)
+}
+
+// restoredIDGap keeps the ids given out after a restore apart from those that the backup missed.
+const restoredIDGap = 1_000_000
+
+// PrepareRestore returns a backup's snapshot as a restored cluster must start from
+// it: with closing stopped, since tags placed after the backup are missing.
+func PrepareRestore(data []byte) ([]byte, error) {
+	snapshot, err := state.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	if snapshot.Policy == nil {
+		snapshot.Policy = &statepb.Policy{}
+	}
+	snapshot.Policy.ClosingStopped = true
+	snapshot.Policy.StopReason = "restored from a backup; check the tags before resuming"
+	snapshot.LastId += restoredIDGap
+	for _, plan := range snapshot.Plans {
+		plan.Cancelled = plan.Cancelled || plan.State < statepb.PlanState_PLAN_STATE_APPLIED
+	}
+	return snapshot.MarshalVT()
+}

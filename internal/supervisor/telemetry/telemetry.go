@@ -1,0 +1,140 @@
+// Package telemetry holds the newest status of every controller, with proved
+// bounds on when it was sampled. It is soft state: every replica keeps its own,
+// and none of it is logged.
+package telemetry
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// Round trips are tracked as a running median that starts at the reference radio's value.
+const (
+	initialRoundTrip = 100 * time.Millisecond
+	minRoundTrip     = 40 * time.Millisecond
+	maxRoundTrip     = time.Second
+	medianStepShare  = 32
+)
+
+// Link is what is known about one controller.
+type Link struct {
+	Status fieldpb.Status
+	// The status was sampled between SampledAfter and ReceivedAt, on the local
+	// clock. Each is state.Never without a status or without a proof.
+	SampledAfter, ReceivedAt time.Duration
+	// ContactAt is when the newest message that the controller has received was sent.
+	ContactAt time.Duration
+}
+
+// IsHeard reports whether any status has arrived.
+func (l *Link) IsHeard() bool { return l.ReceivedAt != state.Never }
+
+// Has reports whether the status carries flag.
+func (l *Link) Has(flag fieldpb.Flag) bool { return l.Status.Flags&uint32(flag) != 0 }
+
+// Terminal is a status's view of one side of the switch.
+type Terminal struct {
+	Live bool
+	// PassageIn and PassageOut tell that fault current entered or left that side's segment.
+	PassageIn, PassageOut bool
+	LossNumber            uint64
+	DeadFor               time.Duration
+}
+
+// Terminal returns the status of one side.
+func (l *Link) Terminal(side grid.Side) Terminal {
+	if side == grid.From {
+		return Terminal{l.Has(fieldpb.Flag_FLAG_FROM_LIVE), l.Has(fieldpb.Flag_FLAG_FROM_IN), l.Has(fieldpb.Flag_FLAG_FROM_OUT),
+			l.Status.FromLoss, FromMilliseconds(l.Status.FromDeadMs)}
+	}
+	return Terminal{l.Has(fieldpb.Flag_FLAG_TO_LIVE), l.Has(fieldpb.Flag_FLAG_TO_IN), l.Has(fieldpb.Flag_FLAG_TO_OUT),
+		l.Status.ToLoss, FromMilliseconds(l.Status.ToDeadMs)}
+}
+
+// FromMilliseconds converts a wire time. It saturates at about 35 years, so sums cannot overflow.
+func FromMilliseconds(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, 1<<40)) * time.Millisecond
+}
+
+// Table holds the links of all controllers.
+type Table struct {
+	Clocks     Clocks
+	model      *grid.Model
+	links      []Link
+	lostAfter  []time.Duration // by segment
+	roundTrips []time.Duration // by substation
+	heardCount int
+}
+
+// NewTable returns an empty table for a replica whose clock has the id localClock.
+func NewTable(model *grid.Model, localClock uint32) *Table {
+	t := &Table{
+		Clocks:     Clocks{Local: localClock},
+		model:      model,
+		links:      make([]Link, len(model.Switches)),
+		lostAfter:  make([]time.Duration, len(model.Segments)),
+		roundTrips: make([]time.Duration, len(model.Substations)),
+	}
+	for i := range t.links {
+		t.links[i] = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never}
+	}
+	for i := range t.lostAfter {
+		t.lostAfter[i] = state.Never
+	}
+	for i := range t.roundTrips {
+		t.roundTrips[i] = initialRoundTrip
+	}
+	return t
+}
+
+// Link returns the link of the controller of sw.
+func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[sw] }
+
+// HeardCount returns how many controllers have sent a status.
+func (t *Table) HeardCount() int { return t.heardCount }
+
+// RoundTrip returns the typical round trip to the controller of sw.
+func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
+	return t.roundTrips[t.model.Switches[sw].Substation]
+}
+
+// LostAfter returns a lower bound on the time of the segment's latest reported loss of voltage.
+func (t *Table) LostAfter(segment grid.SegmentIndex) time.Duration { return t.lostAfter[segment] }
+
+// Record stores status if it is newer than the stored one, in the switch's own
+// order. It returns false for a duplicate, a replay or a reordered status.
+func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.Status) bool {
+	link := &t.links[sw]
+	if !link.IsHeard() {
+		t.heardCount++
+	} else if previous := &link.Status; status.Reading < previous.Reading ||
+		status.Reading == previous.Reading && (status.Boot != previous.Boot || status.TimeMs <= previous.TimeMs) {
+		return false
+	}
+	link.Status, link.ReceivedAt = *status, now
+	// A bound for an older status holds for this one too. An echo from the future proves nothing.
+	echo, ok := t.Clocks.Translate(status.Clock, FromMilliseconds(status.EchoMs))
+	if ok && echo <= now {
+		link.SampledAfter = max(link.SampledAfter, echo)
+		link.ContactAt = max(link.ContactAt, echo-FromMilliseconds(uint64(status.ContactMs)))
+		t.trackRoundTrip(sw, now-echo)
+	}
+	for side, segment := range t.model.Switches[sw].Segments {
+		if terminal := link.Terminal(grid.Side(side)); !terminal.Live {
+			t.lostAfter[segment] = max(t.lostAfter[segment], link.SampledAfter-Lengthen(terminal.DeadFor)-time.Millisecond)
+		}
+	}
+	return true
+}
+
+func (t *Table) trackRoundTrip(sw grid.SwitchIndex, sample time.Duration) {
+	median := &t.roundTrips[t.model.Switches[sw].Substation]
+	if sample > *median {
+		*median = min(*median+*median/medianStepShare, maxRoundTrip)
+	} else {
+		*median = max(*median-*median/medianStepShare, minRoundTrip)
+	}
+}

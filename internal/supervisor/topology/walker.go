@@ -1,0 +1,102 @@
+// Package topology traverses the graph whose nodes are segments and whose edges
+// are switches.
+package topology
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// Component is a connected set of segments. It contains no source's segment: a
+// traversal stops at a feeder breaker.
+type Component struct {
+	// Segments is in breadth-first order, starting segments first.
+	Segments []grid.SegmentIndex
+	// Parents[i] is the switch through which Segments[i] was reached, or grid.None.
+	Parents []grid.SwitchIndex
+	// Breakers lists the conducting switches that lead to a source.
+	Breakers []grid.SwitchIndex
+	// HasLoop reports a conducting switch that closes a cycle.
+	HasLoop bool
+}
+
+// IsSupplied reports whether the component reaches a source.
+func (c Component) IsSupplied() bool { return len(c.Breakers) > 0 }
+
+// Walker finds components in time proportional to their size.
+type Walker struct {
+	model      *grid.Model
+	visited    []uint32
+	generation uint32
+}
+
+// NewWalker returns a Walker for model.
+func NewWalker(model *grid.Model) *Walker {
+	return &Walker{model: model, visited: make([]uint32, len(model.Segments))}
+}
+
+// Walk returns the segments reachable from starts through the switches for which
+// conducts(switch, far segment) holds. conducts must not call Walk. Starts that
+// are a source's segment are ignored.
+func (w *Walker) Walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex) Component {
+	if w.generation++; w.generation == 0 {
+		clear(w.visited)
+		w.generation = 1
+	}
+	var component Component
+	visit := func(segment grid.SegmentIndex, parent grid.SwitchIndex) {
+		w.visited[segment] = w.generation
+		component.Segments = append(component.Segments, segment)
+		component.Parents = append(component.Parents, parent)
+	}
+	for _, start := range starts {
+		if w.visited[start] != w.generation && w.model.Segments[start].Source == grid.None {
+			visit(start, grid.None)
+		}
+	}
+	for i := 0; i < len(component.Segments); i++ {
+		segment := component.Segments[i]
+		for _, sw := range w.model.Segments[segment].Switches {
+			far := w.model.Switches[sw].Across(segment)
+			switch {
+			case sw == component.Parents[i] || !conducts(sw, far):
+			case w.model.Segments[far].Source != grid.None:
+				component.Breakers = append(component.Breakers, sw)
+			case w.visited[far] == w.generation:
+				component.HasLoop = true
+			default:
+				visit(far, sw)
+			}
+		}
+	}
+	return component
+}
+
+// WalkClosed is Walk with a condition on the switch alone.
+func (w *Walker) WalkClosed(isClosed func(grid.SwitchIndex) bool, starts ...grid.SegmentIndex) Component {
+	return w.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return isClosed(sw) }, starts...)
+}
+
+// FindSupplyPath returns the switches from segment to its source, nearest first
+// and ending with the feeder breaker, or nil if closed switches reach no source.
+func (w *Walker) FindSupplyPath(isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex) []grid.SwitchIndex {
+	component := w.WalkClosed(isClosed, segment)
+	if !component.IsSupplied() {
+		return nil
+	}
+	breaker := component.Breakers[0]
+	current := w.model.Switches[breaker].Segments[grid.To]
+	if w.model.Segments[current].Source != grid.None {
+		current = w.model.Switches[breaker].Segments[grid.From]
+	}
+	path := []grid.SwitchIndex{breaker}
+	for i := len(component.Segments) - 1; i > 0; i-- {
+		if component.Segments[i] == current {
+			path = append(path, component.Parents[i])
+			current = w.model.Switches[component.Parents[i]].Across(current)
+		}
+	}
+	slices.Reverse(path)
+	return path
+}
