@@ -1,0 +1,135 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// acknowledgeHeartbeat runs until just after a heartbeat, and acknowledges it.
+func (f *fixture) acknowledgeHeartbeat(reachable uint32) {
+	f.advanceTime(f.uplink.heartbeatAt - f.now + ms)
+	f.sendDownlink(&fieldpb.Downlink{AcknowledgedReading: f.reading.Number, ReachableReplicas: reachable})
+	f.statuses = nil
+}
+
+func (f *fixture) moveSwitch(cause switchio.Cause, passage switchio.Direction) {
+	f.changeReading(func(r *switchio.Reading) {
+		r.Closed, r.Cause, r.MoveNumber = false, cause, r.Number
+		r.Terminals[toSide] = switchio.Terminal{LossNumber: r.Number, LossTime: f.now}
+		r.Passage, r.PassageNumber = passage, r.Number
+	})
+}
+
+func (f *fixture) expectReplicas(expected ...int) {
+	f.t.Helper()
+	var replicas []int
+	for _, status := range f.statuses {
+		replicas = append(replicas, status.replica)
+	}
+	if !slices.Equal(replicas, expected) {
+		f.t.Fatalf("statuses went to replicas %v, expected %v", replicas, expected)
+	}
+}
+
+func TestUrgentEventIsCopiedAndRetriedUntilAcknowledged(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.acknowledgeHeartbeat(0b011)
+	start := f.now
+	f.moveSwitch(switchio.CauseProtection, switchio.Forward)
+	f.advanceTime(100 * ms)
+	f.expectReplicas(1, 0, 1)
+	if delay := f.statuses[2].at - start; delay != 50*ms {
+		t.Errorf("third copy left after %v, expected 50ms", delay)
+	}
+	f.sendDownlink(&fieldpb.Downlink{AcknowledgedReading: f.reading.Number - 1})
+	f.advanceTime(150 * ms)
+	f.expectReplicas(1, 0, 1, 1)
+	f.sendDownlink(&fieldpb.Downlink{AcknowledgedReading: f.reading.Number})
+	f.advanceTime(time.Second)
+	if f.expectReplicas(1, 0, 1, 1); f.ReportCount() != 1 || hasFlag(f.pollStatus(), fieldpb.Flag_FLAG_EVENT) {
+		t.Errorf("report count is %d, expected 1 acknowledged event", f.ReportCount())
+	}
+}
+
+func TestSagRidesHeartbeatWhichRetriesOtherReplicas(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.acknowledgeHeartbeat(0b111)
+	f.changeReading(func(r *switchio.Reading) { r.SagCount++ })
+	f.advanceTime(1900 * ms)
+	f.expectReplicas()
+	f.advanceTime(1900 * ms)
+	if f.expectReplicas(1, 2, 0); !hasFlag(f.statuses[0].Status, fieldpb.Flag_FLAG_SAG) {
+		t.Error("the heartbeat does not report the sag")
+	}
+}
+
+func TestPassageFlags(t *testing.T) {
+	const mask = fieldpb.Flag_FLAG_FROM_IN | fieldpb.Flag_FLAG_FROM_OUT | fieldpb.Flag_FLAG_TO_IN | fieldpb.Flag_FLAG_TO_OUT
+	for name, test := range map[string]struct {
+		isClosed bool
+		play     func(*fixture)
+		expected fieldpb.Flag
+	}{
+		"reverse": {true, func(f *fixture) { f.loseVoltage(switchio.Reverse, fromSide, toSide) }, fieldpb.Flag_FLAG_FROM_IN | fieldpb.Flag_FLAG_TO_OUT},
+		"opened later": {true, func(f *fixture) {
+			tripFeeder(1, f)
+			f.changeReading(func(r *switchio.Reading) { r.Closed, r.Cause, r.MoveNumber = false, switchio.CauseGrant, r.Number })
+		}, fieldpb.Flag_FLAG_FROM_OUT | fieldpb.Flag_FLAG_TO_IN},
+		"trip with missed indicator": {true, func(f *fixture) { f.moveSwitch(switchio.CauseProtection, switchio.NoPassage) }, fieldpb.Flag_FLAG_TO_IN},
+		"false flag at own open":     {true, func(f *fixture) { f.moveSwitch(switchio.CauseCommand, switchio.Forward) }, 0},
+		"false flag while open":      {false, func(f *fixture) { f.loseVoltage(switchio.Forward, toSide) }, 0},
+		"earlier outage":             {true, func(f *fixture) { tripFeeder(1, f); f.restoreVoltage(); tripFeeder(0, f) }, 0},
+	} {
+		f := createFixture(t, 0, test.isClosed)
+		test.play(f)
+		for boot := range 2 {
+			if flags := fieldpb.Flag(f.pollStatus().Flags) & mask; flags != test.expected {
+				t.Errorf("%s, boot %d: passage flags are %b, expected %b", name, boot, flags, test.expected)
+			}
+			f.rebootController()
+		}
+	}
+}
+
+func TestEchoIsLowerBoundOfLeaderClock(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.sendRawDownlink(1, &fieldpb.Downlink{Clock: testClock, StampMs: 5000, WitnessTerm: 2})
+	f.advanceTime(time.Second)
+	f.sendRawDownlink(1, &fieldpb.Downlink{Clock: testClock, StampMs: 5100, WitnessTerm: 2, Poll: true}) // delayed by 900 ms
+	if status := f.statuses[len(f.statuses)-1]; status.EchoMs != 5998 || status.ContactMs != 898 {
+		t.Errorf("echo_ms is %d and contact_ms %d, expected 5998 and 898", status.EchoMs, status.ContactMs)
+	}
+}
+
+func TestOldTermIsIgnoredAndRecoveryPollChangesNothing(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.sendDownlink(&fieldpb.Downlink{WitnessIndex: 40, Poll: true})
+	f.rebootController()
+	f.acknowledgeHeartbeat(0b111)
+	f.sendRawDownlink(0, &fieldpb.Downlink{Clock: 5, WitnessTerm: 1, WitnessIndex: 99, Poll: true})
+	f.sendRawDownlink(2, &fieldpb.Downlink{Clock: 6, StampMs: 123, Poll: true})
+	f.expectReplicas(2)
+	if reply := f.statuses[0]; reply.Clock != 6 || reply.EchoMs != 123 || reply.WitnessTerm != 2 || reply.WitnessIndex != 40 {
+		t.Errorf("recovery reply is %+v, expected clock 6 at 123 ms and witness 2/40", reply.Status)
+	}
+	f.advanceTime(2 * time.Second)
+	if f.expectReplicas(2, 1); f.statuses[1].Clock != testClock {
+		t.Errorf("heartbeat echoes clock %d, expected the leader's", f.statuses[1].Clock)
+	}
+}
+
+func TestRepliesAreRateLimited(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.acknowledgeHeartbeat(0b111)
+	for range 1000 {
+		f.sendDownlink(&fieldpb.Downlink{Poll: true})
+		f.advanceTime(100 * time.Microsecond)
+	}
+	if limit := int(100*ms/f.pacing.ReplyGap) + 1; len(f.statuses) == 0 || len(f.statuses) > limit {
+		t.Errorf("1,000 polls in 100 ms got %d replies, expected 1 to %d", len(f.statuses), limit)
+	}
+}
