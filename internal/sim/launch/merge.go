@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -48,9 +49,7 @@ func collectParts(directories []string, hosts []HostShare) (*runParts, error) {
 			// The last line of a host that was killed may be cut short.
 			records, err := trace.ReadFile(getTracePath(directories[index], host.Name))
 			if isComplete && err == nil {
-				var resources Resources
-				err = decodeFile(resourcesPath, &resources)
-				parts.resources.addResources(&resources)
+				err = parts.readResources(resourcesPath)
 			}
 			if isComplete && err != nil {
 				return nil, fmt.Errorf("host %q: %w", host.Name, err)
@@ -62,6 +61,16 @@ func collectParts(directories []string, hosts []HostShare) (*runParts, error) {
 		}
 	}
 	return parts, nil
+}
+
+func (p *runParts) readResources(path string) error {
+	var resources Resources
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &resources)
+	}
+	p.resources.addResources(&resources)
+	return err
 }
 
 func isPresent(path string) bool {
