@@ -30,8 +30,10 @@ type Replica struct {
 
 	authority    *x509.Certificate
 	installMutex sync.Mutex
-	manifest     atomic.Pointer[Manifest]
-	identity     atomic.Pointer[tls.Certificate]
+	// unstored is set while the installed manifest is not on disk.
+	unstored bool
+	manifest atomic.Pointer[Manifest]
+	identity atomic.Pointer[tls.Certificate]
 }
 
 // LoadReplica reads and checks the replica directory at path.
@@ -98,15 +100,19 @@ func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
 	r.installMutex.Lock()
 	defer r.installMutex.Unlock()
 	installed := r.Manifest()
-	if bytes.Equal(manifest.Signature, installed.Signature) {
-		return false, nil
-	}
-	if manifest.Version <= installed.Version {
+	changed = !bytes.Equal(manifest.Signature, installed.Signature)
+	if changed && manifest.Version <= installed.Version {
 		return false, fmt.Errorf("%w: received version %d, installed version %d", ErrOldManifest, manifest.Version, installed.Version)
 	}
-	// A revocation takes effect even if the disk is full.
-	r.manifest.Store(manifest)
-	return true, WriteSecret(filepath.Join(r.Path, manifestFile), data)
+	if changed {
+		// A revocation takes effect even if the disk is full.
+		r.manifest.Store(manifest)
+	}
+	if changed || r.unstored {
+		err = WriteSecret(filepath.Join(r.Path, manifestFile), data)
+		r.unstored = err != nil
+	}
+	return changed, err
 }
 
 // InstallIdentity verifies and stores a certificate and key in PEM.

@@ -62,8 +62,11 @@ type GetCredentialsResponse struct {
 	ManifestVersion         uint64                 `protobuf:"varint,1,opt,name=manifest_version,json=manifestVersion,proto3" json:"manifest_version,omitempty"`
 	CertificateSerial       string                 `protobuf:"bytes,2,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	CertificateExpiryUnixMs int64                  `protobuf:"varint,3,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// By switch index: the newest key generation in which the controller has sent
+	// to this replica since the replica started, or 0.
+	KeyGenerations []uint32 `protobuf:"varint,4,rep,packed,name=key_generations,json=keyGenerations,proto3" json:"key_generations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCredentialsResponse) Reset() {
@@ -115,6 +118,13 @@ func (x *GetCredentialsResponse) GetCertificateExpiryUnixMs() int64 {
 		return x.CertificateExpiryUnixMs
 	}
 	return 0
+}
+
+func (x *GetCredentialsResponse) GetKeyGenerations() []uint32 {
+	if x != nil {
+		return x.KeyGenerations
+	}
+	return nil
 }
 
 type InstallManifestRequest struct {
@@ -365,11 +375,12 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16fenmark/v1/admin.proto\x12\n" +
 	"fenmark.v1\"\x17\n" +
-	"\x15GetCredentialsRequest\"\xaf\x01\n" +
+	"\x15GetCredentialsRequest\"\xd8\x01\n" +
 	"\x16GetCredentialsResponse\x12)\n" +
 	"\x10manifest_version\x18\x01 \x01(\x04R\x0fmanifestVersion\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12;\n" +
-	"\x1acertificate_expiry_unix_ms\x18\x03 \x01(\x03R\x17certificateExpiryUnixMs\"4\n" +
+	"\x1acertificate_expiry_unix_ms\x18\x03 \x01(\x03R\x17certificateExpiryUnixMs\x12'\n" +
+	"\x0fkey_generations\x18\x04 \x03(\rR\x0ekeyGenerations\"4\n" +
 	"\x16InstallManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x19\n" +
 	"\x17InstallManifestResponse\"7\n" +

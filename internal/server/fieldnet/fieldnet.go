@@ -39,6 +39,7 @@ type Socket struct {
 	connection *ipv4.PacketConn
 	gateways   []*net.UDPAddr // by substation index
 	outbound   chan fieldlink.Datagram
+	filter     *filter
 	counters   *expvar.Map
 }
 
@@ -48,6 +49,7 @@ func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 	s := &Socket{
 		Urgent: make(chan []byte, capacity), Routine: make(chan []byte, capacity), outbound: make(chan fieldlink.Datagram, capacity),
 		replica: replica, counters: counters,
+		filter: newFilter(replica.Config.Index, replica.Manifest().FieldKeys, len(replica.Model.Switches)),
 	}
 	for _, substation := range replica.Model.Substations {
 		gateway, err := net.ResolveUDPAddr("udp", replica.Config.GetGateway(substation.ID))
@@ -103,6 +105,16 @@ func (s *Socket) Send(datagram fieldlink.Datagram) {
 	}
 }
 
+// ListKeyGenerations returns, by switch index, the newest key generation in which
+// the controller has sent, or 0.
+func (s *Socket) ListKeyGenerations() []uint32 {
+	generations := make([]uint32, len(s.filter.senders))
+	for index := range generations {
+		generations[index] = s.filter.senders[index].generation.Load()
+	}
+	return generations
+}
+
 func newBatch() []ipv4.Message {
 	batch := make([]ipv4.Message, batchSize)
 	for i := range batch {
@@ -117,8 +129,7 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 		// The extra byte reveals an oversized datagram, which the kernel truncates.
 		batch[i].Buffers[0] = make([]byte, fieldlink.MaxDatagramBytes+1)
 	}
-	keys := s.replica.Manifest().FieldKeys
-	filter := newFilter(s.replica.Config.Index, keys, len(s.replica.Model.Switches))
+	var keys *fieldlink.Keyring
 	start := time.Now()
 	for ctx.Err() == nil {
 		count, err := s.connection.ReadBatch(batch, 0)
@@ -128,18 +139,18 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 		}
 		if current := s.replica.Manifest().FieldKeys; current != keys {
 			keys = current
-			filter.endpoint.SetKeys(keys)
+			s.filter.endpoint.SetKeys(keys)
 		}
 		s.counters.Add("datagrams_received", int64(count))
 		now := time.Since(start)
 		for i := range count {
-			s.enqueueDatagram(filter, now, batch[i].Buffers[0][:batch[i].N])
+			s.enqueueDatagram(now, batch[i].Buffers[0][:batch[i].N])
 		}
 	}
 }
 
-func (s *Socket) enqueueDatagram(filter *filter, now time.Duration, data []byte) {
-	urgent, dropReason := filter.classify(now, data)
+func (s *Socket) enqueueDatagram(now time.Duration, data []byte) {
+	urgent, dropReason := s.filter.classify(now, data)
 	if dropReason == "" {
 		queue := s.Routine
 		if dropReason = "routine_queue_full"; urgent {

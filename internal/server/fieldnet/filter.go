@@ -1,6 +1,8 @@
 package fieldnet
 
 import (
+	"encoding/binary"
+	"sync/atomic"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -31,6 +33,8 @@ func (b *bucket) take(now time.Duration) bool {
 type senderState struct {
 	reading, timeMS uint64
 	newer, repeated bucket
+	// generation is the newest key generation used. Other goroutines read it.
+	generation atomic.Uint32
 }
 
 // filter decides what happens to each incoming datagram. It authenticates
@@ -63,6 +67,8 @@ func (f *filter) classify(now time.Duration, data []byte) (urgent bool, dropReas
 		return false, fieldlink.NameError(fieldlink.ErrMalformed)
 	}
 	sender := &f.senders[from.Index()]
+	generation, _ := binary.Uvarint(data[1:]) // it follows the version byte
+	sender.generation.Store(max(sender.generation.Load(), uint32(generation)))
 	tokens := &sender.repeated
 	if status.Reading > sender.reading || status.Reading == sender.reading && status.TimeMs > sender.timeMS {
 		sender.reading, sender.timeMS, tokens = status.Reading, status.TimeMs, &sender.newer

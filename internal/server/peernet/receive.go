@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/input"
 )
 
 // errRefused marks a connection that this replica ends on purpose.
@@ -72,13 +73,12 @@ func (t *Transport) receiveManifest(data []byte) error {
 	changed, err := t.replica.InstallManifest(data)
 	if changed {
 		t.AnnounceManifest()
-		if err != nil {
-			t.logger.Error("manifest is in force but not stored", "error", err)
-		}
-		return nil
+	}
+	if errors.As(err, new(*input.Error)) {
+		return fmt.Errorf("%w: %w", errRefused, err)
 	}
 	if err != nil && !errors.Is(err, cluster.ErrOldManifest) {
-		return fmt.Errorf("%w: %w", errRefused, err)
+		t.logger.Error("manifest is in force but not stored", "error", err)
 	}
 	return nil
 }

@@ -63,16 +63,21 @@ func (s *sender) wake() {
 }
 
 func (s *sender) run(ctx context.Context) {
-	delay, loggedFailure := minRedialDelay, false
+	delay := minRedialDelay
+	var logged error // of the present outage
 	for ctx.Err() == nil {
 		start := time.Now()
 		err := s.dialAndSend(ctx)
 		if time.Since(start) > 2*handshakeTimeout {
-			delay, loggedFailure = minRedialDelay, false
+			delay, logged = minRedialDelay, nil
 		}
-		if !loggedFailure && ctx.Err() == nil {
+		refused := errors.Is(err, errRefused)
+		if refused {
+			s.counters.Add("peer_connections_refused", 1)
+		}
+		if ctx.Err() == nil && (logged == nil || refused && !errors.Is(logged, errRefused)) {
 			s.logger.Warn("no connection to peer", "peer", s.index, "error", err)
-			loggedFailure = true
+			logged = err
 		}
 		// Raft repeats what still matters, so old messages would only delay it.
 		for range len(s.queue) {
@@ -127,7 +132,7 @@ func (s *sender) sendFrames(ctx context.Context, connection *tls.Conn) error {
 	for {
 		if manifest := s.replica.Manifest(); manifest != sent {
 			if index, ok := manifest.FindReplica(certificate); !ok || index != s.index {
-				return fmt.Errorf("manifest version %d does not accept the peer's certificate %s", manifest.Version, cluster.FormatSerial(certificate))
+				return fmt.Errorf("%w: manifest version %d does not accept its certificate %s", errRefused, manifest.Version, cluster.FormatSerial(certificate))
 			}
 			if err := writeFrame(writer, frameManifest, manifest.Marshal()); err != nil {
 				return err

@@ -1,0 +1,125 @@
+package deploy_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os/exec"
+	"sync"
+	"testing"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// field stands in for a utility's own equipment: a gateway with no delay, and
+// switches that move at once and always see voltage. Its controllers are real.
+type field struct {
+	*deployment
+	model       *grid.Model
+	gateway     *net.UDPConn
+	controllers map[int]*exec.Cmd
+
+	mutex    sync.Mutex
+	readings []switchio.Reading
+}
+
+// startField starts a cluster and its controllers as the documentation does.
+func startField(t *testing.T) *field {
+	gateway, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	check(t, err)
+	t.Cleanup(func() { _ = gateway.Close() })
+	f := &field{deployment: startDeployment(t, gateway.LocalAddr().String()), gateway: gateway, controllers: map[int]*exec.Cmd{}}
+	f.model, err = grid.Load(f.joinPath("network.json"))
+	check(t, err)
+	for _, s := range f.model.Switches {
+		f.readings = append(f.readings, switchio.Reading{Closed: !s.NormallyOpen, Terminals: [2]switchio.Terminal{{Live: true}, {Live: true}}})
+	}
+	directory, err := cluster.Open(f.joinPath("cluster"))
+	check(t, err)
+	routes := map[fieldlink.Address]netip.AddrPort{}
+	for index, member := range directory.Manifest.Replicas {
+		routes[fieldlink.ReplicaAddress(index)] = netip.MustParseAddrPort(member.Endpoints.Field)
+	}
+	go f.forwardDatagrams(routes)
+	listener, err := net.Listen("unix", f.joinPath("io"))
+	check(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
+			go f.serveSwitch(connection)
+		}
+	}()
+	f.runBlock("deployment.md", "Run the controllers", 0)
+	f.installKeys("keys")
+	f.runBlock("deployment.md", "Run the controllers", 1)
+	return f
+}
+
+func (f *field) forwardDatagrams(routes map[fieldlink.Address]netip.AddrPort) {
+	buffer := make([]byte, fieldlink.MaxDatagramBytes)
+	for {
+		size, source, err := f.gateway.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return
+		}
+		if from, to, ok := fieldlink.ParseHeader(buffer[:size]); ok {
+			routes[from] = source
+			_, _ = f.gateway.WriteToUDPAddrPort(buffer[:size], routes[to]) // fails for a controller not yet heard
+		}
+	}
+}
+
+func (f *field) serveSwitch(connection net.Conn) {
+	defer connection.Close()
+	data := make([]byte, switchio.GetFrameSize[switchio.ControllerFrame]())
+	for {
+		if _, err := io.ReadFull(connection, data); err != nil {
+			return
+		}
+		frame, err := switchio.DecodeFrame[switchio.ControllerFrame](data)
+		if err != nil || switchio.WriteFrame(connection, f.handleFrame(frame)) != nil {
+			return
+		}
+	}
+}
+
+func (f *field) handleFrame(frame switchio.ControllerFrame) switchio.SwitchFrame {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	reading := &f.readings[frame.Switch]
+	reading.Number++
+	if !frame.Attach {
+		reading.Closed, reading.Cause, reading.MoveNumber = frame.Request.Close, frame.Request.Cause, reading.Number
+		reading.RequestID, reading.Outcome = frame.Request.ID, switchio.OutcomeDone
+	}
+	return switchio.SwitchFrame{Switch: frame.Switch, Attachment: frame.Attachment, Reading: *reading}
+}
+
+// installKeys restarts each controller that has a key file in keyDirectory.
+func (f *field) installKeys(keyDirectory string) {
+	for index := range f.model.Switches {
+		machine := fmt.Sprintf("controller-%d", index)
+		if _, status := f.tryScript(fmt.Sprintf("mkdir -p %s; mv %s/%d.key %[1]s/key", machine, keyDirectory, index)); status != 0 {
+			continue
+		}
+		if running := f.controllers[index]; running != nil {
+			killProcess(running)
+		}
+		f.controllers[index] = f.startProcess("fenmark-controller",
+			"--keys", machine+"/key", "--state", machine, "--gateway", f.gateway.LocalAddr().String(), "--switch", "io", "--replicas", "3")
+	}
+}
+
+// expectCommandIsObeyed opens a normally closed switch through the whole system.
+func (f *field) expectCommandIsObeyed(index grid.SwitchIndex) {
+	f.t.Helper()
+	id := f.model.Switches[index].ID
+	f.waitForOutput("fenmark switches open --dry-run "+id, "would be accepted")
+	f.run("fenmark switches open "+id, "committed")
+	f.waitForOutput("fenmark plans", id+" open (done)")
+	f.waitForOutput("fenmark switches --json --switch "+id+" | jq -r '.switches[0].position'", "POSITION_OPEN")
+}

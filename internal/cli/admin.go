@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+)
+
+func init() {
+	register("admin", "Manage a cluster's tokens, keys, replicas and backups.", &adminCommand{})
+}
+
+type adminCommand struct {
+	Token             tokenCommand             `cmd:"" help:"Add, list or revoke API tokens."`
+	Key               keyCommand               `cmd:"" help:"Rotate or revoke field keys."`
+	Provision         provisionCommand         `cmd:"" help:"Write controllers' key files."`
+	RotateCertificate rotateCertificateCommand `cmd:"" help:"Give a running replica a new TLS key, and revoke its old one."`
+	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
+	Sync              syncCommand              `cmd:"" help:"Send the manifest to the replicas again."`
+	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`
+	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`
+}
+
+// clusterFlag is common to the commands that need the certificate authority.
+type clusterFlag struct {
+	Dir string `required:"" env:"FENMARK_CLUSTER" placeholder:"DIR" help:"The cluster directory, from init."`
+}
+
+// adminSession is a locked cluster directory and a client with its
+// administrator token. The client refuses revoked replicas, since the manifest
+// holds the field keys.
+type adminSession struct {
+	*cluster.Directory
+	api     *client.Client
+	console *Console
+}
+
+func (f *clusterFlag) useSession(console *Console, use func(*adminSession) error) error {
+	directory, unlock, err := cluster.OpenLocked(f.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	profile, err := client.LoadProfile(directory.ProfilePath(cluster.AdminName))
+	if err != nil {
+		return usageError("%w", err)
+	}
+	profile.CheckCertificate = directory.CheckCertificate
+	api, err := client.New(profile)
+	if err != nil {
+		return usageError("%s: %w", directory.ProfilePath(cluster.AdminName), err)
+	}
+	defer api.Close()
+	return use(&adminSession{directory, api, console})
+}
+
+// publishManifest saves the changed manifest and sends it to the replicas.
+func (s *adminSession) publishManifest(ctx context.Context) error {
+	if err := s.Save(); err != nil {
+		return err
+	}
+	return s.sendManifest(ctx)
+}
+
+// sendManifest succeeds if a majority stores the manifest. Every later majority
+// then includes a replica that passes it on.
+func (s *adminSession) sendManifest(ctx context.Context) error {
+	request := &fenmarkv1.InstallManifestRequest{Manifest: s.Manifest.Marshal()}
+	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
+		return replica.InstallManifest(ctx, request)
+	})
+	var failures []error
+	for index, result := range results {
+		if result.err != nil {
+			failures = append(failures, fmt.Errorf("replica %d: %w", index, result.err))
+		}
+	}
+	summary := fmt.Sprintf("manifest version %d is installed on %d of %d replicas", s.Manifest.Version, len(results)-len(failures), len(results))
+	if 2*len(failures) >= len(results) {
+		return fmt.Errorf("%s; run `fenmark admin sync` when a majority is up\n%w", summary, errors.Join(failures...))
+	}
+	for _, failure := range failures {
+		fmt.Fprintf(s.console.Err, "%v (it gets the manifest when it reaches a peer)\n", failure)
+	}
+	_, err := fmt.Fprintln(s.console.Out, summary)
+	return err
+}
+
+type syncCommand struct{ clusterFlag }
+
+func (c *syncCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error { return session.sendManifest(ctx) })
+}

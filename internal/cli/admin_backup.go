@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+type backupCommand struct {
+	remoteFlags
+	outputFileFlag
+}
+
+func (c *backupCommand) Run(ctx context.Context, console *Console) error {
+	return c.useClient(ctx, func(ctx context.Context, api *client.Client) error {
+		// A linearizable read finds the leader, and a version that the backup must reach.
+		tags, err := api.ListTags(ctx, &fenmarkv1.ListTagsRequest{})
+		if err != nil {
+			return err
+		}
+		data, err := downloadBackup(ctx, api.Replica(api.LastReplica()))
+		if err != nil {
+			return err
+		}
+		backup, err := cluster.ParseBackup(c.Output, data)
+		if err != nil {
+			return err
+		}
+		if backup.Index < tags.Version {
+			return errors.New("the replica lost state during the backup; try again")
+		}
+		if err := cluster.WriteSecret(c.Output, data); err != nil {
+			return usageError("--output: %w", err)
+		}
+		if c.JSON {
+			return console.printJSON(backup)
+		}
+		_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, %d bytes\n", c.Output, backup.Index, len(data))
+		return err
+	})
+}
+
+func downloadBackup(ctx context.Context, replica *client.Replica) (data []byte, err error) {
+	stream, err := replica.Backup(ctx, &fenmarkv1.BackupRequest{})
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		data = append(data, stream.Msg().Chunk...)
+	}
+	return data, stream.Err()
+}
+
+type restoreCommand struct {
+	clusterFlag
+	File string `arg:"" help:"The backup."`
+}
+
+func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
+	data, err := input.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	backup, err := cluster.ParseBackup(c.File, data)
+	if err != nil {
+		return err
+	}
+	if backup.Data, err = supervisor.PrepareRestore(backup.Data); err != nil {
+		return input.Errorf(c.File, "%v", err)
+	}
+	return c.useSession(console, func(session *adminSession) error {
+		for index, result := range getStatuses(ctx, session.api) {
+			if result.err == nil {
+				return usageError("replica %d still runs: stop every replica before a restore", index)
+			}
+		}
+		if err := session.Restore(backup); err != nil {
+			return err
+		}
+		for index := range session.Manifest.Replicas {
+			printReplicaDirectory(console, session.Directory, index)
+		}
+		_, err := fmt.Fprintf(console.Out, "Closing is stopped. Tags placed after %s are LOST: place them again, then run `fenmark closing resume`.\n",
+			backup.Created.Local().Format(time.DateTime))
+		return err
+	})
+}

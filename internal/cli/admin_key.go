@@ -1,0 +1,203 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/controller/host"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// maxListedSwitches bounds the ids in one message.
+const maxListedSwitches = 20
+
+type keyFileFlag struct {
+	Output string `short:"o" required:"" placeholder:"DIR" help:"Directory for the key files."`
+}
+
+func (f *keyFileFlag) writeKeyFiles(console *Console, keys *fieldlink.Keyring, model *grid.Model, switches []grid.SwitchIndex) error {
+	for _, index := range switches {
+		key := keys.ControllerKey(fieldlink.ControllerAddress(int(index)))
+		content, err := host.FormatKeyFile([]host.Identity{{Switch: int(index), Key: key}})
+		if err != nil {
+			return err
+		}
+		path, id := filepath.Join(f.Output, fmt.Sprintf("%d.key", index)), model.Switches[index].ID
+		if err := cluster.WriteSecret(path, append(fmt.Appendf(nil, "# switch %q\n", id), content...)); err != nil {
+			return usageError("--output: %w", err)
+		}
+		printRow(console.Out, path, id)
+	}
+	return nil
+}
+
+// findControllers resolves switch ids. With none, it returns every switch that has a controller.
+func findControllers(model *grid.Model, ids ...string) (switches []grid.SwitchIndex, err error) {
+	for _, id := range ids {
+		index, ok := model.SwitchByID[id]
+		if !ok || !model.Switches[index].Remote {
+			return nil, usageError("the network has no remote-controlled switch %q", id)
+		}
+		switches = append(switches, index)
+	}
+	for index := range model.Switches {
+		if len(ids) == 0 && model.Switches[index].Remote {
+			switches = append(switches, grid.SwitchIndex(index))
+		}
+	}
+	return switches, nil
+}
+
+type provisionCommand struct {
+	clusterFlag
+	keyFileFlag
+	Switches []string `arg:"" optional:"" help:"Switch ids. Default: all."`
+}
+
+func (c *provisionCommand) Run(_ context.Context, console *Console) error {
+	directory, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	model, err := grid.Load(directory.NetworkPath())
+	if err != nil {
+		return err
+	}
+	switches, err := findControllers(model, c.Switches...)
+	if err != nil {
+		return err
+	}
+	return c.writeKeyFiles(console, directory.Keyring(), model, switches)
+}
+
+type keyCommand struct {
+	Add    addKeyCommand    `cmd:"" help:"Add a generation of field keys, which starts a rotation."`
+	List   listKeysCommand  `cmd:"" help:"Count the controllers on each generation."`
+	Retire retireKeyCommand `cmd:"" help:"Revoke all generations but the newest, which ends a rotation."`
+	Revoke revokeKeyCommand `cmd:"" help:"Revoke one controller's keys, and write new ones for its replacement and neighbours."`
+}
+
+type addKeyCommand struct{ clusterFlag }
+
+func (c *addKeyCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		fmt.Fprintln(console.Out, "added generation", session.AddFieldGeneration())
+		return session.publishManifest(ctx)
+	})
+}
+
+// groupByGeneration returns switch ids by the newest key generation in which any
+// replica has heard their controllers. Generation 0 holds those not heard.
+func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]string, error) {
+	model, err := grid.Load(s.NetworkPath())
+	if err != nil {
+		return nil, err
+	}
+	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetCredentialsResponse, error) {
+		return replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
+	})
+	newest := map[int]uint32{}
+	for replica, result := range results {
+		if result.err != nil {
+			fmt.Fprintf(s.console.Err, "replica %d: %v\n", replica, result.err)
+		}
+		for index, generation := range result.response.GetKeyGenerations() {
+			newest[index] = max(newest[index], generation)
+		}
+	}
+	groups := map[uint32][]string{}
+	for index := range model.Switches {
+		if model.Switches[index].Remote {
+			groups[newest[index]] = append(groups[newest[index]], model.Switches[index].ID)
+		}
+	}
+	return groups, nil
+}
+
+type listKeysCommand struct{ clusterFlag }
+
+func (c *listKeysCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		groups, err := session.groupByGeneration(ctx)
+		if err != nil {
+			return err
+		}
+		return printTable(console, func(table io.Writer) {
+			printRow(table, "GENERATION", "CONTROLLERS")
+			for _, generation := range session.Keyring().ListGenerations() {
+				printRow(table, generation, len(groups[generation]))
+				delete(groups, generation)
+			}
+			printRow(table, "none", len(slices.Concat(slices.Collect(maps.Values(groups))...)))
+		})
+	})
+}
+
+type retireKeyCommand struct {
+	clusterFlag
+	Force bool `help:"Retire even if that cuts controllers off."`
+}
+
+func (c *retireKeyCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		groups, err := session.groupByGeneration(ctx)
+		if err != nil {
+			return err
+		}
+		generations := session.Keyring().ListGenerations()
+		older, newest := generations[:len(generations)-1], generations[len(generations)-1]
+		if len(older) == 0 {
+			return usageError("generation %d is the only one: start a rotation with `fenmark admin key add`", newest)
+		}
+		delete(groups, newest)
+		if outdated := slices.Concat(slices.Collect(maps.Values(groups))...); len(outdated) > 0 && !c.Force {
+			slices.Sort(outdated)
+			return fmt.Errorf("%d controllers have not been heard with generation %d, among them %q: install their key files, or use --force",
+				len(outdated), newest, outdated[:min(len(outdated), maxListedSwitches)])
+		}
+		for _, generation := range older {
+			if err := session.Keyring().RetireGeneration(generation); err != nil {
+				return err
+			}
+		}
+		return session.publishManifest(ctx)
+	})
+}
+
+type revokeKeyCommand struct {
+	clusterFlag
+	keyFileFlag
+	Switch string `arg:"" help:"The id of the controller's switch."`
+}
+
+func (c *revokeKeyCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		model, err := grid.Load(session.NetworkPath())
+		if err != nil {
+			return err
+		}
+		found, err := findControllers(model, c.Switch)
+		if err != nil {
+			return err
+		}
+		session.Keyring().RevokeController(fieldlink.ControllerAddress(int(found[0])))
+		session.AddFieldGeneration()
+		if err := session.Save(); err != nil {
+			return err
+		}
+		segments := model.Switches[found[0]].Segments
+		affected := slices.Concat(model.Segments[segments[grid.From]].Switches, model.Segments[segments[grid.To]].Switches)
+		slices.Sort(affected)
+		affected = slices.DeleteFunc(slices.Compact(affected), func(index grid.SwitchIndex) bool { return !model.Switches[index].Remote })
+		return errors.Join(session.sendManifest(ctx), c.writeKeyFiles(console, session.Keyring(), model, affected))
+	})
+}

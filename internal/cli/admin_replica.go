@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+)
+
+type rotateCertificateCommand struct {
+	clusterFlag
+	Replica int `arg:"" help:"The replica's index."`
+}
+
+// Run has the manifest accept both certificates, installs the new one, and then
+// drops the old one. After an interruption, running it again is safe.
+func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		identity, err := session.AddCertificate(c.Replica)
+		if err != nil {
+			return err
+		}
+		if err := session.publishManifest(ctx); err != nil {
+			return err
+		}
+		installContext, cancel := context.WithTimeout(ctx, replicaTimeout)
+		defer cancel()
+		_, err = session.api.Replica(c.Replica).InstallCertificate(installContext, &fenmarkv1.InstallCertificateRequest{Identity: identity})
+		if err != nil {
+			return fmt.Errorf("the old certificate of replica %d stays valid: %w", c.Replica, err)
+		}
+		member := &session.Manifest.Replicas[c.Replica]
+		member.Certificates = member.Certificates[len(member.Certificates)-1:]
+		fmt.Fprintf(console.Out, "replica %d has certificate %s\n", c.Replica, member.Certificates[0])
+		return session.publishManifest(ctx)
+	})
+}
+
+type replaceReplicaCommand struct {
+	clusterFlag
+	Replica int    `arg:"" help:"The replica's index. Stop it first if it still runs."`
+	Address string `placeholder:"HOST:PORT" help:"The replacement's API address, as for init. Default: unchanged."`
+}
+
+func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err error) {
+	var endpoints cluster.Endpoints
+	if c.Address != "" {
+		if endpoints, err = parseEndpoints("--address", c.Address); err != nil {
+			return err
+		}
+	}
+	return c.useSession(console, func(session *adminSession) error {
+		if err := session.ReplaceReplica(c.Replica, endpoints); err != nil {
+			return err
+		}
+		printReplicaDirectory(console, session.Directory, c.Replica)
+		return session.sendManifest(ctx)
+	})
+}

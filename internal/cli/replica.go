@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/diskstore"
+	"fenmark.example/fenmark/internal/server"
+)
+
+func init() { register("replica", "Run one supervisor replica.", &replicaCommand{}) }
+
+type replicaCommand struct {
+	Dir              string     `required:"" placeholder:"DIR" help:"The replica directory, from init."`
+	Check            bool       `help:"Check the directory's files and exit."`
+	LogLevel         slog.Level `default:"info" help:"debug, info, warn or error. Logs are JSON lines on standard error."`
+	SimulateDiskFull bool       `hidden:"" help:"Fail writes while DIR/disk-full exists."`
+}
+
+func (c *replicaCommand) Run(ctx context.Context, console *Console) (err error) {
+	directory, err := cluster.LoadReplica(c.Dir)
+	if err != nil {
+		return err
+	}
+	if c.Check {
+		_, err := fmt.Fprintf(console.Out, "%s is valid: replica %d of %d, manifest version %d\n",
+			c.Dir, directory.Config.Index, len(directory.Manifest().Replicas), directory.Manifest().Version)
+		return err
+	}
+	logger := slog.New(slog.NewJSONHandler(console.Err, &slog.HandlerOptions{Level: c.LogLevel})).With("replica", directory.Config.Index)
+	disk, err := diskstore.Open(directory.DataDirectory(), logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	var store replication.Store = disk
+	if c.SimulateDiskFull {
+		store = fillableStore{store, filepath.Join(c.Dir, "disk-full")}
+	}
+	replica, err := server.New(directory, store, logger)
+	if err != nil {
+		return err
+	}
+	return replica.Run(ctx)
+}
+
+// fillableStore is full while a file exists at markerPath.
+type fillableStore struct {
+	replication.Store
+	markerPath string
+}
+
+func (s fillableStore) Save(update replication.Update) error {
+	if _, err := os.Stat(s.markerPath); err == nil {
+		return replication.ErrFull
+	}
+	return s.Store.Save(update)
+}

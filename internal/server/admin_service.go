@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/replication"
+)
+
+const backupChunkBytes = 1 << 20
+
+// adminService implements fenmarkv1connect.AdminServiceHandler.
+type adminService struct{ *Server }
+
+func (s *Server) mountAdminService() {
+	path, handler := fenmarkv1connect.NewAdminServiceHandler(adminService{s}, HandlerOptions)
+	s.Mount(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
+}
+
+func (s adminService) GetCredentials(context.Context, *fenmarkv1.GetCredentialsRequest) (*fenmarkv1.GetCredentialsResponse, error) {
+	certificate := s.directory.Identity().Leaf
+	return &fenmarkv1.GetCredentialsResponse{
+		ManifestVersion:         s.directory.Manifest().Version,
+		CertificateSerial:       cluster.FormatSerial(certificate),
+		CertificateExpiryUnixMs: certificate.NotAfter.UnixMilli(),
+		KeyGenerations:          s.field.ListKeyGenerations(),
+	}, nil
+}
+
+func (s adminService) InstallManifest(ctx context.Context, request *fenmarkv1.InstallManifestRequest) (*fenmarkv1.InstallManifestResponse, error) {
+	changed, err := s.directory.InstallManifest(request.Manifest)
+	if changed {
+		s.peers.AnnounceManifest()
+	}
+	return &fenmarkv1.InstallManifestResponse{}, s.finishCall(ctx, "InstallManifest", err)
+}
+
+func (s adminService) InstallCertificate(ctx context.Context, request *fenmarkv1.InstallCertificateRequest) (*fenmarkv1.InstallCertificateResponse, error) {
+	return &fenmarkv1.InstallCertificateResponse{}, s.finishCall(ctx, "InstallCertificate", s.directory.InstallIdentity(request.Identity))
+}
+
+func (s adminService) Backup(ctx context.Context, _ *fenmarkv1.BackupRequest, stream *connect.ServerStream[fenmarkv1.BackupResponse]) error {
+	var snapshot replication.Snapshot
+	var isFresh bool
+	if err := s.Inspect(ctx, func(now time.Duration, core *replica.Replica) { snapshot, isFresh = core.Backup(now) }); err != nil {
+		return err
+	}
+	if !isFresh {
+		return convertRefusal(&fenmarkv1.Refusal{Code: fenmarkv1.Refusal_CODE_STALE, Leader: -1, Reason: "the replica cannot prove that its state is current"})
+	}
+	for chunk := range slices.Chunk(cluster.EncodeBackup(snapshot, s.directory.Model, time.Now()), backupChunkBytes) {
+		if err := stream.Send(&fenmarkv1.BackupResponse{Chunk: chunk}); err != nil {
+			return err
+		}
+	}
+	return s.finishCall(ctx, "Backup", nil)
+}
+
+// finishCall logs who made a call, and gives err its Connect code.
+func (s adminService) finishCall(ctx context.Context, method string, err error) error {
+	s.logger.Info("administration", "method", method, "caller", GetCaller(ctx).Name, "error", err)
+	switch {
+	case errors.As(err, new(*input.Error)):
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, cluster.ErrOldManifest):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return err
+}

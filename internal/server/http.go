@@ -1,0 +1,122 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/net/netutil"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replica"
+)
+
+const (
+	maxConnections = 4096
+	maxHeaderBytes = 16 << 10
+	// maxRequestBytes fits a manifest, or a query that names 120,000 switches.
+	maxRequestBytes = 4 << 20
+	// Responses below compressMinBytes are not worth the time to compress.
+	compressMinBytes = 64 << 10
+	headerTimeout    = 5 * time.Second
+	idleTimeout      = 2 * time.Minute
+)
+
+func (s *Server) serveAPI(ctx context.Context) error {
+	server := &http.Server{
+		Handler: s.mux,
+		TLSConfig: &tls.Config{
+			MinVersion:     tls.VersionTLS13,
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.directory.Identity(), nil },
+		},
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	if err := server.ServeTLS(netutil.LimitListener(s.apiListener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// callerKey is the context key of the authenticated replica.Caller.
+type callerKey struct{}
+
+// GetCaller returns the caller of a handler that was mounted with a role.
+func GetCaller(ctx context.Context) replica.Caller {
+	caller, _ := ctx.Value(callerKey{}).(replica.Caller)
+	return caller
+}
+
+// Mount serves handler at an http.ServeMux pattern on the API address, to callers
+// whose token has at least role. With ROLE_UNSPECIFIED it needs no token.
+func (s *Server) Mount(pattern string, role fenmarkv1.Role, handler http.Handler) {
+	if role == fenmarkv1.Role_ROLE_UNSPECIFIED {
+		s.mux.Handle(pattern, handler)
+		return
+	}
+	errorWriter := connect.NewErrorWriter()
+	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+		caller, err := s.authenticate(request, role)
+		if err != nil {
+			s.counters.Add("requests_unauthorized", 1)
+			_ = errorWriter.Write(writer, request, err)
+			return
+		}
+		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+	})
+}
+
+func (s *Server) authenticate(request *http.Request, role fenmarkv1.Role) (replica.Caller, error) {
+	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return replica.Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New(`the request has no "Authorization: Bearer TOKEN" header`))
+	}
+	token, ok := s.directory.Manifest().FindToken(strings.TrimSpace(secret))
+	if !ok {
+		return replica.Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New("the token is unknown or revoked"))
+	}
+	caller := replica.Caller{Name: token.Name, Role: cluster.Roles[token.Role]}
+	if caller.Role < role {
+		return caller, convertRefusal(&fenmarkv1.Refusal{
+			Code: fenmarkv1.Refusal_CODE_FORBIDDEN, Leader: -1,
+			Reason: fmt.Sprintf("caller %q has %s, and the request needs %s", caller.Name, caller.Role, role),
+		})
+	}
+	return caller, nil
+}
+
+// HandlerOptions are the limits and codecs of every Connect handler.
+var HandlerOptions = connect.WithHandlerOptions(
+	connect.WithReadMaxBytes(maxRequestBytes),
+	connect.WithCompressMinBytes(compressMinBytes),
+	connect.WithCodec(strictJSON("json")),
+	connect.WithCodec(strictJSON("json; charset=utf-8")),
+)
+
+// strictJSON replaces Connect's JSON codec of that name, which ignores unknown
+// fields: a misspelled dry_run would make a real write.
+type strictJSON string
+
+func (c strictJSON) Name() string { return string(c) }
+
+func (strictJSON) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (strictJSON) Unmarshal(data []byte, message any) error {
+	return protojson.Unmarshal(data, message.(proto.Message))
+}

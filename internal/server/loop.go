@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"reflect"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/server/peernet"
+)
+
+const (
+	// Each turn of the loop takes at most this much from each queue, so that no
+	// queue starves another and timers stay on time.
+	peerBatchSize     = 1024
+	datagramBatchSize = 512
+	writeBatchSize    = 64
+	readBatchSize     = 8
+
+	// routineInterval is the longest time for which heartbeats are held. Batching them
+	// saves a Flush, and a relay message to each peer, for every heartbeat.
+	routineInterval = 5 * time.Millisecond
+	// maxIdleTime bounds the delay until the core learns of new field keys.
+	maxIdleTime = 100 * time.Millisecond
+)
+
+// runLoop is the event loop. manifest is the one whose keys the core holds.
+func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var routineDue time.Duration // 0 while no heartbeat is held
+	for {
+		routine := s.field.Routine
+		if routineDue > 0 {
+			routine = nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case message := <-s.peers.Inbound:
+			s.handlePeerMessage(message)
+		case data := <-s.field.Urgent:
+			s.handleDatagram(data)
+		case work := <-s.writes:
+			s.runTask(work)
+		case work := <-s.reads:
+			s.runTask(work)
+		case data := <-routine:
+			s.handleDatagram(data)
+			routineDue = s.readClock() + routineInterval
+		}
+		turnStart := s.readClock()
+		manifest = s.applyManifest(manifest)
+		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
+		drainQueue(s.field.Urgent, datagramBatchSize, s.handleDatagram)
+		drainQueue(s.writes, writeBatchSize, s.runTask)
+		if routineDue > 0 && turnStart >= routineDue {
+			switch drainQueue(s.field.Routine, datagramBatchSize, s.handleDatagram) {
+			case 0:
+				routineDue = 0
+			case datagramBatchSize: // more are waiting, so the next turn is due at once
+			default:
+				routineDue = turnStart + routineInterval
+			}
+		}
+		drainQueue(s.reads, readBatchSize, s.runTask)
+		if err := s.flush(); err != nil {
+			return err
+		}
+		now := s.readClock()
+		s.metrics.turnSeconds.Observe((now - turnStart).Seconds())
+		deadline := min(s.core.NextDeadline(), now+maxIdleTime)
+		if routineDue > 0 {
+			deadline = min(deadline, routineDue)
+		}
+		timer.Reset(deadline - now)
+	}
+}
+
+func drainQueue[T any](queue chan T, limit int, handle func(T)) int {
+	count := min(len(queue), limit)
+	for range count {
+		handle(<-queue)
+	}
+	return count
+}
+
+// The clock is read for each input, since the core may take a time as proof
+// that the input had arrived by then.
+
+func (s *Server) handlePeerMessage(message peernet.Message) {
+	s.core.HandlePeer(s.readClock(), message.From, message.Data)
+}
+
+func (s *Server) handleDatagram(data []byte) { s.core.HandleDatagram(s.readClock(), data) }
+
+func (s *Server) runTask(work task) {
+	if work.ctx.Err() == nil {
+		work.run(s.readClock())
+	}
+}
+
+// applyManifest gives the core any new field keys, and returns the installed manifest.
+func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
+	installed := s.directory.Manifest()
+	if installed != applied {
+		s.logger.Info("manifest installed", "version", installed.Version)
+		if !reflect.DeepEqual(installed.FieldKeys, applied.FieldKeys) {
+			s.core.SetKeys(installed.FieldKeys)
+		}
+	}
+	return installed
+}
+
+func (s *Server) flush() error {
+	output, err := s.core.Flush(s.readClock(), time.Now())
+	if err != nil {
+		return err
+	}
+	for _, message := range output.Messages {
+		s.peers.Send(message.To, message.Data)
+	}
+	for _, datagram := range output.Datagrams {
+		s.field.Send(datagram)
+	}
+	for _, response := range output.Responses {
+		s.pending.complete(response)
+	}
+	return nil
+}

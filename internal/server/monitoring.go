@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"expvar"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replica"
+)
+
+// statusTimeout is how long a health check or a scrape waits for the event loop.
+const statusTimeout = 2 * time.Second
+
+func (s *Server) mountMonitoring() {
+	s.Mount("GET /healthz", fenmarkv1.Role_ROLE_UNSPECIFIED, s.buildHealthCheck(false))
+	s.Mount("GET /readyz", fenmarkv1.Role_ROLE_UNSPECIFIED, s.buildHealthCheck(true))
+	s.Mount("GET /metrics", fenmarkv1.Role_ROLE_VIEWER, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
+	s.Mount("GET /debug/pprof/", fenmarkv1.Role_ROLE_ADMINISTRATOR, http.HandlerFunc(pprof.Index))
+	s.Mount("GET /debug/pprof/profile", fenmarkv1.Role_ROLE_ADMINISTRATOR, http.HandlerFunc(pprof.Profile))
+}
+
+func (s *Server) getStatus(ctx context.Context) (*fenmarkv1.GetStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	response, err := s.Call(ctx, replica.Caller{Name: "monitoring", Role: fenmarkv1.Role_ROLE_VIEWER}, &fenmarkv1.GetStatusRequest{})
+	if err != nil {
+		return nil, fmt.Errorf("the event loop does not answer: %w", err)
+	}
+	return response.(*fenmarkv1.GetStatusResponse), nil
+}
+
+func (s *Server) buildHealthCheck(needsServing bool) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		status, err := s.getStatus(request.Context())
+		switch {
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		case needsServing && !status.Serving:
+			http.Error(writer, "the replica cannot prove that its view is fresh", http.StatusServiceUnavailable)
+		default:
+			fmt.Fprintln(writer, "ok")
+		}
+	}
+}
+
+// addRuntimeCounters adds the transports' counters to the core's.
+func (s *Server) addRuntimeCounters(status *fenmarkv1.GetStatusResponse) {
+	if status.Counters == nil {
+		status.Counters = map[string]uint64{}
+	}
+	s.counters.Do(func(counter expvar.KeyValue) {
+		status.Counters[counter.Key] += uint64(counter.Value.(*expvar.Int).Value())
+	})
+}
+
+// metrics is a prometheus.Collector of the replica's status.
+type metrics struct {
+	server         *Server
+	registry       *prometheus.Registry
+	turnSeconds    prometheus.Histogram
+	requestSeconds *prometheus.HistogramVec
+}
+
+func newMetrics(s *Server) *metrics {
+	buckets := prometheus.ExponentialBuckets(0.0001, 4, 9)
+	m := &metrics{
+		server:   s,
+		registry: prometheus.NewRegistry(),
+		turnSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "fenmark_loop_turn_seconds", Help: "Time to handle one batch of inputs, disk writes included.", Buckets: buckets,
+		}),
+		requestSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "fenmark_request_seconds", Help: "Time to answer an API request.", Buckets: buckets,
+		}, []string{"method", "outcome"}),
+	}
+	m.registry.MustRegister(m, m.turnSeconds, m.requestSeconds,
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return m
+}
+
+// Describe sends nothing, which makes the collector unchecked.
+func (*metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *metrics) Collect(output chan<- prometheus.Metric) {
+	s := m.server
+	status, err := s.getStatus(context.Background())
+	if err != nil {
+		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	for _, gauge := range []struct {
+		name, help string
+		value      float64
+	}{
+		{"leader", "1 if this replica leads.", convertBool(status.Leader == status.Replica)},
+		{"serving", "1 if this replica has proved its view and answers queries.", convertBool(status.Serving)},
+		{"recovering", "1 if this replica has not rejoined since its start.", convertBool(status.Recovering)},
+		{"closing_stopped", "1 if automatic closing is stopped.", convertBool(status.ClosingStopped)},
+		{"term", "The Raft term.", float64(status.Term)},
+		{"version", "The index of the last applied log entry.", float64(status.Version)},
+		{"replicas", "Replicas in the cluster.", float64(status.ReplicaCount)},
+		{"replicas_reachable", "Replicas heard in the last second, this one included.", float64(len(status.ReachableReplicas))},
+		{"controllers", "Controllers in the network.", float64(status.ControllerCount)},
+		{"controllers_heard", "Controllers heard.", float64(status.ControllersHeard)},
+		{"controllers_granted", "Controllers that hold their current grant.", float64(status.ControllersGranted)},
+		{"manifest_version", "The version of the installed manifest.", float64(s.directory.Manifest().Version)},
+		{"certificate_expiry_timestamp_seconds", "When the TLS certificate expires.", float64(s.directory.Identity().Leaf.NotAfter.Unix())},
+	} {
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("fenmark_"+gauge.name, gauge.help, nil, nil), prometheus.GaugeValue, gauge.value)
+	}
+	queueLength := prometheus.NewDesc("fenmark_queue_length", "Inputs that wait for the event loop.", []string{"queue"}, nil)
+	for name, length := range map[string]int{
+		"peer": len(s.peers.Inbound), "urgent": len(s.field.Urgent), "routine": len(s.field.Routine), "writes": len(s.writes), "reads": len(s.reads),
+	} {
+		output <- prometheus.MustNewConstMetric(queueLength, prometheus.GaugeValue, float64(length), name)
+	}
+	events := prometheus.NewDesc("fenmark_events_total", "Events since the replica started.", []string{"event"}, nil)
+	for name, count := range status.Counters {
+		output <- prometheus.MustNewConstMetric(events, prometheus.CounterValue, float64(count), name)
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,123 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replica"
+)
+
+const (
+	taskCapacity = 1024
+	// requestTimeout applies when the caller sets no shorter one.
+	requestTimeout = 10 * time.Second
+)
+
+// task is work for the event loop. It is skipped if ctx ends first.
+type task struct {
+	ctx context.Context
+	run func(now time.Duration)
+}
+
+// writeRequest is implemented by the requests of all writes.
+type writeRequest interface {
+	GetOptions() *fenmarkv1.WriteOptions
+}
+
+// pendingRequests matches the core's responses to the waiting API calls.
+type pendingRequests struct {
+	lastID  atomic.Uint64
+	waiters sync.Map // request id to chan replica.Response
+}
+
+func (p *pendingRequests) complete(response replica.Response) {
+	if waiter, ok := p.waiters.LoadAndDelete(response.ID); ok {
+		waiter.(chan replica.Response) <- response
+	}
+}
+
+func (s *Server) enqueueTask(queue chan task, work task) error {
+	select {
+	case queue <- work:
+		return nil
+	default:
+		s.counters.Add("requests_dropped_queue_full", 1)
+		return connect.NewError(connect.CodeUnavailable, errors.New("the replica's request queue is full"))
+	}
+}
+
+// Inspect runs read on the event loop and waits for it. read must be brief, and
+// must not retain the core. After an error, read may still be running.
+func (s *Server) Inspect(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error {
+	done := make(chan struct{})
+	err := s.enqueueTask(s.reads, task{ctx, func(now time.Duration) {
+		read(now, s.core)
+		close(done)
+	}})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Call passes a SupervisorService request to the core and waits for its
+// response. A refusal is a *connect.Error with the Refusal as its detail.
+func (s *Server) Call(ctx context.Context, caller replica.Caller, request proto.Message) (proto.Message, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	id, waiter := s.pending.lastID.Add(1), make(chan replica.Response, 1)
+	s.pending.waiters.Store(id, waiter)
+	defer s.pending.waiters.Delete(id)
+	queue := s.reads
+	if _, isWrite := request.(writeRequest); isWrite {
+		queue = s.writes
+	}
+	if err := s.enqueueTask(queue, task{ctx, func(now time.Duration) { s.core.HandleRequest(now, id, caller, request) }}); err != nil {
+		return nil, err
+	}
+	select {
+	case response := <-waiter:
+		if response.Refusal != nil {
+			return nil, convertRefusal(response.Refusal)
+		}
+		if status, ok := response.Message.(*fenmarkv1.GetStatusResponse); ok {
+			s.addRuntimeCounters(status)
+		}
+		return response.Message, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+var refusalCodes = map[fenmarkv1.Refusal_Code]connect.Code{
+	fenmarkv1.Refusal_CODE_UNSPECIFIED:     connect.CodeInternal,
+	fenmarkv1.Refusal_CODE_NOT_LEADER:      connect.CodeUnavailable,
+	fenmarkv1.Refusal_CODE_STALE:           connect.CodeUnavailable,
+	fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN: connect.CodeUnavailable,
+	fenmarkv1.Refusal_CODE_INVALID:         connect.CodeInvalidArgument,
+	fenmarkv1.Refusal_CODE_NOT_FOUND:       connect.CodeNotFound,
+	fenmarkv1.Refusal_CODE_FORBIDDEN:       connect.CodePermissionDenied,
+	fenmarkv1.Refusal_CODE_UNSAFE:          connect.CodeFailedPrecondition,
+}
+
+func convertRefusal(refusal *fenmarkv1.Refusal) error {
+	detail, err := connect.NewErrorDetail(refusal)
+	if err != nil {
+		return err
+	}
+	refused := connect.NewError(refusalCodes[refusal.Code], errors.New(refusal.Reason))
+	refused.AddDetail(detail)
+	return refused
+}

@@ -1,0 +1,124 @@
+// Package server runs one supervisor replica on real sockets, disks and clocks.
+//
+// One goroutine, the event loop, owns the replica.Replica. Other goroutines
+// reach it only through bounded queues, and it waits for nothing but its disk.
+package server
+
+import (
+	"context"
+	"errors"
+	"expvar"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/server/fieldnet"
+	"fenmark.example/fenmark/internal/server/peernet"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+// Server is one replica's runtime.
+type Server struct {
+	directory *cluster.Replica
+	logger    *slog.Logger
+	start     time.Time
+	counters  expvar.Map
+	metrics   *metrics
+
+	core  *replica.Replica
+	peers *peernet.Transport
+	field *fieldnet.Socket
+
+	apiListener net.Listener
+	mux         *http.ServeMux
+	// writes and reads hold the work that API calls queue for the event loop.
+	writes, reads chan task
+	pending       pendingRequests
+}
+
+// New loads the replica from store and binds its three addresses. The caller
+// must call Run, and close store afterwards.
+func New(directory *cluster.Replica, store replication.Store, logger *slog.Logger) (*Server, error) {
+	s := &Server{
+		directory: directory, logger: logger, start: time.Now(), mux: http.NewServeMux(),
+		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity),
+	}
+	s.metrics = newMetrics(s)
+	var err error
+	s.core, err = replica.New(replica.Config{
+		Index:    directory.Config.Index,
+		Count:    len(directory.Manifest().Replicas),
+		Model:    directory.Model,
+		Keys:     directory.Manifest().FieldKeys,
+		Store:    store,
+		Seed:     rand.Uint64(),
+		Settings: convertSettings(directory.Config.Settings),
+		Logger:   logger,
+	}, s.readClock())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", directory.DataDirectory(), err)
+	}
+	if err := s.listen(); err != nil {
+		return nil, err
+	}
+	s.mountSupervisorService()
+	s.mountAdminService()
+	s.mountMonitoring()
+	return s, nil
+}
+
+func (s *Server) listen() (err error) {
+	if s.apiListener, err = net.Listen("tcp", s.directory.GetListenEndpoints().API); err != nil {
+		return err
+	}
+	if s.peers, err = peernet.Listen(s.directory, &s.counters, s.logger); err != nil {
+		return errors.Join(err, s.apiListener.Close())
+	}
+	if s.field, err = fieldnet.Listen(s.directory, &s.counters); err != nil {
+		s.peers.Close()
+		return errors.Join(err, s.apiListener.Close())
+	}
+	return nil
+}
+
+// Run serves until ctx ends, or until an error after which the process must restart.
+func (s *Server) Run(ctx context.Context) error {
+	manifest := s.directory.Manifest()
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() { s.peers.Run(ctx) })
+	group.Go(func() { s.field.Run(ctx) })
+	var apiErr error
+	group.Go(func() {
+		apiErr = s.serveAPI(ctx)
+		cancel()
+	})
+	listen := s.directory.GetListenEndpoints()
+	s.logger.Info("replica started", "api", listen.API, "peer", listen.Peer, "field", listen.Field)
+	err := s.runLoop(ctx, manifest)
+	cancel()
+	group.Wait()
+	return errors.Join(err, apiErr)
+}
+
+// readClock returns the replica's monotonic time.
+func (s *Server) readClock() time.Duration { return time.Since(s.start) }
+
+func convertSettings(from cluster.Settings) supervisor.Settings {
+	convertSeconds := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+	settings := supervisor.DefaultSettings()
+	settings.CloseTime = convertSeconds(from.CloseMS / 1000)
+	settings.PeakScale = from.PeakScale
+	settings.CollectorKbitS = from.CollectorKbitS
+	settings.ColdLoad.Factor = from.ColdLoad.Factor
+	settings.ColdLoad.Ramp = convertSeconds(from.ColdLoad.RampS)
+	settings.ColdLoad.Hold = convertSeconds(from.ColdLoad.HoldS)
+	return settings
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
+)
+
+func (s *Server) mountSupervisorService() {
+	mountMethod[fenmarkv1.GetStatusRequest, fenmarkv1.GetStatusResponse](s, fenmarkv1connect.SupervisorServiceGetStatusProcedure)
+	mountMethod[fenmarkv1.GetSwitchStatesRequest, fenmarkv1.GetSwitchStatesResponse](s, fenmarkv1connect.SupervisorServiceGetSwitchStatesProcedure)
+	mountMethod[fenmarkv1.ListPlansRequest, fenmarkv1.ListPlansResponse](s, fenmarkv1connect.SupervisorServiceListPlansProcedure)
+	mountMethod[fenmarkv1.ListTagsRequest, fenmarkv1.ListTagsResponse](s, fenmarkv1connect.SupervisorServiceListTagsProcedure)
+	mountMethod[fenmarkv1.ListOutagesRequest, fenmarkv1.ListOutagesResponse](s, fenmarkv1connect.SupervisorServiceListOutagesProcedure)
+	mountMethod[fenmarkv1.PlaceTagRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServicePlaceTagProcedure)
+	mountMethod[fenmarkv1.ReleaseTagRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReleaseTagProcedure)
+	mountMethod[fenmarkv1.ReportRepairRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReportRepairProcedure)
+	mountMethod[fenmarkv1.ReturnToNormalRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReturnToNormalProcedure)
+	mountMethod[fenmarkv1.SetForecastRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceSetForecastProcedure)
+	mountMethod[fenmarkv1.SetModeRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceSetModeProcedure)
+	mountMethod[fenmarkv1.SetClosingStoppedRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceSetClosingStoppedProcedure)
+	mountMethod[fenmarkv1.OperateSwitchRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceOperateSwitchProcedure)
+	mountMethod[fenmarkv1.DecidePlanRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceDecidePlanProcedure)
+	mountMethod[fenmarkv1.ProbeSegmentRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceProbeSegmentProcedure)
+	mountMethod[fenmarkv1.ReleaseHoldRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReleaseHoldProcedure)
+	mountMethod[fenmarkv1.MarkSwitchRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceMarkSwitchProcedure)
+}
+
+// mountMethod serves one unary method from the core, which checks the caller's
+// role against the request.
+func mountMethod[Request, Response any](s *Server, procedure string) {
+	method := procedure[strings.LastIndex(procedure, "/")+1:]
+	handle := func(ctx context.Context, call *connect.Request[Request]) (*connect.Response[Response], error) {
+		start := time.Now()
+		request := any(call.Msg).(proto.Message)
+		_, isWrite := request.(writeRequest)
+		if isWrite {
+			setDefaultIdempotencyKey(request, call.Header().Get(client.IdempotencyKeyHeader))
+		}
+		caller := GetCaller(ctx)
+		response, err := s.Call(ctx, caller, request)
+		outcome := "ok"
+		if err != nil {
+			outcome = connect.CodeOf(err).String()
+		}
+		s.metrics.requestSeconds.WithLabelValues(method, outcome).Observe(time.Since(start).Seconds())
+		if isWrite {
+			s.logger.Info("write", "method", method, "caller", caller.Name, "outcome", outcome, "request", request, "response", response, "error", err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return connect.NewResponse(any(response).(*Response)), nil
+	}
+	s.Mount(procedure, fenmarkv1.Role_ROLE_VIEWER, connect.NewUnaryHandler(procedure, handle, HandlerOptions))
+}
+
+// setDefaultIdempotencyKey also creates the request's options if it has none.
+func setDefaultIdempotencyKey(request proto.Message, key string) {
+	message := request.ProtoReflect()
+	field := message.Descriptor().Fields().ByName("options")
+	options := message.Mutable(field).Message().Interface().(*fenmarkv1.WriteOptions)
+	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, strings.ToValidUTF8(key, "?"))
+}
