@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/sim/fuzz"
+)
+
+const (
+	fuzzProgressInterval = 10 * time.Second
+	listedSeedCount      = 8
+	// fuzzGCPercent trades memory for speed: the cases are small and short-lived.
+	fuzzGCPercent = 1000
+)
+
+func init() {
+	register("fuzz", "Simulate random networks, storms and failures, and audit safety and progress.", &fuzzCommand{})
+}
+
+type fuzzCommand struct {
+	Seed        uint64   `default:"1" help:"First seed."`
+	Seeds       uint64   `default:"1000" help:"Number of seeds."`
+	Workers     int      `placeholder:"N" help:"Cases to run at once (default: one a core)."`
+	Without     []string `placeholder:"FEATURE" xor:"features" help:"Features never to draw (docs/simulation.md)."`
+	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
+	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
+	Shrink      int      `default:"3" help:"Shrink one seed from each of this many classes of failure."`
+	Out         string   `default:"fuzz-out" placeholder:"DIR" help:"Directory for the shrunk cases."`
+	Counters    bool     `help:"Print every counter, to show which rare paths were reached."`
+}
+
+// Run implements the command.
+func (c *fuzzCommand) Run(ctx context.Context, console *Console) error {
+	search, err := c.buildSearch(console)
+	if err != nil {
+		return err
+	}
+	defer debug.SetGCPercent(debug.SetGCPercent(fuzzGCPercent))
+	start := time.Now()
+	report, searchErr := search.Run(ctx)
+	if c.Counters {
+		for _, name := range slices.Sorted(maps.Keys(report.Counters)) {
+			fmt.Fprintf(console.Out, "%14d  %s\n", report.Counters[name], name)
+		}
+	}
+	fmt.Fprintf(console.Out, "%d seeds from %d, %d failed, in %.1f s\n", report.SeedCount, c.Seed, len(report.Failures), time.Since(start).Seconds())
+	for rank, group := range report.GroupFailures() {
+		c.printGroup(console, group)
+		if rank < c.Shrink && searchErr == nil {
+			if err := c.shrinkSeed(ctx, console, group[0].Seed, search.Excluded); err != nil {
+				return err
+			}
+		}
+	}
+	if searchErr == nil && len(report.Failures) > 0 {
+		return errViolation
+	}
+	return searchErr
+}
+
+func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
+	features := fuzz.ListFeatures()
+	for _, name := range slices.Concat(c.Without, c.Only) {
+		if !slices.Contains(features, name) {
+			return nil, usageError("unknown feature %q, expected one of %s", name, strings.Join(features, ", "))
+		}
+	}
+	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, MaxFailures: c.MaxFailures}
+	if len(c.Only) > 0 {
+		search.Excluded = slices.DeleteFunc(features, func(name string) bool { return slices.Contains(c.Only, name) })
+	}
+	if search.Workers <= 0 {
+		search.Workers = runtime.GOMAXPROCS(0)
+	}
+	printedAt := time.Now()
+	search.OnProgress = func(report *fuzz.Report) {
+		if time.Since(printedAt) >= fuzzProgressInterval {
+			printedAt = time.Now()
+			fmt.Fprintf(console.Err, "%d of %d seeds, %d failed\n", report.SeedCount, c.Seeds, len(report.Failures))
+		}
+	}
+	return search, nil
+}
+
+func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
+	var seeds []uint64
+	for _, failed := range group[:min(len(group), listedSeedCount)] {
+		seeds = append(seeds, failed.Seed)
+	}
+	replay := fmt.Sprintf("fenmark fuzz --seed %d --seeds 1", group[0].Seed)
+	if len(c.Without) > 0 {
+		replay += " --without " + strings.Join(c.Without, ",")
+	} else if len(c.Only) > 0 {
+		replay += " --only " + strings.Join(c.Only, ",")
+	}
+	fmt.Fprintf(console.Out, "\n%d x %s, seeds %v\n  %s\n  replay: %s\n", len(group), group[0].Kind, seeds, group[0].Message, replay)
+}
+
+func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uint64, excluded []string) error {
+	drawn, err := fuzz.Draw(seed, excluded)
+	if err != nil {
+		return err
+	}
+	shrunk, outcome, err := fuzz.Shrink(ctx, drawn)
+	if err != nil {
+		return err
+	}
+	if outcome.Failure == nil {
+		return fmt.Errorf("seed %d passed on replay: the simulation is not deterministic", seed)
+	}
+	directory := filepath.Join(c.Out, fmt.Sprint(seed))
+	if err := writeSimulation(directory, shrunk.Model, shrunk.Scenario, outcome.Result); err != nil {
+		return err
+	}
+	replay := fmt.Sprintf("fenmark simulate --network %s --scenario %s --out %s --seed %d",
+		filepath.Join(directory, audit.NetworkFileName), filepath.Join(directory, audit.ScenarioFileName), directory, shrunk.Options.Seed)
+	if shrunk.Options.Perturb {
+		replay += " --perturb"
+	}
+	message, _, _ := strings.Cut(outcome.Failure.Message, "\n")
+	fmt.Fprintf(console.Out, "  shrunk from %d events to %d: %s\n  replay: %s\n", len(drawn.Scenario.Events), len(shrunk.Scenario.Events), message, replay)
+	return nil
+}

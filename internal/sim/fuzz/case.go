@@ -1,0 +1,98 @@
+// Package fuzz is the randomized simulation. Each seed draws a small network,
+// a storm and a mix of failures, plays them on the production state machines in
+// virtual time, and audits safety and progress.
+package fuzz
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+// strandedLimitS is how long a segment may wait, unblocked, and still be dead
+// at the end. It is stricter than promise 6, and also applies on a slow radio.
+const strandedLimitS = 25
+
+// The kinds of Failure that are not an audit.Kind.
+const (
+	KindStranded  = "stranded"
+	KindRunFailed = "run_failed"
+)
+
+// Case is all the input of one simulation.
+type Case struct {
+	Model    *grid.Model
+	Scenario *scenario.Scenario
+	Options  virtual.Options
+}
+
+// Failure is the first thing that went wrong in a case.
+type Failure struct {
+	Kind    string
+	Message string
+}
+
+// Outcome is the result of a case.
+type Outcome struct {
+	*virtual.Result
+	// Failure is nil if the case passed.
+	Failure *Failure
+}
+
+// Run simulates and audits the case. The error is that of ctx.
+func (c *Case) Run(ctx context.Context) (*Outcome, error) {
+	result, err := virtual.Run(ctx, c.Model, c.Scenario, c.Options)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	if err != nil {
+		return &Outcome{result, &Failure{KindRunFailed, err.Error()}}, nil
+	}
+	summary := audit.Check(c.Model, c.Scenario, result.Records)
+	result.Counters["audit.faults"] = uint64(summary.Faults)
+	result.Counters["audit.switch_operations"] = uint64(summary.SwitchOperations)
+	result.Counters["audit.segments_restored"] = uint64(summary.OutageS.Count)
+	result.Counters["audit.transfers"] = uint64(summary.TransferS.Count)
+	result.Counters["audit.line_tests_failed"] = uint64(summary.LineTestsFailed)
+	return &Outcome{result, findFailure(summary)}, nil
+}
+
+// findFailure prefers a safety violation to a late or missing restoration.
+func findFailure(summary *audit.Summary) *Failure {
+	for _, violation := range summary.Violations {
+		if violation.Kind != audit.TimeLimit {
+			return describeViolation(violation)
+		}
+	}
+	if len(summary.Violations) > 0 {
+		return describeViolation(summary.Violations[0])
+	}
+	for _, dead := range summary.Stranded {
+		for _, sample := range summary.OutageSamples {
+			if sample.Segment == dead.Segment && sample.Switch == "" && sample.RestoreS > strandedLimitS {
+				return &Failure{KindStranded, fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s",
+					dead.Segment, sample.RestoreS, strings.Join(dead.Path, " "))}
+			}
+		}
+	}
+	return nil
+}
+
+func describeViolation(violation audit.Violation) *Failure {
+	return &Failure{string(violation.Kind), fmt.Sprintf("at %.3f s: %s", violation.T, violation.Message)}
+}
+
+// particulars matches runs of numbers and of ids, all of which contain a digit in a drawn case.
+var particulars = regexp.MustCompile(`(\S*\d\S* ?)+`)
+
+// Classify returns a text that is equal for failures that differ only in ids and numbers.
+func (f *Failure) Classify() string {
+	line, _, _ := strings.Cut(f.Message, "\n")
+	return f.Kind + ": " + particulars.ReplaceAllString(line, "_ ")
+}

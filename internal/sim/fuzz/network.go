@@ -1,0 +1,104 @@
+package fuzz
+
+import (
+	"math"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/generate"
+)
+
+func (d *drawer) drawNetwork() (*grid.Network, error) {
+	feederCount := 2 + d.IntN(4)
+	return generate.Network(generate.NetworkOptions{
+		FeederCount: feederCount,
+		SwitchCount: 4*feederCount + d.IntN(4*feederCount+1),
+		Seed:        d.Uint64(),
+	})
+}
+
+// tightenRatings leaves each feeder the headroom for part of a neighbour's
+// load, so that concurrent restorations compete for it.
+func (d *drawer) tightenRatings(network *grid.Network) {
+	model, err := network.Build()
+	if err != nil {
+		return // Draw reports it
+	}
+	loadKVA, meanKVA := make([]float64, len(model.Feeders)), 0.0
+	for index, feeder := range model.Feeders {
+		for _, segment := range feeder.Segments {
+			loadKVA[index] += math.Hypot(model.Segments[segment].KW, model.Segments[segment].KVAR)
+		}
+		meanKVA += loadKVA[index] / float64(len(loadKVA))
+	}
+	for index := range network.Feeders {
+		network.Feeders[index].RatingKVA = math.Ceil(1.1*loadKVA[index] + d.drawUniform(0.1, 1)*meanKVA)
+	}
+}
+
+// removeLineTests leaves fault location as the only barrier against a close onto a fault.
+func (d *drawer) removeLineTests(network *grid.Network) {
+	share := drawElement(d, 1, 1, 0.5)
+	for index := range network.Switches {
+		if d.drawChance(share) {
+			network.Switches[index].LineTest = new(false)
+		}
+	}
+}
+
+func (d *drawer) removeControllers(network *grid.Network) {
+	for range d.drawCount(4) {
+		if record := &network.Switches[d.IntN(len(network.Switches))]; record.Kind != grid.Breaker.String() {
+			record.Remote = new(false)
+		}
+	}
+}
+
+// drawSegment returns a segment that a feeder supplies.
+func (d *drawer) drawSegment() grid.SegmentIndex {
+	return drawElement(d, drawElement(d, d.model.Feeders...).Segments...)
+}
+
+func (d *drawer) drawBus(segment grid.SegmentIndex) string {
+	return d.model.Buses[drawElement(d, d.model.Segments[segment].Buses...)].ID
+}
+
+// listFeederSwitches returns the switches around the segments of the segment's feeder, and its ties apart.
+func (d *drawer) listFeederSwitches(segment grid.SegmentIndex) (all, ties []grid.SwitchIndex) {
+	feeder := d.model.Segments[segment].Feeder
+	for index := range d.model.Switches {
+		s := &d.model.Switches[index]
+		if d.model.Segments[s.Segments[grid.From]].Feeder == feeder || d.model.Segments[s.Segments[grid.To]].Feeder == feeder {
+			all = append(all, grid.SwitchIndex(index))
+			if s.NormallyOpen {
+				ties = append(ties, grid.SwitchIndex(index))
+			}
+		}
+	}
+	return all, ties
+}
+
+// drawBackupSegment returns a segment of a feeder that is tied to the segment's own, if there is one.
+func (d *drawer) drawBackupSegment(segment grid.SegmentIndex) grid.SegmentIndex {
+	if _, ties := d.listFeederSwitches(segment); len(ties) > 0 {
+		for _, side := range d.model.Switches[drawElement(d, ties...)].Segments {
+			if feeder := d.model.Segments[side].Feeder; feeder != d.model.Segments[segment].Feeder && feeder != grid.None {
+				return drawElement(d, d.model.Feeders[feeder].Segments...)
+			}
+		}
+	}
+	return d.drawSegment()
+}
+
+// drawSwitchNear returns a switch that a fault in the segment is likely to involve.
+func (d *drawer) drawSwitchNear(segment grid.SegmentIndex) grid.SwitchIndex {
+	all, ties := d.listFeederSwitches(segment)
+	switch choice := d.IntN(10); {
+	case choice < 4:
+		return drawElement(d, d.model.Segments[segment].Switches...)
+	case choice < 7 && len(ties) > 0:
+		return drawElement(d, ties...)
+	case choice < 9:
+		return drawElement(d, all...)
+	}
+	return grid.SwitchIndex(d.IntN(len(d.model.Switches)))
+}

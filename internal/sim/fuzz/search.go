@@ -1,0 +1,109 @@
+package fuzz
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// Search is a range of seeds to run.
+type Search struct {
+	FirstSeed, SeedCount uint64
+	// Workers is the number of cases that run at once; at least 1.
+	Workers int
+	// Excluded lists features that are never drawn.
+	Excluded []string
+	// MaxFailures, unless 0, stops the search early once that many seeds have failed.
+	MaxFailures int
+	// OnProgress, if set, is called after each case, by one goroutine at a time.
+	OnProgress func(*Report)
+}
+
+// FailedSeed is a seed and what went wrong in its case.
+type FailedSeed struct {
+	Seed uint64
+	Failure
+}
+
+// Report is the result of a search.
+type Report struct {
+	SeedCount uint64
+	// Failures ascend by seed.
+	Failures []FailedSeed
+	// Counters sums virtual.Result.Counters over the cases.
+	Counters map[string]uint64
+}
+
+// Run plays the seeds. If ctx ends, it returns the report so far with the error.
+func (s *Search) Run(ctx context.Context) (*Report, error) {
+	var (
+		report   = &Report{Counters: map[string]uint64{}}
+		mutex    sync.Mutex
+		started  uint64
+		firstErr error
+		workers  sync.WaitGroup
+	)
+	takeSeed := func() (uint64, bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if started == s.SeedCount || firstErr != nil || s.MaxFailures > 0 && len(report.Failures) >= s.MaxFailures {
+			return 0, false
+		}
+		started++
+		return s.FirstSeed + started - 1, true
+	}
+	for range s.Workers {
+		workers.Go(func() {
+			for seed, ok := takeSeed(); ok; seed, ok = takeSeed() {
+				outcome, err := s.runSeed(ctx, seed)
+				mutex.Lock()
+				if firstErr = cmp.Or(firstErr, err); err == nil {
+					report.addOutcome(seed, outcome)
+					if s.OnProgress != nil {
+						s.OnProgress(report)
+					}
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	slices.SortFunc(report.Failures, func(a, b FailedSeed) int { return cmp.Compare(a.Seed, b.Seed) })
+	return report, firstErr
+}
+
+func (s *Search) runSeed(ctx context.Context, seed uint64) (*Outcome, error) {
+	drawn, err := Draw(seed, s.Excluded)
+	if err != nil {
+		return nil, fmt.Errorf("draw seed %d: %w", seed, err)
+	}
+	return drawn.Run(ctx)
+}
+
+func (r *Report) addOutcome(seed uint64, outcome *Outcome) {
+	r.SeedCount++
+	for name, value := range outcome.Counters {
+		r.Counters[name] += value
+	}
+	if outcome.Failure != nil {
+		r.Failures = append(r.Failures, FailedSeed{seed, *outcome.Failure})
+	}
+}
+
+// GroupFailures returns the failures by class, the most frequent class first.
+func (r *Report) GroupFailures() [][]FailedSeed {
+	var groups [][]FailedSeed
+	indexByClass := map[string]int{}
+	for _, failed := range r.Failures {
+		class := failed.Classify()
+		if _, isKnown := indexByClass[class]; !isKnown {
+			indexByClass[class] = len(groups)
+			groups = append(groups, nil)
+		}
+		groups[indexByClass[class]] = append(groups[indexByClass[class]], failed)
+	}
+	slices.SortStableFunc(groups, func(a, b []FailedSeed) int { return len(b) - len(a) })
+	return groups
+}

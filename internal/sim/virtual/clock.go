@@ -1,0 +1,62 @@
+package virtual
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/sim/driver"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/schedule"
+)
+
+// clock is one machine's monotonic clock: a line through (anchor, anchorLocal).
+type clock struct {
+	anchor, anchorLocal time.Duration
+	drift               float64 // the rate, less 1
+	skews               []*scenario.Event
+}
+
+func (c *clock) convertToLocal(t time.Duration) time.Duration {
+	elapsed := t - c.anchor
+	return c.anchorLocal + elapsed + time.Duration(float64(elapsed)*c.drift)
+}
+
+// convertToGlobal returns a time at which the clock has just reached local.
+func (c *clock) convertToGlobal(local time.Duration) time.Duration {
+	if local > schedule.Never/4 {
+		return schedule.Never
+	}
+	elapsed := local - c.anchorLocal
+	if c.drift == 0 {
+		return c.anchor + elapsed
+	}
+	const roundingMargin = 4
+	return c.anchor + time.Duration(float64(elapsed)/(1+c.drift)) + roundingMargin
+}
+
+// applySkew starts or ends a clock_skew event. Of overlapping drifts, the largest applies.
+func (c *clock) applySkew(now time.Duration, action driver.Action) {
+	c.anchor, c.anchorLocal = now, c.convertToLocal(now)
+	if action.End {
+		c.skews = slices.DeleteFunc(c.skews, func(e *scenario.Event) bool { return e == action.Event })
+	} else {
+		c.skews = append(c.skews, action.Event)
+	}
+	c.drift = 0
+	for _, e := range c.skews {
+		if drift := e.DriftPPM / 1e6; math.Abs(drift) > math.Abs(c.drift) {
+			c.drift = drift
+		}
+	}
+}
+
+var wallOrigin = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// readWallTime returns the machine's wall clock, with every jump in force.
+func (c *clock) readWallTime(now time.Duration) time.Time {
+	for _, e := range c.skews {
+		now += scenario.Seconds(e.JumpS)
+	}
+	return wallOrigin.Add(now)
+}

@@ -1,0 +1,113 @@
+package virtual
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/sim/driver"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+const (
+	readinessPollInterval = 100 * time.Millisecond
+	// readinessRequestID is outside the range of the driver's request ids.
+	readinessRequestID = math.MaxUint64
+)
+
+var administrator = replica.Caller{Name: "admin", Role: fenmarkv1.Role_ROLE_ADMINISTRATOR}
+
+// pollReadiness asks the leader for its status until time 0.
+func (s *simulation) pollReadiness() {
+	if s.driver != nil {
+		return
+	}
+	if s.now > readyTimeout {
+		s.fail(fmt.Errorf("the cluster was not ready after %v", readyTimeout))
+		return
+	}
+	s.sendRequest(driver.Request{ID: readinessRequestID, Replica: s.leader, Message: &fenmarkv1.GetStatusRequest{}})
+	s.tasks.Push(s.now+readinessPollInterval, s.pollReadiness)
+}
+
+func (s *simulation) startScenario() {
+	s.logger.Info("time 0")
+	s.timeZero = s.now
+	s.plant.SetTimeZero(s.now)
+	s.radio.ResetReportCount()
+	for _, node := range s.replicas {
+		node.oldStore = node.disk.Clone()
+	}
+	for index := range s.controllers {
+		disk := &s.controllers[index].disk
+		disk.oldRecord = disk.record
+	}
+	s.driver = driver.New(driver.Config{Model: s.model, Scenario: s.scenario, Seed: s.Seed})
+	s.driver.ObserveLeader(s.leader)
+	s.isDriverDirty, s.isPlantDirty = true, true
+}
+
+func (s *simulation) observeLeader(index int, term uint64) {
+	s.leader, s.leaderTerm = index, term
+	if s.driver != nil {
+		s.counters["simulation.leader_changes"]++
+		s.driver.ObserveLeader(index)
+	}
+}
+
+func (s *simulation) flushDriver() {
+	s.isDriverDirty = false
+	output := s.driver.Flush(s.now - s.timeZero)
+	if s.driver.IsDone() {
+		s.writeRecord(trace.Record{T: s.now - s.timeZero, Type: trace.TypeReports, Count: s.radio.ReportCount()})
+	}
+	for _, record := range output.Records {
+		s.writeRecord(record)
+	}
+	for _, action := range output.Actions {
+		s.applyAction(action)
+	}
+	for _, request := range output.Requests {
+		s.sendRequest(request)
+	}
+}
+
+// applyAction gives an action to every part. Each ignores the types that do not concern it.
+func (s *simulation) applyAction(action driver.Action) {
+	if action.End {
+		s.plant.EndEvent(s.now, action.Event)
+		s.radio.EndEvent(s.model, action.Event)
+	} else {
+		s.plant.BeginEvent(s.now, action.Event)
+		s.radio.BeginEvent(s.model, action.Event)
+	}
+	s.isPlantDirty = true
+	s.applyControllerAction(action)
+	s.applyReplicaAction(action)
+}
+
+func (s *simulation) sendRequest(request driver.Request) {
+	s.tasks.Push(s.now+s.tuning.apiDelay, func() {
+		node := s.replicas[request.Replica]
+		if node.core == nil {
+			s.sendResponse(replica.Response{ID: request.ID}) // a connection error
+			return
+		}
+		s.deliverStreamInput(node, func(now time.Duration) {
+			node.core.HandleRequest(now, request.ID, administrator, request.Message)
+		})
+	})
+}
+
+func (s *simulation) sendResponse(response replica.Response) {
+	s.tasks.Push(s.now+s.tuning.apiDelay, func() {
+		if response.ID != readinessRequestID {
+			s.driver.HandleResponse(s.now-s.timeZero, response.ID, response.Message, response.Refusal)
+			s.isDriverDirty = true
+		} else if status, _ := response.Message.(*fenmarkv1.GetStatusResponse); status.GetReady() && s.driver == nil {
+			s.startScenario()
+		}
+	})
+}

@@ -1,0 +1,229 @@
+// Package virtual runs the production state machines of the replicas and the
+// controllers against the plant, the radio and the scenario driver, in one
+// goroutine and in virtual time. One seed gives one trace, byte for byte.
+package virtual
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"fenmark.example/fenmark/internal/controller"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/driver"
+	"fenmark.example/fenmark/internal/sim/plant"
+	"fenmark.example/fenmark/internal/sim/radio"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/schedule"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+const (
+	// readyTimeout bounds the virtual time before time 0.
+	readyTimeout = 5 * time.Minute
+	// crashWindow is how long a kill with a torn disk waits for a write to
+	// interrupt. It is within the margin between fieldlink.CommandLifetime and 2 s.
+	crashWindow = 40 * time.Millisecond
+	// maxBufferedDatagrams is the socket buffer of a paused node.
+	maxBufferedDatagrams = 4096
+)
+
+// Options select everything about a simulation that the input files do not.
+type Options struct {
+	Seed uint64
+	// Pacing defaults to controller.DefaultPacing.
+	Pacing controller.Pacing
+	// Perturb draws from the seed what should not matter: batching, the delay
+	// between replicas, the snapshot interval, and forged or replayed datagrams.
+	Perturb bool
+	// Log, if set, receives every node's debug log, stamped with virtual time.
+	Log io.Writer
+	// LogDatagrams adds each delivered field datagram but heartbeats and their acknowledgements.
+	LogDatagrams bool
+}
+
+// Result is the outcome of a simulation.
+type Result struct {
+	Records []trace.Record
+	// Counters sums every boot of every node. Names begin with "replica.",
+	// "controller.", "radio." or "simulation.".
+	Counters map[string]uint64
+}
+
+// simulation holds every node. Its times count from the first boot, not from time 0.
+type simulation struct {
+	Options
+	model    *grid.Model
+	scenario *scenario.Scenario
+	tuning   tuning
+	keys     *fieldlink.Keyring
+	random   *rand.Rand
+	logger   *slog.Logger
+
+	now      time.Duration
+	timeZero time.Duration
+	err      error
+
+	controllerTimers schedule.Queue[grid.SwitchIndex]
+	tasks            schedule.Queue[func()]
+	controllers      []controllerNode // by switch index
+	replicas         []*replicaNode
+	leaderTerm       uint64
+	leader           int
+	plant            *plant.Plant
+	isPlantDirty     bool
+	radio            *radio.Radio
+	driver           *driver.Driver // nil before time 0
+	isDriverDirty    bool
+	injector         *injector // nil unless hostile datagrams are drawn
+
+	records  []trace.Record
+	counters map[string]uint64
+}
+
+// Run plays a validated scenario. An error means that the run itself failed: a
+// node failed or panicked, the cluster never became ready, or ctx ended. The
+// result then holds the records so far.
+func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, options Options) (result *Result, err error) {
+	s := &simulation{
+		Options:  options,
+		model:    model,
+		scenario: played,
+		random:   rand.New(rand.NewPCG(options.Seed, 0x7669_7274)),
+		plant:    plant.New(model, plant.NewSettings(played)),
+		radio:    radio.New(radio.NewConfig(model, played, options.Seed)),
+		counters: map[string]uint64{},
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
+		}
+		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters}, s.err
+	}()
+	s.logger = s.createLogger()
+	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
+	s.drawTuning()
+	s.createReplicas()
+	s.createControllers()
+	s.pollReadiness()
+	for step := 0; s.err == nil && (s.driver == nil || !s.driver.IsDone()); step++ {
+		if step%4096 == 0 && ctx.Err() != nil {
+			s.fail(ctx.Err())
+		}
+		s.runStep()
+	}
+	s.collectCounters()
+	return
+}
+
+// runStep advances to the next deadline and runs all that is due.
+func (s *simulation) runStep() {
+	radioAt, plantAt, driverAt := s.radio.NextDeadline(), s.plant.NextDeadline(), schedule.Never
+	if s.driver != nil {
+		driverAt = s.timeZero + s.driver.NextDeadline()
+	}
+	next := min(radioAt, plantAt, driverAt, s.tasks.NextDeadline(), s.controllerTimers.NextDeadline())
+	for _, node := range s.replicas {
+		next = min(next, node.flushAt)
+	}
+	if !s.isPlantDirty && !s.isDriverDirty {
+		s.now = max(s.now, next)
+	}
+
+	if s.isPlantDirty || plantAt <= s.now {
+		s.flushPlant()
+	}
+	if s.isDriverDirty || driverAt <= s.now {
+		s.flushDriver()
+	}
+	if radioAt <= s.now {
+		for _, datagram := range s.radio.Flush(s.now) {
+			s.logDatagram(datagram.Data)
+			s.deliverDatagram(datagram)
+			if s.injector != nil {
+				s.injector.observeDatagram(datagram)
+			}
+		}
+	}
+	if run, isDue := s.tasks.PopDue(s.now); isDue {
+		run()
+	}
+	if index, isDue := s.controllerTimers.PopDue(s.now); isDue {
+		s.fireControllerTimer(index)
+	}
+	for _, node := range s.replicas {
+		if node.flushAt <= s.now {
+			s.flushReplica(node)
+		}
+	}
+}
+
+func (s *simulation) deliverDatagram(datagram fieldlink.Datagram) {
+	if index := datagram.To.Index(); !datagram.To.IsReplica() {
+		s.deliverToController(grid.SwitchIndex(index), datagram.Data)
+	} else if index < len(s.replicas) {
+		s.deliverToReplica(s.replicas[index], datagram.Data)
+	}
+}
+
+func (s *simulation) flushPlant() {
+	s.isPlantDirty = false
+	output := s.plant.Flush(s.now)
+	for _, change := range output.Readings {
+		s.deliverReading(change.Switch, change.Reading)
+	}
+	for _, change := range output.Readings {
+		s.flushController(change.Switch)
+	}
+	for _, record := range output.Records {
+		s.writeRecord(record)
+		if s.driver != nil {
+			s.driver.ObserveRecord(s.now-s.timeZero, record)
+			s.isDriverDirty = true
+		}
+	}
+}
+
+func (s *simulation) writeRecord(record trace.Record) {
+	s.records = append(s.records, record)
+	if s.Log != nil && record.Type != trace.TypeQuery {
+		s.logger.Info("trace " + string(record.AppendJSON(nil)))
+	}
+}
+
+// fail ends the run with its first error.
+func (s *simulation) fail(err error) {
+	if s.err == nil {
+		s.err = fmt.Errorf("at %s: %w", s.formatTime(), err)
+	}
+}
+
+func (s *simulation) addCounters(prefix string, values map[string]uint64) {
+	for name, value := range values {
+		s.counters[prefix+name] += value
+	}
+}
+
+func (s *simulation) collectCounters() {
+	for _, node := range s.replicas {
+		s.stopReplica(node)
+	}
+	for index := range s.controllers {
+		s.stopController(grid.SwitchIndex(index))
+	}
+	counts := s.radio.GetCounters()
+	s.addCounters("radio.", map[string]uint64{
+		"sent": uint64(counts.Sent), "lost": uint64(counts.Lost), "dropped_in_outage": uint64(counts.Outage),
+		"controller_overflow": uint64(counts.ControllerOverflow), "collector_overflow": uint64(counts.CollectorOverflow),
+	})
+}
+
+// drawDelay returns a uniform duration from 0 to limit.
+func (s *simulation) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
+}
