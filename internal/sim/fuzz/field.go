@@ -81,9 +81,9 @@ func (d *drawer) drawControllerFailures() {
 func (d *drawer) drawClockSkew() {
 	const limitPPM = fieldlink.MaxDriftPPM / 2
 	for range d.drawCount(4) {
-		e := d.placeControllerEvent(scenario.ClockSkew)
+		e := d.placeSwitchEvent(scenario.ClockSkew, 8)
 		if d.drawChance(0.5) {
-			e.Switches, e.Substation, e.Replicas = nil, "", d.drawReplicas(d.drawCount(2))
+			e.Switches, e.Replicas = nil, d.drawReplicas(d.drawCount(2))
 			e.JumpS = drawElement(d, 0.0, -1, 1) * float64(int(d.drawLogUniform(1, 100_000)))
 		}
 		e.DriftPPM = drawElement(d, -limitPPM, limitPPM, d.drawUniform(-limitPPM, limitPPM))
