@@ -1,6 +1,7 @@
 package input
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -20,13 +21,14 @@ type fieldTable []field
 func buildFieldTable(structType reflect.Type) fieldTable {
 	var table fieldTable
 	for index := range structType.NumField() {
-		tag := structType.Field(index).Tag
+		member := structType.Field(index)
+		tag := member.Tag
 		name, _, _ := strings.Cut(tag.Get("json"), ",")
-		if name == "" || name == "-" {
+		if name == "-" || !member.IsExported() {
 			continue
 		}
 		rules := strings.Split(tag.Get("input"), ",")
-		table = append(table, field{name, index, slices.Contains(rules, "required"), slices.Contains(rules, "positive")})
+		table = append(table, field{cmp.Or(name, member.Name), index, slices.Contains(rules, "required"), slices.Contains(rules, "positive")})
 	}
 	return table
 }

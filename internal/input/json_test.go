@@ -17,7 +17,7 @@ type testItem struct {
 
 type testFile struct {
 	Name   string          `json:"name" input:"required"`
-	Scale  float64         `json:"scale"`
+	Scale  float64         // untagged, so it has its Go name
 	Items  []testItem      `json:"items"`
 	Labels map[string]bool `json:"labels,omitempty"`
 }
@@ -51,8 +51,8 @@ func TestDecodeJSONAcceptsOrdinaryVariants(t *testing.T) {
 func TestDecodeJSONReportsAllProblems(t *testing.T) {
 	text := `{"scale": "1,5", "Scale": 1, "items": [{"ratng": 1, "id": "x"}, {"rating": 0, "count": 1.5}], "labels": {"a": 1}} {`
 	expected := []string{
-		`scale: expected a finite number, found "1,5"`,
-		`duplicate field "scale"`,
+		`Scale: expected a finite number, found "1,5"`,
+		`duplicate field "Scale"`,
 		`items[0] ("x"): unknown field "ratng" (known fields: id, rating, count)`,
 		`items[1].rating: must be greater than 0, found 0`,
 		`items[1].count: expected an integer in the range of int, found 1.5`,
