@@ -24,6 +24,9 @@ type State interface {
 	WarmScale(grid.SegmentIndex) float64
 }
 
+// CoarseError bounds the relative error of the figures that AssessFeeder returns.
+const CoarseError = 2 * coarsePrecision
+
 // Demand bounds the power that feeders draw from their source, in kW and kvar.
 type Demand struct {
 	KW, KVAR, ReverseKW, ReverseKVAR float64
@@ -81,9 +84,9 @@ func (c *Checker) Check(s State, feeder grid.FeederIndex, peakScale float64) *Vi
 func (c *Checker) Assess(s State, feeder grid.FeederIndex, peakScale float64) Assessment {
 	source := c.model.Feeders[feeder].Source
 	if !c.IsCoupled(source) && isUnlimited(c.model.Sources[source].RatingKVA) {
-		return c.AssessFeeder(s, feeder, peakScale)
+		return c.assessScope(s, scope{source: source, feeder: feeder}, feeder, peakScale, false)
 	}
-	return c.assessScope(s, scope{source: source, feeder: grid.None}, feeder, peakScale)
+	return c.assessScope(s, scope{source: source, feeder: grid.None}, feeder, peakScale, false)
 }
 
 // IsCoupled reports whether one feeder's load changes the voltage of the source's other feeders.
@@ -91,9 +94,10 @@ func (c *Checker) IsCoupled(source grid.SourceIndex) bool { return hasImpedance(
 
 // AssessFeeder checks one feeder of a source that is not coupled, without the
 // source's rating. With ComputeSourceKVA it lets a search reuse the results of
-// the feeders that it has not changed.
+// the feeders that it has not changed. It stops iterating once the verdict is
+// clear, so its figures have a relative error of up to CoarseError.
 func (c *Checker) AssessFeeder(s State, feeder grid.FeederIndex, peakScale float64) Assessment {
-	return c.assessScope(s, scope{source: c.model.Feeders[feeder].Source, feeder: feeder}, feeder, peakScale)
+	return c.assessScope(s, scope{source: c.model.Feeders[feeder].Source, feeder: feeder}, feeder, peakScale, true)
 }
 
 // ComputeSourceKVA returns the loading of a source that is not coupled, given
@@ -106,13 +110,19 @@ func (c *Checker) ComputeSourceKVA(s State, index grid.SourceIndex, feeders Dema
 	return math.Sqrt(p*p + q*q)
 }
 
-// IsNormallyOverloaded reports whether the normal-state exception applies to the source's rating.
-func (c *Checker) IsNormallyOverloaded(source grid.SourceIndex, peakScale float64) bool {
+// IsSourceExcepted reports whether the normal-state exception applies to the source's rating.
+func (c *Checker) IsSourceExcepted(source grid.SourceIndex, peakScale float64) bool {
 	_, isBroken := c.getNormalExcesses(source, peakScale).worstCase[element{SourceRating, int32(source)}]
 	return isBroken
 }
 
-func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64) Assessment {
+// IsFeederExcepted reports whether the normal-state exception applies to the feeder's rating.
+func (c *Checker) IsFeederExcepted(feeder grid.FeederIndex, peakScale float64) bool {
+	_, isBroken := c.getNormalExcesses(c.model.Feeders[feeder].Source, peakScale).worstCase[element{FeederRating, int32(feeder)}]
+	return isBroken
+}
+
+func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) Assessment {
 	f := &c.flow
 	f.buildTree(c.model, s, in)
 	result := Assessment{BusCount: len(f.nodes)}
@@ -122,16 +132,25 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 			return result
 		}
 	}
-	if !f.solve(true) {
-		result.Violation = c.describe(measurement{element: element{Divergence, int32(feeder)}})
-		result.Demand.KW = math.Inf(1)
-		return result
-	}
 	affected := feeder
 	if c.IsCoupled(in.source) {
 		affected = grid.None
 	}
-	c.excesses, result.Margin = f.findExcesses(c.excesses[:0], affected)
+	f.startSweeps(true)
+	hasConverged := true
+	if isCoarse {
+		hasConverged = f.iterateSweeps(coarsePrecision)
+		c.excesses, result.Margin = f.findExcesses(c.excesses[:0], affected)
+	}
+	if hasConverged && !(isCoarse && c.isDecided(result.Margin, peakScale)) {
+		hasConverged = f.iterateSweeps(finePrecision)
+		c.excesses, result.Margin = f.findExcesses(c.excesses[:0], affected)
+	}
+	if !hasConverged {
+		result.Violation = c.describe(measurement{element: element{Divergence, int32(feeder)}})
+		result.Demand.KW = math.Inf(1)
+		return result
+	}
 	if in.feeder == grid.None {
 		c.excesses = f.findSourceExcess(c.excesses)
 		result.Margin = min(result.Margin, 1-f.getSourceKVA()/f.source.RatingKVA)
@@ -149,6 +168,21 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 		}
 	}
 	return result
+}
+
+// isDecided reports whether more sweeps cannot change the verdict on a coarse
+// solution. Above 0.85 pu each sweep divides the error by more than three.
+func (c *Checker) isDecided(margin, peakScale float64) bool {
+	// The voltage's margin is relative to the permitted drop.
+	if c.model.MinVoltagePU < 0.85 || math.Abs(margin)*c.flow.getPermittedDrop() < coarsePrecision/2 {
+		return false
+	}
+	for _, m := range c.excesses {
+		if _, isBroken := c.findNormalExcesses(&m, peakScale).worstCase[m.element]; isBroken {
+			return false
+		}
+	}
+	return true
 }
 
 // findSourceExcess appends the source's loading if it is above the rating.

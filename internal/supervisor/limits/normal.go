@@ -49,12 +49,13 @@ func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *nor
 	return result
 }
 
-// getNormalSource returns the source that supplies segment in the normal state.
-func (c *Checker) getNormalSource(segment grid.SegmentIndex) grid.SourceIndex {
-	if s := &c.model.Segments[segment]; s.Feeder != grid.None {
-		return c.model.Feeders[s.Feeder].Source
+// findNormalExcesses returns the excesses of the source that supplies m's element in the normal state.
+func (c *Checker) findNormalExcesses(m *measurement, scale float64) *normalExcesses {
+	segment := &c.model.Segments[c.flow.nodes[m.node].segment]
+	if segment.Feeder == grid.None {
+		return c.getNormalExcesses(segment.Source, scale)
 	}
-	return c.model.Segments[segment].Source
+	return c.getNormalExcesses(c.model.Feeders[segment.Feeder].Source, scale)
 }
 
 // variant is a second solution of the checked tree, computed on first use.
@@ -90,11 +91,7 @@ func (c *Checker) isWithin(s State, in scope, variantIndex int, m *measurement, 
 // check monotone and the normal state admissible. The exact solution must
 // also keep the promise, which matters only where the two differ.
 func (c *Checker) isExcused(s State, in scope, m *measurement, peakScale float64) bool {
-	source := c.getNormalSource(c.flow.nodes[m.node].segment)
-	if m.kind == FeederRating {
-		source = in.source
-	}
-	normal := c.getNormalExcesses(source, peakScale)
+	normal := c.findNormalExcesses(m, peakScale)
 	worstValue, isBroken := normal.worstCase[m.element]
 	if !isBroken {
 		return false

@@ -9,29 +9,46 @@ import (
 const (
 	// tolerance is the relative error that a comparison with a limit accepts.
 	tolerance = 1e-9
-	// convergence is the relative change of V² at which the sweeps stop.
-	convergence   = 1e-10
-	maxSweepCount = 200
+	// finePrecision and coarsePrecision are relative changes of V² at which the sweeps stop.
+	finePrecision   = 1e-10
+	coarsePrecision = 1e-3
+	maxSweepCount   = 200
 	// collapseVoltage2 is the V², in pu, below which a flow counts as divergent.
 	collapseVoltage2 = 0.1
 )
 
-// solve runs backward/forward sweeps of the branch flow (DistFlow) equations and
-// reports whether they converged. With worstCase, a subtree behind a switch
-// never offsets the load upstream of it, so the results bound those of every
-// state with more switches open. Without it they are the exact solution. The two
-// are equal unless negative load or line charging reverses the flow at a switch.
+// solve computes the flow to full precision, and reports whether it converged.
 func (f *flow) solve(worstCase bool) bool {
-	nodes := f.nodes
+	f.startSweeps(worstCase)
+	return f.iterateSweeps(finePrecision)
+}
+
+// startSweeps sets a flat voltage profile. With worstCase, a subtree behind a
+// switch never offsets the load upstream of it, so the results bound those of
+// every state with more switches open. Without it they are the exact solution. The
+// two are equal unless negative load or line charging reverses the flow at a switch.
+func (f *flow) startSweeps(worstCase bool) {
 	sourceVoltage := f.source.VoltagePU * f.source.KV
-	sourceVoltage2 := sourceVoltage * sourceVoltage
-	for i := range nodes {
-		nodes[i].voltage2, nodes[i].p, nodes[i].q = sourceVoltage2, nodes[i].ownP, nodes[i].ownQ
+	f.worstCase, f.sourceVoltage2 = worstCase, sourceVoltage*sourceVoltage
+	hasSupport := false
+	for i := range f.nodes {
+		n := &f.nodes[i]
+		n.voltage2 = f.sourceVoltage2
+		hasSupport = hasSupport || n.ownP < 0 || n.ownQ < 0 || n.shunt != 0
 	}
-	if worstCase {
-		f.boundReverseFlow(sourceVoltage2)
+	if worstCase && hasSupport {
+		f.boundReverseFlow()
 	}
+}
+
+// iterateSweeps runs backward/forward sweeps of the branch flow (DistFlow) equations
+// until V² changes by less than the fraction precision, and reports whether they converged.
+func (f *flow) iterateSweeps(precision float64) bool {
+	nodes, sourceVoltage2 := f.nodes, f.sourceVoltage2
 	for range maxSweepCount {
+		for i := range nodes {
+			nodes[i].p, nodes[i].q = nodes[i].ownP, nodes[i].ownQ
+		}
 		for i := len(nodes) - 1; i >= 0; i-- {
 			n := &nodes[i]
 			seriesQ := n.q - n.shunt*n.voltage2
@@ -41,7 +58,7 @@ func (f *flow) solve(worstCase bool) bool {
 			}
 			parent := &nodes[n.parent]
 			p, q := n.p+n.r*n.current2, seriesQ+n.x*n.current2-n.shunt*parent.voltage2
-			if worstCase && n.branch.kind == SwitchRating {
+			if f.worstCase && n.branch.kind == SwitchRating {
 				p, q = clampNegative(p), clampNegative(q)
 			}
 			parent.p += p
@@ -58,7 +75,7 @@ func (f *flow) solve(worstCase bool) bool {
 			if !(voltage2 > collapseVoltage2*sourceVoltage2) {
 				return false
 			}
-			if math.Abs(voltage2-n.voltage2) > convergence*sourceVoltage2 {
+			if math.Abs(voltage2-n.voltage2) > precision*sourceVoltage2 {
 				converged = false
 			}
 			n.voltage2 = voltage2
@@ -66,20 +83,18 @@ func (f *flow) solve(worstCase bool) bool {
 		if converged {
 			return true
 		}
-		for i := range nodes {
-			nodes[i].p, nodes[i].q = nodes[i].ownP, nodes[i].ownQ
-		}
 	}
 	return false
 }
 
 // boundReverseFlow sets reverseP and reverseQ to the largest flow toward the
 // source that any set of opens could leave. Losses only reduce it.
-func (f *flow) boundReverseFlow(sourceVoltage2 float64) {
+func (f *flow) boundReverseFlow() {
 	for i := len(f.nodes) - 1; i >= 0; i-- {
 		n := &f.nodes[i]
-		p, q := n.reverseP-n.ownP, n.reverseQ-n.ownQ+2*n.shunt*sourceVoltage2
+		p, q := n.reverseP-n.ownP, n.reverseQ-n.ownQ+2*n.shunt*f.sourceVoltage2
 		n.reverseP, n.reverseQ = clampNegative(p), clampNegative(q)
+		n.hasReverseFlow = p > 0 || q > 0
 		if n.branch.kind == SwitchRating {
 			p, q = n.reverseP, n.reverseQ
 		}
@@ -92,12 +107,8 @@ func (f *flow) boundReverseFlow(sourceVoltage2 float64) {
 
 // boundPower2 returns the largest |S|² of a branch whose forward flow is at most p and q.
 func (n *node) boundPower2(p, q float64) float64 {
-	p, q = math.Abs(p), math.Abs(q)
-	if n.reverseP > p {
-		p = n.reverseP
-	}
-	if n.reverseQ > q {
-		q = n.reverseQ
+	if n.hasReverseFlow {
+		p, q = max(math.Abs(p), n.reverseP), max(math.Abs(q), n.reverseQ)
 	}
 	return p*p + q*q
 }
@@ -127,6 +138,11 @@ func (n *node) getKVA() float64 { return 1000 * math.Sqrt(n.boundPower2(n.p, n.q
 func (f *flow) getSourceKVA() float64 {
 	root := &f.nodes[0]
 	return max(root.getKVA(), 1000*math.Sqrt(root.current2)*f.source.VoltagePU*f.source.KV)
+}
+
+// getPermittedDrop returns the voltage drop, in pu, to which the voltage's margin is relative.
+func (f *flow) getPermittedDrop() float64 {
+	return min(max(f.source.VoltagePU-f.model.MinVoltagePU, 0.01), 0.25)
 }
 
 // isFeederHead reports whether the node is the first bus behind a feeder breaker.
@@ -188,6 +204,6 @@ func (f *flow) findExcesses(excesses []measurement, feeder grid.FeederIndex) ([]
 			}
 		}
 	}
-	voltageMargin := (lowest - minimum) / max(f.source.VoltagePU-minimum, 0.01)
+	voltageMargin := (lowest - minimum) / f.getPermittedDrop()
 	return excesses, min(margin, 1-math.Sqrt(loading2), voltageMargin)
 }

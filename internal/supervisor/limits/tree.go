@@ -9,21 +9,22 @@ import (
 // node is one bus and the branch that supplies it. Powers are in MW and Mvar,
 // and voltages in kV, so that impedances stay in ohms.
 type node struct {
-	parent   int32
-	bus      grid.BusIndex
-	segment  grid.SegmentIndex
-	feeder   grid.FeederIndex // None in the source's segment
-	branch   element          // the line, the switch or, for the root, the source
-	r, x     float64
-	shunt    float64 // half of the line's charging susceptance, in S
-	rating   float64 // in A; in kVA for the root
-	ownP     float64
-	ownQ     float64
-	p, q     float64 // upper bounds of the power that the branch delivers to the bus
-	reverseP float64 // upper bounds of the power that flows back toward the source
-	reverseQ float64
-	current2 float64 // upper bound of the series |S|²/V²
-	voltage2 float64 // lower bound of V²
+	parent         int32
+	bus            grid.BusIndex
+	segment        grid.SegmentIndex
+	feeder         grid.FeederIndex // None in the source's segment
+	branch         element          // the line, the switch or, for the root, the source
+	hasReverseFlow bool
+	r, x           float64
+	shunt          float64 // half of the line's charging susceptance, in S
+	rating         float64 // in A; in kVA for the root
+	ownP           float64
+	ownQ           float64
+	p, q           float64 // upper bounds of the power that the branch delivers to the bus
+	reverseP       float64 // upper bounds of the power that flows back toward the source
+	reverseQ       float64
+	current2       float64 // upper bound of the series |S|²/V²
+	voltage2       float64 // lower bound of V²
 }
 
 // scope selects the part of the network that a flow covers.
@@ -45,6 +46,10 @@ type flow struct {
 	source *grid.Source
 	nodes  []node
 	loops  []closedLoop
+
+	worstCase      bool
+	sourceVoltage2 float64
+
 	// reached is an open-addressing set of the nodes through which the tree
 	// enters each segment, keyed by segment. A slot holds the node index plus 1.
 	reached      []int32

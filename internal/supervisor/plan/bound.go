@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"math"
+
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -19,7 +21,7 @@ func (p *Planner) computeBound() bound {
 	b := bound{isViable: true, frontier: grid.None}
 	b.operationCount = len(p.trail)
 	mark := p.newVisitMark()
-	queue, bestRank := p.queue[:0], -1
+	queue, bestRank := p.queue[:0], int64(math.MinInt64)
 	for _, segments := range [...][]grid.SegmentIndex{p.interrupted, p.active} {
 		for _, index := range segments {
 			s := &p.segments[index]
@@ -27,11 +29,15 @@ func (p *Planner) computeBound() bound {
 				continue
 			}
 			for _, e := range s.edges {
-				if !p.isClosable(e.index) || p.getSupplyFeeder(p.getSegment(e.across), e.index) == grid.None {
+				if !p.isClosable(e.index) {
+					continue
+				}
+				feeder := p.getSupplyFeeder(p.getSegment(e.across), e.index)
+				if feeder == grid.None {
 					continue
 				}
 				queue = append(queue, index)
-				if rank := p.rankFrontier(s, e.index); rank > bestRank {
+				if rank := p.rankFrontier(s, feeder); rank > bestRank {
 					b.frontier, bestRank = e.index, rank
 				}
 			}
@@ -94,14 +100,66 @@ func (p *Planner) markTree(index grid.SegmentIndex, mark uint32, queue []grid.Se
 }
 
 // rankFrontier orders the decisions: interrupted live segments first, since
-// they must be supplied, then normally closed switches, then ties.
-func (p *Planner) rankFrontier(deadSide *segmentState, index grid.SwitchIndex) int {
-	rank := 0
+// they must be supplied, then the feeders with the most headroom.
+func (p *Planner) rankFrontier(deadSide *segmentState, feeder grid.FeederIndex) int64 {
+	rank := p.getHeadroom(feeder)
 	if deadSide.class == liveSegment {
-		rank += 2
-	}
-	if !p.model.Switches[index].NormallyOpen {
-		rank++
+		rank += 2 * unlimitedCapacity
 	}
 	return rank
+}
+
+// boundByCapacity bounds the weight of a branch that can make no further
+// transfer. It pools the headroom of the feeders that can still gain or must
+// lose load, and fills it as a fractional knapsack. It reads the marks of the
+// computeBound that precedes it.
+func (p *Planner) boundByCapacity(loaded grid.FeederIndex) int64 {
+	mark := p.visitMark
+	var capacity, weight int64
+	addFeeder := func(feeder grid.FeederIndex) {
+		if feeder != grid.None && p.getFeeder(feeder).visitMark != mark {
+			p.feeders[feeder].visitMark = mark
+			capacity += p.getHeadroom(feeder)
+		}
+	}
+	addFeeder(loaded)
+	for _, segments := range [...][]grid.SegmentIndex{p.interrupted, p.active} {
+		for _, index := range segments {
+			s := &p.segments[index]
+			if s.class == liveSegment && !s.isEnergized() {
+				capacity -= s.size
+			}
+			for _, e := range s.edges {
+				if p.isClosable(e.index) {
+					if across := p.getSegment(e.across); across.class != unusableSegment {
+						addFeeder(p.getSupplyFeeder(across, e.index))
+					}
+				}
+			}
+		}
+	}
+	p.work += 2 * len(p.active)
+	items := p.queue[:0]
+	for _, index := range p.active {
+		switch s := &p.segments[index]; {
+		case !s.isEnergized():
+			if s.visitMark == mark {
+				items = append(items, index)
+			}
+		case p.switches[s.parent].isFixed || p.feeders[s.feeder].visitMark != mark:
+			weight += s.weight
+		default:
+			capacity += s.size
+			items = append(items, index)
+		}
+	}
+	p.queue = items
+	for _, index := range items {
+		s := &p.segments[index]
+		if s.size > capacity {
+			return weight + int64(s.getDensity()*float64(max(capacity, 0))) + 1
+		}
+		weight, capacity = weight+s.weight, capacity-s.size
+	}
+	return weight
 }

@@ -6,7 +6,10 @@ import (
 )
 
 // busWork is the work that one bus of a load flow counts for.
-const busWork = 5
+const busWork = 4
+
+// unlimitedCapacity is the capacity, in VA, of a feeder whose rating gives no bound.
+const unlimitedCapacity = 1 << 44
 
 // evaluator memoizes load flows for the duration of one plan. The search visits
 // many combinations of few trees, so most of its checks are table lookups.
@@ -52,10 +55,25 @@ func (p *Planner) assessFeeder(feeder grid.FeederIndex) *limits.Assessment {
 	return &p.assessments[f.assessment]
 }
 
+// getHeadroom returns an upper bound of the size that a feeder can still gain. It needs no load flow.
+func (p *Planner) getHeadroom(feeder grid.FeederIndex) int64 {
+	f := p.getFeeder(feeder)
+	if f.capacity == 0 {
+		f.capacity = unlimitedCapacity
+		if rating := p.model.Feeders[feeder].RatingKVA; rating*1000 < unlimitedCapacity && !p.checker.IsFeederExcepted(feeder, p.options.PeakScale) {
+			f.capacity = int64(rating*1000) + 1
+		}
+	}
+	return f.capacity - f.load
+}
+
 // evaluateFeeder is limits.Checker.Check for the state under consideration.
 func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
 	sourceIndex := p.model.Feeders[feeder].Source
 	source := &p.model.Sources[sourceIndex]
+	if p.getHeadroom(feeder) < 0 {
+		return verdict{segment: p.findChild(p.model.Feeders[feeder].Breaker)}
+	}
 	if p.checker.IsCoupled(sourceIndex) {
 		return p.evaluateIsland(feeder)
 	}
@@ -75,9 +93,9 @@ func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
 	p.work += len(source.Feeders)
 	loading := p.checker.ComputeSourceKVA(&p.network, sourceIndex, demand) / source.RatingKVA
 	switch {
-	case loading <= 1:
+	case loading < 1-limits.CoarseError:
 		return verdict{isFeasible: true, margin: min(margin, 1-loading)}
-	case p.checker.IsNormallyOverloaded(sourceIndex, p.options.PeakScale):
+	case loading < 1+limits.CoarseError || p.checker.IsSourceExcepted(sourceIndex, p.options.PeakScale):
 		return p.evaluateIsland(feeder)
 	default:
 		return verdict{isSourceWide: true, segment: source.Segment}

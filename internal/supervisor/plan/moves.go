@@ -35,6 +35,7 @@ func (n *network) attachTree(index grid.SegmentIndex, parent grid.SwitchIndex, f
 	s := &n.segments[index]
 	s.feeder, s.parent = feeder, parent
 	n.toggleHash(s, index)
+	n.feeders[feeder].load += s.size
 	for _, e := range s.edges {
 		if e.index != parent && n.switches[e.index].isClosed {
 			n.attachTree(e.across, e.index, feeder)
@@ -46,6 +47,7 @@ func (n *network) attachTree(index grid.SegmentIndex, parent grid.SwitchIndex, f
 func (n *network) detachTree(index grid.SegmentIndex) {
 	s := &n.segments[index]
 	n.toggleHash(s, index)
+	n.feeders[s.feeder].load -= s.size
 	for _, e := range s.edges {
 		if e.index != s.parent && n.switches[e.index].isClosed {
 			n.detachTree(e.across)

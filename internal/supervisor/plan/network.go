@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -37,10 +39,17 @@ type segmentState struct {
 	region             int32
 	root               grid.SegmentIndex // union-find over the closed switches of candidates
 	weight             int64             // in thousandths, so that sums are exact
-	edges              []edge
+	scale              float64           // the View's LoadScale
+	// size is the load's component along one power factor, in VA. Sizes add, and
+	// their sum is a lower bound of a feeder's apparent power.
+	size  int64
+	edges []edge
 }
 
 func (s *segmentState) isEnergized() bool { return s.feeder != grid.None || s.class == sourceSegment }
+
+// getDensity returns the weight that a candidate restores for each unit of capacity.
+func (s *segmentState) getDensity() float64 { return float64(s.weight) / float64(max(s.size, 1)) }
 
 // permission caches an answer of the View.
 type permission uint8
@@ -70,6 +79,9 @@ type feederState struct {
 	// assessment indexes evaluator.assessments, and is valid while hash equals assessedHash.
 	assessedHash uint64
 	assessment   int32
+	visitMark    uint32
+	load         int64 // the total size of its segments
+	capacity     int64 // in VA; 0 until first used
 }
 
 // network is the switching state under consideration. It reads each part of
@@ -85,6 +97,8 @@ type network struct {
 	feeders    []feederState
 	edgeArena  []edge
 	component  []grid.SegmentIndex
+	// sizePerKW and sizePerKVAR define segmentState.size.
+	sizePerKW, sizePerKVAR float64
 
 	outage []grid.SegmentIndex // the dead segments among Plan's argument, ascending
 	// trail lists the applied moves in order, and interrupted the live segments that they interrupt.
@@ -101,9 +115,22 @@ func (n *network) reset(v View) {
 		n.switches = make([]switchState, len(n.model.Switches))
 		n.feeders = make([]feederState, len(n.model.Feeders))
 		n.generation, n.visitMark = 1, 0
+		n.sizePerKW, n.sizePerKVAR = chooseSizeFactors(n.model)
 	}
 	n.view, n.work = v, 0
 	n.edgeArena, n.outage, n.trail, n.interrupted = n.edgeArena[:0], n.outage[:0], n.trail[:0], n.interrupted[:0]
+}
+
+// chooseSizeFactors returns a power factor of 0.95, less any component that the model can make negative.
+func chooseSizeFactors(model *grid.Model) (perKW, perKVAR float64) {
+	switch {
+	case slices.ContainsFunc(model.Segments, func(s grid.Segment) bool { return s.KW < 0 }):
+		return 0, 0
+	case slices.ContainsFunc(model.Segments, func(s grid.Segment) bool { return s.KVAR < 0 }),
+		slices.ContainsFunc(model.Lines, func(l grid.Line) bool { return l.BMicroS != 0 }):
+		return 1000, 0
+	}
+	return 950, 312
 }
 
 // getSegment returns the state of a segment. Its switches are loaded with it.
@@ -137,6 +164,9 @@ func (n *network) loadSegment(index grid.SegmentIndex) *segmentState {
 	}
 	s := &n.segments[index]
 	*s = segmentState{generation: n.generation, feeder: grid.None, parent: grid.None, root: index, edges: n.edgeArena[start:]}
+	segment := &n.model.Segments[index]
+	s.scale = n.view.LoadScale(index)
+	s.size = int64(s.scale * (n.sizePerKW*segment.KW + n.sizePerKVAR*segment.KVAR))
 	return s
 }
 
@@ -235,10 +265,14 @@ func (n *network) IsClosed(index grid.SwitchIndex) bool {
 
 // LoadScale implements limits.State.
 func (n *network) LoadScale(index grid.SegmentIndex) float64 {
-	if s := &n.segments[index]; s.generation == n.generation && s.interruptionCount > 0 {
+	switch s := &n.segments[index]; {
+	case s.generation != n.generation:
+		return n.view.LoadScale(index)
+	case s.interruptionCount > 0:
 		return n.view.InterruptedScale(index)
+	default:
+		return s.scale
 	}
-	return n.view.LoadScale(index)
 }
 
 // WarmScale implements limits.State.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -19,7 +20,7 @@ type solution struct {
 // searchState is the state of the branch-and-bound search.
 type searchState struct {
 	activeRegions []region
-	active        []grid.SegmentIndex // the segments of activeRegions
+	active        []grid.SegmentIndex // the segments of activeRegions, by descending density
 	// weightLimits holds an upper bound of the restorable weight of each region.
 	weightLimits []int64
 
@@ -50,6 +51,9 @@ func (p *Planner) activateRegions(regions []region) {
 	for _, index := range p.active {
 		p.segments[index].isActive = true
 	}
+	slices.SortStableFunc(p.active, func(a, b grid.SegmentIndex) int {
+		return cmp.Compare(p.segments[b].getDensity(), p.segments[a].getDensity())
+	})
 }
 
 // findBestSolution searches the active regions from the initial state, first
@@ -130,6 +134,9 @@ func (p *Planner) searchBranch(loaded grid.FeederIndex) {
 	}
 	b := p.computeBound()
 	if !b.isViable || (p.hasBest && b.compareBounded(&p.best.score) < 0) {
+		return
+	}
+	if p.hasBest && p.transfersLeft == 0 && p.boundByCapacity(loaded) < p.best.weight {
 		return
 	}
 	if loaded != grid.None {
