@@ -33,7 +33,7 @@ type fuzzCommand struct {
 	Without     []string `placeholder:"FEATURE" xor:"features" help:"Features never to draw (docs/simulation.md)."`
 	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
-	Shrink      int      `default:"3" help:"Shrink one seed from each of this many classes of failure."`
+	Shrink      int      `default:"1" help:"Number of seeds to shrink in each class of failure."`
 	Out         string   `default:"fuzz-out" placeholder:"DIR" help:"Directory for the shrunk cases."`
 	Counters    bool     `help:"Print every counter, to show which rare paths were reached."`
 }
@@ -53,12 +53,10 @@ func (c *fuzzCommand) Run(ctx context.Context, console *Console) error {
 		}
 	}
 	fmt.Fprintf(console.Out, "%d seeds from %d, %d failed, in %.1f s\n", report.SeedCount, c.Seed, len(report.Failures), time.Since(start).Seconds())
-	for rank, group := range report.GroupFailures() {
+	for _, group := range report.GroupFailures() {
 		c.printGroup(console, group)
-		if rank < c.Shrink && searchErr == nil {
-			if err := c.shrinkSeed(ctx, console, group[0].Seed, search.Excluded); err != nil {
-				return err
-			}
+		for i := 0; i < min(c.Shrink, len(group)) && searchErr == nil; i++ {
+			searchErr = c.shrinkSeed(ctx, console, group[i].Seed, search.Excluded)
 		}
 	}
 	if searchErr == nil && len(report.Failures) > 0 {
@@ -127,6 +125,13 @@ func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uin
 		replay += " --perturb"
 	}
 	message, _, _ := strings.Cut(outcome.Failure.Message, "\n")
-	fmt.Fprintf(console.Out, "  shrunk from %d events to %d: %s\n  replay: %s\n", len(drawn.Scenario.Events), len(shrunk.Scenario.Events), message, replay)
-	return nil
+	fmt.Fprintf(console.Out, "  seed %d shrinks from %d events to %d: %s\n", seed, len(drawn.Scenario.Events), len(shrunk.Scenario.Events), message)
+	for _, event := range shrunk.Scenario.Events {
+		fmt.Fprint(console.Out, "    ")
+		if err := console.printJSON(event); err != nil {
+			return err
+		}
+	}
+	_, err = fmt.Fprintf(console.Out, "    replay: %s\n", replay)
+	return err
 }
