@@ -9,14 +9,32 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReadClock returns CLOCK_MONOTONIC, which all processes of a host share.
-func ReadClock() time.Duration {
-	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
-		panic("clock_gettime(CLOCK_MONOTONIC): " + err.Error())
+// Package time reads CLOCK_MONOTONIC without a system call, but hides its
+// origin. clockAtStart is the reading at the instant start.
+var (
+	start        = time.Now()
+	clockAtStart = measureClockAtStart()
+)
+
+// measureClockAtStart keeps the highest of several samples, since preemption
+// between the two clock reads can only lower one.
+func measureClockAtStart() (reading time.Duration) {
+	const sampleCount = 8
+	for range sampleCount {
+		var now unix.Timespec
+		if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+			panic("clock_gettime(CLOCK_MONOTONIC): " + err.Error())
+		}
+		reading = max(reading, time.Duration(now.Nano())-time.Since(start))
 	}
-	return time.Duration(now.Nano())
+	return reading
 }
+
+// ReadClock returns CLOCK_MONOTONIC, which all processes of a host share, to within about 1 µs.
+func ReadClock() time.Duration { return clockAtStart + time.Since(start) }
+
+// ConvertToClock returns what ReadClock reads at an instant derived from time.Now.
+func ConvertToClock(instant time.Time) time.Duration { return clockAtStart + instant.Sub(start) }
 
 // ResetTimer makes timer fire when ReadClock reaches deadline, or in an hour if that is sooner.
 func ResetTimer(timer *time.Timer, deadline time.Duration) {

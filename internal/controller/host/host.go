@@ -15,8 +15,8 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// maxConcurrentSaves bounds the threads that wait for the disk.
-const maxConcurrentSaves = 16
+// maxDiskThreads bounds the threads that wait for the disk.
+const maxDiskThreads = 16
 
 // Config describes the controllers of one process.
 type Config struct {
@@ -48,7 +48,7 @@ func Start(config Config) (*Host, error) {
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
 		return nil, err
 	}
-	h := &Host{config: config, diskSlots: make(chan struct{}, maxConcurrentSaves), slots: map[int]*slot{}, failures: make(chan error, 1)}
+	h := &Host{config: config, diskSlots: make(chan struct{}, maxDiskThreads), slots: map[int]*slot{}, failures: make(chan error, 1)}
 	for _, identity := range config.Controllers {
 		h.slots[identity.Switch] = &slot{identity: identity}
 	}

@@ -30,13 +30,15 @@ func GetStatePath(directory string, switchIndex int) string {
 type stateFile struct {
 	path     string
 	sequence uint64
-	// diskSlots bounds the concurrent saves of a process, each of which occupies a thread.
+	// diskSlots bounds the concurrent loads and saves of a process, each of which occupies a thread.
 	diskSlots chan struct{}
 }
 
 // Load returns the newest intact state, or nil if there is no file. If no slot
 // is intact it returns an empty record, which the controller counts as corrupt.
 func (f *stateFile) Load() (state []byte, err error) {
+	f.diskSlots <- struct{}{}
+	defer func() { <-f.diskSlots }()
 	f.sequence = 0
 	content, err := os.ReadFile(f.path)
 	if errors.Is(err, os.ErrNotExist) || err == nil && len(content) == 0 {

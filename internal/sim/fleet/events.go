@@ -21,7 +21,7 @@ var errNotRunning = errors.New("the field processes are not running")
 func (f *Fleet) SetTimeZero(timeZero time.Time) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	command := device.Command{TimeZero: convertToClock(timeZero)}
+	command := device.Command{TimeZero: posix.ConvertToClock(timeZero)}
 	for _, d := range f.feeders {
 		d.sendCommand(command)
 	}
@@ -32,18 +32,6 @@ func (f *Fleet) SetTimeZero(timeZero time.Time) error {
 		d.sendCommand(command)
 	}
 	return f.copyOldDisks()
-}
-
-// convertToClock returns the CLOCK_MONOTONIC reading of an instant. Preemption
-// between the two clock reads can only lower a sample, so the highest is kept.
-func convertToClock(instant time.Time) (reading time.Duration) {
-	const sampleCount = 8
-	for index := range sampleCount {
-		if sample := posix.ReadClock() - time.Since(instant); index == 0 || sample > reading {
-			reading = sample
-		}
-	}
-	return reading
 }
 
 // ApplyAction starts or ends an event on this host's devices. It ignores events
