@@ -2,10 +2,15 @@ package deploy_test
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
+	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 )
 
 const page = "deployment.md"
@@ -77,7 +82,7 @@ func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
 	d := startWithoutField(t)
 	d.run("cp machine-0/identity.pem old.pem")
 	d.killReplicas(2)
-	d.runBlock(page, "Replica certificates", 0)
+	d.runBlock(page, "Replica certificates", 0, "3 of 3", "no answer")
 	d.run("fenmark admin rotate-certificate 1; fenmark closing stop")
 	d.expect("fenmark admin rotate-certificate 2", 3, "stays valid")
 	d.startReplica(2)
@@ -111,6 +116,33 @@ func TestRevokedControllerIsReplaced(t *testing.T) {
 	f.installKeys("new-keys")
 	f.run("fenmark status --wait ready")
 	f.expectCommandIsObeyed(index)
+}
+
+func TestCommandIsObeyedDuringAFlood(t *testing.T) {
+	f := startField(t)
+	directory, err := cluster.Open(f.joinPath("cluster"))
+	check(t, err)
+	// Controller 1 floods with its own key, and forges the datagrams of controller 0.
+	key := directory.Keyring().ControllerKey(fieldlink.ControllerAddress(1))
+	for replica, member := range directory.Manifest.Replicas {
+		datagrams := [][]byte{make([]byte, 2*fieldlink.MaxDatagramBytes)}
+		for sender := range 2 {
+			endpoint, err := fieldlink.NewControllerEndpoint(fieldlink.ControllerAddress(sender), key)
+			check(t, err)
+			datagrams = append(datagrams, endpoint.SealStatus(fieldlink.ReplicaAddress(replica), &fieldpb.Status{Boot: 1}).Data)
+		}
+		go func() {
+			for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+				for _, data := range datagrams {
+					_, _ = f.gateway.WriteToUDPAddrPort(data, netip.MustParseAddrPort(member.Endpoints.Field))
+				}
+			}
+		}()
+	}
+	for _, reason := range []string{"forged", "oversized", "rate_limited"} {
+		f.waitForOutput("fenmark status --json", "datagrams_dropped_"+reason)
+	}
+	f.expectCommandIsObeyed(0)
 }
 
 func TestEveryReplicaIsReplacedInTurn(t *testing.T) {

@@ -20,6 +20,7 @@ type adminCommand struct {
 	Provision         provisionCommand         `cmd:"" help:"Write controllers' key files."`
 	RotateCertificate rotateCertificateCommand `cmd:"" help:"Give a running replica a new TLS key, and revoke its old one."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
+	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
 	Sync              syncCommand              `cmd:"" help:"Send the manifest to the replicas again."`
 	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`
 	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`

@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"fenmark.example/fenmark/api/client"
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/controller/host"
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -102,9 +100,7 @@ func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]stri
 	if err != nil {
 		return nil, err
 	}
-	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetCredentialsResponse, error) {
-		return replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
-	})
+	results := s.getCredentials(ctx)
 	newest := map[int]uint32{}
 	for replica, result := range results {
 		if result.err != nil {

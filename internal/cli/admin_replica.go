@@ -3,10 +3,36 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 
+	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
 )
+
+func (s *adminSession) getCredentials(ctx context.Context) []replicaResult[*fenmarkv1.GetCredentialsResponse] {
+	return callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetCredentialsResponse, error) {
+		return replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
+	})
+}
+
+type credentialsCommand struct{ clusterFlag }
+
+func (c *credentialsCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		return printTable(console, func(table io.Writer) {
+			printRow(table, "REPLICA", "MANIFEST", "EXPIRES", "CERTIFICATE")
+			for index, result := range session.getCredentials(ctx) {
+				if result.err != nil {
+					printRow(table, index, "no answer", "", result.err)
+					continue
+				}
+				printRow(table, index, fmt.Sprintf("%d of %d", result.response.ManifestVersion, session.Manifest.Version),
+					formatTime(result.response.CertificateExpiryUnixMs), result.response.CertificateSerial)
+			}
+		})
+	})
+}
 
 type rotateCertificateCommand struct {
 	clusterFlag

@@ -11,7 +11,9 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-func init() { register("init", "Create a new cluster's keys, configuration and first state.", &initCommand{}) }
+func init() {
+	register("init", "Create a new cluster's keys, configuration and first state.", &initCommand{})
+}
 
 type initCommand struct {
 	Dir        string            `required:"" env:"FENMARK_CLUSTER" placeholder:"DIR" help:"The cluster directory to create."`
