@@ -177,7 +177,7 @@ func (c *Controller) sendStatuses(now time.Duration) {
 		}
 		status := c.sampleStatus(now, &echo)
 		status.Flags |= selectFlag(scheduledTo&(1<<replica) == 0, fieldpb.Flag_FLAG_REPLY)
-		c.transmit(now, c.endpoint.SealStatus(fieldlink.ReplicaAddress(replica), status))
+		c.transmit(now, c.endpoint.SealStatus(fieldlink.ReplicaAddress(replica), &status))
 		c.counters.add(statusesSent)
 	}
 }
@@ -252,10 +252,10 @@ func (c *Controller) chooseReplica() int {
 	}
 }
 
-func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) *fieldpb.Status {
+func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) fieldpb.Status {
 	s := &c.sensor
 	echoMs := echo.getBoundMs(now)
-	status := &fieldpb.Status{
+	status := fieldpb.Status{
 		Boot:    c.boot,
 		TimeMs:  toMilliseconds(now - c.bootTime),
 		Reading: s.Number,

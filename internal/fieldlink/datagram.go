@@ -9,12 +9,9 @@
 package fieldlink
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"math"
 	"time"
 )
@@ -130,47 +127,4 @@ func splitDatagram(data []byte) (header, []byte, error) {
 		fields[i], rest = uint32(value), rest[size:]
 	}
 	return header{fields[0], Address(fields[1]), Address(fields[2])}, rest, nil
-}
-
-// Message is a payload: one of the messages in package fieldpb.
-type Message interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-}
-
-// linkKey is an HMAC with its key schedule cached.
-type linkKey struct {
-	generation uint32
-	mac        hash.Hash
-	sum        [sha256.Size]byte
-}
-
-func newLinkKey(generation uint32, secret []byte) *linkKey {
-	return &linkKey{generation: generation, mac: hmac.New(sha256.New, secret)}
-}
-
-func (k *linkKey) computeTag(signed []byte) []byte {
-	k.mac.Reset()
-	k.mac.Write(signed)
-	return k.mac.Sum(k.sum[:0])[:tagBytes]
-}
-
-func (k *linkKey) verifyTag(data []byte) bool {
-	end := len(data) - tagBytes
-	return hmac.Equal(k.computeTag(data[:end]), data[end:])
-}
-
-func (k *linkKey) seal(from, to Address, m Message) Datagram {
-	size := m.SizeVT()
-	data := make([]byte, 0, maxHeaderBytes+size+tagBytes)
-	data = append(data, formatVersion)
-	data = binary.AppendUvarint(data, uint64(k.generation))
-	data = binary.AppendUvarint(data, uint64(from))
-	data = binary.AppendUvarint(data, uint64(to))
-	start := len(data)
-	data = data[:start+size]
-	if _, err := m.MarshalToSizedBufferVT(data[start:]); err != nil {
-		panic(fmt.Sprintf("fieldlink: marshal %T: %v", m, err)) // scalar fields always encode
-	}
-	return Datagram{To: to, Data: append(data, k.computeTag(data)...)}
 }

@@ -12,12 +12,12 @@ type ReplicaEndpoint struct {
 	keys *Keyring
 	// links holds each controller's key in the newest generation that it has
 	// used. Unauthenticated datagrams add no entry.
-	links map[Address]*linkKey
+	links map[Address]linkKey
 }
 
 // NewReplicaEndpoint returns the endpoint of the replica at self.
 func NewReplicaEndpoint(self Address, keys *Keyring) *ReplicaEndpoint {
-	return &ReplicaEndpoint{self: self, keys: keys, links: map[Address]*linkKey{}}
+	return &ReplicaEndpoint{self: self, keys: keys, links: map[Address]linkKey{}}
 }
 
 // SetKeys replaces the keyring after a rotation or a revocation. Grants issued
@@ -39,7 +39,7 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 	}
 	cached := e.links[h.from]
 	key := cached
-	if key == nil || key.generation != h.generation {
+	if key.generation == 0 || key.generation != h.generation {
 		if !e.keys.isValid(h.from, h.generation) {
 			return 0, nil, ErrUnknownKey
 		}
@@ -48,7 +48,7 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 	if !key.verifyTag(data) {
 		return 0, nil, ErrForged
 	}
-	if cached == nil || key.generation > cached.generation {
+	if key.generation > cached.generation {
 		e.links[h.from] = key
 	}
 	return h.from, payload, nil
@@ -57,8 +57,8 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 // Seal returns the datagram for a controller. For a revoked controller Data is
 // nil, which every receiver and gateway drops as malformed.
 func (e *ReplicaEndpoint) Seal(to Address, m *fieldpb.Downlink) Datagram {
-	key := e.links[to]
-	if key == nil {
+	key, isKnown := e.links[to]
+	if !isKnown {
 		generation := e.keys.findOldestGeneration(to, to)
 		if generation == 0 {
 			return Datagram{To: to}
@@ -66,10 +66,10 @@ func (e *ReplicaEndpoint) Seal(to Address, m *fieldpb.Downlink) Datagram {
 		key = e.deriveLinkKey(to, generation)
 		e.links[to] = key
 	}
-	return key.seal(e.self, to, m)
+	return key.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
 }
 
-func (e *ReplicaEndpoint) deriveLinkKey(controller Address, generation uint32) *linkKey {
+func (e *ReplicaEndpoint) deriveLinkKey(controller Address, generation uint32) linkKey {
 	return GenerationKey{generation, e.keys.deriveControllerSecret(controller, generation)}.deriveUplinkKey()
 }
 
@@ -77,8 +77,8 @@ func (e *ReplicaEndpoint) deriveLinkKey(controller Address, generation uint32) *
 type ControllerEndpoint struct {
 	self    Address
 	key     ControllerKey
-	uplinks []*linkKey // parallel to key
-	peers   map[Address]*linkKey
+	uplinks []linkKey // parallel to key
+	peers   map[Address]linkKey
 }
 
 // NewControllerEndpoint returns the endpoint of the controller at self, with no peers.
@@ -96,7 +96,7 @@ func NewControllerEndpoint(self Address, key ControllerKey) (*ControllerEndpoint
 // SetPeers replaces the peer links with those of a grant. A peer with an empty
 // wrapped key, which is a revoked one, gets no link. On an error nothing changes.
 func (e *ControllerEndpoint) SetPeers(grant *fieldpb.Grant) error {
-	peers := map[Address]*linkKey{}
+	peers := map[Address]linkKey{}
 	for _, side := range []*fieldpb.GrantSide{grant.GetFrom(), grant.GetTo()} {
 		for _, peer := range side.GetPeers() {
 			if len(peer.GetWrappedKey()) == 0 {
@@ -124,7 +124,7 @@ func (e *ControllerEndpoint) Open(data []byte) (from Address, payload []byte, er
 		return 0, nil, ErrMisaddressed
 	}
 	key := e.findKey(h)
-	if key == nil || key.generation != h.generation {
+	if key.generation == 0 || key.generation != h.generation {
 		return 0, nil, ErrUnknownKey
 	}
 	if !key.verifyTag(data) {
@@ -133,7 +133,7 @@ func (e *ControllerEndpoint) Open(data []byte) (from Address, payload []byte, er
 	return h.from, payload, nil
 }
 
-func (e *ControllerEndpoint) findKey(h header) *linkKey {
+func (e *ControllerEndpoint) findKey(h header) linkKey {
 	if !h.from.IsReplica() {
 		return e.peers[h.from]
 	}
@@ -142,19 +142,19 @@ func (e *ControllerEndpoint) findKey(h header) *linkKey {
 			return key
 		}
 	}
-	return nil
+	return linkKey{}
 }
 
 // SealStatus returns the datagram for a replica.
 func (e *ControllerEndpoint) SealStatus(to Address, m *fieldpb.Status) Datagram {
-	return e.uplinks[len(e.uplinks)-1].seal(e.self, to, m)
+	return e.uplinks[len(e.uplinks)-1].seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
 }
 
 // SealPeerReport returns the datagram for a peer, or false if there is no link to it.
 func (e *ControllerEndpoint) SealPeerReport(to Address, m *fieldpb.PeerReport) (Datagram, bool) {
-	key := e.peers[to]
-	if key == nil {
+	key, isKnown := e.peers[to]
+	if !isKnown {
 		return Datagram{}, false
 	}
-	return key.seal(e.self, to, m), true
+	return key.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT), true
 }

@@ -2,8 +2,11 @@ package fieldlink
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -45,6 +48,26 @@ func expectOpen(t *testing.T, name string, receiver opener, data []byte, expecte
 	t.Helper()
 	if _, _, err := receiver.Open(data); !errors.Is(err, expected) {
 		t.Errorf("%s: Open returned %v, expected %v", name, err, expected)
+	}
+}
+
+func sealEmpty(key linkKey, from, to Address) []byte {
+	return key.seal(from, to, 0, (&fieldpb.Status{}).MarshalToSizedBufferVT).Data
+}
+
+func TestHMACMatchesStandardLibrary(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{1})
+	for size := range MaxDatagramBytes {
+		input := make([]byte, sha256.Size+size)
+		if _, err := random.Read(input); err != nil {
+			t.Fatal(err)
+		}
+		key, message := input[:sha256.Size], input[sha256.Size:]
+		reference := hmac.New(sha256.New, key)
+		reference.Write(message)
+		if sum := computeHMAC((*[sha256.Size]byte)(key), message); !bytes.Equal(sum[:], reference.Sum(nil)) {
+			t.Fatalf("HMAC of %d bytes differs from crypto/hmac", size)
+		}
 	}
 }
 
@@ -95,9 +118,11 @@ func TestKeyIsValidForOneLinkAndDirection(t *testing.T) {
 
 	expectOpen(t, "reflected", a, aToB.Data, ErrMisaddressed)
 	expectOpen(t, "other replica", replica, a.SealStatus(ReplicaAddress(2), testStatus).Data, ErrMisaddressed)
-	expectOpen(t, "status as another", replica, a.uplinks[0].seal(addressB, replicaOne, testStatus).Data, ErrForged)
-	expectOpen(t, "peer report as another", b, a.peers[addressC].seal(addressC, addressB, report).Data, ErrForged)
-	expectOpen(t, "peer as replica", b, a.peers[addressB].seal(replicaOne, addressB, report).Data, ErrForged)
+	expectOpen(t, "status as another", replica, sealEmpty(a.uplinks[0], addressB, replicaOne), ErrForged)
+	expectOpen(t, "peer report as another", b, sealEmpty(a.peers[addressC], addressC, addressB), ErrForged)
+	expectOpen(t, "peer as replica", b, sealEmpty(a.peers[addressB], replicaOne, addressB), ErrForged)
+	expectOpen(t, "zero key at a controller", b, sealEmpty(linkKey{}, ControllerAddress(0), addressB), ErrUnknownKey)
+	expectOpen(t, "zero key at a replica", replica, sealEmpty(linkKey{}, addressC, replicaOne), ErrUnknownKey)
 	expectOpen(t, "ungranted peer", createEndpoint(t, keys, addressB), aToB.Data, ErrUnknownKey)
 }
 

@@ -31,21 +31,22 @@ func applyPad(holderSecret [32]byte, peer Address, key []byte) []byte {
 	return pad[:peerKeyBytes]
 }
 
-func (k ControllerKey) unwrapPeerKey(peer Address, wrapped []byte) (*linkKey, error) {
+func (k ControllerKey) unwrapPeerKey(peer Address, wrapped []byte) (linkKey, error) {
 	generation, size := binary.Uvarint(wrapped)
 	if size <= 0 || len(wrapped) != size+peerKeyBytes {
-		return nil, errWrappedKey
+		return linkKey{}, errWrappedKey
 	}
 	for _, own := range k {
 		if uint64(own.Generation) == generation {
-			return newLinkKey(own.Generation, applyPad(own.Secret, peer, wrapped[size:])), nil
+			key := linkKey{generation: own.Generation} // zero-padded, as HMAC pads any short key
+			copy(key.secret[:], applyPad(own.Secret, peer, wrapped[size:]))
+			return key, nil
 		}
 	}
-	return nil, errWrappedKey
+	return linkKey{}, errWrappedKey
 }
 
 // deriveUplinkKey returns the key of the link between a controller and the replicas.
-func (k GenerationKey) deriveUplinkKey() *linkKey {
-	secret := deriveKey(k.Secret[:], "uplink", 0, 0)
-	return newLinkKey(k.Generation, secret[:])
+func (k GenerationKey) deriveUplinkKey() linkKey {
+	return linkKey{k.Generation, deriveKey(k.Secret[:], "uplink", 0, 0)}
 }

@@ -18,11 +18,11 @@ import (
 // controllerNode is one cabinet. Its clock and its disk outlive the controller.
 type controllerNode struct {
 	core *controller.Controller // nil while killed, and for a switch with no controller
-	// timerAt is the earliest entry for this node in controllerTimers.
-	timerAt  time.Duration
-	isPaused bool
-	clock    clock
-	disk     controllerDisk
+	// timerAt is the earliest entry for this node in controllerTimers, at or before deadline.
+	timerAt, deadline time.Duration
+	isPaused          bool
+	clock             clock
+	disk              controllerDisk
 	// Input that arrives during a pause.
 	readings  []switchio.Reading
 	datagrams [][]byte
@@ -129,7 +129,12 @@ func (s *simulation) deliverToController(index grid.SwitchIndex, data []byte) {
 }
 
 func (s *simulation) fireControllerTimer(index grid.SwitchIndex) {
-	if node := &s.controllers[index]; node.timerAt <= s.now {
+	switch node := &s.controllers[index]; {
+	case node.timerAt > s.now:
+	case node.deadline > s.now:
+		node.timerAt = node.deadline
+		s.controllerTimers.Push(node.deadline, index)
+	default:
 		node.timerAt = schedule.Never
 		s.flushController(index)
 	}
@@ -158,12 +163,12 @@ func (s *simulation) flushController(index grid.SwitchIndex) {
 		s.stopController(index)
 		return
 	}
-	deadline := node.clock.convertToGlobal(node.core.NextDeadline())
-	if deadline <= s.now {
+	node.deadline = node.clock.convertToGlobal(node.core.NextDeadline())
+	if node.deadline <= s.now {
 		s.fail(fmt.Errorf("controller of switch %q: %w", s.model.Switches[index].ID, errNoProgress))
-	} else if deadline < node.timerAt {
-		node.timerAt = deadline
-		s.controllerTimers.Push(deadline, index)
+	} else if node.deadline < node.timerAt {
+		node.timerAt = node.deadline
+		s.controllerTimers.Push(node.deadline, index)
 	}
 }
 
