@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/study"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
@@ -34,6 +35,7 @@ type benchmarkCase struct {
 	Faults       []string `json:"faults"`
 	MoveLiveLoad bool     `json:"move_live_load"`
 	*study.Report
+	Final finalState `json:"final"`
 }
 
 func main() {
@@ -49,12 +51,13 @@ func runBenchmark() error {
 	if err != nil {
 		return err
 	}
-	if *caseCount < 1 || len(model.Feeders) == 0 {
-		return errors.New("expected at least one case and one feeder")
+	if *caseCount < 1 || len(model.Segments) == len(model.Sources) {
+		return errors.New("expected at least one case, and one segment behind a breaker")
 	}
 	random := rand.New(rand.NewPCG(*seed, 0))
 	planner := study.NewPlanner(model, study.Options{MoveLiveLoad: *moveLiveLoad, WorkLimit: *workLimit})
 	v := variants{outage: study.NewOutage(model), planner: plan.NewPlanner(model)}
+	solver := powerflow.NewSolver(model)
 	output := json.NewEncoder(os.Stdout)
 	var times []float64
 	truncatedCount := 0
@@ -75,6 +78,9 @@ func runBenchmark() error {
 		line := benchmarkCase{MoveLiveLoad: *moveLiveLoad, Report: report}
 		for _, segment := range faults {
 			line.Faults = append(line.Faults, model.SegmentID(segment))
+		}
+		if line.Final, err = solveFinalState(model, solver, report); err != nil {
+			return err
 		}
 		if err := output.Encode(line); err != nil {
 			return err
@@ -97,7 +103,10 @@ func runBenchmark() error {
 // ties away from the previous one, so that the outages compete for backups.
 func drawFaults(random *rand.Rand, model *grid.Model) []grid.SegmentIndex {
 	var faults []grid.SegmentIndex
-	feeder := grid.FeederIndex(random.IntN(len(model.Feeders)))
+	feeder := grid.FeederIndex(grid.None)
+	for feeder == grid.None || len(model.Feeders[feeder].Segments) == 0 {
+		feeder = grid.FeederIndex(random.IntN(len(model.Feeders)))
+	}
 	for range 1 + random.IntN(4) {
 		segments := model.Feeders[feeder].Segments
 		faults = append(faults, segments[random.IntN(1+random.IntN(len(segments)))])

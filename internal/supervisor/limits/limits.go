@@ -24,7 +24,7 @@ type State interface {
 	WarmScale(grid.SegmentIndex) float64
 }
 
-// CoarseError bounds the relative error of the figures that AssessFeeder returns.
+// CoarseError bounds the relative error of the figures of an Assessment.
 const CoarseError = 2 * coarsePrecision
 
 // Demand bounds the power that feeders draw from their source, in kW and kvar.
@@ -48,8 +48,8 @@ type Assessment struct {
 	Margin float64
 	// Demand is that of the feeder. Only AssessFeeder sets it.
 	Demand Demand
-	// BusCount is the size of the load flow.
-	BusCount int
+	// Work is the number of buses, times the passes over them.
+	Work int
 }
 
 // Checker checks states of one model. Its cost is proportional to the buses of
@@ -73,29 +73,31 @@ func NewChecker(model *grid.Model) *Checker {
 // source, and, if the source has an impedance, of the source's other feeders.
 // peakScale is the forecast scale at which the normal state is evaluated.
 func (c *Checker) Check(s State, feeder grid.FeederIndex, peakScale float64) *Violation {
-	if violation := c.Assess(s, feeder, peakScale).Violation; violation.Kind != 0 {
-		result := violation
-		return &result
+	in := scope{source: c.model.Feeders[feeder].Source, feeder: grid.None}
+	if !c.IsCoupled(in.source) && math.IsInf(c.model.Sources[in.source].RatingKVA, 1) {
+		in.feeder = feeder
+	}
+	if violation := c.assessScope(s, in, feeder, peakScale, false).Violation; violation.Kind != 0 {
+		return new(violation)
 	}
 	return nil
 }
 
-// Assess is Check with the margin.
-func (c *Checker) Assess(s State, feeder grid.FeederIndex, peakScale float64) Assessment {
-	source := c.model.Feeders[feeder].Source
-	if !c.IsCoupled(source) && isUnlimited(c.model.Sources[source].RatingKVA) {
-		return c.assessScope(s, scope{source: source, feeder: feeder}, feeder, peakScale, false)
-	}
-	return c.assessScope(s, scope{source: source, feeder: grid.None}, feeder, peakScale, false)
+// AssessIsland gives the verdict of Check, with the margin. It stops iterating once the
+// verdict is clear, so its figures have a relative error of up to CoarseError.
+func (c *Checker) AssessIsland(s State, feeder grid.FeederIndex, peakScale float64) Assessment {
+	return c.assessScope(s, scope{source: c.model.Feeders[feeder].Source, feeder: grid.None}, feeder, peakScale, true)
 }
 
 // IsCoupled reports whether one feeder's load changes the voltage of the source's other feeders.
-func (c *Checker) IsCoupled(source grid.SourceIndex) bool { return hasImpedance(c.model, source) }
+func (c *Checker) IsCoupled(index grid.SourceIndex) bool {
+	source := &c.model.Sources[index]
+	return source.ROhm != 0 || source.XOhm != 0 || len(c.model.Segments[source.Segment].Buses) > 1
+}
 
-// AssessFeeder checks one feeder of a source that is not coupled, without the
-// source's rating. With ComputeSourceKVA it lets a search reuse the results of
-// the feeders that it has not changed. It stops iterating once the verdict is
-// clear, so its figures have a relative error of up to CoarseError.
+// AssessFeeder is AssessIsland for one feeder of a source that is not coupled,
+// without the source's rating. With ComputeSourceKVA it lets a search reuse the
+// results of the feeders that it has not changed.
 func (c *Checker) AssessFeeder(s State, feeder grid.FeederIndex, peakScale float64) Assessment {
 	return c.assessScope(s, scope{source: c.model.Feeders[feeder].Source, feeder: feeder}, feeder, peakScale, true)
 }
@@ -122,52 +124,63 @@ func (c *Checker) IsFeederExcepted(feeder grid.FeederIndex, peakScale float64) b
 	return isBroken
 }
 
-func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) Assessment {
+// assessScope solves the scope and checks the limits that feeder's load affects.
+func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) (result Assessment) {
 	f := &c.flow
 	f.buildTree(c.model, s, in)
-	result := Assessment{BusCount: len(f.nodes)}
+	for i := range c.variants {
+		c.variants[i].isSolved, c.variants[i].work = false, 0
+	}
+	defer func() {
+		result.Work = f.work
+		for i := range c.variants {
+			result.Work += c.variants[i].work
+		}
+	}()
 	for _, loop := range f.loops {
 		if loop.feeders[0] == feeder || loop.feeders[1] == feeder {
-			result.Violation = c.describe(measurement{element: element{Loop, int32(loop.index)}})
-			return result
+			return Assessment{Violation: c.describeExcess(measurement{element: element{Loop, int32(loop.index)}})}
 		}
 	}
-	affected := feeder
-	if c.IsCoupled(in.source) {
-		affected = grid.None
-	}
 	f.startSweeps(true)
-	hasConverged := true
-	if isCoarse {
-		hasConverged = f.iterateSweeps(coarsePrecision)
-		c.excesses, result.Margin = f.findExcesses(c.excesses[:0], affected)
+	precisions := []float64{coarsePrecision, finePrecision}
+	if !isCoarse {
+		precisions = precisions[1:]
 	}
-	if hasConverged && !(isCoarse && c.isDecided(result.Margin, peakScale)) {
-		hasConverged = f.iterateSweeps(finePrecision)
-		c.excesses, result.Margin = f.findExcesses(c.excesses[:0], affected)
+	for _, precision := range precisions {
+		if !f.iterateSweeps(precision) {
+			return Assessment{Violation: c.describeExcess(measurement{element: element{Divergence, int32(feeder)}})}
+		}
+		result.Margin = c.collectExcesses(in, feeder)
+		if precision == coarsePrecision && c.isDecided(result.Margin, peakScale) {
+			break
+		}
 	}
-	if !hasConverged {
-		result.Violation = c.describe(measurement{element: element{Divergence, int32(feeder)}})
-		result.Demand.KW = math.Inf(1)
-		return result
-	}
-	if in.feeder == grid.None {
-		c.excesses = f.findSourceExcess(c.excesses)
-		result.Margin = min(result.Margin, 1-f.getSourceKVA()/f.source.RatingKVA)
-	} else if len(f.nodes) > 1 {
+	if in.feeder != grid.None && len(f.nodes) > 1 {
 		head := &f.nodes[1]
 		result.Demand = Demand{1000 * clampNegative(head.p), 1000 * clampNegative(head.q), 1000 * head.reverseP, 1000 * head.reverseQ}
 	}
-	for i := range c.variants {
-		c.variants[i].isSolved = false
-	}
 	for i := range c.excesses {
 		if m := &c.excesses[i]; !c.isExcused(s, in, m, peakScale) {
-			result.Violation = c.describe(*m)
+			result.Violation = c.describeExcess(*m)
 			break
 		}
 	}
 	return result
+}
+
+// collectExcesses sets excesses for the limits that feeder's load affects, and returns their margin.
+func (c *Checker) collectExcesses(in scope, feeder grid.FeederIndex) (margin float64) {
+	f := &c.flow
+	if c.IsCoupled(in.source) {
+		feeder = grid.None
+	}
+	c.excesses, margin = f.findExcesses(c.excesses[:0], feeder)
+	if in.feeder == grid.None {
+		c.excesses = f.findSourceExcess(c.excesses)
+		margin = min(margin, 1-f.getSourceKVA()/f.source.RatingKVA)
+	}
+	return margin
 }
 
 // isDecided reports whether more sweeps cannot change the verdict on a coarse
@@ -193,6 +206,6 @@ func (f *flow) findSourceExcess(excesses []measurement) []measurement {
 	return excesses
 }
 
-func (c *Checker) describe(m measurement) Violation {
+func (c *Checker) describeExcess(m measurement) Violation {
 	return Violation{m.kind, m.index, m.getID(c.model), m.value, m.limit, c.flow.nodes[m.node].segment}
 }

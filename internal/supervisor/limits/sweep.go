@@ -46,6 +46,7 @@ func (f *flow) startSweeps(worstCase bool) {
 func (f *flow) iterateSweeps(precision float64) bool {
 	nodes, sourceVoltage2 := f.nodes, f.sourceVoltage2
 	for range maxSweepCount {
+		f.work += len(nodes)
 		for i := range nodes {
 			nodes[i].p, nodes[i].q = nodes[i].ownP, nodes[i].ownQ
 		}

@@ -1,8 +1,6 @@
 package limits
 
 import (
-	"math"
-
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -49,6 +47,7 @@ type flow struct {
 
 	worstCase      bool
 	sourceVoltage2 float64
+	work           int // see Assessment.Work
 
 	// reached is an open-addressing set of the nodes through which the tree
 	// enters each segment, keyed by segment. A slot holds the node index plus 1.
@@ -108,6 +107,7 @@ func (f *flow) buildTree(model *grid.Model, s State, in scope) {
 		}
 	}
 	f.nodes[0].ownP += source.NoLoadKW / 1000
+	f.work = len(f.nodes)
 }
 
 func (f *flow) appendNode(parent int32, bus grid.BusIndex, segment grid.SegmentIndex, feeder grid.FeederIndex, branch element, rating float64) *node {
@@ -150,11 +150,3 @@ func (f *flow) markReached(index int32) {
 	*f.findSlot(f.nodes[index].segment) = index + 1
 	f.reachedCount++
 }
-
-// hasImpedance reports whether the voltage at the source's breakers depends on its load.
-func hasImpedance(model *grid.Model, index grid.SourceIndex) bool {
-	source := &model.Sources[index]
-	return source.ROhm != 0 || source.XOhm != 0 || len(model.Segments[source.Segment].Buses) > 1
-}
-
-func isUnlimited(rating float64) bool { return math.IsInf(rating, 1) }

@@ -25,7 +25,7 @@ func (p *Planner) computeBound() bound {
 	for _, segments := range [...][]grid.SegmentIndex{p.interrupted, p.active} {
 		for _, index := range segments {
 			s := &p.segments[index]
-			if s.isEnergized() {
+			if s.isEnergized() || !p.canPickUp(s) {
 				continue
 			}
 			for _, e := range s.edges {
@@ -80,6 +80,12 @@ func (p *Planner) computeBound() bound {
 	return b
 }
 
+// canPickUp reports whether the next close of the branch may supply a dead segment.
+func (p *Planner) canPickUp(s *segmentState) bool {
+	isUnrestricted := p.allowed.closeCount == unlimitedCloses || p.closesLeft == p.allowed.closeCount
+	return isUnrestricted || (p.closesLeft > 0 && (s.isInIncumbent || s.class == liveSegment))
+}
+
 // markTree marks a dead tree of closed switches, and appends the dead segments that a close could join to it.
 func (p *Planner) markTree(index grid.SegmentIndex, mark uint32, queue []grid.SegmentIndex) []grid.SegmentIndex {
 	s := &p.segments[index]
@@ -107,59 +113,4 @@ func (p *Planner) rankFrontier(deadSide *segmentState, feeder grid.FeederIndex) 
 		rank += 2 * unlimitedCapacity
 	}
 	return rank
-}
-
-// boundByCapacity bounds the weight of a branch that can make no further
-// transfer. It pools the headroom of the feeders that can still gain or must
-// lose load, and fills it as a fractional knapsack. It reads the marks of the
-// computeBound that precedes it.
-func (p *Planner) boundByCapacity(loaded grid.FeederIndex) int64 {
-	mark := p.visitMark
-	var capacity, weight int64
-	addFeeder := func(feeder grid.FeederIndex) {
-		if feeder != grid.None && p.getFeeder(feeder).visitMark != mark {
-			p.feeders[feeder].visitMark = mark
-			capacity += p.getHeadroom(feeder)
-		}
-	}
-	addFeeder(loaded)
-	for _, segments := range [...][]grid.SegmentIndex{p.interrupted, p.active} {
-		for _, index := range segments {
-			s := &p.segments[index]
-			if s.class == liveSegment && !s.isEnergized() {
-				capacity -= s.size
-			}
-			for _, e := range s.edges {
-				if p.isClosable(e.index) {
-					if across := p.getSegment(e.across); across.class != unusableSegment {
-						addFeeder(p.getSupplyFeeder(across, e.index))
-					}
-				}
-			}
-		}
-	}
-	p.work += 2 * len(p.active)
-	items := p.queue[:0]
-	for _, index := range p.active {
-		switch s := &p.segments[index]; {
-		case !s.isEnergized():
-			if s.visitMark == mark {
-				items = append(items, index)
-			}
-		case p.switches[s.parent].isFixed || p.feeders[s.feeder].visitMark != mark:
-			weight += s.weight
-		default:
-			capacity += s.size
-			items = append(items, index)
-		}
-	}
-	p.queue = items
-	for _, index := range items {
-		s := &p.segments[index]
-		if s.size > capacity {
-			return weight + int64(s.getDensity()*float64(max(capacity, 0))) + 1
-		}
-		weight, capacity = weight+s.weight, capacity-s.size
-	}
-	return weight
 }

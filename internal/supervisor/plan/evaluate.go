@@ -5,12 +5,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/limits"
 )
 
-// busWork is the work that one bus of a load flow counts for.
-const busWork = 4
-
-// unlimitedCapacity is the capacity, in VA, of a feeder whose rating gives no bound.
-const unlimitedCapacity = 1 << 44
-
 // evaluator memoizes load flows for the duration of one plan. The search visits
 // many combinations of few trees, so most of its checks are table lookups.
 type evaluator struct {
@@ -41,7 +35,7 @@ func (p *Planner) getAssessment(hash uint64, feeder grid.FeederIndex, assess fun
 		index = int32(len(p.assessments))
 		p.assessments = append(p.assessments, assess(p.checker, &p.network, feeder, p.options.PeakScale))
 		p.indexByHash[hash] = index
-		p.work += busWork * p.assessments[index].BusCount
+		p.work += p.assessments[index].Work
 	}
 	return index
 }
@@ -51,20 +45,9 @@ func (p *Planner) assessFeeder(feeder grid.FeederIndex) *limits.Assessment {
 	f := p.getFeeder(feeder)
 	if f.assessedHash != f.hash {
 		f.assessedHash, f.assessment = f.hash, p.getAssessment(f.hash, feeder, (*limits.Checker).AssessFeeder)
+		p.recordLoss(f, &p.assessments[f.assessment])
 	}
 	return &p.assessments[f.assessment]
-}
-
-// getHeadroom returns an upper bound of the size that a feeder can still gain. It needs no load flow.
-func (p *Planner) getHeadroom(feeder grid.FeederIndex) int64 {
-	f := p.getFeeder(feeder)
-	if f.capacity == 0 {
-		f.capacity = unlimitedCapacity
-		if rating := p.model.Feeders[feeder].RatingKVA; rating*1000 < unlimitedCapacity && !p.checker.IsFeederExcepted(feeder, p.options.PeakScale) {
-			f.capacity = int64(rating*1000) + 1
-		}
-	}
-	return f.capacity - f.load
 }
 
 // evaluateFeeder is limits.Checker.Check for the state under consideration.
@@ -110,7 +93,7 @@ func (p *Planner) evaluateIsland(feeder grid.FeederIndex) verdict {
 		// The multiplier keeps a segment's key distinct on each feeder.
 		hash += p.getFeeder(sibling).hash * (hashKey(islandKey, int32(sibling)) | 1)
 	}
-	index := p.getAssessment(hash, feeder, (*limits.Checker).Assess)
+	index := p.getAssessment(hash, feeder, (*limits.Checker).AssessIsland)
 	a := &p.assessments[index]
 	return verdict{isFeasible: a.Violation.Kind == 0, isSourceWide: true, segment: a.Violation.Segment, margin: a.Margin}
 }

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"slices"
-
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -23,15 +21,16 @@ type edge struct {
 }
 
 type segmentState struct {
-	generation  uint32
-	visitMark   uint32
-	class       segmentClass
-	isDead      bool // in the initial state
-	isInOutage  bool
-	isActive    bool // a candidate of the regions being searched
-	canEnergize bool
-	feeder      grid.FeederIndex // None while not supplied through a breaker
-	parent      grid.SwitchIndex // the switch through which it is supplied
+	generation    uint32
+	visitMark     uint32
+	class         segmentClass
+	isDead        bool // in the initial state
+	isInOutage    bool
+	isActive      bool // a candidate of the regions being searched
+	canEnergize   bool
+	isInIncumbent bool             // energized by the solution from which the local search starts
+	feeder        grid.FeederIndex // None while not supplied through a breaker
+	parent        grid.SwitchIndex // the switch through which it is supplied
 	// interruptionCount is the number of applied opens under load that de-energized it.
 	interruptionCount int32
 	// isolatingOpenCount is the number of opens that energizing it requires in any plan.
@@ -75,12 +74,13 @@ type switchState struct {
 type feederState struct {
 	generation uint32
 	// hash identifies the feeder's tree and which of its segments were interrupted.
-	hash uint64
+	hash, initialHash uint64
 	// assessment indexes evaluator.assessments, and is valid while hash equals assessedHash.
 	assessedHash uint64
 	assessment   int32
 	visitMark    uint32
 	load         int64 // the total size of its segments
+	initialLoss  int64 // in VA; 0 until a load flow gives it
 	capacity     int64 // in VA; 0 until first used
 }
 
@@ -121,18 +121,6 @@ func (n *network) reset(v View) {
 	n.edgeArena, n.outage, n.trail, n.interrupted = n.edgeArena[:0], n.outage[:0], n.trail[:0], n.interrupted[:0]
 }
 
-// chooseSizeFactors returns a power factor of 0.95, less any component that the model can make negative.
-func chooseSizeFactors(model *grid.Model) (perKW, perKVAR float64) {
-	switch {
-	case slices.ContainsFunc(model.Segments, func(s grid.Segment) bool { return s.KW < 0 }):
-		return 0, 0
-	case slices.ContainsFunc(model.Segments, func(s grid.Segment) bool { return s.KVAR < 0 }),
-		slices.ContainsFunc(model.Lines, func(l grid.Line) bool { return l.BMicroS != 0 }):
-		return 1000, 0
-	}
-	return 950, 312
-}
-
 // getSegment returns the state of a segment. Its switches are loaded with it.
 func (n *network) getSegment(index grid.SegmentIndex) *segmentState {
 	s := &n.segments[index]
@@ -166,7 +154,7 @@ func (n *network) loadSegment(index grid.SegmentIndex) *segmentState {
 	*s = segmentState{generation: n.generation, feeder: grid.None, parent: grid.None, root: index, edges: n.edgeArena[start:]}
 	segment := &n.model.Segments[index]
 	s.scale = n.view.LoadScale(index)
-	s.size = int64(s.scale * (n.sizePerKW*segment.KW + n.sizePerKVAR*segment.KVAR))
+	s.size = n.computeSize(s.scale*segment.KW, s.scale*segment.KVAR)
 	return s
 }
 
@@ -211,6 +199,7 @@ func (n *network) loadComponent(start grid.SegmentIndex) {
 		feeder := n.model.Switches[breaker].Heads
 		n.getFeeder(feeder)
 		n.attachTree(head, breaker, feeder)
+		n.feeders[feeder].initialHash = n.feeders[feeder].hash
 	}
 }
 

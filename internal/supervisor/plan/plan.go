@@ -105,16 +105,8 @@ func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
 	p.resetEvaluator()
 	regions := p.loadOutage(v, outage)
 
-	p.solveRegions(regions)
-	steps, ok := p.orderSteps()
-	if !ok {
-		// Transfers of separate regions can each have a safe order and their union none.
-		p.options.MoveLiveLoad = false
-		p.solveRegions(regions)
-		steps, _ = p.orderSteps()
-	}
-
-	result := Result{Steps: steps, Truncated: p.truncated}
+	result := Result{Steps: p.solveRegions(regions)}
+	result.Truncated = p.truncated
 	for _, index := range p.outage {
 		segment := &p.model.Segments[index]
 		if s := &p.segments[index]; s.isEnergized() {

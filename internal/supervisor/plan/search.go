@@ -8,8 +8,11 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// maxTransferCount is the most opens under load in the plan for one group of regions.
+// maxTransferCount is the most opens under load in one plan.
 const maxTransferCount = 4
+
+// unlimitedCloses is the closeCount of the exact search.
+const unlimitedCloses = math.MaxInt
 
 // solution is a trail of moves from the initial state, and its score.
 type solution struct {
@@ -29,13 +32,14 @@ type searchState struct {
 	// workDeadline is the value of network.work at which the search stops, once it has a solution.
 	workDeadline int
 	wasStopped   bool
-	// transferLimit is the number of opens under load that the search may
-	// make, and transfersLeft the number that the branch has not made.
-	transferLimit, transfersLeft int
+	// allowed bounds the search. closesLeft and transfersLeft are what the branch has not used of it.
+	allowed                   neighborhood
+	closesLeft, transfersLeft int
 	// needsMoreTransfers reports that transfersLeft has excluded a branch.
 	needsMoreTransfers bool
 
 	queue []grid.SegmentIndex
+	pool  []poolEntry
 	cuts  []cut // a stack, with one list for each active call of branchOnCuts
 }
 
@@ -56,57 +60,48 @@ func (p *Planner) activateRegions(regions []region) {
 	})
 }
 
-// findBestSolution searches the active regions from the initial state, first
-// with no transfer and then with more and more of them, within workBudget.
-// Each seed, once extended, is a first solution.
-func (p *Planner) findBestSolution(workBudget int, seeds [][]grid.SwitchIndex) solution {
-	deadline := p.work + workBudget
-	best, hasBest := solution{}, false
+// findBestPickup searches the active regions without transfers. The best of the
+// seeds, once completed, is its first solution. wasStopped tells whether the result may be suboptimal.
+func (p *Planner) findBestPickup(seeds [][]grid.SwitchIndex, deadline int) solution {
+	var incumbent *solution
 	for _, seed := range seeds {
-		p.applyMoves(seed)
-		p.pickUpRemainder()
-		if _, ok := p.orderSteps(); !ok {
-			p.undoMoves(len(seed))
-		}
-		if s := p.computeScore(); !hasBest || s.isBetter(&best.score) {
-			best, hasBest = solution{slices.Clone(p.trail), s}, true
-		}
-		p.undoMoves(0)
-	}
-	p.best, p.hasBest = best, hasBest
-	reachableWeight := p.computeBound().weight
-	for transferCount := 0; ; transferCount++ {
-		p.workDeadline, p.wasStopped = deadline, false
-		p.transferLimit, p.transfersLeft, p.needsMoreTransfers = transferCount, transferCount, false
-		p.searchBranch(grid.None)
-		p.truncated = p.truncated || p.wasStopped
-		isComplete := p.best.weight >= reachableWeight && p.best.interruption == 0
-		if isComplete || p.wasStopped || !p.needsMoreTransfers || transferCount == maxTransferCount {
-			return p.best
+		if s := p.completeSolution(seed); incumbent == nil || s.isBetter(&incumbent.score) {
+			incumbent = &s
 		}
 	}
+	everything := neighborhood{closeCount: unlimitedCloses}
+	best := p.runSearch(incumbent, everything, p.work+(deadline-p.work)/3)
+	if p.wasStopped {
+		best = p.runSearch(new(p.improveSolution(best, pickupNeighborhoods, deadline)), everything, deadline)
+	}
+	return best
 }
 
-// pickUpRemainder extends the state under consideration until no single
-// further segment can be energized without a transfer.
-func (p *Planner) pickUpRemainder() {
-	for {
-		var fixed []grid.SwitchIndex
-		for _, index := range p.active {
-			if s := &p.segments[index]; s.isEnergized() {
-				fixed = append(fixed, s.parent)
-			}
+// findBestTransfers improves a solution for the active regions with more and more transfers.
+func (p *Planner) findBestTransfers(best solution, deadline int) solution {
+	best = p.improveSolution(best, transferNeighborhoods, p.work+(deadline-p.work)*7/10)
+	for transferCount := 1; transferCount <= maxTransferCount; transferCount++ {
+		best = p.runSearch(&best, neighborhood{unlimitedCloses, transferCount}, deadline)
+		p.truncated = p.truncated || p.wasStopped
+		if p.wasStopped || !p.needsMoreTransfers {
+			break
 		}
-		p.setFixed(fixed, true)
-		p.best, p.hasBest, p.workDeadline = solution{}, false, math.MinInt
-		p.transferLimit, p.transfersLeft = 0, 0
-		p.searchBranch(grid.None)
-		p.setFixed(fixed, false)
-		if p.best.segmentCount <= len(fixed) {
-			return
-		}
-		p.applyMoves(p.best.moves[len(p.trail):])
 	}
+	return best
+}
+
+// runSearch returns the best of incumbent and the solutions within n of the
+// state under consideration. With no incumbent it finds a first solution
+// whatever the deadline. It sets wasStopped and needsMoreTransfers.
+func (p *Planner) runSearch(incumbent *solution, n neighborhood, deadline int) solution {
+	p.best, p.hasBest = solution{}, incumbent != nil
+	if p.hasBest {
+		p.best = *incumbent
+	}
+	p.allowed, p.closesLeft, p.transfersLeft = n, n.closeCount, n.transferCount
+	p.workDeadline, p.wasStopped, p.needsMoreTransfers = deadline, false, false
+	p.searchBranch(grid.None)
+	return p.best
 }
 
 func (p *Planner) setFixed(switches []grid.SwitchIndex, isFixed bool) {
@@ -152,7 +147,9 @@ func (p *Planner) searchBranch(loaded grid.FeederIndex) {
 	_, feeder := p.findDeadSide(b.frontier)
 	p.switches[b.frontier].isFixed = true
 	p.applyMove(b.frontier)
+	p.closesLeft--
 	p.searchBranch(feeder)
+	p.closesLeft++
 	p.undoMoves(len(p.trail) - 1)
 	p.searchBranch(grid.None)
 	p.switches[b.frontier].isFixed = false
@@ -164,10 +161,14 @@ func (p *Planner) recordSolution() {
 	if p.hasBest && !s.isBetter(&p.best.score) {
 		return
 	}
-	if p.transfersLeft < p.transferLimit {
-		if _, ok := p.orderSteps(); !ok {
-			return
-		}
+	moves, isOrdered := slices.Clone(p.trail), true
+	// The greedy pickup, which has no incumbent, must end at its first solution.
+	if len(p.interrupted) > 0 && p.hasBest {
+		_, isOrdered = p.orderSteps()
+		p.undoMoves(0)
+		p.applyMoves(moves)
 	}
-	p.best, p.hasBest = solution{append(p.best.moves[:0], p.trail...), s}, true
+	if isOrdered {
+		p.best, p.hasBest = solution{moves, s}, true
+	}
 }

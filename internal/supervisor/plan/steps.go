@@ -18,10 +18,10 @@ type sequencer struct {
 
 // orderSteps returns the steps that lead from the initial state to the state
 // under consideration. It reports false if it finds no order in which each
-// transfer is one open and one close that leave the network within limits.
+// transfer is one open and one close that leave the network within limits. It
+// replaces the trail with the ordered moves, which are incomplete after a failure.
 func (p *Planner) orderSteps() ([]Step, bool) {
 	q := sequencer{Planner: p}
-	moves := slices.Clone(p.trail)
 	deadMoves := q.classifyMoves()
 	p.undoMoves(0)
 	p.applyMoves(deadMoves)
@@ -29,8 +29,6 @@ func (p *Planner) orderSteps() ([]Step, bool) {
 	for isOrdered && slices.ContainsFunc(q.closes, q.isPending) {
 		isOrdered = slices.ContainsFunc(q.closes, q.addClose)
 	}
-	p.undoMoves(0)
-	p.applyMoves(moves)
 	return q.steps, isOrdered
 }
 

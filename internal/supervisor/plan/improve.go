@@ -1,0 +1,78 @@
+package plan
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// neighborhood bounds a search by the closes and the opens under load that it may add.
+type neighborhood struct{ closeCount, transferCount int }
+
+// The neighborhoods of the local search, smallest first.
+var (
+	pickupNeighborhoods   = []neighborhood{{1, 0}, {2, 0}, {3, 0}}
+	transferNeighborhoods = []neighborhood{{2, 1}, {3, 1}, {3, 2}, {4, 2}}
+)
+
+// improveSolution is a local search by ejection chains, for groups that are too
+// large for the exact search. A chain starts from the incumbent with one close.
+// That may force opens, and each later close supplies segments that they ejected.
+func (p *Planner) improveSolution(incumbent solution, neighborhoods []neighborhood, deadline int) solution {
+	for i := 0; i < len(neighborhoods) && p.work < deadline; i++ {
+		p.applyMoves(incumbent.moves)
+		var liveOpens []grid.SwitchIndex
+		for _, index := range p.trail {
+			if p.switches[index].isLive {
+				liveOpens = append(liveOpens, index)
+			}
+		}
+		for _, index := range p.active {
+			p.segments[index].isInIncumbent = p.segments[index].isEnergized()
+		}
+		n := neighborhoods[i]
+		n.transferCount = min(n.transferCount, maxTransferCount-len(liveOpens))
+		p.setFixed(liveOpens, true)
+		improved := p.runSearch(&incumbent, n, deadline)
+		p.setFixed(liveOpens, false)
+		p.undoMoves(0)
+		if improved.weight > incumbent.weight {
+			incumbent, i = p.completeSolution(improved.moves), -1
+		}
+	}
+	return incumbent
+}
+
+// completeSolution extends moves with every further pickup that fits, and removes
+// redundant moves. It leaves the initial state applied.
+func (p *Planner) completeSolution(moves []grid.SwitchIndex) solution {
+	p.undoMoves(0)
+	defer p.undoMoves(0)
+	p.applyMoves(moves)
+	p.pickUpRemainder()
+	if _, ok := p.orderSteps(); !ok {
+		p.undoMoves(0)
+		p.applyMoves(moves)
+	}
+	return solution{slices.Clone(p.trail), p.computeScore()}
+}
+
+// pickUpRemainder extends the state under consideration until no single
+// further segment can be energized without a transfer.
+func (p *Planner) pickUpRemainder() {
+	for {
+		var fixed []grid.SwitchIndex
+		for _, index := range p.active {
+			if s := &p.segments[index]; s.isEnergized() {
+				fixed = append(fixed, s.parent)
+			}
+		}
+		p.setFixed(fixed, true)
+		greedy := p.runSearch(nil, neighborhood{closeCount: unlimitedCloses}, 0)
+		p.setFixed(fixed, false)
+		if greedy.segmentCount <= len(fixed) {
+			return
+		}
+		p.applyMoves(greedy.moves[len(p.trail):])
+	}
+}
