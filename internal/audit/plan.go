@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/trace"
 )
 
@@ -16,6 +15,8 @@ type planEvidence struct {
 	id        string
 	sightings []*trace.Record
 	moves     []*trace.Record
+	// failedTests gives the time of the plan's last failed line test at each switch.
+	failedTests map[string]time.Duration
 	// start is the earliest time at which the plan is known to have existed.
 	start time.Duration
 }
@@ -27,7 +28,7 @@ func checkPlans(d *runData) {
 	getPlan := func(id string, t time.Duration) *planEvidence {
 		p := byID[id]
 		if p == nil {
-			p = &planEvidence{id: id, start: t}
+			p = &planEvidence{id: id, start: t, failedTests: map[string]time.Duration{}}
 			byID[id], plans = p, append(plans, p)
 		}
 		p.start = min(p.start, t)
@@ -38,6 +39,8 @@ func checkPlans(d *runData) {
 		case record.Type == trace.TypePlan:
 			p := getPlan(record.ID, record.T)
 			p.sightings = append(p.sightings, record)
+		case record.Type == trace.TypeLineTestFailed:
+			getPlan(record.Plan, record.T).failedTests[record.Switch] = record.T
 		case record.Type != trace.TypeSwitch || record.Cause != trace.CauseCommand:
 		case record.Plan == "":
 			d.summary.addViolation(AppliedMeansDone, record.T, []string{record.Switch}, "switch %q moved by a command that names no plan", record.Switch)
@@ -86,7 +89,7 @@ func (p *planEvidence) checkSightings(d *runData) {
 }
 
 func (p *planEvidence) checkStepsReached(d *runData, sighting *trace.Record) {
-	for i, reachedAt := range p.findReachTimes(d, sighting.Steps, false) {
+	for i, reachedAt := range p.findEarliestReachTimes(d, sighting.Steps) {
 		if step := sighting.Steps[i]; reachedAt > sighting.T && !p.wasUndoneUnseen(d, step, sighting.T) {
 			d.summary.addViolation(AppliedMeansDone, sighting.T, []string{p.id, step.Switch},
 				"plan %s was seen as applied, but switch %q had not reached position %s", p.id, step.Switch, step.Position)
@@ -107,40 +110,6 @@ func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, se
 		d.timeline.majority.unreachable.findGapEnd(last.T, appliedLimit) >= p.start
 }
 
-// findReachTimes returns when each step was reached, or forever. A step is
-// reached when the switch first has the position during the plan, or with
-// preferOwnMove, by the plan's own move if there is one. Steps on one switch
-// are matched in order.
-func (p *planEvidence) findReachTimes(d *runData, steps []trace.SwitchPosition, preferOwnMove bool) []time.Duration {
-	times := make([]time.Duration, len(steps))
-	matchedPeriods := map[grid.SwitchIndex]int{}
-	for i, step := range steps {
-		index := d.model.SwitchByID[step.Switch]
-		first, isMatched := matchedPeriods[index]
-		if !isMatched {
-			first = d.history.findPeriod(index, p.start-1)
-		}
-		reached, moves := -1, d.history.moves[index]
-		for period := first; period <= len(moves); period++ {
-			if d.history.getPosition(index, period) != step.Position {
-				continue
-			}
-			isOwnMove := period > 0 && moves[period-1].Plan == p.id
-			if reached < 0 || isOwnMove {
-				reached = period
-			}
-			if isOwnMove || !preferOwnMove {
-				break
-			}
-		}
-		// A step that is never reached, such as a failed attempt, does not use up the switch's moves.
-		if times[i] = forever; reached >= 0 {
-			times[i], matchedPeriods[index] = max(p.start, d.history.getPeriodStart(index, reached)), reached
-		}
-	}
-	return times
-}
-
 // checkAppliedInTime applies the 5 s rule to the plan's latest steps.
 func (p *planEvidence) checkAppliedInTime(d *runData) {
 	sightings := slices.DeleteFunc(slices.Clone(p.sightings), func(s *trace.Record) bool { return s.State == trace.PlanLost })
@@ -148,7 +117,7 @@ func (p *planEvidence) checkAppliedInTime(d *runData) {
 		return
 	}
 	steps := sightings[len(sightings)-1].Steps
-	reachedAt, appliedAt, abandonedAt := slices.Max(p.findReachTimes(d, steps, true)), forever, forever
+	reachedAt, appliedAt, abandonedAt := slices.Max(p.findProvedReachTimes(d, steps)), forever, forever
 	for i, sighting := range sightings {
 		if i > 0 && !slices.Equal(sighting.Steps, sightings[i-1].Steps) {
 			reachedAt = max(reachedAt, min(sighting.T, p.findAmendmentBound(d, sightings[i-1].Steps, sighting.Steps)))
@@ -176,7 +145,7 @@ func (p *planEvidence) checkAppliedInTime(d *runData) {
 // findAmendmentBound returns until when the steps that an amendment removed kept the plan from being done.
 func (p *planEvidence) findAmendmentBound(d *runData, before, after []trace.SwitchPosition) time.Duration {
 	bound := p.start
-	for i, reachedAt := range p.findReachTimes(d, before, true) {
+	for i, reachedAt := range p.findProvedReachTimes(d, before) {
 		if !slices.Contains(after, before[i]) {
 			bound = max(bound, reachedAt)
 		}
