@@ -71,7 +71,7 @@ var causeDetails = map[string]string{
 	causeFaulted:    "it holds a fault",
 	causeZone:       "it lies in a fault zone that silent or manual switches keep from being divided",
 	causeLocating:   "the indications that would clear it have not arrived",
-	causeHeld:       "a person de-energized it or rejected its plan",
+	causeHeld:       "a person opened its switch or rejected its plan",
 	causeUnheard:    "log entries may have been lost, and none of its controllers has been heard since",
 	causeMode:       "its feeder's mode forbids automatic restoration",
 	causeStopped:    "automatic closing is stopped",
@@ -101,7 +101,7 @@ func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpo
 		return causeFaulted
 	case verdict == locate.InZone:
 		return causeZone
-	case verdict == locate.Healthy || verdict == locate.Provisional && hasLineTest:
+	case verdict.IsHealthy() || verdict == locate.Provisional && hasLineTest:
 		return ""
 	default:
 		return causeLocating

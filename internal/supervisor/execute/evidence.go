@@ -16,10 +16,12 @@ func (e evidence) IsDead(segment grid.SegmentIndex) bool { return e.draft.IsDead
 func (e evidence) MayBeClosed(sw grid.SwitchIndex) bool  { return e.draft.MayBeClosed(sw) }
 
 func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) locate.Passage {
-	if !e.draft.MayBeClosed(sw) && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) {
+	terminal, ok := e.getDeadTerminal(sw, segment)
+	// A switch logged as open shows passage if a crew closed it unseen.
+	if flagged := ok && (terminal.PassageIn || terminal.PassageOut); !flagged &&
+		!e.draft.MayBeClosed(sw) && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) {
 		return locate.NoPassage // It was open before the loss.
 	}
-	terminal, ok := e.getDeadTerminal(sw, segment)
 	switch {
 	case !ok && !e.isSilent(sw):
 		return locate.Awaited
@@ -97,6 +99,8 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+		case verdict == locate.Traversed && condition == statepb.Condition_CONDITION_SUSPECT:
+			l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 		}
 		for _, sw := range l.model.Segments[segment].Switches {
 			if l.isSilent(sw) && l.isNeededWhileSilent(sw) {
@@ -110,7 +114,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition = condition })
-	if condition != statepb.Condition_CONDITION_DOUBTFUL {
+	if condition != statepb.Condition_CONDITION_DOUBTFUL && condition != statepb.Condition_CONDITION_NONE {
 		l.removeFailedTests(segment)
 	}
 	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)

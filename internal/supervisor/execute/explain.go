@@ -1,10 +1,10 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -56,10 +56,12 @@ func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored
 		return causeInDoubt
 	case view.excluded[segment] && len(l.draft.FailedTestsOf(segment)) > 0:
 		return causeFailedTest
-	case view.excluded[segment] && l.verdicts[segment] != locate.Healthy:
+	case view.excluded[segment] && !l.verdicts[segment].IsHealthy():
 		return causeLocating
 	case view.excluded[segment]:
 		return causeZone
+	case unrestored && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.draft.Switch(sw).Held }):
+		return causeHeld
 	case unrestored:
 		return ""
 	}

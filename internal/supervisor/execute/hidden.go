@@ -16,24 +16,41 @@ import (
 // recordFailedTest logs that the segments of a close hold a fault. With assumed,
 // the controller never reported, and the test may or may not have run.
 func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
-	segments := slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](command.Energizes), func(segment grid.SegmentIndex) bool {
-		// A segment that has been live since the close was released does not hold this fault.
+	tested := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
+	// A segment that has been live since the close was released does not hold this fault.
+	hasPassed := func(segment grid.SegmentIndex) bool {
 		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
-	})
-	if len(segments) == 0 || len(segments) > 1 && command.Probe {
-		return
 	}
-	l.wakeSegment(segments[0])
-	if len(segments) == 1 && !assumed {
-		l.setCondition(segments[0], statepb.Condition_CONDITION_FAULTED)
-		return
+	certain := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return slices.Contains(tested, far) && l.draft.IsClosed(other) && l.draft.Switch(other).Pending == nil
+	}, tested[0]).Segments
+	if slices.ContainsFunc(certain, hasPassed) {
+		certain = nil
 	}
-	test := &statepb.FailedTest{Id: l.draft.AllocateID(), Segments: state.ConvertIndexes[int32](segments), Switch: int32(sw)}
+	test := &statepb.FailedTest{
+		Segments: state.ConvertIndexes[int32](slices.DeleteFunc(tested, hasPassed)),
+		Certain:  state.ConvertIndexes[int32](certain), Switch: int32(sw),
+	}
 	if assumed {
 		test.AssumedEpoch = command.Epoch
-	} else {
-		for _, earlier := range l.draft.FailedTestsOf(segments[0]) {
-			if isSubset(test.Segments, earlier.Segments) {
+	}
+	if len(test.Segments) > 0 {
+		test.Id = l.draft.AllocateID()
+		l.putFailedTest(test)
+	}
+}
+
+// putFailedTest logs test, or the fault itself if the test has found it.
+func (l *Leader) putFailedTest(test *statepb.FailedTest) {
+	first := grid.SegmentIndex(test.Segments[0])
+	l.wakeSegment(first)
+	if test.AssumedEpoch == 0 && len(test.Certain) > 0 {
+		if len(test.Segments) == 1 {
+			l.setCondition(first, statepb.Condition_CONDITION_FAULTED)
+			return
+		}
+		for _, earlier := range l.draft.FailedTestsOf(first) {
+			if earlier.Id != test.Id && isSubset(test.Segments, earlier.Segments) {
 				l.draft.Remove(earlier.Id)
 			}
 		}
@@ -51,10 +68,13 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			if test.AssumedEpoch == 0 || grid.SwitchIndex(test.Switch) != sw || link.SampledAfter <= l.getSettledTime(sw) {
 				continue
 			}
-			l.draft.Remove(test.Id)
-			l.wakeSegment(segment)
 			if hasFailedLineTest(&link.Status, test.AssumedEpoch) {
-				l.recordFailedTest(sw, &statepb.Command{Energizes: test.Segments}, false)
+				confirmed := test.CloneVT()
+				confirmed.AssumedEpoch = 0
+				l.putFailedTest(confirmed)
+			} else {
+				l.draft.Remove(test.Id)
+				l.wakeSegment(segment)
 			}
 		}
 	}
@@ -65,11 +85,13 @@ func (l *Leader) recordPassedTest(segment grid.SegmentIndex) {
 	for _, test := range l.draft.FailedTestsOf(segment) {
 		test = test.CloneVT()
 		test.Segments = slices.DeleteFunc(test.Segments, func(member int32) bool { return member == int32(segment) })
-		test.Reduced = true
+		if slices.Contains(test.Certain, int32(segment)) {
+			test.Certain = nil
+		}
 		if len(test.Segments) == 0 {
 			l.draft.Remove(test.Id)
 		} else {
-			l.draft.PutFailedTest(test)
+			l.putFailedTest(test)
 		}
 	}
 }
@@ -85,7 +107,7 @@ func (l *Leader) removeFailedTests(segment grid.SegmentIndex) {
 func (l *Leader) repeatsFailedTest(segments []grid.SegmentIndex) bool {
 	for _, segment := range segments {
 		for _, test := range l.draft.FailedTestsOf(segment) {
-			if !test.Reduced && isSubset(test.Segments, state.ConvertIndexes[int32](segments)) {
+			if len(test.Certain) > 0 && isSubset(test.Certain, state.ConvertIndexes[int32](segments)) {
 				return true
 			}
 		}
@@ -102,6 +124,9 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
 			members := state.ConvertIndexes[grid.SegmentIndex](test.Segments)
+			if len(test.Certain) > 0 {
+				members = state.ConvertIndexes[grid.SegmentIndex](test.Certain)
+			}
 			if members[0] != segment || len(l.walkWithin(view, members, grid.None, segment)) < len(members) {
 				continue
 			}
@@ -109,7 +134,7 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 				view.addOpen(middle)
 				continue
 			}
-			if test.Reduced {
+			if len(test.Certain) == 0 {
 				testZones = append(testZones, members)
 			}
 			for _, member := range members {

@@ -86,7 +86,9 @@ func getResult(command *statepb.Command, link *telemetry.Link) (result fieldpb.R
 
 // hasFailedLineTest reports whether the close with that epoch may have failed its line test.
 func hasFailedLineTest(status *fieldpb.Status, epoch uint64) bool {
-	return status.LineTestFailed || status.Epoch == epoch && status.Result == fieldpb.Result_RESULT_LINE_TEST_FAILED
+	// A controller persists the epoch before it acts, so another epoch means another test, unless the disk was lost.
+	return status.LineTestFailed && (status.Epoch == epoch || status.Epoch == 0) ||
+		status.Epoch == epoch && status.Result == fieldpb.Result_RESULT_LINE_TEST_FAILED
 }
 
 // getSettledTime returns a local time after which no command issued before the

@@ -28,17 +28,18 @@ func (l *Leader) newPlan(purpose statepb.Purpose) *statepb.Plan {
 }
 
 // amendPlans makes the waiting steps of the area's plans equal the view's. A plan
-// keeps its id and its released steps as the evidence changes.
+// keeps its id and its released steps as the evidence changes, until a step fails.
 func (l *Leader) amendPlans(view *planView) {
 	missing := slices.Clone(view.steps)
 	var carrier *statepb.Plan
 	for _, id := range view.ownPlans {
 		amended := l.draft.ActivePlan(id).CloneVT()
+		isEnding := amended.Cancelled || slices.ContainsFunc(amended.Steps, isFailedStep)
 		amended.Steps = slices.DeleteFunc(amended.Steps, func(step *statepb.Step) bool {
 			if !isWaitingStep(step) || l.draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close {
 				return false
 			}
-			index := slices.IndexFunc(missing, func(move plan.Step) bool { return isSameMove(step, move) })
+			index := slices.IndexFunc(missing, func(move plan.Step) bool { return isSameMove(step, move) && !isEnding })
 			if index >= 0 {
 				missing = slices.Delete(missing, index, index+1)
 			}
@@ -47,7 +48,7 @@ func (l *Leader) amendPlans(view *planView) {
 		if len(amended.Steps) < len(l.draft.ActivePlan(id).Steps) {
 			l.putPlan(amended)
 		}
-		if carrier == nil && !amended.Cancelled {
+		if carrier == nil && !isEnding {
 			carrier = amended.CloneVT()
 		}
 		l.planTimers.schedule(id, l.now)
@@ -57,11 +58,13 @@ func (l *Leader) amendPlans(view *planView) {
 	if len(missing) == 0 {
 		return
 	}
-	if carrier == nil {
+	// A plan moves each switch once.
+	if carrier == nil || slices.ContainsFunc(carrier.Steps, func(step *statepb.Step) bool {
+		return slices.ContainsFunc(missing, func(move plan.Step) bool { return grid.SwitchIndex(step.Switch) == move.Switch })
+	}) {
 		carrier = l.newPlan(statepb.Purpose_PURPOSE_RESTORATION)
 	}
 	for _, move := range missing {
-		carrier.Steps = slices.DeleteFunc(carrier.Steps, func(step *statepb.Step) bool { return isFailedStep(step) && isSameMove(step, move) })
 		carrier.Steps = append(carrier.Steps, newStep(move))
 	}
 	carrier.Segments = state.ConvertIndexes[int32](view.area)

@@ -45,6 +45,8 @@ const (
 	Pending Verdict = iota
 	// Healthy: the indications place no fault here.
 	Healthy
+	// Traversed: as Healthy, and its own boundary shows the current leaving it.
+	Traversed
 	// Provisional: its own indications are awaited, but those around it show that
 	// no fault current entered. Only a switch with a line test may energize it.
 	Provisional
@@ -55,6 +57,9 @@ const (
 	// InZone: a fault lies in a zone that unavailable indications cannot divide.
 	InZone
 )
+
+// IsHealthy reports that the indications place no fault in the segment.
+func (v Verdict) IsHealthy() bool { return v == Healthy || v == Traversed }
 
 // Locator evaluates dead segments.
 type Locator struct {
@@ -72,13 +77,15 @@ type tally struct {
 	in, out, awaited, unavailable int
 	// unseenEntries counts switches through which fault current may have entered unreported.
 	unseenEntries int
+	// outWithinZone counts the exits that lead to a segment of the same zone.
+	outWithinZone int
 	repaired      bool
 }
 
 func (t *tally) add(other tally) {
 	t.in, t.out = t.in+other.in, t.out+other.out
 	t.awaited, t.unavailable = t.awaited+other.awaited, t.unavailable+other.unavailable
-	t.unseenEntries += other.unseenEntries
+	t.unseenEntries, t.outWithinZone = t.unseenEntries+other.unseenEntries, t.outWithinZone+other.outWithinZone
 	t.repaired = t.repaired || other.repaired
 }
 
@@ -122,6 +129,9 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 			counts.in++
 		case Out:
 			counts.out++
+			if far := l.model.Switches[sw].Across(segment); evidence.IsDead(far) && evidence.GetPassage(sw, far) <= Unavailable {
+				counts.outWithinZone++
+			}
 		case Awaited:
 			counts.awaited++
 		case Unavailable:
@@ -151,9 +161,11 @@ func (l *Locator) findZone(evidence Evidence, segment grid.SegmentIndex) []grid.
 }
 
 func judgeSegment(own, zone tally) Verdict {
-	entered := zone.in+zone.unseenEntries > 0
+	entered := zone.in+zone.unseenEntries+zone.outWithinZone > 0
 	switch {
-	case own.repaired || own.out > 0 || own.isComplete() && own.in == 0:
+	case own.out > 0:
+		return Traversed
+	case own.repaired || own.isComplete() && own.in == 0:
 		return Healthy
 	case own.isComplete():
 		return Faulted
@@ -161,7 +173,7 @@ func judgeSegment(own, zone tally) Verdict {
 		return Pending
 	case zone.awaited > 0:
 		return Provisional
-	case entered && zone.out == 0 && !zone.repaired:
+	case entered && zone.out == zone.outWithinZone && !zone.repaired:
 		return InZone
 	default:
 		return Healthy

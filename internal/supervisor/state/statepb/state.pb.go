@@ -924,8 +924,10 @@ type FailedTest struct {
 	unknownFields []byte
 	Id            uint64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Segments      []int32 `protobuf:"varint,2,rep,packed,name=segments,proto3" json:"segments,omitempty"`
-	// Some of the tested segments have since passed, so the rest may be tested together.
-	Reduced bool `protobuf:"varint,3,opt,name=reduced,proto3" json:"reduced,omitempty"`
+	// Those that the test certainly reached; a switch between them and the others
+	// may have been open. No close may energize all of them again. The list is
+	// emptied when one of them passes.
+	Certain []int32 `protobuf:"varint,3,rep,packed,name=certain,proto3" json:"certain,omitempty"`
 	// Nonzero when the failure is only assumed, because the controller of this
 	// switch never reported the outcome of the close with this epoch.
 	AssumedEpoch uint64 `protobuf:"varint,4,opt,name=assumed_epoch,json=assumedEpoch,proto3" json:"assumedEpoch,omitempty"`
@@ -952,11 +954,11 @@ func (x *FailedTest) GetSegments() []int32 {
 	return nil
 }
 
-func (x *FailedTest) GetReduced() bool {
+func (x *FailedTest) GetCertain() []int32 {
 	if x != nil {
-		return x.Reduced
+		return x.Certain
 	}
-	return false
+	return nil
 }
 
 func (x *FailedTest) GetAssumedEpoch() uint64 {
@@ -1342,10 +1344,10 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	}
 	r := new(FailedTest)
 	r.Id = m.Id
-	r.Reduced = m.Reduced
 	r.AssumedEpoch = m.AssumedEpoch
 	r.Switch = m.Switch
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
+	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2191,10 +2193,10 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Reduced {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Reduced)
+	if len(m.Certain) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Certain)
 		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x1a
 	}
 	if len(m.Segments) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Segments)
@@ -2593,7 +2595,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Segments)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.Reduced)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Certain)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.AssumedEpoch)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
 	n += len(m.unknownFields)
@@ -3913,15 +3915,35 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field Segments", wireType)
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reduced", wireType)
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Certain = append(m.Certain, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Certain) == 0 {
+					m.Certain = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Certain = append(m.Certain, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Certain", wireType)
 			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Reduced = bool(v)
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AssumedEpoch", wireType)
