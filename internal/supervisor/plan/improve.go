@@ -12,7 +12,7 @@ type neighborhood struct{ closeCount, transferCount int }
 // The neighborhoods of the local search, smallest first.
 var (
 	pickupNeighborhoods   = []neighborhood{{1, 0}, {2, 0}, {3, 0}}
-	transferNeighborhoods = []neighborhood{{2, 1}, {3, 1}, {3, 2}, {4, 2}}
+	transferNeighborhoods = []neighborhood{{2, 1}, {3, 2}, {4, 3}}
 )
 
 // improveSolution is a local search by ejection chains, for groups that are too
