@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"fenmark.example/fenmark/internal/audit"
@@ -24,6 +25,8 @@ const (
 	KindStranded  = "stranded"
 	KindRunFailed = "run_failed"
 )
+
+var restorationMeasure = regexp.MustCompile(`\b(restore|transfer)_s\b`)
 
 // Case is all the input of one simulation.
 type Case struct {
@@ -48,11 +51,8 @@ type Outcome struct {
 // Run simulates and audits the case. The error is that of ctx.
 func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, c.Options)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
 	if err != nil {
-		return &Outcome{result, &Failure{KindRunFailed, err.Error()}}, nil
+		return &Outcome{result, &Failure{KindRunFailed, err.Error()}}, ctx.Err()
 	}
 	summary := audit.Check(c.Model, c.Scenario, result.Records)
 	result.Counters["audit.faults"] = uint64(summary.Faults)
@@ -60,18 +60,27 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	result.Counters["audit.segments_restored"] = uint64(summary.OutageS.Count)
 	result.Counters["audit.transfers"] = uint64(summary.TransferS.Count)
 	result.Counters["audit.line_tests_failed"] = uint64(summary.LineTestsFailed)
-	return &Outcome{result, findFailure(summary)}, nil
+	checksRestoration := !slices.ContainsFunc(c.Scenario.Events, holdsSegments)
+	if !checksRestoration {
+		result.Counters["audit.cases_without_restoration_check"] = 1
+	}
+	return &Outcome{result, findFailure(summary, checksRestoration)}, nil
 }
 
-// findFailure prefers a safety violation to a late or missing restoration.
-func findFailure(summary *audit.Summary) *Failure {
+// findFailure prefers a safety violation to a late isolation or restoration.
+func findFailure(summary *audit.Summary, checksRestoration bool) *Failure {
 	for _, violation := range summary.Violations {
 		if violation.Kind != audit.TimeLimit {
 			return describeViolation(violation)
 		}
 	}
-	if len(summary.Violations) > 0 {
-		return describeViolation(summary.Violations[0])
+	for _, violation := range summary.Violations {
+		if checksRestoration || !restorationMeasure.MatchString(violation.Message) {
+			return describeViolation(violation)
+		}
+	}
+	if !checksRestoration {
+		return nil
 	}
 	for _, dead := range summary.Stranded {
 		for _, sample := range summary.OutageSamples {

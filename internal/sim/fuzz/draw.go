@@ -97,6 +97,7 @@ func Draw(seed uint64, excluded []string) (*Case, error) {
 			f.changeScenario(d)
 		}
 	}
+	d.enforceAssumptions()
 	d.scenario.Name = fmt.Sprintf("fuzz seed %d", seed)
 	d.scenario.DurationS = d.findQuietTime() + quietTailS
 	if err := d.scenario.Validate(d.model); err != nil {
