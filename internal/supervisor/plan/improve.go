@@ -33,7 +33,7 @@ func (p *Planner) improveSolution(incumbent solution, neighborhoods []neighborho
 		n := neighborhoods[i]
 		n.transferCount = min(n.transferCount, maxTransferCount-len(liveOpens))
 		p.setFixed(liveOpens, true)
-		improved := p.runSearch(&incumbent, n, deadline)
+		improved := p.runSearch(incumbent, n, deadline)
 		p.setFixed(liveOpens, false)
 		p.undoMoves(0)
 		if improved.weight > incumbent.weight {
@@ -57,22 +57,39 @@ func (p *Planner) completeSolution(moves []grid.SwitchIndex) solution {
 	return solution{slices.Clone(p.trail), p.computeScore()}
 }
 
-// pickUpRemainder extends the state under consideration until no single
-// further segment can be energized without a transfer.
+// pickUpRemainder extends the state under consideration until no single further
+// segment can be energized without a transfer. It needs at most two load flows
+// for each switch, so it is exempt from the work limit.
 func (p *Planner) pickUpRemainder() {
-	for {
-		var fixed []grid.SwitchIndex
-		for _, index := range p.active {
-			if s := &p.segments[index]; s.isEnergized() {
-				fixed = append(fixed, s.parent)
-			}
+	var rejected []grid.SwitchIndex
+	for index := p.computeBound().frontier; index != grid.None; index = p.computeBound().frontier {
+		length := len(p.trail)
+		child, feeder := p.findDeadSide(index)
+		p.applyMove(index)
+		if p.evaluateFeeder(feeder).isFeasible {
+			continue
 		}
-		p.setFixed(fixed, true)
-		greedy := p.runSearch(nil, neighborhood{closeCount: unlimitedCloses}, 0)
-		p.setFixed(fixed, false)
-		if greedy.segmentCount <= len(fixed) {
-			return
+		p.undoMoves(length)
+		p.openAround(child, index)
+		p.applyMove(index)
+		if !p.evaluateFeeder(feeder).isFeasible {
+			p.undoMoves(length)
+			p.switches[index].isFixed, rejected = true, append(rejected, index)
 		}
-		p.applyMoves(greedy.moves[len(p.trail):])
+	}
+	p.setFixed(rejected, false)
+}
+
+// openAround opens the nearest operable switches around a dead segment.
+func (p *Planner) openAround(index grid.SegmentIndex, parent grid.SwitchIndex) {
+	for _, e := range p.segments[index].edges {
+		if e.index == parent || !p.switches[e.index].isClosed {
+			continue
+		}
+		if p.canMove(e.index) {
+			p.applyMove(e.index)
+		} else {
+			p.openAround(e.across, e.index)
+		}
 	}
 }

@@ -41,7 +41,7 @@ type Options struct {
 	// MoveLiveLoad permits transfers of live segments that make room on a backup.
 	MoveLiveLoad bool
 	// WorkLimit bounds the search, in visits of segments and buses. 0 selects
-	// DefaultWorkLimit. The first plan and the final pickup pass always finish.
+	// DefaultWorkLimit. A final greedy pickup is exempt from it.
 	WorkLimit int
 	// Explain fills Result.Unrestored.
 	Explain bool

@@ -105,17 +105,3 @@ func (p *Planner) explainPickup(index grid.SwitchIndex) string {
 	}
 	return "no order of the steps keeps every transfer within limits"
 }
-
-// openAround opens the nearest operable switches around a dead segment.
-func (p *Planner) openAround(index grid.SegmentIndex, parent grid.SwitchIndex) {
-	for _, e := range p.segments[index].edges {
-		if e.index == parent || !p.switches[e.index].isClosed {
-			continue
-		}
-		if p.canMove(e.index) {
-			p.applyMove(e.index)
-		} else {
-			p.openAround(e.across, e.index)
-		}
-	}
-}

@@ -27,9 +27,8 @@ type searchState struct {
 	// weightLimits holds an upper bound of the restorable weight of each region.
 	weightLimits []int64
 
-	best    solution
-	hasBest bool
-	// workDeadline is the value of network.work at which the search stops, once it has a solution.
+	best solution
+	// workDeadline is the value of network.work at which the search stops.
 	workDeadline int
 	wasStopped   bool
 	// allowed bounds the search. closesLeft and transfersLeft are what the branch has not used of it.
@@ -63,16 +62,17 @@ func (p *Planner) activateRegions(regions []region) {
 // findBestPickup searches the active regions without transfers. The best of the
 // seeds, once completed, is its first solution. wasStopped tells whether the result may be suboptimal.
 func (p *Planner) findBestPickup(seeds [][]grid.SwitchIndex, deadline int) solution {
-	var incumbent *solution
+	best := solution{score: p.computeScore()}
 	for _, seed := range seeds {
-		if s := p.completeSolution(seed); incumbent == nil || s.isBetter(&incumbent.score) {
-			incumbent = &s
+		if s := p.completeSolution(seed); s.isBetter(&best.score) {
+			best = s
 		}
 	}
 	everything := neighborhood{closeCount: unlimitedCloses}
-	best := p.runSearch(incumbent, everything, p.work+(deadline-p.work)/3)
+	best = p.runSearch(best, everything, p.work+(deadline-p.work)/3)
 	if p.wasStopped {
-		best = p.runSearch(new(p.improveSolution(best, pickupNeighborhoods, deadline)), everything, deadline)
+		best = p.improveSolution(p.completeSolution(best.moves), pickupNeighborhoods, deadline)
+		best = p.runSearch(best, everything, deadline)
 	}
 	return best
 }
@@ -81,7 +81,7 @@ func (p *Planner) findBestPickup(seeds [][]grid.SwitchIndex, deadline int) solut
 func (p *Planner) findBestTransfers(best solution, deadline int) solution {
 	best = p.improveSolution(best, transferNeighborhoods, p.work+(deadline-p.work)*7/10)
 	for transferCount := 1; transferCount <= maxTransferCount; transferCount++ {
-		best = p.runSearch(&best, neighborhood{unlimitedCloses, transferCount}, deadline)
+		best = p.runSearch(best, neighborhood{unlimitedCloses, transferCount}, deadline)
 		p.truncated = p.truncated || p.wasStopped
 		if p.wasStopped || !p.needsMoreTransfers {
 			break
@@ -91,13 +91,9 @@ func (p *Planner) findBestTransfers(best solution, deadline int) solution {
 }
 
 // runSearch returns the best of incumbent and the solutions within n of the
-// state under consideration. With no incumbent it finds a first solution
-// whatever the deadline. It sets wasStopped and needsMoreTransfers.
-func (p *Planner) runSearch(incumbent *solution, n neighborhood, deadline int) solution {
-	p.best, p.hasBest = solution{}, incumbent != nil
-	if p.hasBest {
-		p.best = *incumbent
-	}
+// state under consideration. It sets wasStopped and needsMoreTransfers.
+func (p *Planner) runSearch(incumbent solution, n neighborhood, deadline int) solution {
+	p.best = incumbent
 	p.allowed, p.closesLeft, p.transfersLeft = n, n.closeCount, n.transferCount
 	p.workDeadline, p.wasStopped, p.needsMoreTransfers = deadline, false, false
 	p.searchBranch(grid.None)
@@ -110,9 +106,9 @@ func (p *Planner) setFixed(switches []grid.SwitchIndex, isFixed bool) {
 	}
 }
 
-// shouldStop reports whether the search has a solution and no work left.
+// shouldStop reports whether the search has no work left.
 func (p *Planner) shouldStop() bool {
-	p.wasStopped = p.hasBest && p.work > p.workDeadline
+	p.wasStopped = p.work > p.workDeadline
 	return p.wasStopped
 }
 
@@ -128,10 +124,10 @@ func (p *Planner) searchBranch(loaded grid.FeederIndex) {
 		return
 	}
 	b := p.computeBound()
-	if !b.isViable || (p.hasBest && b.compareBounded(&p.best.score) < 0) {
+	if !b.isViable || b.compareBounded(&p.best.score) < 0 {
 		return
 	}
-	if p.hasBest && p.transfersLeft == 0 && p.boundByCapacity(loaded) < p.best.weight {
+	if p.transfersLeft == 0 && p.boundByCapacity(loaded) < p.best.weight {
 		return
 	}
 	if loaded != grid.None {
@@ -158,17 +154,16 @@ func (p *Planner) searchBranch(loaded grid.FeederIndex) {
 // recordSolution keeps the state under consideration if it is the best so far and can be reached safely.
 func (p *Planner) recordSolution() {
 	s := p.computeScore()
-	if p.hasBest && !s.isBetter(&p.best.score) {
+	if !s.isBetter(&p.best.score) {
 		return
 	}
 	moves, isOrdered := slices.Clone(p.trail), true
-	// The greedy pickup, which has no incumbent, must end at its first solution.
-	if len(p.interrupted) > 0 && p.hasBest {
+	if len(p.interrupted) > 0 {
 		_, isOrdered = p.orderSteps()
 		p.undoMoves(0)
 		p.applyMoves(moves)
 	}
 	if isOrdered {
-		p.best, p.hasBest = solution{moves, s}, true
+		p.best = solution{moves, s}
 	}
 }
