@@ -35,6 +35,8 @@ type Config struct {
 	// Seed drives the jitter.
 	Seed  uint64
 	Store Store
+	// WitnessSaveDelay bounds how long a witness stays unsaved. It is at least 30 s.
+	WitnessSaveDelay time.Duration
 	// Pacing defaults to DefaultPacing.
 	Pacing Pacing
 	// Logger may be nil.
@@ -89,7 +91,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		bootTime:     now,
 		replicaCount: config.ReplicaCount,
 		endpoint:     endpoint,
-		storage:      storage{store: config.Store, address: config.Address, saveAt: Never},
+		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
 		pacing:       config.Pacing,
 		logger:       config.Logger,

@@ -51,6 +51,7 @@ var resultNames = [...]string{
 	fieldpb.Result_RESULT_NO_MOTION:        "commands_no_motion",
 	fieldpb.Result_RESULT_LIVE:             "commands_refused_live",
 	fieldpb.Result_RESULT_LINE_TEST_FAILED: "commands_line_test_failed",
+	fieldpb.Result_RESULT_DEAD:             "commands_refused_dead",
 	fieldpb.Result_RESULT_DISK_FAILED:      "commands_refused_disk",
 }
 

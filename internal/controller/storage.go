@@ -44,6 +44,7 @@ type durableState struct {
 }
 
 type storage struct {
+	witnessDelay time.Duration
 	// saveAt is when unsaved state is written, or Never if there is none.
 	saveAt  time.Duration
 	store   Store
@@ -126,17 +127,17 @@ func (c *Controller) saveState(now time.Duration) bool {
 	return true
 }
 
-// observeWitness records the leader's committed position. A poll makes it
+// observeWitness records the leader's committed position. On request it is
 // durable before the reply, since a tag's confirmation may rest on that reply.
 func (c *Controller) observeWitness(now time.Duration, m *fieldpb.Downlink) {
 	d := &c.durable
 	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex {
 		d.witnessTerm, d.witnessIndex = m.WitnessTerm, m.WitnessIndex
 		if c.storage.saveAt == Never {
-			c.storage.saveAt = now + c.drawDelay(lazySaveDelay/2, lazySaveDelay)
+			c.storage.saveAt = now + c.drawDelay(c.storage.witnessDelay/2, c.storage.witnessDelay)
 		}
 	}
-	if m.Poll && c.storage.saveAt != Never {
+	if m.SaveWitness && c.storage.saveAt != Never {
 		c.storage.saveAt = now
 	}
 }

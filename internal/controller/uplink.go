@@ -176,7 +176,8 @@ func (c *Controller) sendStatuses(now time.Duration) {
 			echo = c.echo
 		}
 		status := c.sampleStatus(now, &echo)
-		status.Flags |= selectFlag(scheduledTo&(1<<replica) == 0, fieldpb.Flag_FLAG_REPLY)
+		isReply := scheduledTo&(1<<replica) == 0
+		status.Flags |= selectFlag(isReply, fieldpb.Flag_FLAG_REPLY) | selectFlag(isReply && c.storage.saveAt == Never, fieldpb.Flag_FLAG_WITNESS_SAVED)
 		c.transmit(now, c.endpoint.SealStatus(fieldlink.ReplicaAddress(replica), &status))
 		c.counters.add(statusesSent)
 	}

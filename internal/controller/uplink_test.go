@@ -107,7 +107,7 @@ func TestEchoIsLowerBoundOfLeaderClock(t *testing.T) {
 
 func TestOldTermIsIgnoredAndRecoveryPollChangesNothing(t *testing.T) {
 	f := createFixture(t, 0, true)
-	f.sendDownlink(&fieldpb.Downlink{WitnessIndex: 40, Poll: true})
+	f.sendDownlink(&fieldpb.Downlink{WitnessIndex: 40, Poll: true, SaveWitness: true})
 	f.rebootController()
 	f.acknowledgeHeartbeat(0b111)
 	f.sendRawDownlink(0, &fieldpb.Downlink{Clock: 5, WitnessTerm: 1, WitnessIndex: 99, Poll: true})

@@ -45,6 +45,7 @@ const (
 	OutcomeNoMotion               // the coil was pulsed and nothing moved
 	OutcomeLive                   // a close found both sides live, or an OnlyIfDead open found a live side
 	OutcomeLineTestFailed         // the line test found a fault, and the switch stayed open
+	OutcomeDead                   // a close found both sides dead at the end of its travel, and the switch stayed open
 )
 
 // Terminal is the voltage sensing on one side of the switch.

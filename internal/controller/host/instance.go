@@ -16,6 +16,10 @@ import (
 // buffer, the queue drops its tail.
 const maxQueuedDatagrams = 256
 
+// witnessSaveSpacing bounds the background saves of a process to about 30 a
+// second, since its controllers share one disk where real ones have one each.
+const witnessSaveSpacing = 50 * time.Millisecond
+
 // instance is one boot of one controller. It has its own goroutine, so that a
 // disk write delays no other controller.
 type instance struct {
@@ -59,7 +63,7 @@ func (i *instance) runController() error {
 	config := &i.host.config
 	machine, err := controller.New(controller.Config{
 		Address: fieldlink.ControllerAddress(i.identity.Switch), Key: i.identity.Key, ReplicaCount: config.ReplicaCount,
-		Boot: i.boot, Seed: rand.Uint64(),
+		Boot: i.boot, Seed: rand.Uint64(), WitnessSaveDelay: time.Duration(len(config.Controllers)) * witnessSaveSpacing,
 		Store: &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots},
 	}, posix.ReadClock())
 	if err != nil {

@@ -43,43 +43,47 @@ const (
 	Flag_FLAG_MANUAL Flag = 4096
 	// A voltage sag is among the unacknowledged events.
 	Flag_FLAG_SAG Flag = 8192
+	// Only with FLAG_REPLY: the witness in this status is on disk.
+	Flag_FLAG_WITNESS_SAVED Flag = 16384
 )
 
 // Enum value maps for Flag.
 var (
 	Flag_name = map[int32]string{
-		0:    "FLAG_NONE",
-		1:    "FLAG_CLOSED",
-		2:    "FLAG_FROM_LIVE",
-		4:    "FLAG_TO_LIVE",
-		8:    "FLAG_MOVING",
-		16:   "FLAG_LOCAL",
-		32:   "FLAG_EVENT",
-		64:   "FLAG_REPLY",
-		128:  "FLAG_FROM_IN",
-		256:  "FLAG_FROM_OUT",
-		512:  "FLAG_TO_IN",
-		1024: "FLAG_TO_OUT",
-		2048: "FLAG_TRIPPED",
-		4096: "FLAG_MANUAL",
-		8192: "FLAG_SAG",
+		0:     "FLAG_NONE",
+		1:     "FLAG_CLOSED",
+		2:     "FLAG_FROM_LIVE",
+		4:     "FLAG_TO_LIVE",
+		8:     "FLAG_MOVING",
+		16:    "FLAG_LOCAL",
+		32:    "FLAG_EVENT",
+		64:    "FLAG_REPLY",
+		128:   "FLAG_FROM_IN",
+		256:   "FLAG_FROM_OUT",
+		512:   "FLAG_TO_IN",
+		1024:  "FLAG_TO_OUT",
+		2048:  "FLAG_TRIPPED",
+		4096:  "FLAG_MANUAL",
+		8192:  "FLAG_SAG",
+		16384: "FLAG_WITNESS_SAVED",
 	}
 	Flag_value = map[string]int32{
-		"FLAG_NONE":      0,
-		"FLAG_CLOSED":    1,
-		"FLAG_FROM_LIVE": 2,
-		"FLAG_TO_LIVE":   4,
-		"FLAG_MOVING":    8,
-		"FLAG_LOCAL":     16,
-		"FLAG_EVENT":     32,
-		"FLAG_REPLY":     64,
-		"FLAG_FROM_IN":   128,
-		"FLAG_FROM_OUT":  256,
-		"FLAG_TO_IN":     512,
-		"FLAG_TO_OUT":    1024,
-		"FLAG_TRIPPED":   2048,
-		"FLAG_MANUAL":    4096,
-		"FLAG_SAG":       8192,
+		"FLAG_NONE":          0,
+		"FLAG_CLOSED":        1,
+		"FLAG_FROM_LIVE":     2,
+		"FLAG_TO_LIVE":       4,
+		"FLAG_MOVING":        8,
+		"FLAG_LOCAL":         16,
+		"FLAG_EVENT":         32,
+		"FLAG_REPLY":         64,
+		"FLAG_FROM_IN":       128,
+		"FLAG_FROM_OUT":      256,
+		"FLAG_TO_IN":         512,
+		"FLAG_TO_OUT":        1024,
+		"FLAG_TRIPPED":       2048,
+		"FLAG_MANUAL":        4096,
+		"FLAG_SAG":           8192,
+		"FLAG_WITNESS_SAVED": 16384,
 	}
 )
 
@@ -113,6 +117,8 @@ const (
 	Result_RESULT_LINE_TEST_FAILED Result = 7
 	// The controller could not persist the epoch of a close.
 	Result_RESULT_DISK_FAILED Result = 8
+	// A close found both sides dead, so it could not test the line and stayed open.
+	Result_RESULT_DEAD Result = 9
 )
 
 // Enum value maps for Result.
@@ -127,6 +133,7 @@ var (
 		6: "RESULT_LIVE",
 		7: "RESULT_LINE_TEST_FAILED",
 		8: "RESULT_DISK_FAILED",
+		9: "RESULT_DEAD",
 	}
 	Result_value = map[string]int32{
 		"RESULT_UNKNOWN":          0,
@@ -138,6 +145,7 @@ var (
 		"RESULT_LIVE":             6,
 		"RESULT_LINE_TEST_FAILED": 7,
 		"RESULT_DISK_FAILED":      8,
+		"RESULT_DEAD":             9,
 	}
 )
 
@@ -338,6 +346,9 @@ type Command struct {
 	OnlyIfDead bool   `protobuf:"varint,5,opt,name=only_if_dead,json=onlyIfDead,proto3" json:"onlyIfDead,omitempty"`
 	Plan       uint64 `protobuf:"varint,6,opt,name=plan,proto3" json:"plan,omitempty"`
 	Probe      bool   `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
+	// The mechanism starts no earlier than this long after time_ms. Staggered starts
+	// let a chain of closes overlap and still finish in order.
+	DelayMs uint32 `protobuf:"varint,8,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -393,6 +404,13 @@ func (x *Command) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Command) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
 }
 
 // Peer is another boundary controller of an adjacent segment.
@@ -524,6 +542,8 @@ type Downlink struct {
 	RoundTripMs uint32 `protobuf:"varint,9,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"roundTripMs,omitempty"`
 	// Bit i is set when the leader is in contact with replica i.
 	ReachableReplicas uint32 `protobuf:"varint,10,opt,name=reachable_replicas,json=reachableReplicas,proto3" json:"reachableReplicas,omitempty"`
+	// With poll: the controller saves its witness before it replies.
+	SaveWitness bool `protobuf:"varint,15,opt,name=save_witness,json=saveWitness,proto3" json:"saveWitness,omitempty"`
 }
 
 func (x *Downlink) Reset() {
@@ -600,6 +620,13 @@ func (x *Downlink) GetReachableReplicas() uint32 {
 		return x.ReachableReplicas
 	}
 	return 0
+}
+
+func (x *Downlink) GetSaveWitness() bool {
+	if x != nil {
+		return x.SaveWitness
+	}
+	return false
 }
 
 // PeerReport is a controller's evidence about one segment, sent to that
@@ -744,6 +771,7 @@ func (m *Command) CloneVT() *Command {
 	r.OnlyIfDead = m.OnlyIfDead
 	r.Plan = m.Plan
 	r.Probe = m.Probe
+	r.DelayMs = m.DelayMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -821,6 +849,7 @@ func (m *Downlink) CloneVT() *Downlink {
 	r.Poll = m.Poll
 	r.RoundTripMs = m.RoundTripMs
 	r.ReachableReplicas = m.ReachableReplicas
+	r.SaveWitness = m.SaveWitness
 	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
 	if len(m.unknownFields) > 0 {
@@ -1014,6 +1043,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.DelayMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DelayMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Probe {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Probe)
@@ -1240,6 +1274,11 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SaveWitness {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SaveWitness)
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.ReachableReplicas != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReachableReplicas))
 		i--
@@ -1426,6 +1465,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.OnlyIfDead)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Plan)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probe)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1500,6 +1540,7 @@ func (m *Downlink) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RoundTripMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReachableReplicas)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SaveWitness)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1823,6 +1864,15 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Probe = bool(v)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
+			}
+			m.DelayMs = 0
+			m.DelayMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2193,6 +2243,16 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaveWitness", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SaveWitness = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -8,8 +8,9 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// switchesPerShard sizes a shard so that each of its processes needs well under one core.
-const switchesPerShard = 4000
+// switchesPerShard trades the cost of wake-ups, which more processes raise,
+// against the load on each (journal/field-processes.md).
+const switchesPerShard = 8000
 
 // layout assigns every device of the utility to a process. Every host computes the same one.
 type layout struct {

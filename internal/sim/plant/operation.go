@@ -105,6 +105,8 @@ func checkInterlocks(s *regionSwitch, request *switchio.Request) switchio.Outcom
 	case s.Closed == request.Close:
 	case request.Close && fromLive && toLive, !request.Close && request.OnlyIfDead && (fromLive || toLive):
 		return switchio.OutcomeLive
+	case request.Close && !fromLive && !toLive:
+		return switchio.OutcomeDead
 	case request.Close && s.layout.LineTest && fromLive && reachesFault(s.sides[grid.To]),
 		request.Close && s.layout.LineTest && toLive && reachesFault(s.sides[grid.From]):
 		return switchio.OutcomeLineTestFailed
