@@ -101,9 +101,9 @@ func TestClockIsContinuousAcrossSkew(t *testing.T) {
 	}
 }
 
-// BenchmarkReferenceUtility simulates 90 s of 12,000 controllers.
+// BenchmarkReferenceUtility simulates 210 s of 12,000 controllers, at the fault rate of the reference storm.
 func BenchmarkReferenceUtility(b *testing.B) {
-	model, storm := generateStorm(b, 1500, 7, time.Minute)
+	model, storm := generateStorm(b, 1500, 14, 3*time.Minute)
 	for b.Loop() {
 		runSimulation(b, model, storm, Options{Seed: 1})
 	}
