@@ -137,3 +137,6 @@ func (o *Outage) WarmScale(grid.SegmentIndex) float64 { return 1 }
 
 // InterruptedScale implements plan.View.
 func (o *Outage) InterruptedScale(grid.SegmentIndex) float64 { return 1 }
+
+// ForecastScales implements plan.View.
+func (o *Outage) ForecastScales() []float64 { return nil }

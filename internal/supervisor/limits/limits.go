@@ -22,6 +22,9 @@ type State interface {
 	LoadScale(grid.SegmentIndex) float64
 	// WarmScale is LoadScale without cold load.
 	WarmScale(grid.SegmentIndex) float64
+	// ForecastScales lists the forecast scales from now on, in any order. It
+	// may omit the peak. Only the normal-state exception reads it.
+	ForecastScales() []float64
 }
 
 // CoarseError bounds the relative error of the figures of an Assessment.
@@ -55,17 +58,18 @@ type Assessment struct {
 // Checker checks states of one model. Its cost is proportional to the buses of
 // one source. It is not safe for concurrent use.
 type Checker struct {
-	model      *grid.Model
-	flow       flow
-	variants   [variantCount]variant
-	normalFlow flow
-	normal     map[grid.SourceIndex]*normalExcesses
-	excesses   []measurement
+	model        *grid.Model
+	flow         flow
+	variants     []variant // the first variantCount belong to the current check
+	variantCount int
+	normalFlow   flow
+	normal       map[normalKey]*normalExcesses
+	excesses     []measurement
 }
 
 // NewChecker returns a Checker for model.
 func NewChecker(model *grid.Model) *Checker {
-	return &Checker{model: model, normal: map[grid.SourceIndex]*normalExcesses{}}
+	return &Checker{model: model, normal: map[normalKey]*normalExcesses{}}
 }
 
 // Check returns the first limit that s breaks among those that feeder's load
@@ -127,13 +131,11 @@ func (c *Checker) IsFeederExcepted(feeder grid.FeederIndex, peakScale float64) b
 // assessScope solves the scope and checks the limits that feeder's load affects.
 func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) (result Assessment) {
 	f := &c.flow
-	f.buildTree(c.model, s, in)
-	for i := range c.variants {
-		c.variants[i].isSolved, c.variants[i].work = false, 0
-	}
+	f.buildTree(c.model, s.IsClosed, s.LoadScale, in)
+	c.variantCount = 0
 	defer func() {
 		result.Work = f.work
-		for i := range c.variants {
+		for i := range c.variantCount {
 			result.Work += c.variants[i].work
 		}
 	}()

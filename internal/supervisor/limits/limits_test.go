@@ -24,6 +24,7 @@ func (s *testState) IsClosed(index grid.SwitchIndex) bool {
 	sw := &s.model.Switches[index]
 	return sw.NormallyOpen == slices.Contains(s.moved, sw.ID)
 }
+func (s *testState) ForecastScales() []float64           { return []float64{0.7 * s.warm, s.warm, 0.2 * s.warm} }
 func (s *testState) LoadScale(grid.SegmentIndex) float64 { return s.warm * s.coldFactor }
 func (s *testState) WarmScale(grid.SegmentIndex) float64 { return s.warm }
 
@@ -71,7 +72,8 @@ func TestCheckFeederA(t *testing.T) {
 		{"collapse", "", func(*grid.Network) {}, 1, 20, "the load flow of feeder a"},
 		{"sibling's overload", "", func(n *grid.Network) { n.Feeders[1].RatingKVA, n.Sources[0].RatingKVA = 2100, 9000 }, 1, 1.1, ""},
 		{"coupled sibling's overload", "", func(n *grid.Network) { n.Feeders[1].RatingKVA, n.Sources[0].XOhm = 2100, 0.1 }, 1, 1.1, "feeder b"},
-		{"normal overload, with cold load", "", func(n *grid.Network) { n.Feeders[0].RatingKVA = 1500 }, 1, 1.4, ""},
+		{"normal overload, with cold load", "", func(n *grid.Network) { n.Feeders[0].RatingKVA = 1400 }, 1, 1.4, ""},
+		{"cold load at a forecast scale with no normal overload", "", func(n *grid.Network) { n.Feeders[0].RatingKVA = 1500 }, 1, 1.4, "feeder a"},
 		{"normal overload, worsened", pickup, func(n *grid.Network) { n.Feeders[0].RatingKVA = 1500 }, 1, 1, "feeder a would carry 3097 kVA, above its limit of 2042 kVA"},
 		{"normal overload at the peak only", "", func(n *grid.Network) { n.Feeders[0].RatingKVA = 2100 }, 1.2, 1, ""},
 		{"normal undervoltage", "", func(n *grid.Network) { n.MinVoltagePU = new(0.99) }, 1, 1.4, ""},

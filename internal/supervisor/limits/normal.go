@@ -4,33 +4,33 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// normalState is the normal switch positions at one load scale.
-type normalState struct {
-	model *grid.Model
-	scale float64
-}
+// maxCachedScaleCount bounds the cache of normal states, for each source.
+const maxCachedScaleCount = 256
 
-func (s *normalState) IsClosed(index grid.SwitchIndex) bool {
-	return !s.model.Switches[index].NormallyOpen
+type normalKey struct {
+	source grid.SourceIndex
+	scale  float64
 }
-func (s *normalState) LoadScale(grid.SegmentIndex) float64 { return s.scale }
-func (s *normalState) WarmScale(grid.SegmentIndex) float64 { return s.scale }
 
 // normalExcesses holds the quantities of one source's island that are beyond
 // their limits in the normal state, with their values.
 type normalExcesses struct {
-	scale            float64
 	worstCase, exact map[element]float64
 }
 
 // getNormalExcesses returns the cached normal-state excesses of a source at scale.
 func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *normalExcesses {
-	if cached := c.normal[source]; cached != nil && cached.scale == scale {
+	if cached := c.normal[normalKey{source, scale}]; cached != nil {
 		return cached
 	}
+	if len(c.normal) >= maxCachedScaleCount*len(c.model.Sources) {
+		clear(c.normal)
+	}
+	isClosed := func(index grid.SwitchIndex) bool { return !c.model.Switches[index].NormallyOpen }
+	getScale := func(grid.SegmentIndex) float64 { return scale }
 	collectValues := func(worstCase bool) map[element]float64 {
 		f := &c.normalFlow
-		f.buildTree(c.model, &normalState{c.model, scale}, scope{source: source, feeder: grid.None})
+		f.buildTree(c.model, isClosed, getScale, scope{source: source, feeder: grid.None})
 		if !f.solve(worstCase) {
 			return nil
 		}
@@ -41,11 +41,11 @@ func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *nor
 		}
 		return values
 	}
-	result := &normalExcesses{scale: scale, worstCase: collectValues(true)}
+	result := &normalExcesses{worstCase: collectValues(true)}
 	if len(result.worstCase) > 0 {
 		result.exact = collectValues(false)
 	}
-	c.normal[source] = result
+	c.normal[normalKey{source, scale}] = result
 	return result
 }
 
@@ -58,29 +58,39 @@ func (c *Checker) findNormalExcesses(m *measurement, scale float64) *normalExces
 	return c.getNormalExcesses(c.model.Feeders[segment.Feeder].Source, scale)
 }
 
-// variant is a second solution of the checked tree, computed on first use.
-type variant struct {
-	flow
-	isSolved, hasConverged bool
+// conditions select another solution of the checked tree.
+type conditions struct {
+	isWarm, isWorstCase bool
+	// peakFraction multiplies every load.
+	peakFraction float64
 }
 
-// The indexes of Checker.variants.
-const (
-	warmWorstCase = iota
-	warmExact
-	coldExact
-	variantCount
-)
+// variant is a solution under conditions, computed on first use.
+type variant struct {
+	flow
+	conditions
+	hasConverged bool
+}
 
-// isWithin reports whether m's quantity is no worse than limit in another solution of the checked tree.
-func (c *Checker) isWithin(s State, in scope, variantIndex int, m *measurement, limit float64) bool {
-	v := &c.variants[variantIndex]
-	if !v.isSolved {
-		in.warm = variantIndex != coldExact
-		v.buildTree(c.model, s, in)
-		v.isSolved, v.hasConverged = true, v.solve(variantIndex == warmWorstCase)
+func (c *Checker) getVariant(s State, in scope, under conditions) *variant {
+	for i := range c.variantCount {
+		if c.variants[i].conditions == under {
+			return &c.variants[i]
+		}
 	}
-	return v.hasConverged && !m.isWorse(v.measure(m.node, m.kind).value, limit)
+	if c.variantCount == len(c.variants) {
+		c.variants = append(c.variants, variant{})
+	}
+	v := &c.variants[c.variantCount]
+	c.variantCount++
+	v.buildTree(c.model, s.IsClosed, func(segment grid.SegmentIndex) float64 {
+		if under.isWarm {
+			return under.peakFraction * s.WarmScale(segment)
+		}
+		return under.peakFraction * s.LoadScale(segment)
+	}, in)
+	v.conditions, v.hasConverged = under, v.solve(under.isWorstCase)
+	return v
 }
 
 // isExcused applies the normal-state exception to a quantity beyond its limit:
@@ -91,6 +101,10 @@ func (c *Checker) isWithin(s State, in scope, variantIndex int, m *measurement, 
 // check monotone and the normal state admissible. The exact solution must
 // also keep the promise, which matters only where the two differ.
 func (c *Checker) isExcused(s State, in scope, m *measurement, peakScale float64) bool {
+	isWithin := func(under conditions, limit float64) bool {
+		v := c.getVariant(s, in, under)
+		return v.hasConverged && !m.isWorse(v.measure(m.node, m.kind).value, limit)
+	}
 	normal := c.findNormalExcesses(m, peakScale)
 	worstValue, isBroken := normal.worstCase[m.element]
 	if !isBroken {
@@ -98,8 +112,20 @@ func (c *Checker) isExcused(s State, in scope, m *measurement, peakScale float64
 	}
 	exactValue, isBroken := normal.exact[m.element]
 	if !isBroken {
-		return c.isWithin(s, in, warmWorstCase, m, worstValue) && c.isWithin(s, in, coldExact, m, m.limit)
+		return isWithin(conditions{true, true, 1}, worstValue) && isWithin(conditions{false, false, 1}, m.limit)
 	}
-	m.limit = exactValue
-	return c.isWithin(s, in, warmWorstCase, m, worstValue) && c.isWithin(s, in, warmExact, m, exactValue)
+	if !isWithin(conditions{true, true, 1}, worstValue) || !isWithin(conditions{true, false, 1}, exactValue) {
+		m.limit = exactValue
+		return false
+	}
+	// At a forecast scale at which the normal state keeps the limit, cold load counts.
+	highest := 0.0
+	for _, scale := range s.ForecastScales() {
+		if scale > highest && scale < peakScale {
+			if _, isBroken := c.findNormalExcesses(m, scale).exact[m.element]; !isBroken {
+				highest = scale
+			}
+		}
+	}
+	return highest == 0 || isWithin(conditions{false, false, highest / peakScale}, m.limit)
 }

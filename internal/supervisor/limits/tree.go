@@ -29,7 +29,6 @@ type node struct {
 type scope struct {
 	source grid.SourceIndex
 	feeder grid.FeederIndex // None: every feeder of the source
-	warm   bool             // use WarmScale in place of LoadScale
 }
 
 // closedLoop is a closed switch that the tree omits because it would close a loop.
@@ -56,7 +55,7 @@ type flow struct {
 }
 
 // buildTree collects the buses that closed switches join to the scope's source.
-func (f *flow) buildTree(model *grid.Model, s State, in scope) {
+func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool, getScale func(grid.SegmentIndex) float64, in scope) {
 	source := &model.Sources[in.source]
 	f.model, f.source = model, source
 	f.nodes, f.loops = f.nodes[:0], f.loops[:0]
@@ -66,10 +65,6 @@ func (f *flow) buildTree(model *grid.Model, s State, in scope) {
 	f.markReached(0)
 
 	// Until a node is visited, its ownP holds its segment's load scale.
-	getScale := s.LoadScale
-	if in.warm {
-		getScale = s.WarmScale
-	}
 	root.ownP = getScale(source.Segment)
 	for i := int32(0); int(i) < len(f.nodes); i++ {
 		n := &f.nodes[i]
@@ -92,7 +87,7 @@ func (f *flow) buildTree(model *grid.Model, s State, in scope) {
 			if feeder == grid.None {
 				childFeeder = sw.Heads
 			}
-			if branch == incoming || (in.feeder != grid.None && childFeeder != in.feeder) || !s.IsClosed(index) {
+			if branch == incoming || (in.feeder != grid.None && childFeeder != in.feeder) || !isClosed(index) {
 				continue
 			}
 			across := sw.Across(segment)

@@ -45,7 +45,6 @@ func (p *Planner) assessFeeder(feeder grid.FeederIndex) *limits.Assessment {
 	f := p.getFeeder(feeder)
 	if f.assessedHash != f.hash {
 		f.assessedHash, f.assessment = f.hash, p.getAssessment(f.hash, feeder, (*limits.Checker).AssessFeeder)
-		p.recordLoss(f, &p.assessments[f.assessment])
 	}
 	return &p.assessments[f.assessment]
 }

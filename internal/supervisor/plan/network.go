@@ -74,13 +74,11 @@ type switchState struct {
 type feederState struct {
 	generation uint32
 	// hash identifies the feeder's tree and which of its segments were interrupted.
-	hash, initialHash uint64
+	hash uint64
 	// assessment indexes evaluator.assessments, and is valid while hash equals assessedHash.
 	assessedHash uint64
 	assessment   int32
-	visitMark    uint32
 	load         int64 // the total size of its segments
-	initialLoss  int64 // in VA; 0 until a load flow gives it
 	capacity     int64 // in VA; 0 until first used
 }
 
@@ -154,7 +152,7 @@ func (n *network) loadSegment(index grid.SegmentIndex) *segmentState {
 	*s = segmentState{generation: n.generation, feeder: grid.None, parent: grid.None, root: index, edges: n.edgeArena[start:]}
 	segment := &n.model.Segments[index]
 	s.scale = n.view.LoadScale(index)
-	s.size = n.computeSize(s.scale*segment.KW, s.scale*segment.KVAR)
+	s.size = int64(s.scale * (n.sizePerKW*segment.KW + n.sizePerKVAR*segment.KVAR))
 	return s
 }
 
@@ -199,7 +197,6 @@ func (n *network) loadComponent(start grid.SegmentIndex) {
 		feeder := n.model.Switches[breaker].Heads
 		n.getFeeder(feeder)
 		n.attachTree(head, breaker, feeder)
-		n.feeders[feeder].initialHash = n.feeders[feeder].hash
 	}
 }
 
@@ -266,3 +263,6 @@ func (n *network) LoadScale(index grid.SegmentIndex) float64 {
 
 // WarmScale implements limits.State.
 func (n *network) WarmScale(index grid.SegmentIndex) float64 { return n.view.WarmScale(index) }
+
+// ForecastScales implements limits.State.
+func (n *network) ForecastScales() []float64 { return n.view.ForecastScales() }

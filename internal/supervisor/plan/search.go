@@ -38,7 +38,6 @@ type searchState struct {
 	needsMoreTransfers bool
 
 	queue []grid.SegmentIndex
-	pool  []poolEntry
 	cuts  []cut // a stack, with one list for each active call of branchOnCuts
 }
 
@@ -125,9 +124,6 @@ func (p *Planner) searchBranch(loaded grid.FeederIndex) {
 	}
 	b := p.computeBound()
 	if !b.isViable || b.compareBounded(&p.best.score) < 0 {
-		return
-	}
-	if p.transfersLeft == 0 && p.boundByCapacity(loaded) < p.best.weight {
 		return
 	}
 	if loaded != grid.None {
