@@ -23,9 +23,6 @@ import (
 
 const (
 	batchSize = 128
-	// receivePause lets the next batch accumulate. Waking a thread costs more than
-	// handling a datagram (journal/server-runtime.md).
-	receivePause = time.Millisecond
 	// socketBufferBytes is a request. The kernel caps it at net.core.rmem_max.
 	socketBufferBytes = 4 << 20
 	// Each queue holds this many datagrams, and one more for each switch.
@@ -148,9 +145,6 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 		now := time.Since(start)
 		for i := range count {
 			s.enqueueDatagram(now, batch[i].Buffers[0][:batch[i].N])
-		}
-		if count < batchSize {
-			time.Sleep(receivePause)
 		}
 	}
 }

@@ -1,0 +1,34 @@
+# Credentials: a signed manifest outside the log
+
+## Problem
+
+Tokens, replica certificates and field keys must be rotated and revoked while the cluster runs, also while a replica is down,
+and a revoked credential must stay revoked. The options were compared on paper; nothing here was timed.
+
+| option | why not |
+| --- | --- |
+| Files that the administrator copies to each machine | A replica that was down keeps accepting a revoked token until somebody remembers it. |
+| Entries in the Raft log | Replicas need the certificates in order to form the majority that would commit them. A restore would revive every credential revoked since the backup, and backups would hold the field keys. |
+| An unsigned versioned file that replicas pass on | The first design. A replica that slept through a certificate rotation refuses its peers, and so never gets the file. Accepting the file from any certificate of the authority would let a revoked replica write its own. |
+| **The same file, signed by the certificate authority** | Chosen. |
+
+The signature makes the sender irrelevant, so the manifest is the first frame of each peer connection, read before the sender's
+certificate is checked against it. It is only ever sent to an accepted certificate, since it holds the field keys. That also
+applies to `fenmark admin`, whose first draft would have sent it to a revoked replica that still answered at its address.
+
+The manifest lists accepted certificate serials instead of revoked ones. It stays bounded, and replacement and restore exclude
+the old machines without a separate step.
+
+## Costs
+
+- Every change needs the authority's key, so an administrator token alone cannot create a token.
+- A replica that restarts in isolation accepts old tokens until it reaches a peer. It has no majority then, so it answers only `GetStatus`
+  and `AdminService`'s credential calls.
+
+## Found on the way
+
+- Retiring a key generation deletes its secret, so one early `key retire` would cut off the whole field for good. Replicas now
+  record the generation in which each controller was heard, and the command refuses while any lags.
+- Rotating the token `admin` overwrites the profile that the tool itself uses. It now first checks that a majority is reachable.
+- The replacement test expected the returning old machine to show in `peer_connections_refused`. It did not: it refused its peers' new
+  certificates before they could refuse its own, and refusals were counted only by the accepting side. The dialer now counts and logs them too.
