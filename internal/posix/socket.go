@@ -9,9 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// receiveBufferBytes is requested for UDP sockets. The kernel caps it at net.core.rmem_max.
-const receiveBufferBytes = 4 << 20
-
 // Inherit adopts a socket or a pipe that the parent process passed as descriptor fd.
 func Inherit(fd int) (*os.File, error) {
 	err := unix.SetNonblock(fd, true)
@@ -112,23 +109,6 @@ func DialTCP(address netip.AddrPort) (*os.File, error) {
 	})
 }
 
-// BindUDP binds a UDP socket to address. Port 0 selects a free port.
-func BindUDP(address netip.AddrPort) (*os.File, error) {
-	return openUDP("bind UDP ", address, unix.Bind)
-}
-
-// DialUDP returns a UDP socket that exchanges datagrams only with address.
-func DialUDP(address netip.AddrPort) (*os.File, error) {
-	return openUDP("UDP link to ", address, connectSocket)
-}
-
-func openUDP(label string, address netip.AddrPort, attach func(int, unix.Sockaddr) error) (*os.File, error) {
-	family, encoded := encodeAddress(address)
-	return openSocket(label+address.String(), family, unix.SOCK_DGRAM, func(fd int) error {
-		return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, receiveBufferBytes), attach(fd, encoded))
-	})
-}
-
 // callRaw calls operation with the socket's descriptor. While that returns
 // EAGAIN, it waits for the socket to become readable.
 func callRaw(socket *os.File, operation func(fd int) error) error {
@@ -168,30 +148,4 @@ func Accept(listener *os.File) (connection *os.File, err error) {
 		})
 	}
 	return connection, err
-}
-
-// ReceiveFrom waits for the next datagram.
-func ReceiveFrom(socket *os.File, buffer []byte) (size int, from netip.AddrPort, err error) {
-	err = callRaw(socket, func(fd int) (err error) {
-		var encoded unix.Sockaddr
-		size, encoded, err = unix.Recvfrom(fd, buffer, 0)
-		from = decodeAddress(encoded)
-		return err
-	})
-	return size, from, err
-}
-
-// SendTo sends one datagram, and waits only for space in the send buffer.
-func SendTo(socket *os.File, data []byte, to netip.AddrPort) error {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return err
-	}
-	_, encoded := encodeAddress(to)
-	var result error
-	err = raw.Write(func(fd uintptr) bool {
-		result = unix.Sendto(int(fd), data, 0, encoded)
-		return !errors.Is(result, unix.EAGAIN)
-	})
-	return errors.Join(err, result)
 }

@@ -4,10 +4,10 @@ package host
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/netip"
 	"os"
+	"sync"
 	"sync/atomic"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -31,7 +31,8 @@ type Config struct {
 // Host runs controllers.
 type Host struct {
 	config    Config
-	radio     *os.File
+	radio     *posix.UDP
+	sendMutex sync.Mutex
 	link      *switchLink
 	diskSlots chan struct{}
 	slots     map[int]*slot // by switch index; the map never changes
@@ -44,6 +45,7 @@ type slot struct {
 }
 
 // Start connects to the gateway and the switches, and boots every controller.
+// They run until the process exits.
 func Start(config Config) (*Host, error) {
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
 		return nil, err
@@ -52,15 +54,18 @@ func Start(config Config) (*Host, error) {
 	for _, identity := range config.Controllers {
 		h.slots[identity.Switch] = &slot{identity: identity}
 	}
-	var err error
-	if h.radio, err = posix.DialUDP(config.Gateway); err != nil {
+	socket, err := posix.DialUDP(config.Gateway)
+	if err != nil {
+		return nil, err
+	}
+	if h.radio, err = posix.NewUDP(socket); err != nil {
 		return nil, err
 	}
 	if h.link, err = dialSwitchLink(config.SwitchSocket, h.deliverFrame); err != nil {
-		return nil, errors.Join(err, h.radio.Close())
+		return nil, err
 	}
 	go func() { h.reportFailure(fmt.Errorf("switch link %s: %w", config.SwitchSocket, h.link.receiveFrames())) }()
-	go h.receiveDatagrams()
+	go func() { h.reportFailure(h.radio.ReceiveDatagrams(fieldlink.MaxDatagramBytes+1, h.deliverDatagram)) }()
 	for _, s := range h.slots {
 		h.startController(s)
 	}
@@ -70,14 +75,6 @@ func Start(config Config) (*Host, error) {
 // Failed delivers the first error after which the process must exit, since a
 // controller without its switch has nothing true to report.
 func (h *Host) Failed() <-chan error { return h.failures }
-
-// Close stops every controller and closes the sockets.
-func (h *Host) Close() error {
-	for _, s := range h.slots {
-		stopController(s)
-	}
-	return errors.Join(h.radio.Close(), h.link.socket.Close())
-}
 
 func (h *Host) reportFailure(err error) {
 	select {
@@ -117,21 +114,21 @@ func (h *Host) deliverFrame(frame switchio.SwitchFrame) {
 	}
 }
 
-func (h *Host) receiveDatagrams() {
-	buffer := make([]byte, fieldlink.MaxDatagramBytes+1)
-	for {
-		// Any other error is an ICMP report about an earlier send.
-		size, err := h.radio.Read(buffer)
-		if errors.Is(err, os.ErrClosed) {
-			return
-		}
-		_, to, ok := fieldlink.ParseHeader(buffer[:size])
-		if i := h.findInstance(to.Index()); ok && !to.IsReplica() && i != nil {
-			i.updateInput(func() {
-				if len(i.datagrams) < maxQueuedDatagrams {
-					i.datagrams = append(i.datagrams, bytes.Clone(buffer[:size]))
-				}
-			})
-		}
+// sendDatagram admits one sender at a time, because the runtime starts another
+// thread for each system call that is descheduled.
+func (h *Host) sendDatagram(data []byte) {
+	h.sendMutex.Lock()
+	defer h.sendMutex.Unlock()
+	h.radio.Send(data, netip.AddrPort{})
+}
+
+func (h *Host) deliverDatagram(data []byte, _ netip.AddrPort) {
+	_, to, ok := fieldlink.ParseHeader(data)
+	if i := h.findInstance(to.Index()); ok && !to.IsReplica() && i != nil {
+		i.updateInput(func() {
+			if len(i.datagrams) < maxQueuedDatagrams {
+				i.datagrams = append(i.datagrams, bytes.Clone(data))
+			}
+		})
 	}
 }

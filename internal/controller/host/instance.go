@@ -115,7 +115,7 @@ func (i *instance) stepController(machine *controller.Controller) error {
 			}
 		}
 		for _, datagram := range output.Datagrams {
-			_, _ = i.host.radio.Write(datagram.Data) // a failed send is a lost datagram, which the protocol repeats
+			i.host.sendDatagram(datagram.Data)
 		}
 		if len(datagrams) == 0 {
 			return nil

@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"io"
-	"os"
 	"sync"
 	"syscall"
 
@@ -16,7 +15,6 @@ const switchLinkBufferFrames = 16
 
 // switchLink is the stream to the switches of all hosted controllers.
 type switchLink struct {
-	socket  *os.File
 	raw     syscall.RawConn
 	writer  *posix.QueuedWriter
 	deliver func(switchio.SwitchFrame)
@@ -32,7 +30,7 @@ func dialSwitchLink(path string, deliver func(switchio.SwitchFrame)) (*switchLin
 	if err != nil {
 		return nil, err
 	}
-	l := &switchLink{socket: socket, writer: posix.NewQueuedWriter(socket), deliver: deliver, frameSize: switchio.GetFrameSize[switchio.SwitchFrame]()}
+	l := &switchLink{writer: posix.NewQueuedWriter(socket), deliver: deliver, frameSize: switchio.GetFrameSize[switchio.SwitchFrame]()}
 	l.buffer = make([]byte, 0, switchLinkBufferFrames*l.frameSize)
 	l.raw, err = socket.SyscallConn()
 	return l, err

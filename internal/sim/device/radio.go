@@ -2,9 +2,7 @@ package device
 
 import (
 	"bytes"
-	"fmt"
 	"net/netip"
-	"os"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -19,7 +17,7 @@ type radioProcess struct {
 	*Loop
 	setup   RadioSetup
 	machine *radio.Radio
-	socket  *os.File
+	socket  *posix.UDP
 	// controllers holds the address from which each controller last sent.
 	controllers map[fieldlink.Address]netip.AddrPort
 	hasTimeZero bool
@@ -32,25 +30,21 @@ func RunRadio(l *Loop) error {
 	if err != nil {
 		return err
 	}
-	if p.socket, err = posix.Inherit(firstInheritedFD); err != nil {
+	inherited, err := posix.Inherit(firstInheritedFD)
+	if err != nil {
+		return err
+	}
+	if p.socket, err = posix.NewUDP(inherited); err != nil {
 		return err
 	}
 	p.machine = radio.New(p.setup.Config)
-	go p.receiveDatagrams()
+	go func() { l.stopLoop(p.socket.ReceiveDatagrams(fieldlink.MaxDatagramBytes+1, p.queueDatagram)) }()
 	return l.runMachine(p.handleCommand, p.flushMachine)
 }
 
-func (p *radioProcess) receiveDatagrams() {
-	buffer := make([]byte, fieldlink.MaxDatagramBytes+1)
-	for {
-		size, source, err := posix.ReceiveFrom(p.socket, buffer)
-		if err != nil {
-			p.stopLoop(fmt.Errorf("receive a datagram: %w", err))
-			return
-		}
-		data := bytes.Clone(buffer[:size])
-		p.inputs <- func(now time.Duration) { p.handleDatagram(now, source, data) }
-	}
+func (p *radioProcess) queueDatagram(data []byte, source netip.AddrPort) {
+	data = bytes.Clone(data)
+	p.inputs <- func(now time.Duration) { p.handleDatagram(now, source, data) }
 }
 
 func (p *radioProcess) isLocal(controller fieldlink.Address) bool {
@@ -85,7 +79,7 @@ func (p *radioProcess) routeDatagram(to fieldlink.Address, data []byte) {
 		address = p.setup.Addresses[p.setup.Shards[to.Index()]]
 	}
 	if address.IsValid() {
-		_ = posix.SendTo(p.socket, data, address) // an unreachable receiver loses the datagram
+		p.socket.Send(data, address)
 	}
 }
 
