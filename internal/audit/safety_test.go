@@ -7,6 +7,9 @@ var noLineTest = []string{`"to": "a2"}`, `"to": "a2", "line_test": false}`}
 func TestPromise1NoCloseOntoFault(t *testing.T) {
 	const hiddenFault = isolation + "10.5 fault a3\n11 line_test_failed tieB\n"
 	const repairA3 = `{"at_s": 12, "type": "repair", "bus": "a3"}`
+	// lateral makes c1 a branch of a1, behind a switch with no controller.
+	lateral := []string{`"to": "a1"}`, `"to": "a1", "line_test": false}`, `"to": "c1"}`, `"to": "c1", "normally_open": true}`,
+		`"from": "c1", "to": "a4", "normally_open": true`, `"from": "a1", "to": "c1", "remote": false`}
 	runPromiseCases(t, CloseOntoFault, []promiseCase{
 		{"clean", "", story{script: restoration}},
 		{"fault energized", `energized the fault on bus "a2"`, story{script: restoration + "12 close sA1"}},
@@ -14,6 +17,8 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"cleared fault energized", "", story{script: restoration + "11.5 fault_cleared a2\n12 close sA1"}},
 		{"shown fault without line test", `fault on bus "a2"`, story{network: noLineTest, script: restoration + "12 close sA1"}},
 		{"masked fault without line test", "", story{network: noLineTest, script: "10 fault a2\n10 fault a4\n10.1 trip cbA\n10.3 open sA1\n10.3 open sA2\n11 close cbA\n12 close sA1"}},
+		{"shown behind a switch with no controller", `fault on bus "c1"`, story{network: lateral, script: "10 fault c1\n10.1 trip cbA\n11 close cbA"}},
+		{"masked behind a switch with no controller", "", story{network: lateral, script: "10 fault c1" + isolation + "11 close cbA"}},
 		{"missed fault without line test", "", story{network: noLineTest, events: failIndicator("sA1", "miss"), script: "1 failure_start 0" + restoration + "12 close sA1"}},
 		{"hidden fault with line test", `fault on bus "a3"`, story{script: isolation + "10.5 fault a3\n11 close tieB"}},
 		{"confirmed tag", "confirmed tag", story{script: "5 tag_confirmed a3" + restoration}},

@@ -63,14 +63,26 @@ func (r *replay) recordTrip(tripped grid.SwitchIndex, lost []grid.SegmentIndex) 
 		f.trippedAt = min(f.trippedAt, r.now)
 		path := r.listPathToSource(t, f.segment)
 		nearest := slices.IndexFunc(path, func(index grid.SwitchIndex) bool { return r.model.Switches[index].IsProtective() })
-		isHidden := slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
-			return incorrect[index] || (passed[index] && index != path[0])
+		isHidden := slices.ContainsFunc(r.listIndicatingSwitches(f.segment), func(index grid.SwitchIndex) bool {
+			return incorrect[index] || (passed[index] && !slices.Contains(path, index))
 		})
 		if !isHidden && !f.isShown() && nearest >= 0 && path[nearest] == tripped {
 			f.shownAt, f.indicatorsCorrect = r.now, len(incorrect) == 0
 		}
 	}
 	return t
+}
+
+// listIndicatingSwitches returns the segment's boundary. A closed switch with no
+// controller can indicate nothing, so the boundary beyond it is included.
+func (r *replay) listIndicatingSwitches(segment grid.SegmentIndex) []grid.SwitchIndex {
+	var boundary []grid.SwitchIndex
+	for _, member := range r.collectSegments(segment, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		return r.switches[index].closed && !r.model.Switches[index].Remote
+	}) {
+		boundary = append(boundary, r.model.Segments[member].Switches...)
+	}
+	return boundary
 }
 
 // listPathToSource returns the switches that supplied segment before the trip, nearest first.
