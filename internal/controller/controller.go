@@ -55,7 +55,7 @@ type Controller struct {
 	boot         uint32
 	bootTime     time.Duration
 	replicaCount int
-	endpoint     *fieldlink.ControllerEndpoint
+	endpoint     fieldlink.ControllerEndpoint
 	random       rand.PCG
 	output       Output
 	// linkIdleAt estimates when the radio's transmit queue drains.
@@ -69,7 +69,7 @@ type Controller struct {
 	actuator  actuator
 	isolation isolation
 
-	pacing   Pacing
+	pacing   *Pacing
 	counters counters
 	logger   *slog.Logger
 }
@@ -90,14 +90,14 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		boot:         config.Boot,
 		bootTime:     now,
 		replicaCount: config.ReplicaCount,
-		endpoint:     endpoint,
+		endpoint:     *endpoint,
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
-		pacing:       config.Pacing,
+		pacing:       &defaultPacing,
 		logger:       config.Logger,
 	}
-	if c.pacing == (Pacing{}) {
-		c.pacing = DefaultPacing()
+	if pacing := config.Pacing; pacing != (Pacing{}) && pacing != defaultPacing {
+		c.pacing = &pacing
 	}
 	if err := c.pacing.Validate(); err != nil {
 		return nil, err

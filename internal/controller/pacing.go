@@ -47,6 +47,9 @@ type Pacing struct {
 	RadioBacklog time.Duration
 }
 
+// defaultPacing is shared by the controllers of a process, and never modified.
+var defaultPacing = DefaultPacing()
+
 // DefaultPacing returns the schedule for the reference radio.
 func DefaultPacing() Pacing {
 	return Pacing{

@@ -93,7 +93,7 @@ func (u *uplink) acknowledge(reading uint64) {
 
 // reportChange schedules the report of the difference from the previous reading.
 func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading) {
-	s, p := &c.sensor, &c.pacing
+	s, p := &c.sensor, c.pacing
 	var hasLost, hasReturned bool
 	for side, terminal := range s.Terminals {
 		hasLost = hasLost || terminal.LossNumber != previous.Terminals[side].LossNumber

@@ -75,10 +75,10 @@ func (e *ReplicaEndpoint) deriveLinkKey(controller Address, generation uint32) l
 
 // ControllerEndpoint seals and opens a controller's datagrams. It is not safe for concurrent use.
 type ControllerEndpoint struct {
-	self    Address
-	key     ControllerKey
-	uplinks []linkKey // parallel to key
-	peers   map[Address]linkKey
+	self   Address
+	uplink linkKey // of the newest generation
+	key    ControllerKey
+	peers  map[Address]linkKey
 }
 
 // NewControllerEndpoint returns the endpoint of the controller at self, with no peers.
@@ -86,11 +86,7 @@ func NewControllerEndpoint(self Address, key ControllerKey) (*ControllerEndpoint
 	if len(key) == 0 {
 		return nil, errors.New("controller key is empty")
 	}
-	e := &ControllerEndpoint{self: self, key: key}
-	for _, generation := range key {
-		e.uplinks = append(e.uplinks, generation.deriveUplinkKey())
-	}
-	return e, nil
+	return &ControllerEndpoint{self: self, uplink: key[len(key)-1].deriveUplinkKey(), key: key}, nil
 }
 
 // SetPeers replaces the peer links with those of a grant. A peer with an empty
@@ -137,9 +133,12 @@ func (e *ControllerEndpoint) findKey(h header) linkKey {
 	if !h.from.IsReplica() {
 		return e.peers[h.from]
 	}
-	for _, key := range e.uplinks {
-		if key.generation == h.generation {
-			return key
+	if h.generation == e.uplink.generation {
+		return e.uplink
+	}
+	for _, older := range e.key {
+		if older.Generation == h.generation {
+			return older.deriveUplinkKey()
 		}
 	}
 	return linkKey{}
@@ -147,7 +146,7 @@ func (e *ControllerEndpoint) findKey(h header) linkKey {
 
 // SealStatus returns the datagram for a replica.
 func (e *ControllerEndpoint) SealStatus(to Address, m *fieldpb.Status) Datagram {
-	return e.uplinks[len(e.uplinks)-1].seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
+	return e.uplink.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
 }
 
 // SealPeerReport returns the datagram for a peer, or false if there is no link to it.

@@ -118,7 +118,7 @@ func TestKeyIsValidForOneLinkAndDirection(t *testing.T) {
 
 	expectOpen(t, "reflected", a, aToB.Data, ErrMisaddressed)
 	expectOpen(t, "other replica", replica, a.SealStatus(ReplicaAddress(2), testStatus).Data, ErrMisaddressed)
-	expectOpen(t, "status as another", replica, sealEmpty(a.uplinks[0], addressB, replicaOne), ErrForged)
+	expectOpen(t, "status as another", replica, sealEmpty(a.uplink, addressB, replicaOne), ErrForged)
 	expectOpen(t, "peer report as another", b, sealEmpty(a.peers[addressC], addressC, addressB), ErrForged)
 	expectOpen(t, "peer as replica", b, sealEmpty(a.peers[addressB], replicaOne, addressB), ErrForged)
 	expectOpen(t, "zero key at a controller", b, sealEmpty(linkKey{}, ControllerAddress(0), addressB), ErrUnknownKey)

@@ -39,7 +39,7 @@ func (s *shrinker) tryChange(ctx context.Context, change func(*Case)) bool {
 	played.Events, candidate.Scenario = slices.Clone(played.Events), &played
 	change(&candidate)
 	isUnchanged := candidate.Options == s.best.Options && slices.Equal(played.Marshal(), s.best.Scenario.Marshal())
-	if isUnchanged || played.Validate(candidate.Model) != nil {
+	if isUnchanged || hasRepairWithoutFault(played.Events) || played.Validate(candidate.Model) != nil {
 		return false
 	}
 	for range seedsPerCandidate {
@@ -54,6 +54,14 @@ func (s *shrinker) tryChange(ctx context.Context, change func(*Case)) bool {
 		candidate.Options.Seed++
 	}
 	return false
+}
+
+// hasRepairWithoutFault detects a false report by a crew, which is never drawn.
+func hasRepairWithoutFault(events []scenario.Event) bool {
+	return slices.ContainsFunc(events, func(repair scenario.Event) bool {
+		return repair.Type == scenario.Repair &&
+			!slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Type == scenario.Fault && e.Bus == repair.Bus })
+	})
 }
 
 // removeEvents removes runs of events, from long runs to single events.
