@@ -29,7 +29,7 @@ Only the chosen design was built. The others were rejected on paper.
 
 ## What real machines found
 
-Neither problem had shown in a 12,000-controller run on one machine.
+Neither problem had shown in the two one-machine storms that came before.
 
 **A repeated line test.** An open inside the zone finished while the close was in its mechanism, so the supervisor did not know which segments the test had reached. Fixed in d8ceaf7.
 

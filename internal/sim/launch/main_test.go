@@ -2,6 +2,7 @@ package launch_test
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,6 +31,10 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(binaryDirectory)
 	if output, err := exec.Command("go", "build", "-o", binaryDirectory, "../../../cmd/...").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("go build: %v\n%s", err, output))
+	}
+	// The tests mostly wait for the wall clock, so more can run than there are cores.
+	if err := flag.Set("test.parallel", "6"); err != nil {
+		panic(err)
 	}
 	m.Run()
 }
