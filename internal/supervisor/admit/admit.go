@@ -24,7 +24,7 @@ type View interface {
 	CheckEnergize(grid.SwitchIndex, []grid.SegmentIndex) error
 }
 
-// ErrNoSupply refuses a close with no live side.
+// ErrNoSupply refuses a close that no source could reach.
 var ErrNoSupply = errors.New("neither side has a supply")
 
 // Checker admits closes.
@@ -66,7 +66,7 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 	}
 	live, dead := sides[supply], sides[supply.Opposite()]
 	switch {
-	case !live.IsSupplied() || view.IsDead(device.Segments[supply]):
+	case !live.IsSupplied():
 		return nil, ErrNoSupply
 	case slices.Contains(live.Segments, device.Segments[supply.Opposite()]):
 		return nil, errors.New("the close could make a loop")

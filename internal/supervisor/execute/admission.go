@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -119,14 +120,22 @@ func (l *Leader) isHeardInTerm(segment grid.SegmentIndex) bool {
 // checkClose runs the admission check, and returns the segments that the close energizes.
 func (l *Leader) checkClose(sw grid.SwitchIndex, purpose statepb.Purpose) ([]grid.SegmentIndex, error) {
 	view := admissionView{loadView: l.newLoadView(), purpose: purpose, opened: grid.None}
-	return l.admission.CheckClose(view, sw, view.peakScale)
+	energized, err := l.admission.CheckClose(view, sw, view.peakScale)
+	if err != nil {
+		return nil, err
+	}
+	if supply := l.model.Switches[sw].Across(energized[0]); l.draft.IsDead(supply) &&
+		(purpose != statepb.Purpose_PURPOSE_RESTORATION || l.findEnergizingClose(supply) == nil) {
+		return nil, admit.ErrNoSupply
+	}
+	return energized, nil
 }
 
 // checkTransfer checks that closing one switch would be admitted after opening another under load.
 func (l *Leader) checkTransfer(opened, closed grid.SwitchIndex) error {
 	view := admissionView{loadView: l.newLoadView(), opened: opened, interrupted: l.findInterrupted(opened)}
 	energized, err := l.admission.CheckClose(view, closed, view.peakScale)
-	if err == nil && len(energized) != len(view.interrupted) {
+	if err == nil && (len(energized) != len(view.interrupted) || l.draft.IsDead(l.model.Switches[closed].Across(energized[0]))) {
 		return errors.New("the close would not energize exactly the interrupted segments")
 	}
 	return err

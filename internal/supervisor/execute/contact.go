@@ -9,10 +9,13 @@ import (
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // contact is the leader's exchange with one controller.
 type contact struct {
+	// needsWitness makes the next poll ask for a saved witness.
+	needsWitness bool
 	// requested means that a status is needed; the next poll or command copy is due at sendAt.
 	requested bool
 	sendAt    time.Duration
@@ -82,7 +85,7 @@ func (l *Leader) avoidSwitch(sw grid.SwitchIndex) {
 // requestStatus polls the controller after delay, unless a status arrives first.
 func (l *Leader) requestStatus(sw grid.SwitchIndex, delay time.Duration) {
 	c := &l.contacts[sw]
-	if !l.model.Switches[sw].Remote || l.draft.Switch(sw).Pending != nil {
+	if !l.model.Switches[sw].Remote || l.draft.Switch(sw).Pending != nil { // A repeated command serves as a poll.
 		return
 	}
 	if !c.requested || c.askedAt == state.Never && l.now+delay < c.sendAt {
@@ -113,6 +116,7 @@ func (l *Leader) isCurrent(sw grid.SwitchIndex) bool {
 func (l *Leader) noteAnswer(sw grid.SwitchIndex) bool {
 	c, link := &l.contacts[sw], l.Links.Link(sw)
 	wasSilent, wasRequested := l.isSilent(sw), c.requested
+	l.noteCollectorContact(sw, link.ContactAt)
 	c.heardAt = l.now
 	// Stamps are truncated to milliseconds.
 	if c.askedAt == state.Never || link.ContactAt >= c.askedAt-time.Millisecond && l.now-link.ContactAt < maxAnswerDelay {
@@ -125,10 +129,30 @@ func (l *Leader) noteAnswer(sw grid.SwitchIndex) bool {
 	return !wasSilent
 }
 
+// noteCollectorContact notices a collector that works again, and gives all of its
+// controllers a new timeout. Otherwise the first to answer would be planned
+// around the others, which answer moments later.
+func (l *Leader) noteCollectorContact(sw grid.SwitchIndex, contactAt time.Duration) {
+	substation := l.model.Switches[sw].Substation
+	previous := l.collectorContacts[substation]
+	l.collectorContacts[substation] = max(previous, contactAt)
+	if contactAt-previous < l.getHeartbeatTimeout(sw) {
+		return
+	}
+	for _, other := range l.model.Substations[substation].Switches {
+		if c := &l.contacts[other]; l.model.Switches[other].Remote && l.isSilent(other) {
+			c.askedAt, c.heardAt, c.wasSilent, c.sendAt = state.Never, l.now, false, l.now
+			l.switchTimers.schedule(other, l.now)
+			l.wakeSwitch(other)
+		}
+	}
+}
+
 // getResultDelay is how long after an acknowledgement the result of command is overdue.
 func (l *Leader) getResultDelay(sw grid.SwitchIndex, command *statepb.Command) time.Duration {
 	if command.Close {
-		return l.Settings.CloseTime + l.Links.RoundTrip(sw)/2
+		delay := telemetry.FromMilliseconds(command.TimeMs+uint64(command.DelayMs)) - telemetry.FromMilliseconds(l.Links.Link(sw).Status.TimeMs)
+		return max(0, delay) + l.Settings.CloseTime + l.Links.RoundTrip(sw)/2
 	}
 	return l.Settings.CloseTime/4 + l.Links.RoundTrip(sw)/2
 }
@@ -194,13 +218,14 @@ func (l *Leader) sendCommand(sw grid.SwitchIndex, command *statepb.Command) {
 	c := &l.contacts[sw]
 	if c.epoch != command.Epoch {
 		c.epoch, c.copyCount, c.sendAt = command.Epoch, 0, l.now
+		l.logFirstSend(sw, command)
 	}
 	if l.now < c.sendAt {
 		return
 	}
 	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Command: &fieldpb.Command{
 		Epoch: command.Epoch, Boot: command.Boot, TimeMs: command.TimeMs,
-		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe,
+		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe, DelayMs: command.DelayMs,
 	}})
 	l.noteAsked(sw)
 	if c.copyCount++; c.copyCount < commandCopies {
@@ -219,7 +244,8 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 		return
 	}
 	budget.fullAt = max(budget.fullAt, l.now) + time.Duration(float64(l.getAirTime(pollBytes))/pollShare)
-	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Poll: true, Grant: l.getMissingGrant(sw)})
+	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Poll: true, SaveWitness: c.needsWitness, Grant: l.getMissingGrant(sw)})
+	c.needsWitness = false
 	l.Counters["poll_sent"]++
 	l.noteAsked(sw)
 }

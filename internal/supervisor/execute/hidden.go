@@ -11,28 +11,33 @@ import (
 
 // A fault that no indicator saw shows only as a failed line test. The log then
 // holds the tested set, no close may energize all of it again, and restoration
-// bisects it until a single segment fails.
+// cuts it into sections and tests those until a single segment fails.
 
 // recordFailedTest logs that the segments of a close hold a fault. With assumed,
 // the controller never reported, and the test may or may not have run.
 func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
-	tested := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
+	energizes := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
+	// No open is released into a close that may still be under way. So a switch that
+	// is open by now was open during the test, unless a later command opened it.
+	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return slices.Contains(energizes, far) && (l.draft.IsClosed(other) || l.draft.Switch(other).OpenEpoch > command.Epoch)
+	}, energizes[0])
+	// A switch that has not answered an open may have carried it out.
+	certain := l.walker.Walk(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		pending := l.draft.Switch(other).Pending
+		return slices.Contains(tested.Parents, other) && (pending == nil || pending.Epoch > command.Epoch)
+	}, energizes[0]).Segments
 	// A segment that has been live since the close was released does not hold this fault.
 	hasPassed := func(segment grid.SegmentIndex) bool {
 		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
 	}
-	certain := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return slices.Contains(tested, far) && l.draft.IsClosed(other) && l.draft.Switch(other).Pending == nil
-	}, tested[0]).Segments
 	if slices.ContainsFunc(certain, hasPassed) {
 		certain = nil
 	}
 	test := &statepb.FailedTest{
-		Segments: state.ConvertIndexes[int32](slices.DeleteFunc(tested, hasPassed)),
-		Certain:  state.ConvertIndexes[int32](certain), Switch: int32(sw),
-	}
-	if assumed {
-		test.AssumedEpoch = command.Epoch
+		Segments: state.ConvertIndexes[int32](slices.DeleteFunc(tested.Segments, hasPassed)),
+		Certain:  state.ConvertIndexes[int32](certain), Joins: state.ConvertIndexes[int32](tested.Parents[1:]),
+		Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed,
 	}
 	if len(test.Segments) > 0 {
 		test.Id = l.draft.AllocateID()
@@ -44,7 +49,7 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 	first := grid.SegmentIndex(test.Segments[0])
 	l.wakeSegment(first)
-	if test.AssumedEpoch == 0 && len(test.Certain) > 0 {
+	if !test.Assumed && len(test.Certain) > 0 {
 		if len(test.Segments) == 1 {
 			l.setCondition(first, statepb.Condition_CONDITION_FAULTED)
 			return
@@ -58,6 +63,23 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 	l.draft.PutFailedTest(test)
 }
 
+// narrowFailedTests follows a late report that sw is open. If it already was during
+// a failed test, the segments beyond it were not tested.
+func (l *Leader) narrowFailedTests(sw grid.SwitchIndex) {
+	for _, test := range l.draft.FailedTestsOf(l.model.Switches[sw].Segments[grid.From]) {
+		if len(test.Certain) == 0 || !slices.Contains(test.Joins, int32(sw)) || l.draft.Switch(sw).OpenEpoch > test.Epoch {
+			continue
+		}
+		reached := l.walker.WalkClosed(func(other grid.SwitchIndex) bool {
+			return other != sw && slices.Contains(test.Joins, int32(other))
+		}, grid.SegmentIndex(test.Certain[0])).Segments
+		isUnreached := func(segment int32) bool { return !slices.Contains(reached, grid.SegmentIndex(segment)) }
+		narrowed := test.CloneVT()
+		narrowed.Segments, narrowed.Certain = slices.DeleteFunc(narrowed.Segments, isUnreached), slices.DeleteFunc(narrowed.Certain, isUnreached)
+		l.putFailedTest(narrowed)
+	}
+}
+
 // checkAssumedFailures settles the failures assumed for sw, now that its controller reports.
 func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link) {
 	for _, segment := range l.model.Switches[sw].Segments {
@@ -65,12 +87,12 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			continue
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
-			if test.AssumedEpoch == 0 || grid.SwitchIndex(test.Switch) != sw || link.SampledAfter <= l.getSettledTime(sw) {
+			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || link.SampledAfter <= l.getSettledTime(sw) {
 				continue
 			}
-			if hasFailedLineTest(&link.Status, test.AssumedEpoch) {
+			if hasFailedLineTest(&link.Status, test.Epoch) {
 				confirmed := test.CloneVT()
-				confirmed.AssumedEpoch = 0
+				confirmed.Assumed = false
 				l.putFailedTest(confirmed)
 			} else {
 				l.draft.Remove(test.Id)
@@ -115,7 +137,7 @@ func (l *Leader) repeatsFailedTest(segments []grid.SegmentIndex) bool {
 	return false
 }
 
-// divideFailedTests opens, in view, the middle switch of each failed set. It returns
+// divideFailedTests cuts each failed set into sections, in view. It returns
 // the sets that cannot be divided and may be tested, each by itself.
 func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIndex) {
 	for _, segment := range view.area {
@@ -130,8 +152,7 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 			if members[0] != segment || len(l.walkWithin(view, members, grid.None, segment)) < len(members) {
 				continue
 			}
-			if middle := l.findMiddleSwitch(view, members); middle != grid.None {
-				view.addOpen(middle)
+			if l.divideSegments(view, members) {
 				continue
 			}
 			if len(test.Certain) == 0 {
@@ -143,6 +164,30 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 		}
 	}
 	return testZones
+}
+
+// maxTestSections bounds the sections into which one failed test is cut. More
+// sections need fewer rounds, and more operations and radio traffic.
+const maxTestSections = 8
+
+// divideSegments opens, in view, the switches that cut members into sections of
+// similar size. It reports whether any operable switch divides them.
+func (l *Leader) divideSegments(view *planView, members []grid.SegmentIndex) bool {
+	sections := [][]grid.SegmentIndex{members}
+	sectionCount := 1
+	for len(sections) > 0 && sectionCount < maxTestSections {
+		slices.SortStableFunc(sections, func(a, b []grid.SegmentIndex) int { return len(b) - len(a) })
+		largest := sections[0]
+		sections = sections[1:]
+		if middle := l.findMiddleSwitch(view, largest); middle != grid.None {
+			view.addOpen(middle)
+			for _, side := range l.model.Switches[middle].Segments {
+				sections = append(sections, l.walkWithin(view, largest, middle, side))
+			}
+			sectionCount++
+		}
+	}
+	return sectionCount > 1
 }
 
 // findMiddleSwitch returns the operable switch that divides members most evenly, or grid.None.

@@ -45,6 +45,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 			record.Unverified = record.Unverified && !verified
 			if closed != previous.Closed {
 				record.Held, record.Tripped = !closed && byPerson, !closed && link.Has(fieldpb.Flag_FLAG_TRIPPED)
+				record.OpenEpoch = previous.Pending.GetEpoch()
 			}
 			if resolved {
 				record.Pending = nil
@@ -53,6 +54,9 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 		})
 		if resolved {
 			l.finishCommand(sw, previous.Pending, result, link)
+		}
+		if previous.Closed && !closed {
+			l.narrowFailedTests(sw)
 		}
 		l.updateSupply(sw, previous.Closed)
 	}
@@ -117,20 +121,26 @@ func (l *Leader) finishCommand(sw grid.SwitchIndex, command *statepb.Command, re
 		l.noteDoubtResolved(command)
 	}
 	failure, failed := failureReasons[result]
+	setStepState := func(stepState statepb.StepState) {
+		// The step of a silent switch has already failed.
+		if _, step := l.draft.FindStep(sw); step.GetEpoch() == command.Epoch {
+			l.setStepState(sw, stepState, failure)
+		}
+	}
 	switch {
 	case result == fieldpb.Result_RESULT_DONE || !failed && l.draft.IsClosed(sw) == command.Close:
-		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+		setStepState(statepb.StepState_STEP_STATE_DONE)
 		if command.Close {
 			l.recordEnergization(sw, command, link)
 		}
 	case result == fieldpb.Result_RESULT_LINE_TEST_FAILED:
-		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
+		setStepState(statepb.StepState_STEP_STATE_FAILED)
 		l.recordFailedTest(sw, command, false)
 	case failed:
-		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
+		setStepState(statepb.StepState_STEP_STATE_FAILED)
 		l.avoidSwitch(sw)
 	default:
-		l.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "")
+		setStepState(statepb.StepState_STEP_STATE_WAITING)
 	}
 	l.Logger.Debug("command resolved", "switch", l.model.Switches[sw].ID, "epoch", command.Epoch, "result", resultNames[result])
 }
@@ -150,4 +160,5 @@ var resultNames = map[fieldpb.Result]string{
 	fieldpb.Result_RESULT_LIVE:             "refused_live",
 	fieldpb.Result_RESULT_LINE_TEST_FAILED: "line_test_failed",
 	fieldpb.Result_RESULT_DISK_FAILED:      "disk_failed",
+	fieldpb.Result_RESULT_DEAD:             "refused_dead",
 }

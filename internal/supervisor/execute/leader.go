@@ -10,7 +10,7 @@ package execute
 
 import (
 	"log/slog"
-	"math"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
@@ -26,8 +26,13 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
-// maxAreasPerStep bounds one Step, so that Raft's heartbeats go out between Steps under any backlog.
-const maxAreasPerStep = 8
+// maxWorkPerStep bounds the planning in one Step to a few milliseconds, in the planner's
+// unit of work, so that Raft's heartbeats go out between Steps under any backlog.
+// Each area or feeder counts as at least minWorkPerReview.
+const (
+	maxWorkPerStep   = plan.DefaultWorkLimit / 2
+	minWorkPerReview = maxWorkPerStep / 16
+)
 
 // Field is the radio link to the controllers.
 type Field interface {
@@ -86,15 +91,18 @@ type Leader struct {
 	draft    *state.Draft
 	progress Progress
 	now      time.Duration
+	wall     time.Time     // the wall time at now
 	since    time.Duration // the start of this leadership
 	started  bool
 	// inheritedVersion is the end of the log at the start of the term.
 	inheritedVersion uint64
 
-	received []grid.SwitchIndex
-	contacts []contact
-	budgets  []pollBudget // by substation
-	verdicts []locate.Verdict
+	received          []grid.SwitchIndex
+	contacts          []contact
+	budgets           []pollBudget // by substation
+	verdicts          []locate.Verdict
+	reviews           []areaReview    // by segment
+	collectorContacts []time.Duration // by substation: the newest downlink that any of its controllers has confirmed
 
 	switchTimers  timers[grid.SwitchIndex]
 	segmentTimers timers[grid.SegmentIndex]
@@ -102,6 +110,7 @@ type Leader struct {
 	feederTimers  timers[grid.FeederIndex]
 	tagTimers     timers[uint64]
 	proposedAt    time.Duration
+	workInStep    int
 
 	// competitors lists, for each source, dead areas that have a use for its capacity.
 	competitors      map[grid.SourceIndex][]grid.SegmentIndex
@@ -118,14 +127,16 @@ func NewLeader(config Config, now time.Duration) *Leader {
 	l := &Leader{
 		Config: config, Tools: config.Tools, model: model, draft: state.NewDraft(config.Committed),
 		now: now, since: now, proposedAt: now, inheritedVersion: config.Committed.Version,
-		contacts:      make([]contact, len(model.Switches)),
-		budgets:       make([]pollBudget, len(model.Substations)),
-		verdicts:      make([]locate.Verdict, len(model.Segments)),
-		reviewedAmps:  make([]uint32, len(model.Feeders)),
-		competitors:   map[grid.SourceIndex][]grid.SegmentIndex{},
-		blockedSince:  map[uint64]time.Duration{},
-		transferAfter: map[grid.SegmentIndex]time.Duration{},
-		explanations:  map[grid.SegmentIndex]explanation{},
+		contacts:          make([]contact, len(model.Switches)),
+		budgets:           make([]pollBudget, len(model.Substations)),
+		reviews:           make([]areaReview, len(model.Segments)),
+		collectorContacts: slices.Repeat([]time.Duration{now}, len(model.Substations)),
+		verdicts:          make([]locate.Verdict, len(model.Segments)),
+		reviewedAmps:      make([]uint32, len(model.Feeders)),
+		competitors:       map[grid.SourceIndex][]grid.SegmentIndex{},
+		blockedSince:      map[uint64]time.Duration{},
+		transferAfter:     map[grid.SegmentIndex]time.Duration{},
+		explanations:      map[grid.SegmentIndex]explanation{},
 	}
 	for i := range l.contacts {
 		l.contacts[i] = contact{askedAt: state.Never, heardAt: now}
@@ -151,7 +162,7 @@ func (l *Leader) HandleCommit(entry *statepb.Entry) {
 // Begin sets the clocks for the operator actions and the Step that follow, and
 // takes in the statuses received since the last call.
 func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
-	l.now, l.progress = now, progress
+	l.now, l.wall, l.progress = now, wall, progress
 	l.draft.Begin(now, wall, progress.NextIndex)
 	if !l.started {
 		l.started = true
@@ -172,11 +183,16 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 // Step does the work that is due, and passes any resulting log entry to propose.
 // With force it proposes an entry even if nothing changed.
 func (l *Leader) Step(force bool, propose func(data []byte) error) error {
-	l.switchTimers.runDue(l.now, math.MaxInt, l.serviceSwitch)
-	l.segmentTimers.runDue(l.now, maxAreasPerStep, l.reconcileArea)
-	l.feederTimers.runDue(l.now, maxAreasPerStep, l.reviewFeeder)
-	l.planTimers.runDue(l.now, math.MaxInt, l.advancePlan)
-	l.tagTimers.runDue(l.now, math.MaxInt, l.confirmTag)
+	l.workInStep = 0
+	hasBudget := func() bool {
+		l.workInStep += minWorkPerReview
+		return l.workInStep <= maxWorkPerStep
+	}
+	l.switchTimers.runDue(l.now, nil, l.serviceSwitch)
+	l.segmentTimers.runDue(l.now, hasBudget, l.reconcileArea)
+	l.planTimers.runDue(l.now, nil, l.advancePlan)
+	l.feederTimers.runDue(l.now, hasBudget, l.reviewFeeder)
+	l.tagTimers.runDue(l.now, nil, l.confirmTag)
 	if !force && !l.draft.HasChanges() && l.now < l.proposedAt+logTimeInterval {
 		return nil
 	}
@@ -224,10 +240,11 @@ func (l *Leader) wakeAllAreas() {
 	}
 }
 
-// wakeSegment has the dead area of segment, if it is dead, planned again in this Step.
+// wakeSegment has the dead area of segment, if it is dead, planned again.
 func (l *Leader) wakeSegment(segment grid.SegmentIndex) {
 	if l.draft.IsDead(segment) {
-		l.segmentTimers.schedule(segment, l.now)
+		l.reviews[segment].isDue = true
+		l.segmentTimers.schedule(segment, max(l.now, l.reviews[segment].notBefore))
 	}
 }
 

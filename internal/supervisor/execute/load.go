@@ -17,18 +17,24 @@ type loadView struct {
 }
 
 func (l *Leader) newLoadView() loadView {
-	// Log time never runs ahead, so no forecast step is dropped early.
-	forecast, logTime := l.draft.Policy().Forecast, l.draft.LogTime(l.now)
-	if len(forecast) == 0 {
-		return loadView{l, l.Settings.PeakScale}
+	view := loadView{l, l.Settings.PeakScale}
+	if scales := view.ForecastScales(); len(scales) > 0 {
+		view.peakScale = slices.Max(scales)
 	}
-	peakScale := 0.0
+	return view
+}
+
+// ForecastScales returns the scales of the forecast steps that are not yet past.
+// Log time never runs ahead, so no step is dropped early.
+func (v loadView) ForecastScales() []float64 {
+	forecast, logTime := v.draft.Policy().Forecast, v.draft.LogTime(v.now)
+	var scales []float64
 	for i, step := range forecast {
 		if i == len(forecast)-1 || logTime < telemetry.FromMilliseconds(forecast[i+1].FromMs) {
-			peakScale = max(peakScale, step.Scale)
+			scales = append(scales, step.Scale)
 		}
 	}
-	return loadView{l, peakScale}
+	return scales
 }
 
 // WarmScale is the multiplier without cold load.

@@ -14,8 +14,11 @@ import (
 // The reasons for which a step waits. They end by themselves or with a timeout of their own.
 var (
 	errAwaitingStatus = errors.New("the controller has not sent a fresh status")
+	errAwaitingClose  = errors.New("a close is about to test the line through this switch")
 	errAwaitingOpen   = errors.New("an open that the close needs has not been read back")
 )
+
+var transientErrors = []error{errAwaitingStatus, errAwaitingClose, errAwaitingOpen, admit.ErrNoSupply}
 
 // advancePlan releases the steps that are ready, and finishes a plan that has none left.
 func (l *Leader) advancePlan(id uint64) {
@@ -43,7 +46,7 @@ func (l *Leader) advancePlan(id uint64) {
 func (l *Leader) advanceRestoration(active *statepb.Plan) {
 	served := state.ConvertIndexes[grid.SegmentIndex](active.Segments)
 	if slices.ContainsFunc(served, l.isAwaitingReconcile) {
-		return // reconcileArea advances the plan.
+		return // reconcileArea, or the stepInterval timer, advances the plan.
 	}
 	blocked := grid.SwitchIndex(grid.None)
 	for _, step := range active.Steps {
@@ -57,7 +60,7 @@ func (l *Leader) advanceRestoration(active *statepb.Plan) {
 		case l.needsApproval(active, step):
 		default:
 			err := l.releaseStep(active, step)
-			if err != nil && !errors.Is(err, errAwaitingStatus) && !errors.Is(err, errAwaitingOpen) && !errors.Is(err, admit.ErrNoSupply) {
+			if err != nil && !slices.Contains(transientErrors, err) {
 				blocked = sw
 			}
 		}
@@ -70,8 +73,7 @@ func (l *Leader) advanceRestoration(active *statepb.Plan) {
 
 // isAwaitingReconcile reports that the segment's verdict may be out of date.
 func (l *Leader) isAwaitingReconcile(segment grid.SegmentIndex) bool {
-	due, ok := l.segmentTimers.due[segment]
-	return ok && due <= l.now && l.draft.IsDead(segment)
+	return l.reviews[segment].isDue && l.draft.IsDead(segment)
 }
 
 // advanceSequence releases the next step of an ordered plan. If the plan cannot go
@@ -161,12 +163,12 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 		Plan: active.Id, Probe: active.Purpose == statepb.Purpose_PURPOSE_PROBE,
 	}
 	if step.Close {
-		energized, err := l.admitClose(active, sw)
-		if err != nil {
+		if err := l.admitClose(active, sw, command); err != nil {
 			l.Logger.Debug("close not admitted", "switch", l.model.Switches[sw].ID, "reason", err)
 			return err
 		}
-		command.Energizes = state.ConvertIndexes[int32](energized)
+	} else if !step.UnderLoad && l.isUnderTest(sw) {
+		return errAwaitingClose
 	}
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = command })
 	l.updateStep(sw, func(step *statepb.Step) {
@@ -174,7 +176,7 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	})
 	l.contacts[sw].requested = false
 	l.switchTimers.schedule(sw, l.now)
-	l.Logger.Debug("command released", "switch", l.model.Switches[sw].ID, "close", step.Close, "epoch", command.Epoch, "plan", active.Id)
+	l.logRelease(active, sw, command)
 	return nil
 }
 
@@ -203,44 +205,69 @@ func (l *Leader) checkOperable(sw grid.SwitchIndex, closing bool, purpose statep
 	return nil
 }
 
-// admitClose admits a close, and logs the cold load that it may cause.
-func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex) ([]grid.SegmentIndex, error) {
+// admitClose admits a close, completes its command, and logs the cold load that it may cause.
+func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *statepb.Command) error {
 	if l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MOVING) {
 		l.requestStatus(sw, l.Links.RoundTrip(sw))
-		return nil, errAwaitingStatus
+		return errAwaitingStatus
 	}
 	if l.isAwaitingOpen(active, sw) {
-		return nil, errAwaitingOpen
+		return errAwaitingOpen
 	}
 	energized, err := l.checkClose(sw, active.Purpose)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if slices.ContainsFunc(energized, l.isAwaitingReconcile) {
-		return nil, errAwaitingStatus
+	if slices.ContainsFunc(energized, l.isAwaitingReconcile) || !l.scheduleClose(sw, energized[0], command) {
+		return errAwaitingStatus
 	}
+	command.Energizes = state.ConvertIndexes[int32](energized)
 	for _, segment := range energized {
 		factor := l.getPickupFactor(segment, l.getCloseDelay())
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 			record.AdmittedColdFactor = factor
-			record.Probed = record.Probed || active.Purpose == statepb.Purpose_PURPOSE_PROBE
+			record.Probed = record.Probed || command.Probe
 		})
 	}
-	return energized, nil
+	return nil
 }
 
-// isAwaitingOpen reports that a planned dead open still has to divide the dead side of sw.
+// An open and a close never overlap in one dead section. Otherwise nobody could
+// tell which segments a failed line test had reached.
+
+// isAwaitingOpen reports that an open may still divide a dead side of sw.
 func (l *Leader) isAwaitingOpen(active *statepb.Plan, sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(l.findDeadBoundary(sw), func(boundary grid.SwitchIndex) bool {
+		if !l.draft.IsClosed(boundary) {
+			return false
+		}
+		if l.isUnderWay(boundary) {
+			return true
+		}
+		owner, step := l.draft.FindStep(boundary)
+		return step != nil && !step.Close && !step.UnderLoad && !l.isSilent(boundary) && (owner.Id == active.Id || !l.needsApproval(owner, step))
+	})
+}
+
+// isUnderTest reports that a close may still test the line through sw.
+func (l *Leader) isUnderTest(sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(l.findDeadBoundary(sw), func(boundary grid.SwitchIndex) bool {
+		return l.isUnderWay(boundary) && slices.Contains(l.draft.Switch(boundary).Pending.Energizes, int32(l.model.Switches[sw].Segments[grid.From]))
+	})
+}
+
+// isUnderWay reports that an unresolved command can still move sw.
+func (l *Leader) isUnderWay(sw grid.SwitchIndex) bool {
+	return l.draft.Switch(sw).Pending != nil && l.now < l.getSettledTime(sw)
+}
+
+// findDeadBoundary returns the switches in and around the closed dead sections at sw.
+func (l *Leader) findDeadBoundary(sw grid.SwitchIndex) []grid.SwitchIndex {
+	var switches []grid.SwitchIndex
 	for _, side := range l.model.Switches[sw].Segments {
 		for _, segment := range l.findDeadComponent(side) {
-			for _, boundary := range l.model.Segments[segment].Switches {
-				owner, step := l.draft.FindStep(boundary)
-				if step != nil && !step.Close && !step.UnderLoad && l.draft.IsClosed(boundary) && !l.isSilent(boundary) &&
-					(owner.Id == active.Id || !l.needsApproval(owner, step)) {
-					return true
-				}
-			}
+			switches = append(switches, l.model.Segments[segment].Switches...)
 		}
 	}
-	return false
+	return switches
 }

@@ -11,6 +11,20 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
+// areaReview paces the planning of one dead segment's area.
+type areaReview struct {
+	// isDue means that something has changed since the area was last planned.
+	isDue bool
+	// notBefore keeps a large area, whose reports arrive one by one, from taking all of the leader's time.
+	notBefore time.Duration
+}
+
+// The pause after planning an area is a few times the typical cost of doing so.
+const (
+	pausePerSegment  = 50 * time.Microsecond
+	pausePerWorkUnit = 50 * time.Nanosecond
+)
+
 // reconcileArea brings the plan of the dead area around seed up to date.
 func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	if !l.draft.IsDead(seed) {
@@ -35,6 +49,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	}
 	for _, segment := range view.area {
 		l.segmentTimers.cancel(segment)
+		l.reviews[segment] = areaReview{notBefore: l.now + time.Duration(len(view.area))*pausePerSegment + time.Duration(result.Work)*pausePerWorkUnit}
 		delete(l.explanations, segment)
 	}
 	if slices.ContainsFunc(view.area, func(segment grid.SegmentIndex) bool { return !l.isIsolatedFault(segment) }) {
@@ -115,7 +130,9 @@ func (l *Leader) runPlanner(view *planView, options plan.Options) plan.Result {
 	}
 	l.Counters["planner_run"]++
 	options.PeakScale = view.peakScale
-	return l.planner.Plan(view, view.area, options)
+	result := l.planner.Plan(view, view.area, options)
+	l.workInStep += result.Work
+	return result
 }
 
 // isolateFaults opens the nearest operable switches around every fault in the area.

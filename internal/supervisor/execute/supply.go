@@ -18,7 +18,7 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 		case live != l.draft.IsDead(segment) || l.model.Segments[segment].Source != grid.None:
 		case live && link.SampledAfter > times.DiedBefore:
 			l.markLive(segment)
-			l.spreadSupply(segment)
+			l.spreadSupply(segment, link.SampledAfter)
 		case !live && link.SampledAfter > times.EnergizedBefore:
 			l.markDead(segment)
 			for _, boundary := range l.model.Segments[segment].Switches {
@@ -85,16 +85,18 @@ func (l *Leader) findDeadComponent(segment grid.SegmentIndex) []grid.SegmentInde
 }
 
 // markDeadIfUnsupplied marks segment, and the live segments joined to it, as dead
-// if no path of live segments can lead to a source.
+// if no path can lead to a source. A segment that died before this one was
+// energized does not block the path: the report of its return is on the way.
 func (l *Leader) markDeadIfUnsupplied(segment grid.SegmentIndex) {
 	if l.draft.IsDead(segment) {
 		return
 	}
+	energizedBefore := l.draft.SegmentTimes(segment).EnergizedBefore
 	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return l.draft.MayBeClosed(sw) && !l.draft.IsDead(far)
+		return l.draft.MayBeClosed(sw) && (!l.draft.IsDead(far) || l.draft.SegmentTimes(far).DiedBefore < energizedBefore)
 	}, segment)
-	if !component.IsSupplied() {
-		for _, member := range component.Segments {
+	for _, member := range component.Segments {
+		if !component.IsSupplied() && !l.draft.IsDead(member) {
 			l.markDead(member)
 		}
 	}
@@ -143,11 +145,11 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 	}
 }
 
-// spreadSupply marks as live the dead segments that closed switches join to a
-// live one. Only its own voltage clears a segment that holds a fault.
-func (l *Leader) spreadSupply(live grid.SegmentIndex) {
+// spreadSupply marks as live the dead segments that closed switches join to one
+// that was live after liveAfter. Only its own voltage clears a segment that holds a fault.
+func (l *Leader) spreadSupply(live grid.SegmentIndex, liveAfter time.Duration) {
 	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far)
+		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far) && l.draft.SegmentTimes(far).DiedBefore <= liveAfter
 	}, live)
 	for _, segment := range component.Segments[1:] {
 		l.markLive(segment)
@@ -167,25 +169,22 @@ func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Comman
 		return
 	}
 	l.markLive(segment)
-	l.spreadSupply(segment)
+	l.spreadSupply(segment, l.draft.SwitchTimes(sw).DoubtedBefore)
 	l.markDeadIfUnsupplied(segment)
 	if !terminal.Live {
 		l.requestStatus(sw, 0)
 	}
 }
 
-// resolveSilentSwitch does what can be done without the controller of sw: it drops
-// an expired open, and logs the switch as open once its neighbours prove that.
+// resolveSilentSwitch does what can be done without the controller of sw: it fails
+// the step of an expired open, and logs the switch as open once its neighbours prove that.
 func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	previous := *l.draft.Switch(sw)
 	if (previous.Pending != nil || previous.Unverified) && l.now < l.getSettledTime(sw) {
 		return
 	}
-	if previous.Pending != nil && !previous.Pending.Close {
-		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = nil })
+	if _, step := l.draft.FindStep(sw); previous.Pending != nil && !previous.Pending.Close && step.GetEpoch() == previous.Pending.Epoch {
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer")
-		l.contacts[sw].requested = true
-		return
 	}
 	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) {
 		return
@@ -194,9 +193,10 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Pending, record.Unverified = false, nil, false
 		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
+		record.OpenEpoch = previous.Pending.GetEpoch()
 		record.Tripped = previous.Closed && l.model.Switches[sw].IsProtective()
 	})
-	if previous.Pending != nil {
+	if previous.Pending.GetClose() {
 		l.noteDoubtResolved(previous.Pending)
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch stayed open")
 		if l.model.Switches[sw].LineTest {

@@ -86,11 +86,11 @@ func (l *Leader) isWitnessed(segment grid.SegmentIndex, version uint64) bool {
 	for _, sw := range l.model.Segments[segment].Switches {
 		switch link := l.Links.Link(sw); {
 		case !l.model.Switches[sw].Remote:
-		case link.Status.WitnessIndex >= version && link.Has(fieldpb.Flag_FLAG_REPLY):
-			// A controller persists its witness before it replies to a poll.
+		case link.Status.WitnessIndex >= version && link.Has(fieldpb.Flag_FLAG_WITNESS_SAVED):
 			witnessCount++
 		default:
 			missingCount++
+			l.contacts[sw].needsWitness = true
 			l.requestStatus(sw, 0)
 		}
 	}

@@ -60,9 +60,9 @@ func (t *timers[K]) getDeadline() time.Duration {
 	return noDeadline
 }
 
-// runDue calls handle for each key that is due, at most limit times.
-func (t *timers[K]) runDue(now time.Duration, limit int, handle func(K)) {
-	for ; limit > 0 && t.getDeadline() <= now; limit-- {
+// runDue calls handle for each key that is due, for as long as hasBudget, if not nil, allows.
+func (t *timers[K]) runDue(now time.Duration, hasBudget func() bool, handle func(K)) {
+	for t.getDeadline() <= now && (hasBudget == nil || hasBudget()) {
 		key := heap.Pop(&t.heap).(timer[K]).key
 		delete(t.due, key)
 		handle(key)

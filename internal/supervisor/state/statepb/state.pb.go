@@ -221,6 +221,11 @@ type Entry struct {
 	RemovedIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removedIds,omitempty"`
 	// In a snapshot: the highest version among pruned plans.
 	PrunedVersion uint64 `protobuf:"varint,14,opt,name=pruned_version,json=prunedVersion,proto3" json:"prunedVersion,omitempty"`
+	// The digest of the network that the records' indexes refer to.
+	ModelDigest uint64 `protobuf:"fixed64,20,opt,name=model_digest,json=modelDigest,proto3" json:"modelDigest,omitempty"`
+	// The network in force, unless it is still the initial one. A log entry that has
+	// it is a snapshot: it replaces the whole state, and its last receipt is its own.
+	Model *Model `protobuf:"bytes,21,opt,name=model,proto3" json:"model,omitempty"`
 }
 
 func (x *Entry) Reset() {
@@ -327,6 +332,82 @@ func (x *Entry) GetPrunedVersion() uint64 {
 	return 0
 }
 
+func (x *Entry) GetModelDigest() uint64 {
+	if x != nil {
+		return x.ModelDigest
+	}
+	return 0
+}
+
+func (x *Entry) GetModel() *Model {
+	if x != nil {
+		return x.Model
+	}
+	return nil
+}
+
+type Model struct {
+	unknownFields []byte
+	// The network file, compressed with gzip.
+	Network []byte `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	Digest  uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The digest of the network with which the log began.
+	InitialDigest uint64 `protobuf:"fixed64,3,opt,name=initial_digest,json=initialDigest,proto3" json:"initialDigest,omitempty"`
+	// The controller address of each switch, and the number of addresses ever given out.
+	Addresses    []uint32 `protobuf:"varint,4,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	AddressCount uint32   `protobuf:"varint,5,opt,name=address_count,json=addressCount,proto3" json:"addressCount,omitempty"`
+	// HOST:PORT by substation id, for substations that a replica's config does not list.
+	Gateways map[string]string `protobuf:"bytes,6,rep,name=gateways,proto3" json:"gateways,omitempty" protobuf_key:"bytes,1,opt,name=key,proto3" protobuf_val:"bytes,2,opt,name=value,proto3"`
+}
+
+func (x *Model) Reset() {
+	*x = Model{}
+}
+
+func (*Model) ProtoMessage() {}
+
+func (x *Model) GetNetwork() []byte {
+	if x != nil {
+		return x.Network
+	}
+	return nil
+}
+
+func (x *Model) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Model) GetInitialDigest() uint64 {
+	if x != nil {
+		return x.InitialDigest
+	}
+	return 0
+}
+
+func (x *Model) GetAddresses() []uint32 {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Model) GetAddressCount() uint32 {
+	if x != nil {
+		return x.AddressCount
+	}
+	return 0
+}
+
+func (x *Model) GetGateways() map[string]string {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 type Switch struct {
 	unknownFields []byte
 	Index         int32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -345,6 +426,8 @@ type Switch struct {
 	Held bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
 	// The last move was a protection trip.
 	Tripped bool `protobuf:"varint,10,opt,name=tripped,proto3" json:"tripped,omitempty"`
+	// The epoch of the command that was pending when the switch last opened, or 0.
+	OpenEpoch uint64 `protobuf:"varint,11,opt,name=open_epoch,json=openEpoch,proto3" json:"openEpoch,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -423,6 +506,13 @@ func (x *Switch) GetTripped() bool {
 	return false
 }
 
+func (x *Switch) GetOpenEpoch() uint64 {
+	if x != nil {
+		return x.OpenEpoch
+	}
+	return 0
+}
+
 type Command struct {
 	unknownFields []byte
 	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -436,6 +526,11 @@ type Command struct {
 	Probe      bool   `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// For a close: the segments under test, starting with the adjacent one.
 	Energizes []int32 `protobuf:"varint,9,rep,packed,name=energizes,proto3" json:"energizes,omitempty"`
+	// The mechanism starts no earlier than this long after time_ms.
+	DelayMs uint32 `protobuf:"varint,10,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
+	// For a close: when its mechanism will probably have started, counted from the
+	// loss of voltage on the side that it energizes; 0 if that loss is not known.
+	StartAfterLossMs uint64 `protobuf:"varint,11,opt,name=start_after_loss_ms,json=startAfterLossMs,proto3" json:"startAfterLossMs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -505,6 +600,20 @@ func (x *Command) GetEnergizes() []int32 {
 		return x.Energizes
 	}
 	return nil
+}
+
+func (x *Command) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Command) GetStartAfterLossMs() uint64 {
+	if x != nil {
+		return x.StartAfterLossMs
+	}
+	return 0
 }
 
 // ColdLoad is a load multiplier that holds until a log time.
@@ -928,10 +1037,14 @@ type FailedTest struct {
 	// may have been open. No close may energize all of them again. The list is
 	// emptied when one of them passes.
 	Certain []int32 `protobuf:"varint,3,rep,packed,name=certain,proto3" json:"certain,omitempty"`
-	// Nonzero when the failure is only assumed, because the controller of this
-	// switch never reported the outcome of the close with this epoch.
-	AssumedEpoch uint64 `protobuf:"varint,4,opt,name=assumed_epoch,json=assumedEpoch,proto3" json:"assumedEpoch,omitempty"`
-	Switch       int32  `protobuf:"varint,5,opt,name=switch,proto3" json:"switch,omitempty"`
+	// The controller has not reported the outcome of the close.
+	Assumed bool `protobuf:"varint,4,opt,name=assumed,proto3" json:"assumed,omitempty"`
+	// The switch that closed.
+	Switch int32 `protobuf:"varint,5,opt,name=switch,proto3" json:"switch,omitempty"`
+	// The switches, logged as closed, that joined the segments during the test.
+	Joins []int32 `protobuf:"varint,6,rep,packed,name=joins,proto3" json:"joins,omitempty"`
+	// The epoch of the close.
+	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -961,16 +1074,30 @@ func (x *FailedTest) GetCertain() []int32 {
 	return nil
 }
 
-func (x *FailedTest) GetAssumedEpoch() uint64 {
+func (x *FailedTest) GetAssumed() bool {
 	if x != nil {
-		return x.AssumedEpoch
+		return x.Assumed
 	}
-	return 0
+	return false
 }
 
 func (x *FailedTest) GetSwitch() int32 {
 	if x != nil {
 		return x.Switch
+	}
+	return 0
+}
+
+func (x *FailedTest) GetJoins() []int32 {
+	if x != nil {
+		return x.Joins
+	}
+	return nil
+}
+
+func (x *FailedTest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1128,6 +1255,32 @@ func (x *Receipt) GetId() uint64 {
 	return 0
 }
 
+type Model_GatewaysEntry struct {
+	unknownFields []byte
+	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+}
+
+func (x *Model_GatewaysEntry) Reset() {
+	*x = Model_GatewaysEntry{}
+}
+
+func (*Model_GatewaysEntry) ProtoMessage() {}
+
+func (x *Model_GatewaysEntry) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Model_GatewaysEntry) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 func (m *Entry) CloneVT() *Entry {
 	if m == nil {
 		return (*Entry)(nil)
@@ -1138,6 +1291,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.WallMs = m.WallMs
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
+	r.ModelDigest = m.ModelDigest
 	r.Switches = protobuf_go_lite.CloneVTSlice(m.Switches)
 	r.Segments = protobuf_go_lite.CloneVTSlice(m.Segments)
 	r.Feeders = protobuf_go_lite.CloneVTSlice(m.Feeders)
@@ -1147,6 +1301,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Policy = protobuf_go_lite.CloneVTValue(m.Policy)
 	r.Receipts = protobuf_go_lite.CloneVTSlice(m.Receipts)
 	r.RemovedIds = protobuf_go_lite.CloneSlice(m.RemovedIds)
+	r.Model = protobuf_go_lite.CloneVTValue(m.Model)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1154,6 +1309,27 @@ func (m *Entry) CloneVT() *Entry {
 }
 
 func (m *Entry) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Model) CloneVT() *Model {
+	if m == nil {
+		return (*Model)(nil)
+	}
+	r := new(Model)
+	r.Digest = m.Digest
+	r.InitialDigest = m.InitialDigest
+	r.AddressCount = m.AddressCount
+	r.Network = protobuf_go_lite.CloneBytes(m.Network)
+	r.Addresses = protobuf_go_lite.CloneSlice(m.Addresses)
+	r.Gateways = protobuf_go_lite.CloneMap(m.Gateways)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Model) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1171,6 +1347,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.Unverified = m.Unverified
 	r.Held = m.Held
 	r.Tripped = m.Tripped
+	r.OpenEpoch = m.OpenEpoch
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1195,6 +1372,8 @@ func (m *Command) CloneVT() *Command {
 	r.OnlyIfDead = m.OnlyIfDead
 	r.Plan = m.Plan
 	r.Probe = m.Probe
+	r.DelayMs = m.DelayMs
+	r.StartAfterLossMs = m.StartAfterLossMs
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1344,10 +1523,12 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	}
 	r := new(FailedTest)
 	r.Id = m.Id
-	r.AssumedEpoch = m.AssumedEpoch
+	r.Assumed = m.Assumed
 	r.Switch = m.Switch
+	r.Epoch = m.Epoch
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
+	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1446,6 +1627,25 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Model != nil {
+		size, err := m.Model.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.ModelDigest != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.ModelDigest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.PrunedVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PrunedVersion))
@@ -1574,6 +1774,78 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Model) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Model) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Model) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Gateways) > 0 {
+		for k := range m.Gateways {
+			v := m.Gateways[k]
+			baseI := i
+			i = protobuf_go_lite.EncodeString(dAtA, i, v)
+			i--
+			dAtA[i] = 0x12
+			i = protobuf_go_lite.EncodeString(dAtA, i, k)
+			i--
+			dAtA[i] = 0xa
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(baseI-i))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if m.AddressCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AddressCount))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.Addresses) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Addresses)
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.InitialDigest != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.InitialDigest))
+		i--
+		dAtA[i] = 0x19
+	}
+	if m.Digest != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.Digest))
+		i--
+		dAtA[i] = 0x11
+	}
+	if len(m.Network) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Network)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Switch) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1602,6 +1874,11 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.OpenEpoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenEpoch))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Tripped {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Tripped)
@@ -1689,6 +1966,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StartAfterLossMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartAfterLossMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.DelayMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DelayMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Energizes) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Energizes)
@@ -2183,13 +2470,23 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Epoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.Joins) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Joins)
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.Switch != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Switch))
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.AssumedEpoch != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AssumedEpoch))
+	if m.Assumed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Assumed)
 		i--
 		dAtA[i] = 0x20
 	}
@@ -2433,6 +2730,32 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintPacked(1, m.RemovedIds)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PrunedVersion)
+	n += protobuf_go_lite.SizeFixed64NonZero(2, m.ModelDigest)
+	if m.Model != nil {
+		l = m.Model.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Model) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Network)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Digest)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.InitialDigest)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Addresses)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.AddressCount)
+	for k, v := range m.Gateways {
+		_ = k
+		_ = v
+		mapEntrySize := protobuf_go_lite.SizeStringValue(1, k) + protobuf_go_lite.SizeStringValue(1, v)
+		n += protobuf_go_lite.SizeMessage(1, mapEntrySize)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2456,6 +2779,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Unverified)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Held)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Tripped)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenEpoch)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2475,6 +2799,8 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Plan)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probe)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Energizes)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartAfterLossMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2596,8 +2922,10 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Segments)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Certain)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.AssumedEpoch)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Assumed)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Joins)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2851,6 +3179,185 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModelDigest", wireType)
+			}
+			m.ModelDigest = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ModelDigest = uint64(_v64)
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Model", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Model == nil {
+				m.Model = &Model{}
+			}
+			if err := m.Model.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Model) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Model: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Model: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Network", wireType)
+			}
+			m.Network, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Network, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Digest = uint64(_v64)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialDigest", wireType)
+			}
+			m.InitialDigest = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InitialDigest = uint64(_v64)
+		case 4:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Addresses = append(m.Addresses, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Addresses) == 0 {
+					m.Addresses = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Addresses = append(m.Addresses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Addresses", wireType)
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressCount", wireType)
+			}
+			m.AddressCount = 0
+			m.AddressCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Gateways", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			iNdEx = msgStart
+			if m.Gateways == nil {
+				m.Gateways = make(map[string]string)
+			}
+			var mapkey string
+			var mapvalue string
+			for iNdEx < postIndex {
+				entryPreIndex := iNdEx
+				var wire uint64
+				wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				fieldNum := int32(wire >> 3)
+				if fieldNum == 1 {
+					mapkey, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+				} else if fieldNum == 2 {
+					mapvalue, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+				} else {
+					iNdEx = entryPreIndex
+					iNdEx, err = protobuf_go_lite.SkipWithin(dAtA, iNdEx, postIndex)
+					if err != nil {
+						return err
+					}
+				}
+			}
+			m.Gateways[mapkey] = mapvalue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2996,6 +3503,15 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Tripped = bool(v)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenEpoch", wireType)
+			}
+			m.OpenEpoch = 0
+			m.OpenEpoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -3144,6 +3660,24 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Energizes", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
+			}
+			m.DelayMs = 0
+			m.DelayMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartAfterLossMs", wireType)
+			}
+			m.StartAfterLossMs = 0
+			m.StartAfterLossMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex
@@ -3946,19 +4480,59 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AssumedEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Assumed", wireType)
 			}
-			m.AssumedEpoch = 0
-			m.AssumedEpoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
+			m.Assumed = bool(v)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Switch", wireType)
 			}
 			m.Switch = 0
 			m.Switch, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Joins = append(m.Joins, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Joins) == 0 {
+					m.Joins = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Joins = append(m.Joins, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Joins", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			m.Epoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

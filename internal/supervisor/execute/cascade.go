@@ -1,0 +1,61 @@
+package execute
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// A chain of closes, each supplied by the one before, is released at once, with
+// starts staggered so that the mechanisms overlap and finish in order. Each switch
+// then tests only its own section, and the chain takes about one close time.
+//
+// The timing is for speed alone. Admission counts the earlier closes as closed,
+// and a switch whose two sides are still dead at the end of its travel stays open.
+// journal/hidden-faults.md has the measurements.
+
+const (
+	// cascadeGap separates the starts of consecutive closes.
+	cascadeGap = 15 * time.Millisecond
+	// Within this share of a round trip, in percent, some copy of a command has almost always arrived.
+	arrivalPercent = 105
+)
+
+// findEnergizingClose returns the released close that is about to energize a dead segment, or nil.
+func (l *Leader) findEnergizingClose(segment grid.SegmentIndex) *statepb.Command {
+	for _, sw := range l.walker.FindSupplyPath(l.draft.MayBeClosed, segment) {
+		if pending := l.draft.Switch(sw).Pending; pending.GetClose() && pending.StartAfterLossMs != 0 && !l.isSilent(sw) {
+			return pending
+		}
+		if l.draft.IsInDoubt(sw) {
+			break
+		}
+	}
+	return nil
+}
+
+// scheduleClose sets when the close of sw starts. It returns false if that needs a newer status.
+//
+// Two consecutive switches border one dead section and saw it lose voltage at the
+// same instant, which relates their clocks to a millisecond.
+func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex, command *statepb.Command) bool {
+	link, roundTrip := l.Links.Link(sw), l.Links.RoundTrip(sw)
+	// start counts from the status's timestamp. By then the command has almost always arrived.
+	start := l.now - link.SampledAfter + roundTrip*arrivalPercent/100
+	if supply := l.model.Switches[sw].Across(energized); l.draft.IsDead(supply) {
+		terminal, ok := l.getDeadTerminal(sw, supply)
+		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap
+		if !ok || delay > fieldlink.CommandLifetime-cascadeGap {
+			l.requestStatus(sw, 0)
+			return false
+		}
+		start, command.DelayMs = max(start, delay), uint32(max(0, delay).Milliseconds())
+	}
+	if terminal, ok := l.getDeadTerminal(sw, energized); ok {
+		command.StartAfterLossMs = uint64((terminal.DeadFor + start).Milliseconds())
+	}
+	return true
+}
