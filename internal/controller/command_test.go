@@ -164,3 +164,27 @@ func FuzzPayloads(f *testing.F) {
 		tie.expectRequestCount(0)
 	})
 }
+
+func TestDelayedStartCountsFromTimestamp(t *testing.T) {
+	f := createTie(t)
+	command := f.buildCommand(10, true)
+	command.DelayMs = 300
+	f.sendCommand(command)
+	f.advanceTime(f.bootTime + time.Duration(command.TimeMs+299)*ms - f.now)
+	f.expectRequestCount(0)
+	f.advanceTime(ms)
+	f.expectRequestCount(1)
+	f.answerRequest(switchio.OutcomeDead)
+	f.expectResult(10, fieldpb.Result_RESULT_DEAD, false)
+}
+
+func TestWitnessIsFlaggedAsSavedOnlyOnceOnDisk(t *testing.T) {
+	f := createTie(t)
+	for _, isFull := range []bool{true, false} {
+		f.store.isFull = isFull
+		f.sendDownlink(&fieldpb.Downlink{WitnessIndex: 40, Poll: true, SaveWitness: true})
+		if isSaved := hasFlag(f.pollStatus(), fieldpb.Flag_FLAG_WITNESS_SAVED); isSaved == isFull {
+			t.Errorf("with a full disk %t, the witness is flagged as saved %t", isFull, isSaved)
+		}
+	}
+}
