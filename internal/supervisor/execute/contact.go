@@ -270,5 +270,5 @@ func (l *Leader) isNeededWhileSilent(sw grid.SwitchIndex) bool {
 			return true
 		}
 	}
-	return false
+	return l.draft.Switch(sw).Unverified
 }

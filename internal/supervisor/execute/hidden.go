@@ -31,6 +31,9 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	hasPassed := func(segment grid.SegmentIndex) bool {
 		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
 	}
+	if slices.ContainsFunc(tested.Segments, func(segment grid.SegmentIndex) bool { return l.draft.Segment(segment).RepairedVersion >= command.Epoch }) {
+		return // The repair overtook the report, and may have removed the fault.
+	}
 	if slices.ContainsFunc(certain, hasPassed) {
 		certain = nil
 	}

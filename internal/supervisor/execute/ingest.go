@@ -128,7 +128,7 @@ func (l *Leader) finishCommand(sw grid.SwitchIndex, command *statepb.Command, re
 		}
 	}
 	switch {
-	case result == fieldpb.Result_RESULT_DONE || !failed && l.draft.IsClosed(sw) == command.Close:
+	case result == fieldpb.Result_RESULT_DONE || l.draft.IsClosed(sw) == command.Close:
 		setStepState(statepb.StepState_STEP_STATE_DONE)
 		if command.Close {
 			l.recordEnergization(sw, command, link)

@@ -23,6 +23,7 @@ func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
 	logTime := l.draft.LogTime(l.now)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(logTime.Milliseconds()), l.draft.WallMS(), false
+		record.RepairedVersion = l.draft.Version
 	})
 	if l.draft.IsDead(segment) {
 		l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)

@@ -1,8 +1,10 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -55,21 +57,13 @@ func (l *Leader) updateSupply(sw grid.SwitchIndex, wasClosed bool) {
 	}
 }
 
-// findSource returns the source that may supply segment, or grid.None.
+// findSource returns the source that closed switches join to segment, or grid.None.
 func (l *Leader) findSource(segment grid.SegmentIndex) grid.SourceIndex {
 	if source := l.model.Segments[segment].Source; source != grid.None {
 		return source
 	}
-	if feeder := l.findFeeder(segment); feeder != grid.None {
-		return l.model.Feeders[feeder].Source
-	}
-	return grid.None
-}
-
-// findFeeder returns the feeder that may supply segment as now switched, or grid.None.
-func (l *Leader) findFeeder(segment grid.SegmentIndex) grid.FeederIndex {
-	if component := l.walker.WalkClosed(l.draft.MayBeClosed, segment); component.IsSupplied() {
-		return l.model.Switches[component.Breakers[0]].Heads
+	if path := l.walker.FindSupplyPath(l.draft.IsClosed, segment); path != nil {
+		return l.model.Feeders[l.model.Switches[path[len(path)-1]].Heads].Source
 	}
 	return grid.None
 }
@@ -92,7 +86,7 @@ func (l *Leader) markDeadIfUnsupplied(segment grid.SegmentIndex) {
 		return
 	}
 	energizedBefore := l.draft.SegmentTimes(segment).EnergizedBefore
-	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	component := l.walker.WalkToSource(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return l.draft.MayBeClosed(sw) && (!l.draft.IsDead(far) || l.draft.SegmentTimes(far).DiedBefore < energizedBefore)
 	}, segment)
 	for _, member := range component.Segments {
@@ -186,7 +180,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	if _, step := l.draft.FindStep(sw); previous.Pending != nil && !previous.Pending.Close && step.GetEpoch() == previous.Pending.Epoch {
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer")
 	}
-	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) {
+	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) {
 		return
 	}
 	l.Counters["open_proved_by_neighbours"]++
@@ -228,6 +222,21 @@ func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
 		return false
 	}
 	return l.model.Segments[live].Source != grid.None || l.findSample(live, sw, true, deadSample.ReceivedAt) != nil
+}
+
+// isProvedOpenByRadiality reports that an unverified switch would close a loop with
+// switches that are proved closed. No leader, whatever its log, admitted a loop.
+func (l *Leader) isProvedOpenByRadiality(sw grid.SwitchIndex) bool {
+	if record := l.draft.Switch(sw); !record.Unverified || record.Closed {
+		return false
+	}
+	isProvedClosed := func(other grid.SwitchIndex) bool {
+		link := l.Links.Link(other)
+		return l.draft.IsClosed(other) && link.Has(fieldpb.Flag_FLAG_CLOSED) && link.SampledAfter > l.getSettledTime(sw)
+	}
+	return !slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
+		return l.model.Segments[segment].Source == grid.None && l.walker.FindSupplyPath(isProvedClosed, segment) == nil
+	})
 }
 
 // findSample returns the earliest-received status, other than that of except, that

@@ -65,6 +65,7 @@ func (s *State) Snapshot() *statepb.Entry {
 		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, LastId: s.lastID,
 		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
 		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts,
+		Model: s.modelRecord, ModelDigest: s.ModelDigest(),
 	}
 	for i := range s.switches {
 		initial := statepb.Switch{Index: int32(i), Closed: s.switches[i].Closed}
@@ -88,7 +89,7 @@ func (s *State) Snapshot() *statepb.Entry {
 // Restore returns the state that snapshot describes at log index version.
 func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *statepb.Entry) *State {
 	s := New(model, now)
-	s.Version = version
+	s.Version, s.modelRecord = version, snapshot.Model
 	s.Apply(now, snapshot)
 	for _, record := range snapshot.Switches {
 		if record.Reading != 0 {

@@ -37,6 +37,7 @@ func (d *Draft) HasChanges() bool { return d.entry.SizeVT() > 0 }
 func (d *Draft) Propose(propose func(data []byte) error) error {
 	entry := *d.entry
 	entry.Format, entry.WallMs, entry.LastId = Format, d.wallMS, d.lastID
+	entry.ModelDigest = d.ModelDigest()
 	entry.LogTimeMs = uint64(d.LogTime(d.now).Milliseconds())
 	data, err := entry.MarshalVT()
 	if err != nil {

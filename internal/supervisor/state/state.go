@@ -48,6 +48,8 @@ type State struct {
 	// Version is the index of the last entry applied.
 	Version uint64
 
+	modelRecord *statepb.Model
+
 	logTime   time.Duration
 	logTimeAt time.Duration // the local time at which logTime was recorded
 	wallMS    int64

@@ -40,6 +40,15 @@ func NewWalker(model *grid.Model) *Walker {
 // conducts(switch, far segment) holds. conducts must not call Walk. Starts that
 // are a source's segment are ignored.
 func (w *Walker) Walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex) Component {
+	return w.walk(conducts, false, starts)
+}
+
+// WalkToSource is Walk, but stops at the nearest source. The component is whole only if it has none.
+func (w *Walker) WalkToSource(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, start grid.SegmentIndex) Component {
+	return w.walk(conducts, true, []grid.SegmentIndex{start})
+}
+
+func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, stopAtSource bool, starts []grid.SegmentIndex) Component {
 	if w.generation++; w.generation == 0 {
 		clear(w.visited)
 		w.generation = 1
@@ -55,7 +64,7 @@ func (w *Walker) Walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, s
 			visit(start, grid.None)
 		}
 	}
-	for i := 0; i < len(component.Segments); i++ {
+	for i := 0; i < len(component.Segments) && (!stopAtSource || !component.IsSupplied()); i++ {
 		segment := component.Segments[i]
 		for _, sw := range w.model.Segments[segment].Switches {
 			far := w.model.Switches[sw].Across(segment)
@@ -81,7 +90,7 @@ func (w *Walker) WalkClosed(isClosed func(grid.SwitchIndex) bool, starts ...grid
 // FindSupplyPath returns the switches from segment to its source, nearest first
 // and ending with the feeder breaker, or nil if closed switches reach no source.
 func (w *Walker) FindSupplyPath(isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex) []grid.SwitchIndex {
-	component := w.WalkClosed(isClosed, segment)
+	component := w.WalkToSource(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return isClosed(sw) }, segment)
 	if !component.IsSupplied() {
 		return nil
 	}

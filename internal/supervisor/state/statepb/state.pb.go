@@ -667,6 +667,8 @@ type Segment struct {
 	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
+	// The index of the entry that logged the last repair report.
+	RepairedVersion uint64 `protobuf:"varint,14,opt,name=repaired_version,json=repairedVersion,proto3" json:"repairedVersion,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -764,6 +766,13 @@ func (x *Segment) GetProbed() bool {
 		return x.Probed
 	}
 	return false
+}
+
+func (x *Segment) GetRepairedVersion() uint64 {
+	if x != nil {
+		return x.RepairedVersion
+	}
+	return 0
 }
 
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
@@ -1419,6 +1428,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.RepairedMs = m.RepairedMs
 	r.RepairedWallMs = m.RepairedWallMs
 	r.Probed = m.Probed
+	r.RepairedVersion = m.RepairedVersion
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2095,6 +2105,11 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.RepairedVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedVersion))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Probed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Probed)
@@ -2839,6 +2854,7 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedWallMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3916,6 +3932,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Probed = bool(v)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedVersion", wireType)
+			}
+			m.RepairedVersion = 0
+			m.RepairedVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
