@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"os"
 	"runtime/debug"
@@ -25,7 +26,7 @@ const (
 const singleGCPercent = 5
 
 func main() {
-	var config host.Config
+	config := host.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))}
 	keyFile := flag.String("keys", "", "key `file`: one line for each controller, with its switch index and its key (required)")
 	flag.TextVar(&config.Gateway, "gateway", netip.AddrPort{}, "`IP:port` of the radio, which carries all datagrams (required)")
 	flag.StringVar(&config.SwitchSocket, "switch", "", "`path` of the Unix socket of the switch (required)")

@@ -5,6 +5,7 @@ package host
 import (
 	"bytes"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"os"
 	"sync"
@@ -26,6 +27,7 @@ type Config struct {
 	Gateway        netip.AddrPort
 	SwitchSocket   string
 	StateDirectory string
+	Logger         *slog.Logger
 }
 
 // Host runs controllers.

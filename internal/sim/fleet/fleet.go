@@ -4,13 +4,17 @@
 package fleet
 
 import (
+	"bufio"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -179,14 +183,19 @@ func (f *Fleet) reportFailure(err error) {
 	}
 }
 
-// readLogStart returns the start of the processes' shared output, for an error message.
-func (f *Fleet) readLogStart() string {
-	content := make([]byte, maxQuotedLogBytes)
-	size, _ := f.log.ReadAt(content, 0)
-	if size == 0 {
+// quoteLog returns the start of the processes' shared output for an error
+// message, without the controllers' structured warnings.
+func (f *Fleet) quoteLog() string {
+	var quoted []byte
+	for lines := bufio.NewScanner(io.NewSectionReader(f.log, 0, math.MaxInt64)); len(quoted) < maxQuotedLogBytes && lines.Scan(); {
+		if !strings.HasPrefix(lines.Text(), "time=") {
+			quoted = fmt.Appendf(quoted, "\n%s", lines.Text())
+		}
+	}
+	if len(quoted) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("; %s begins:\n%s", f.log.Name(), content[:size])
+	return fmt.Sprintf("; the field processes logged:%s", quoted)
 }
 
 // ProcessCount returns the number of processes that Start started.
@@ -222,7 +231,7 @@ func (f *Fleet) waitForReply(ctx context.Context, p *process) error {
 	case <-p.replies:
 		return nil
 	case <-p.exited:
-		return fmt.Errorf("%s has exited%s", p.name, f.readLogStart())
+		return fmt.Errorf("%s has exited%s", p.name, f.quoteLog())
 	case <-ctx.Done():
 		return fmt.Errorf("waiting for %s: %w", p.name, context.Cause(ctx))
 	}

@@ -98,7 +98,7 @@ func (f *Fleet) watchProcess(p *process, readControl func(*process)) {
 		if status.Signaled() {
 			cause = "ended by signal: " + status.Signal().String()
 		}
-		f.reportFailure(fmt.Errorf("%s %s%s", p.name, cause, f.readLogStart()))
+		f.reportFailure(fmt.Errorf("%s %s%s", p.name, cause, f.quoteLog()))
 	}
 	close(p.exited)
 }

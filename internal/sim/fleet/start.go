@@ -92,7 +92,7 @@ func (f *Fleet) startDevice(program, name string, setup any, sockets ...*os.File
 	d.process, d.commands = p, gob.NewEncoder(posix.NewQueuedWriter(p.control))
 	if err := d.commands.Encode(setup); err != nil {
 		killProcesses([]*process{p})
-		return nil, fmt.Errorf("set up %s: %w%s", name, err, f.readLogStart())
+		return nil, fmt.Errorf("set up %s: %w%s", name, err, f.quoteLog())
 	}
 	return d, nil
 }

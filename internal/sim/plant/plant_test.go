@@ -226,6 +226,13 @@ func TestInterlocks(t *testing.T) {
 	f.expectRecords()
 }
 
+func TestCloseBetweenDeadSidesStaysOpen(t *testing.T) {
+	f := newFixture(t)
+	f.moveByHand("cb1", scenario.PositionOpen)
+	f.expectOutcome("loop", switchio.Request{Close: true}, switchio.OutcomeDead)
+	f.expectRecords("0s switch cb1openmanual")
+}
+
 func TestIsolatingOpenAbortsWhenVoltageReturns(t *testing.T) {
 	f := newFixture(t)
 	f.moveByHand("cb1", scenario.PositionOpen)
