@@ -24,6 +24,7 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"confirmed tag", "confirmed tag", story{script: "5 tag_confirmed a3" + restoration}},
 		{"one of two tags released", "confirmed tag", story{script: "5 tag_confirmed a3\n6 tag_confirmed a3\n7 tag_released a3" + restoration}},
 		{"released tag", "", story{script: "5 tag_confirmed a3\n6 tag_released a3" + restoration}},
+		{"lost tag", "was lost", story{script: "5 tag_confirmed a3\n6 tag_lost a3"}},
 		{"loop", "closed a loop", story{script: "5 close tieC"}},
 		{"two sources", "joined sources", story{script: "5 close tieB"}},
 		{"dead loop", "closed a loop", story{network: []string{`"from": "c1", "to": "a4"`, `"from": "a3", "to": "a4"`}, script: isolation + "11 close tieC"}},

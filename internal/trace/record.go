@@ -27,6 +27,7 @@ const (
 	TypePlan           Type = "plan"             // ID, State, Steps
 	TypeTagConfirmed   Type = "tag_confirmed"    // Bus
 	TypeTagReleased    Type = "tag_released"     // Bus
+	TypeTagLost        Type = "tag_lost"         // Bus: the API no longer knows a confirmed tag that nobody released
 	TypeOperator       Type = "operator"         // Event, SentT, Refused: the final answer to an operator event's API write
 	TypeReports        Type = "reports"          // Count: distinct controller event reports; the auditor sums them
 	TypeProcesses      Type = "processes"        // Count: one host's peak process count; the auditor sums them

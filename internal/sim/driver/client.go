@@ -101,8 +101,8 @@ func (d *Driver) chooseNextLeader(failed int, refusal *fenmarkv1.Refusal) int {
 	return (failed + 1) % d.Scenario.Replicas
 }
 
-// sendWrite repeats one request until its result is final.
-func (d *Driver) sendWrite(request proto.Message, handle func(result)) {
+// repeatRequest repeats one request until its result is final.
+func (d *Driver) repeatRequest(request proto.Message, handle func(result)) {
 	d.callLeader(func() proto.Message { return request }, handle)
 }
 

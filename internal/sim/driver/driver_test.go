@@ -219,3 +219,23 @@ func TestTagFollowsTheLeaderAndIsRecordedFromConfirmationToRelease(t *testing.T)
 	})
 	assertEqual(t, "released id", filterRequests[*fenmarkv1.ReleaseTagRequest](h)[0].Id, uint64(7))
 }
+
+func TestLostTagsAreFoundAtTheirReleaseAndAtTheEnd(t *testing.T) {
+	h := createHarness(t, `{"at_s": 1, "type": "tag", "bus": "a1", "for_s": 4}, {"at_s": 1, "type": "tag", "bus": "b1"}`, false)
+	h.answer = func(r Request) proto.Message {
+		switch r.Message.(type) {
+		case *fenmarkv1.ReleaseTagRequest:
+			return &fenmarkv1.Refusal{Code: fenmarkv1.Refusal_CODE_NOT_FOUND}
+		case *fenmarkv1.ListTagsRequest:
+			if h.now > 2*time.Second {
+				return &fenmarkv1.ListTagsResponse{}
+			}
+			return &fenmarkv1.ListTagsResponse{Tags: []*fenmarkv1.Tag{{Id: 7, Confirmed: true}}}
+		}
+		return &fenmarkv1.WriteResponse{Id: 7}
+	}
+	h.runUntil(30)
+	assertEqual(t, "records", h.filterRecords(trace.TypeTagLost), []trace.Record{
+		{T: 5 * time.Second, Type: trace.TypeTagLost, Bus: "a1"}, {T: 30*time.Second - sweepLead, Type: trace.TypeTagLost, Bus: "b1"},
+	})
+}

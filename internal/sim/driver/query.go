@@ -77,6 +77,7 @@ func (d *Driver) takeReplica() int {
 }
 
 func (d *Driver) startSweep() {
+	d.findLostTags()
 	feeders := d.Model.Feeders
 	chunkSize := (len(feeders) + maxSweepRequests - 1) / maxSweepRequests
 	for first := 0; first < len(feeders); first += chunkSize {

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,7 +24,7 @@ type tag struct {
 // placeTag places t for an event. onAnswer, if not nil, gets the placement's result.
 func (d *Driver) placeTag(event int, t *tag, onAnswer func(result)) {
 	d.tags[event] = append(d.tags[event], t)
-	d.sendWrite(&fenmarkv1.PlaceTagRequest{Options: d.makeOptions("tag"), Bus: t.bus, Switch: t.switchID}, func(outcome result) {
+	d.repeatRequest(&fenmarkv1.PlaceTagRequest{Options: d.makeOptions("tag"), Bus: t.bus, Switch: t.switchID}, func(outcome result) {
 		if onAnswer != nil {
 			onAnswer(outcome)
 		}
@@ -71,5 +73,28 @@ func (d *Driver) endTags(event int) {
 }
 
 func (d *Driver) releaseTag(t *tag) {
-	d.sendWrite(&fenmarkv1.ReleaseTagRequest{Options: d.makeOptions("release"), Id: t.id}, func(result) {})
+	d.repeatRequest(&fenmarkv1.ReleaseTagRequest{Options: d.makeOptions("release"), Id: t.id}, func(outcome result) {
+		if t.confirmed && outcome.refusal.GetCode() == fenmarkv1.Refusal_CODE_NOT_FOUND {
+			d.writeRecord(trace.Record{Type: trace.TypeTagLost, Bus: t.bus})
+		}
+	})
+}
+
+// findLostTags checks that the API still lists each confirmed tag that has not been released.
+func (d *Driver) findLostTags() {
+	var held []*tag
+	for _, event := range slices.Sorted(maps.Keys(d.tags)) {
+		held = append(held, d.tags[event]...)
+	}
+	if held = slices.DeleteFunc(held, func(t *tag) bool { return !t.confirmed }); len(held) == 0 {
+		return
+	}
+	d.repeatRequest(&fenmarkv1.ListTagsRequest{}, func(outcome result) {
+		response, answered := outcome.message.(*fenmarkv1.ListTagsResponse)
+		for _, t := range held {
+			if answered && !t.ended && !slices.ContainsFunc(response.Tags, func(listed *fenmarkv1.Tag) bool { return listed.Id == t.id }) {
+				d.writeRecord(trace.Record{Type: trace.TypeTagLost, Bus: t.bus})
+			}
+		}
+	})
 }
