@@ -13,6 +13,10 @@ passed its first generated storm with no violation. They held 3,908 faults, 527 
 closes, 80 expired commands, 359 refused epochs and 118 detected rollbacks. Most failures shrank to
 between two and five events. The common kinds needed two or three faults on one feeder and little else.
 
+The promises alone missed one kind. Seed 46218 failed only narrowly on `restore_s`, but its trace
+showed a return to normal and a load transfer undoing each other every 6 s, each interruption well
+within its limit. The search now also fails a case that has not settled in its quiet end.
+
 ## Crash points as scenario events
 
 A crash between a write and a send needs a precise moment, but the auditor must know of every

@@ -4,26 +4,33 @@
 package fuzz
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/trace"
 )
 
 // strandedLimitS is how long a segment may wait, unblocked, and still be dead
 // at the end. It is stricter than promise 6, and also applies on a slow radio.
 const strandedLimitS = 25
 
+// maxQuietCloses is how often one switch may be closed in the quiet end of a case.
+const maxQuietCloses = 3
+
 // The kinds of Failure that are not an audit.Kind.
 const (
-	KindStranded  = "stranded"
-	KindRunFailed = "run_failed"
+	KindStranded    = "stranded"
+	KindOscillation = "oscillation"
+	KindRunFailed   = "run_failed"
 )
 
 var restorationMeasure = regexp.MustCompile(`\b(restore|transfer)_s\b`)
@@ -64,7 +71,24 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	if !checksRestoration {
 		result.Counters["audit.cases_without_restoration_check"] = 1
 	}
-	return &Outcome{result, findFailure(summary, checksRestoration)}, nil
+	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
+	return &Outcome{result, cmp.Or(findFailure(summary, checksRestoration), findOscillation(result.Records, quietFrom))}, nil
+}
+
+// findOscillation detects plans that undo each other, which breaks no promise
+// but interrupts customers without end.
+func findOscillation(records []trace.Record, quietFrom time.Duration) *Failure {
+	closeCounts := map[string]int{}
+	for i := range records {
+		r := &records[i]
+		if r.T < quietFrom || r.Type != trace.TypeSwitch || r.Position != trace.Closed {
+			continue
+		}
+		if closeCounts[r.Switch]++; closeCounts[r.Switch] > maxQuietCloses {
+			return &Failure{KindOscillation, fmt.Sprintf("at %.3f s: switch %q has closed %d times since the last event", r.T.Seconds(), r.Switch, closeCounts[r.Switch])}
+		}
+	}
+	return nil
 }
 
 // findFailure prefers a safety violation to a late isolation or restoration.

@@ -4,9 +4,11 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/trace"
 )
 
 const quickSeedCount = 300
@@ -72,6 +74,16 @@ func TestCaseReplaysFromItsFilesByteForByte(t *testing.T) {
 		if !slices.Equal(encodeTrace(drawn), encodeTrace(&Case{model, played, drawn.Options})) {
 			t.Errorf("seed %d gives two different traces", seed)
 		}
+	}
+}
+
+func TestOscillationCountsOnlyQuietCloses(t *testing.T) {
+	var records []trace.Record
+	for second := range time.Duration(5) {
+		records = append(records, trace.Record{T: second * time.Second, Type: trace.TypeSwitch, Switch: "s1", Position: trace.Closed})
+	}
+	if findOscillation(records, time.Second) == nil || findOscillation(records, 2*time.Second) != nil {
+		t.Error("expected a failure for 4 closes in the quiet period, and none for 3")
 	}
 }
 
