@@ -20,7 +20,7 @@ The search instead closes a switch with all that is attached, and opens switches
 | --- | --- | --- |
 | *Small*: 92.5% exact, 95.1% of the weight | I assumed that a region alone is a relaxation of the joint problem. With transfers it is not: live load can leave a backup through another outage's dead segments. | Transfers are searched over all regions together. That alone gave 99.0% and 99.4%. |
 | One wrong answer in 2,000 without transfers | The switches of one feeder were tested against the source's rating too, while cuts on the source's other feeders were still available. | The prefix test ignores the source unless all its feeders are in the list. |
-| A simulated storm on the 533-bus system did not finish | The work limit applied only after a first solution. My argument that the first dive never backtracks fails when a feeder and its source both bind. I fixed this from the stack trace and the argument, without isolating the case. | The empty plan is the first incumbent, and a separate polynomial greedy pass guarantees maximality. |
+| A simulated storm on the 533-bus system did not finish | The work limit applied only after a first solution. My argument that the first dive never backtracks fails when a feeder and its source both bind. I fixed this from the stack trace and the argument, without isolating the case; the storm now finishes. | The empty plan is the first incumbent, and a separate polynomial greedy pass guarantees maximality. |
 | Joint planning with transfers restored less than one outage at a time (+21.5% against +24.6%) | Depth-first search spent its work below early decisions, and each region searched transfers before conflicts were resolved. | All pickups first, then transfers by local search from that plan. |
 
 My first guess for the first row was that the misses were exchanges of load, which need two opens at once. Permitting those alone gave only 93.2%. After the real fix they are worth about 0.4% of the weight
