@@ -57,6 +57,7 @@ const (
 	causeFaulted    = "faulted"
 	causeZone       = "fault_zone"
 	causeLocating   = "locating"
+	causeUnproved   = "unproved"
 	causeHeld       = "held"
 	causeUnheard    = "unheard"
 	causeMode       = "mode"
@@ -72,6 +73,7 @@ var causeDetails = map[string]string{
 	causeFaulted:    "it holds a fault",
 	causeZone:       "it lies in a fault zone that silent or manual switches keep from being divided",
 	causeLocating:   "the indications that would clear it have not arrived",
+	causeUnproved:   "a silent switch could hide a fault in it, and a switch that could energize it has no line test",
 	causeHeld:       "a person opened its switch or rejected its plan",
 	causeUnheard:    "log entries may have been lost, and none of its controllers has been heard since",
 	causeMode:       "its feeder's mode forbids automatic restoration",
@@ -102,8 +104,10 @@ func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpo
 		return causeFaulted
 	case verdict == locate.InZone:
 		return causeZone
-	case verdict.IsHealthy() || verdict == locate.Provisional && hasLineTest:
+	case verdict.IsHealthy() || hasLineTest && (verdict == locate.Provisional || verdict == locate.Unproved):
 		return ""
+	case verdict == locate.Unproved:
+		return causeUnproved
 	default:
 		return causeLocating
 	}

@@ -148,6 +148,13 @@ func (l *Leader) noteCollectorContact(sw grid.SwitchIndex, contactAt time.Durati
 	}
 }
 
+// restartTimeouts gives every controller a full timeout from now.
+func (l *Leader) restartTimeouts(now time.Duration) {
+	for i := range l.contacts {
+		l.contacts[i].askedAt, l.contacts[i].heardAt = state.Never, now
+	}
+}
+
 // getResultDelay is how long after an acknowledgement the result of command is overdue.
 func (l *Leader) getResultDelay(sw grid.SwitchIndex, command *statepb.Command) time.Duration {
 	if command.Close {

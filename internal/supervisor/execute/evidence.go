@@ -15,12 +15,15 @@ type evidence struct{ *Leader }
 func (e evidence) IsDead(segment grid.SegmentIndex) bool { return e.draft.IsDead(segment) }
 func (e evidence) MayBeClosed(sw grid.SwitchIndex) bool  { return e.draft.MayBeClosed(sw) }
 
+func (e evidence) WasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment)
+}
+
 func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) locate.Passage {
 	terminal, ok := e.getDeadTerminal(sw, segment)
 	// A switch logged as open shows passage if a crew closed it unseen.
-	if flagged := ok && (terminal.PassageIn || terminal.PassageOut); !flagged &&
-		!e.draft.MayBeClosed(sw) && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) {
-		return locate.NoPassage // It was open before the loss.
+	if flagged := ok && (terminal.PassageIn || terminal.PassageOut); !flagged && !e.draft.IsInDoubt(sw) && e.WasOpen(sw, segment) {
+		return locate.NoPassage
 	}
 	switch {
 	case !ok && !e.isSilent(sw):
@@ -56,8 +59,8 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 }
 
 func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {
-	tolerance := 2 * e.Links.RoundTrip(e.model.Segments[a].Switches[0])
-	return (e.getLossTime(a) - e.getLossTime(b)).Abs() < tolerance
+	tolerance := e.Links.RoundTrip(e.model.Segments[a].Switches[0])
+	return e.draft.Segment(a).Incident == e.draft.Segment(b).Incident && (e.getLossTime(a)-e.getLossTime(b)).Abs() < tolerance
 }
 
 // getDeadTerminal returns the side of sw in segment if its status shows the
@@ -65,8 +68,11 @@ func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {
 func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex) (telemetry.Terminal, bool) {
 	link := l.Links.Link(sw)
 	terminal := link.Terminal(l.model.Switches[sw].SideOf(segment))
-	return terminal, !terminal.Live && l.isCurrent(sw) &&
-		link.SampledAfter > l.draft.SegmentTimes(segment).EnergizedBefore && link.ReceivedAt >= l.Links.LostAfter(segment)
+	// A close that is still unreported may have ended one outage before another began.
+	// Two such losses are a close time apart, and the status must belong to the later.
+	latestLoss := l.Links.LostAfter(segment)
+	showsLatestLoss := link.SampledAfter > latestLoss || link.SampledAfter-terminal.DeadFor > latestLoss-l.Settings.CloseTime
+	return terminal, !terminal.Live && l.isCurrent(sw) && showsLatestLoss && link.SampledAfter > l.draft.SegmentTimes(segment).EnergizedBefore
 }
 
 // getLossTime returns a lower bound on when a dead segment lost supply.
@@ -90,6 +96,13 @@ func (l *Leader) holdsFault(segment grid.SegmentIndex) bool {
 // locateFaults judges the segments of a dead area, logs those that are faulted,
 // and polls for the indications that are missing.
 func (l *Leader) locateFaults(area []grid.SegmentIndex) {
+	for _, segment := range area {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if device := &l.model.Switches[sw]; !device.Remote && device.IsProtective() {
+				l.resolveSilentSwitch(sw)
+			}
+		}
+	}
 	verdicts := l.locator.Locate(evidence{l}, area)
 	for _, segment := range area {
 		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition

@@ -44,7 +44,7 @@ func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored
 	if l.holdsFault(segment) {
 		return causeFaulted
 	}
-	if cause := l.findObstacle(segment, true, statepb.Purpose_PURPOSE_RESTORATION); cause != "" {
+	if cause := l.findObstacle(segment, view.hasLineTests, statepb.Purpose_PURPOSE_RESTORATION); cause != "" {
 		return cause
 	}
 	switch {
@@ -71,4 +71,12 @@ func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored
 		}
 	}
 	return causeRestoring
+}
+
+// logArea logs, for debugging, what was concluded about each segment of a planned area.
+func (l *Leader) logArea(view *planView) {
+	for _, segment := range view.area {
+		l.Logger.Debug("segment planned", "segment", l.model.SegmentID(segment), "verdict", l.verdicts[segment],
+			"excluded", view.excluded[segment], "load_scale", view.LoadScale(segment))
+	}
 }

@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"math"
+
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -41,7 +43,7 @@ func (l *Leader) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.Gr
 		return nil
 	}
 	grant := &fieldpb.GrantSide{
-		Segment: uint32(segment) + 1,
+		Segment: l.getGrantSegment(segment),
 		Isolate: l.Committed.SwitchMode(sw) == state.Automatic && !l.Committed.IsSwitchTagged(sw),
 	}
 	for _, peer := range boundary {
@@ -55,6 +57,16 @@ func (l *Leader) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.Gr
 		}
 	}
 	return grant
+}
+
+// getGrantSegment names a segment by its lowest terminal, counted from 1. Unlike an
+// index, that survives a change of the model, so old and new grants still agree.
+func (l *Leader) getGrantSegment(segment grid.SegmentIndex) uint32 {
+	lowest := math.MaxInt32
+	for _, sw := range l.model.Segments[segment].Switches {
+		lowest = min(lowest, 2*l.model.GetAddress(sw)+int(l.model.Switches[sw].SideOf(segment)))
+	}
+	return uint32(lowest) + 1
 }
 
 // reissueGrants raises the grant version of the feeders at sw. Each controller gets

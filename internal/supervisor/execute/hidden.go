@@ -22,24 +22,21 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return slices.Contains(energizes, far) && (l.draft.IsClosed(other) || l.draft.Switch(other).OpenEpoch > command.Epoch)
 	}, energizes[0])
-	// A switch that has not answered an open may have carried it out.
-	certain := l.walker.Walk(func(other grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		pending := l.draft.Switch(other).Pending
-		return slices.Contains(tested.Parents, other) && (pending == nil || pending.Epoch > command.Epoch)
-	}, energizes[0]).Segments
+	joins := state.ConvertIndexes[int32](tested.Parents[1:])
+	certain := l.findCertain(energizes[0], joins, command.Epoch)
 	// A segment that has been live since the close was released does not hold this fault.
 	hasPassed := func(segment grid.SegmentIndex) bool {
 		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
 	}
-	if slices.ContainsFunc(tested.Segments, func(segment grid.SegmentIndex) bool { return l.draft.Segment(segment).RepairedVersion >= command.Epoch }) {
-		return // The repair overtook the report, and may have removed the fault.
+	if len(tested.Segments) == 1 && l.draft.Segment(energizes[0]).RepairedVersion > command.Epoch {
+		return // The report of the repair overtook that of the test.
 	}
 	if slices.ContainsFunc(certain, hasPassed) {
 		certain = nil
 	}
 	test := &statepb.FailedTest{
 		Segments: state.ConvertIndexes[int32](slices.DeleteFunc(tested.Segments, hasPassed)),
-		Certain:  state.ConvertIndexes[int32](certain), Joins: state.ConvertIndexes[int32](tested.Parents[1:]),
+		Certain:  state.ConvertIndexes[int32](certain), Joins: joins,
 		Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed,
 	}
 	if len(test.Segments) > 0 {
@@ -66,20 +63,34 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 	l.draft.PutFailedTest(test)
 }
 
-// narrowFailedTests follows a late report that sw is open. If it already was during
-// a failed test, the segments beyond it were not tested.
-func (l *Leader) narrowFailedTests(sw grid.SwitchIndex) {
+// findCertain returns the segments that the close with that epoch certainly tested.
+// A switch that has not answered an earlier open may have carried it out.
+func (l *Leader) findCertain(first grid.SegmentIndex, joins []int32, epoch uint64) []grid.SegmentIndex {
+	return l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		pending := l.draft.Switch(sw).Pending
+		return slices.Contains(joins, int32(sw)) && (pending == nil || pending.Epoch > epoch)
+	}, first).Segments
+}
+
+// reviseFailedTests follows a late report of where sw stood during a failed test.
+// If it was open, the segments beyond it were not tested.
+func (l *Leader) reviseFailedTests(sw grid.SwitchIndex) {
+	record := l.draft.Switch(sw)
 	for _, test := range l.draft.FailedTestsOf(l.model.Switches[sw].Segments[grid.From]) {
-		if len(test.Certain) == 0 || !slices.Contains(test.Joins, int32(sw)) || l.draft.Switch(sw).OpenEpoch > test.Epoch {
+		if len(test.Certain) == 0 || !slices.Contains(test.Joins, int32(sw)) || !record.Closed && record.OpenEpoch > test.Epoch {
 			continue
 		}
-		reached := l.walker.WalkClosed(func(other grid.SwitchIndex) bool {
-			return other != sw && slices.Contains(test.Joins, int32(other))
-		}, grid.SegmentIndex(test.Certain[0])).Segments
-		isUnreached := func(segment int32) bool { return !slices.Contains(reached, grid.SegmentIndex(segment)) }
-		narrowed := test.CloneVT()
-		narrowed.Segments, narrowed.Certain = slices.DeleteFunc(narrowed.Segments, isUnreached), slices.DeleteFunc(narrowed.Certain, isUnreached)
-		l.putFailedTest(narrowed)
+		revised, first := test.CloneVT(), grid.SegmentIndex(test.Certain[0])
+		if !record.Closed {
+			revised.Joins = slices.DeleteFunc(revised.Joins, func(join int32) bool { return join == int32(sw) })
+		}
+		reached := l.walker.WalkClosed(func(other grid.SwitchIndex) bool { return slices.Contains(revised.Joins, int32(other)) }, first).Segments
+		revised.Segments = slices.DeleteFunc(revised.Segments, func(segment int32) bool { return !slices.Contains(reached, grid.SegmentIndex(segment)) })
+		revised.Certain = state.ConvertIndexes[int32](l.findCertain(first, revised.Joins, test.Epoch))
+		if !isSubset(revised.Certain, revised.Segments) {
+			revised.Certain = nil // One of them has passed since.
+		}
+		l.putFailedTest(revised)
 	}
 }
 

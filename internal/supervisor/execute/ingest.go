@@ -55,8 +55,8 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 		if resolved {
 			l.finishCommand(sw, previous.Pending, result, link)
 		}
-		if previous.Closed && !closed {
-			l.narrowFailedTests(sw)
+		if previous.Closed && (!closed || resolved) {
+			l.reviseFailedTests(sw)
 		}
 		l.updateSupply(sw, previous.Closed)
 	}
@@ -121,26 +121,20 @@ func (l *Leader) finishCommand(sw grid.SwitchIndex, command *statepb.Command, re
 		l.noteDoubtResolved(command)
 	}
 	failure, failed := failureReasons[result]
-	setStepState := func(stepState statepb.StepState) {
-		// The step of a silent switch has already failed.
-		if _, step := l.draft.FindStep(sw); step.GetEpoch() == command.Epoch {
-			l.setStepState(sw, stepState, failure)
-		}
-	}
 	switch {
 	case result == fieldpb.Result_RESULT_DONE || l.draft.IsClosed(sw) == command.Close:
-		setStepState(statepb.StepState_STEP_STATE_DONE)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 		if command.Close {
 			l.recordEnergization(sw, command, link)
 		}
 	case result == fieldpb.Result_RESULT_LINE_TEST_FAILED:
-		setStepState(statepb.StepState_STEP_STATE_FAILED)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		l.recordFailedTest(sw, command, false)
 	case failed:
-		setStepState(statepb.StepState_STEP_STATE_FAILED)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		l.avoidSwitch(sw)
 	default:
-		setStepState(statepb.StepState_STEP_STATE_WAITING)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "")
 	}
 	l.Logger.Debug("command resolved", "switch", l.model.Switches[sw].ID, "epoch", command.Epoch, "result", resultNames[result])
 }

@@ -162,6 +162,9 @@ func (l *Leader) HandleCommit(entry *statepb.Entry) {
 // Begin sets the clocks for the operator actions and the Step that follow, and
 // takes in the statuses received since the last call.
 func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
+	if now-l.now > stallTime {
+		l.restartTimeouts(now)
+	}
 	l.now, l.wall, l.progress = now, wall, progress
 	l.draft.Begin(now, wall, progress.NextIndex)
 	if !l.started {

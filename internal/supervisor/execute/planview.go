@@ -40,7 +40,7 @@ func (l *Leader) newPlanView(area []grid.SegmentIndex) *planView {
 			}
 		}
 		for _, sw := range l.model.Segments[segment].Switches {
-			view.hasLineTests = view.hasLineTests && l.model.Switches[sw].LineTest
+			view.hasLineTests = view.hasLineTests && (l.model.Switches[sw].LineTest || !l.model.Switches[sw].Remote)
 		}
 	}
 	slices.Sort(view.ownPlans)
@@ -148,7 +148,7 @@ func (v *planView) CanEnergize(segment grid.SegmentIndex) bool {
 	if !v.draft.IsDead(segment) {
 		return !v.draft.IsSegmentTagged(segment) && v.draft.SegmentMode(segment) == state.Automatic
 	}
-	if v.findObstacle(segment, true, statepb.Purpose_PURPOSE_RESTORATION) != "" || v.draft.SegmentMode(segment) > state.Advisory {
+	if v.findObstacle(segment, v.hasLineTests || v.testZone != nil, statepb.Purpose_PURPOSE_RESTORATION) != "" || v.draft.SegmentMode(segment) > state.Advisory {
 		return false
 	}
 	if v.testZone != nil {

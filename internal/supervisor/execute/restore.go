@@ -1,6 +1,8 @@
 package execute
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -39,6 +41,9 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 		}
 	}
 	l.amendPlans(view)
+	if l.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		l.logArea(view)
+	}
 	if result.Limited && len(result.Steps) == 0 {
 		l.makeRoom(view)
 	}
@@ -116,6 +121,11 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 	testZones := l.divideFailedTests(view)
 	result := l.runPlanner(view, plan.Options{})
 	view.addSteps(result.Steps...)
+	if !view.hasLineTests && slices.ContainsFunc(area, func(segment grid.SegmentIndex) bool { return l.verdicts[segment] == locate.Unproved }) {
+		testZones = append(testZones, slices.DeleteFunc(slices.Clone(area), func(segment grid.SegmentIndex) bool {
+			return view.excluded[segment] || l.holdsFault(segment)
+		}))
+	}
 	for _, zone := range testZones {
 		view.testZone = zone
 		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)

@@ -35,6 +35,8 @@ const (
 	maxStampAge = 1200 * time.Millisecond
 	// maxAnswerDelay is the slowest answer that shows a usable link.
 	maxAnswerDelay = 1500 * time.Millisecond
+	// stallTime without a Step means that the leader was paused, and not that the controllers were silent.
+	stallTime = time.Second
 	// expiryMargin covers clock drift and the delay of voltage sensing.
 	expiryMargin = 300 * time.Millisecond
 	// Bytes on the air, used to keep steady traffic within half of a collector.

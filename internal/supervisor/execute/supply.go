@@ -170,15 +170,11 @@ func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Comman
 	}
 }
 
-// resolveSilentSwitch does what can be done without the controller of sw: it fails
-// the step of an expired open, and logs the switch as open once its neighbours prove that.
+// resolveSilentSwitch logs a switch that cannot report as open, once other switches prove that.
 func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	previous := *l.draft.Switch(sw)
 	if (previous.Pending != nil || previous.Unverified) && l.now < l.getSettledTime(sw) {
 		return
-	}
-	if _, step := l.draft.FindStep(sw); previous.Pending != nil && !previous.Pending.Close && step.GetEpoch() == previous.Pending.Epoch {
-		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer")
 	}
 	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) {
 		return
@@ -196,6 +192,8 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		if l.model.Switches[sw].LineTest {
 			l.recordFailedTest(sw, previous.Pending, true)
 		}
+	} else if previous.Pending != nil {
+		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 	}
 	l.contacts[sw].requested = true
 	l.updateSupply(sw, false)

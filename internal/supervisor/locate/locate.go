@@ -30,6 +30,8 @@ type Evidence interface {
 	GetPassage(grid.SwitchIndex, grid.SegmentIndex) Passage
 	IsDead(grid.SegmentIndex) bool
 	MayBeClosed(grid.SwitchIndex) bool
+	// WasOpen reports that the switch was open before the segment lost supply.
+	WasOpen(grid.SwitchIndex, grid.SegmentIndex) bool
 	// IsRepaired reports that a crew has cleared the segment since it lost supply.
 	IsRepaired(grid.SegmentIndex) bool
 	// LostTogether reports that two segments may have lost supply in the same trip.
@@ -50,6 +52,10 @@ const (
 	// Provisional: its own indications are awaited, but those around it show that
 	// no fault current entered. Only a switch with a line test may energize it.
 	Provisional
+	// Unproved: no indication places a fault here, but a silent recloser may have
+	// tripped for one, or a crew repaired another part of the zone. Only a switch
+	// with a line test may energize it.
+	Unproved
 	// Faulted: its own boundary indications place a fault here.
 	Faulted
 	// Doubtful: as Faulted, but one wrong indicator nearby would explain that.
@@ -77,15 +83,18 @@ type tally struct {
 	in, out, awaited, unavailable int
 	// unseenEntries counts switches through which fault current may have entered unreported.
 	unseenEntries int
-	// outWithinZone counts the exits that lead to a segment of the same zone.
-	outWithinZone int
-	repaired      bool
+	// zoneEntries and zoneExits count the passages that cross the edge of the zone.
+	zoneEntries, zoneExits int
+	silentReclosers        int
+	repaired               bool
 }
 
 func (t *tally) add(other tally) {
 	t.in, t.out = t.in+other.in, t.out+other.out
 	t.awaited, t.unavailable = t.awaited+other.awaited, t.unavailable+other.unavailable
-	t.unseenEntries, t.outWithinZone = t.unseenEntries+other.unseenEntries, t.outWithinZone+other.outWithinZone
+	t.unseenEntries += other.unseenEntries
+	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
+	t.silentReclosers += other.silentReclosers
 	t.repaired = t.repaired || other.repaired
 }
 
@@ -124,13 +133,17 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 	counts := tally{repaired: evidence.IsRepaired(segment)}
 	for _, sw := range l.model.Segments[segment].Switches {
 		passage := evidence.GetPassage(sw, segment)
+		isOnEdge := passage > NoPassage && !l.joinsZone(evidence, sw, l.model.Switches[sw].Across(segment))
 		switch passage {
 		case In:
 			counts.in++
+			if isOnEdge {
+				counts.zoneEntries++
+			}
 		case Out:
 			counts.out++
-			if far := l.model.Switches[sw].Across(segment); evidence.IsDead(far) && evidence.GetPassage(sw, far) <= Unavailable {
-				counts.outWithinZone++
+			if isOnEdge {
+				counts.zoneExits++
 			}
 		case Awaited:
 			counts.awaited++
@@ -144,6 +157,8 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		device := &l.model.Switches[sw]
 		if !evidence.IsDead(device.Across(segment)) || !evidence.MayBeClosed(sw) || passage == Awaited && device.IsProtective() {
 			counts.unseenEntries++
+		} else if device.IsProtective() {
+			counts.silentReclosers++
 		}
 	}
 	return counts
@@ -151,17 +166,17 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 
 // findZone returns the dead segments that missing indications join to segment.
 func (l *Locator) findZone(evidence Evidence, segment grid.SegmentIndex) []grid.SegmentIndex {
-	return l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		if !evidence.IsDead(far) || !evidence.MayBeClosed(sw) {
-			return false
-		}
-		near := l.model.Switches[sw].Across(far)
-		return min(evidence.GetPassage(sw, near), evidence.GetPassage(sw, far)) <= Unavailable
-	}, segment).Segments
+	return l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool { return l.joinsZone(evidence, sw, far) }, segment).Segments
+}
+
+func (l *Locator) joinsZone(evidence Evidence, sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	return evidence.IsDead(far) && evidence.MayBeClosed(sw) &&
+		min(evidence.GetPassage(sw, l.model.Switches[sw].Across(far)), evidence.GetPassage(sw, far)) <= Unavailable
 }
 
 func judgeSegment(own, zone tally) Verdict {
-	entered := zone.in+zone.unseenEntries+zone.outWithinZone > 0
+	entered := zone.in+zone.unseenEntries+zone.out-zone.zoneExits > 0
+	isFaultZone := entered && zone.zoneExits < max(1, zone.zoneEntries)
 	switch {
 	case own.out > 0:
 		return Traversed
@@ -173,8 +188,10 @@ func judgeSegment(own, zone tally) Verdict {
 		return Pending
 	case zone.awaited > 0:
 		return Provisional
-	case entered && zone.out == zone.outWithinZone && !zone.repaired:
+	case isFaultZone && !zone.repaired:
 		return InZone
+	case isFaultZone || zone.silentReclosers > 0:
+		return Unproved
 	default:
 		return Healthy
 	}
@@ -185,12 +202,12 @@ func judgeSegment(own, zone tally) Verdict {
 // Each error fakes a fault at the nearest segment that shows current entering.
 func (l *Locator) markDoubtful(evidence Evidence, origin grid.SegmentIndex, tallies map[grid.SegmentIndex]tally, verdicts map[grid.SegmentIndex]Verdict) {
 	unflagged := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return evidence.IsDead(far) && evidence.LostTogether(origin, far) && tallies[far].in+tallies[far].out == 0
+		return evidence.IsDead(far) && !evidence.WasOpen(sw, far) && evidence.LostTogether(origin, far) && tallies[far].in+tallies[far].out == 0
 	}, origin).Segments
 	for segment, verdict := range verdicts {
 		if verdict == Faulted && evidence.LostTogether(origin, segment) &&
 			slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-				return slices.Contains(unflagged, l.model.Switches[sw].Across(segment))
+				return !evidence.WasOpen(sw, segment) && slices.Contains(unflagged, l.model.Switches[sw].Across(segment))
 			}) {
 			verdicts[segment] = Doubtful
 		}

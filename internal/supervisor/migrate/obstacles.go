@@ -1,0 +1,102 @@
+package migrate
+
+import (
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+func (c *conversion) addObstacle(format string, arguments ...any) {
+	c.Obstacles = append(c.Obstacles, fmt.Sprintf(format, arguments...))
+}
+
+// findObstacles lists the state that the next model could not carry safely.
+func (c *conversion) findObstacles() {
+	for _, plan := range c.current.ActivePlans() {
+		if c.isAnyAffected(plan.Segments) || slices.ContainsFunc(plan.Steps, func(step *statepb.Step) bool { return c.isSwitchAffected(step.Switch) }) {
+			c.addObstacle("plan %d is unfinished on a changed feeder; wait for it, or abort it", plan.Id)
+		}
+	}
+	for _, tag := range c.current.Tags() {
+		if tag.Bus != grid.None && c.buses[tag.Bus] == grid.None {
+			c.addObstacle("tag %d of %q would lose its bus %q", tag.Id, tag.Holder, c.base.Buses[tag.Bus].ID)
+		} else if tag.Bus == grid.None && c.switches[tag.Switch] == grid.None {
+			c.addObstacle("tag %d of %q would lose its switch %q", tag.Id, tag.Holder, c.base.Switches[tag.Switch].ID)
+		}
+	}
+	for i := range c.base.Switches {
+		c.checkSwitch(grid.SwitchIndex(i))
+	}
+	for _, segment := range c.current.DeadSegments() {
+		c.checkDeadSegment(segment)
+	}
+	c.checkRadial()
+}
+
+func (c *conversion) isAnyAffected(segments []int32) bool {
+	return slices.ContainsFunc(segments, func(segment int32) bool { return c.isAffected[segment] })
+}
+
+func (c *conversion) isSwitchAffected(sw int32) bool {
+	return c.isAnyAffected(state.ConvertIndexes[int32](c.base.Switches[sw].Segments[:]))
+}
+
+func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
+	device, record, later := &c.base.Switches[sw], c.current.Switch(sw), c.switches[sw]
+	switch {
+	case record.Pending != nil && (c.isSwitchAffected(int32(sw)) || c.isAnyAffected(record.Pending.Energizes)):
+		c.addObstacle("switch %q has an unresolved command with epoch %d", device.ID, record.Pending.Epoch)
+	case later == grid.None || !device.Remote || c.next.Switches[later].Remote:
+	case record.Closed == c.next.Switches[later].NormallyOpen && !record.Unverified:
+		c.addObstacle("switch %q would lose its controller while it is not in its normal position", device.ID)
+	}
+}
+
+func (c *conversion) checkDeadSegment(segment grid.SegmentIndex) {
+	record, tests := c.current.Segment(segment), c.current.FailedTestsOf(segment)
+	if len(c.successors[segment]) == 0 && (getSeverity(record.Condition) > getSeverity(statepb.Condition_CONDITION_NONE) || len(tests) > 0) {
+		c.addObstacle("segment %q may hold a fault, and would be removed; report its repair first", c.base.SegmentID(segment))
+	}
+	for _, test := range tests {
+		if test.Assumed && grid.SegmentIndex(test.Segments[0]) == segment && c.switches[test.Switch] == grid.None {
+			c.addObstacle("switch %q has not reported the outcome of its line test, and would be removed", c.base.Switches[test.Switch].ID)
+		}
+	}
+	// Voltage on the live part would clear all that is known about the dead part.
+	for _, successor := range c.successors[segment] {
+		index := slices.IndexFunc(c.predecessors[successor], func(other grid.SegmentIndex) bool { return !c.current.IsDead(other) })
+		if index >= 0 {
+			c.addObstacle("dead segment %q would be merged with live segment %q", c.base.SegmentID(segment), c.base.SegmentID(c.predecessors[successor][index]))
+		} else if c.next.Segments[successor].Source != grid.None {
+			c.addObstacle("dead segment %q would hold a source", c.base.SegmentID(segment))
+		}
+	}
+}
+
+// checkRadial refuses a model in which the present positions form a loop or join two
+// sources. Switches whose position is not yet known count as open.
+func (c *conversion) checkRadial() {
+	sourceNode := grid.SegmentIndex(len(c.next.Segments))
+	parents := slices.Repeat([]grid.SegmentIndex{grid.None}, len(c.next.Segments)+1)
+	for i := range c.next.Sources {
+		parents[c.next.Sources[i].Segment] = sourceNode
+	}
+	findRoot := func(node grid.SegmentIndex) grid.SegmentIndex {
+		for parents[node] != grid.None {
+			node = parents[node]
+		}
+		return node
+	}
+	for i := range c.next.Switches {
+		if device := &c.next.Switches[i]; c.Entry.Switches[i].Closed {
+			if a, b := findRoot(device.Segments[grid.From]), findRoot(device.Segments[grid.To]); a != b {
+				parents[max(a, b)] = min(a, b)
+			} else {
+				c.addObstacle("closed switch %q would form a loop or join two sources; return the feeders to normal first", device.ID)
+			}
+		}
+	}
+}
