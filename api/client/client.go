@@ -39,6 +39,8 @@ const (
 // a call retries until then.
 type Client struct {
 	fenmarkv1connect.SupervisorServiceClient
+	// A stream of the ConsoleService goes to the replica that answered last, and is not retried.
+	fenmarkv1connect.ConsoleServiceClient
 
 	replicas []*Replica
 	// preferred is the index of the replica that answered last.
@@ -72,6 +74,8 @@ func New(profile *Profile) (*Client, error) {
 		c.replicas = append(c.replicas, newReplica(index, profile, roots))
 	}
 	c.SupervisorServiceClient = fenmarkv1connect.NewSupervisorServiceClient(c, c.replicas[0].URL(),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)))
+	c.ConsoleServiceClient = fenmarkv1connect.NewConsoleServiceClient(c, c.replicas[0].URL(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)))
 	return c, nil
 }

@@ -25,6 +25,7 @@ const pingTimeout = 2 * time.Second
 type Replica struct {
 	fenmarkv1connect.SupervisorServiceClient
 	fenmarkv1connect.AdminServiceClient
+	fenmarkv1connect.ConsoleServiceClient
 
 	address   string
 	token     string
@@ -47,6 +48,7 @@ func newReplica(index int, profile *Profile, roots *x509.CertPool) *Replica {
 	}
 	r.SupervisorServiceClient = fenmarkv1connect.NewSupervisorServiceClient(r, r.URL())
 	r.AdminServiceClient = fenmarkv1connect.NewAdminServiceClient(r, r.URL())
+	r.ConsoleServiceClient = fenmarkv1connect.NewConsoleServiceClient(r, r.URL())
 	return r
 }
 

@@ -63,5 +63,8 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if err := launch.Run(ctx, workload, environment); err != nil {
 		return err
 	}
+	if err := writeRunReport(c.Out, workload.Model); err != nil {
+		return err
+	}
 	return (&auditCommand{Directory: c.Out}).Run(ctx, console)
 }

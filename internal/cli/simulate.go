@@ -14,6 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/trace"
@@ -90,7 +91,8 @@ func writeSimulation(directory string, model *grid.Model, played *scenario.Scena
 		os.WriteFile(filepath.Join(directory, audit.NetworkFileName), model.Network().Marshal(), 0o644),
 		os.WriteFile(filepath.Join(directory, audit.ScenarioFileName), played.Marshal(), 0o644),
 		os.WriteFile(filepath.Join(directory, countersFileName), append(counters, '\n'), 0o644),
-		trace.WriteFile(filepath.Join(directory, trace.FileName), result.Records))
+		trace.WriteFile(filepath.Join(directory, trace.FileName), result.Records),
+		report.BuildFromTrace(model, result.Records).WriteFiles(directory))
 }
 
 // parsePacing applies overrides, keyed by field name, to the default schedule.

@@ -99,18 +99,22 @@ func (s *Supervisor) ListPlans(request *fenmarkv1.ListPlansRequest) *fenmarkv1.L
 
 // ListTags returns the committed tags.
 func (s *Supervisor) ListTags() *fenmarkv1.ListTagsResponse {
-	model := s.Committed.Model
 	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
 	for _, tag := range s.Committed.Tags() {
-		described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
-		if tag.Bus != grid.None {
-			described.Bus = model.Buses[tag.Bus].ID
-		} else {
-			described.Switch = model.Switches[tag.Switch].ID
-		}
-		response.Tags = append(response.Tags, described)
+		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, tag))
 	}
 	return response
+}
+
+// DescribeTag converts a logged tag for the API.
+func DescribeTag(model *grid.Model, tag *statepb.Tag) *fenmarkv1.Tag {
+	described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
+	if tag.Bus != grid.None {
+		described.Bus = model.Buses[tag.Bus].ID
+	} else {
+		described.Switch = model.Switches[tag.Switch].ID
+	}
+	return described
 }
 
 // ListOutages returns the dead segments with their reasons. Only the leader can.

@@ -1,0 +1,94 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+func init() {
+	register("report", "Write the storm report of a running cluster, or of a run's trace.", &reportCommand{})
+}
+
+type reportCommand struct {
+	Cluster clusterReportCommand `cmd:"" default:"withargs" help:"Print a period's figures from the cluster's history, or write its report."`
+	Trace   traceReportCommand   `cmd:"" help:"Write report.html and report.csv into a run's output directory."`
+}
+
+type clusterReportCommand struct {
+	remoteFlags
+	From   time.Time     `placeholder:"TIME" xor:"start" help:"Start of the period, such as 2027-01-08T06:00:00Z."`
+	Last   time.Duration `placeholder:"DURATION" xor:"start" help:"Length of the period (default: 24h)."`
+	To     time.Time     `placeholder:"TIME" help:"End of the period (default: now)."`
+	Output string        `short:"o" placeholder:"FILE" help:"Write the report to a .html or .csv file."`
+}
+
+var reportFormats = map[string]fenmarkv1.GetReportRequest_Format{".html": fenmarkv1.GetReportRequest_FORMAT_HTML, ".csv": fenmarkv1.GetReportRequest_FORMAT_CSV}
+
+func (c *clusterReportCommand) Run(ctx context.Context, console *Console) error {
+	request := &fenmarkv1.GetReportRequest{Format: reportFormats[strings.ToLower(filepath.Ext(c.Output))]}
+	if c.Output != "" && request.Format == fenmarkv1.GetReportRequest_FORMAT_UNSPECIFIED {
+		return usageError("--output is %q, expected a name that ends in .html or .csv", c.Output)
+	}
+	end := time.Now()
+	if !c.To.IsZero() {
+		end, request.ToUnixMs = c.To, c.To.UnixMilli()
+	}
+	if !c.From.IsZero() {
+		request.FromUnixMs = c.From.UnixMilli()
+	} else if c.Last != 0 {
+		request.FromUnixMs = end.Add(-c.Last).UnixMilli()
+	}
+	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
+		response, err := cluster.GetReport(ctx, request)
+		if err != nil {
+			return err
+		}
+		if c.Output != "" {
+			if err := os.WriteFile(c.Output, []byte(response.Document), 0o644); err != nil {
+				return usageError("--output: %w", err)
+			}
+			response.Document = ""
+		}
+		printGaps(console, response.Gaps)
+		return c.printResponse(console, response, func(table io.Writer) {
+			fmt.Fprintf(table, "incidents\t%d\npeak customers out\t%d\n", response.IncidentCount, response.PeakCustomersOut)
+			fmt.Fprintf(table, "customer-minutes\t%.0f\ncustomer-minutes avoided\t%.0f\n", response.CustomerMinutes, response.CustomerMinutesAvoided)
+			fmt.Fprintf(table, "SAIDI\t%.3f min\nSAIFI\t%.4f\nCAIDI\t%.1f min\n", response.SaidiMinutes, response.Saifi, response.CaidiMinutes)
+			fmt.Fprintf(table, "momentary interruptions\t%d\nMAIFI\t%.4f\n", response.MomentaryCustomers, response.Maifi)
+		})
+	})
+}
+
+type traceReportCommand struct {
+	Directory string `arg:"" name:"dir" help:"A directory with network.json and trace.jsonl."`
+}
+
+func (c *traceReportCommand) Run(context.Context, *Console) error {
+	model, err := grid.Load(filepath.Join(c.Directory, audit.NetworkFileName))
+	if err != nil {
+		return err
+	}
+	return writeRunReport(c.Directory, model)
+}
+
+// writeRunReport writes the report of the trace in directory beside it.
+func writeRunReport(directory string, model *grid.Model) error {
+	path := filepath.Join(directory, trace.FileName)
+	records, err := trace.ReadFile(path)
+	if err != nil {
+		return usageError("%s: %w", path, err)
+	}
+	return report.BuildFromTrace(model, records).WriteFiles(directory)
+}

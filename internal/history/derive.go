@@ -1,0 +1,264 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// derivation turns one log entry into events. It reads only the entry and the
+// state before it, so every replica gets the same events, and so does a replay.
+type derivation struct {
+	before  *state.State
+	model   *grid.Model
+	version uint64
+	entry   *statepb.Entry
+	// incidents holds the incidents that the entry gives to segments.
+	incidents map[grid.SegmentIndex]uint64
+	events    []*fenmarkv1.Event
+}
+
+func deriveEvents(before *state.State, version uint64, entry *statepb.Entry) []*fenmarkv1.Event {
+	d := &derivation{before: before, model: before.Model, version: version, entry: entry, incidents: map[grid.SegmentIndex]uint64{}}
+	for _, record := range entry.Segments {
+		if record.Incident != 0 {
+			d.incidents[grid.SegmentIndex(record.Index)] = record.Incident
+		}
+	}
+	for _, receipt := range entry.Receipts {
+		d.compareReceipt(receipt)
+	}
+	// An entry may hold several records of one element.
+	switches := map[int32]*statepb.Switch{}
+	for _, record := range entry.Switches {
+		d.compareSwitch(cmp.Or(switches[record.Index], before.Switch(grid.SwitchIndex(record.Index))), record)
+		switches[record.Index] = record
+	}
+	segments := map[int32]*statepb.Segment{}
+	for _, record := range entry.Segments {
+		d.compareSegment(cmp.Or(segments[record.Index], before.Segment(grid.SegmentIndex(record.Index))), record)
+		segments[record.Index] = record
+	}
+	plans := map[uint64]*statepb.Plan{}
+	for _, plan := range entry.Plans {
+		d.comparePlan(cmp.Or(plans[plan.Id], before.ActivePlan(plan.Id)), plan)
+		plans[plan.Id] = plan
+	}
+	d.compareTags()
+	if policy := entry.Policy; policy != nil && policy.ClosingStopped != before.Policy().ClosingStopped {
+		text := "automatic closing resumed"
+		if policy.ClosingStopped {
+			text = "automatic closing stopped"
+		}
+		d.addEvent(fenmarkv1.Event_KIND_POLICY, location{}, "%s", text).Reason = policy.StopReason
+	}
+	return d.events
+}
+
+// location is what an event is filed under.
+type location struct {
+	incident        uint64
+	feeder, element string
+}
+
+func (d *derivation) addEvent(kind fenmarkv1.Event_Kind, at location, format string, arguments ...any) *fenmarkv1.Event {
+	event := &fenmarkv1.Event{
+		Version: d.version, Sequence: uint32(len(d.events)), UnixMs: d.entry.WallMs, Kind: kind,
+		Incident: at.incident, Feeder: at.feeder, Element: at.element, Text: fmt.Sprintf(format, arguments...),
+	}
+	d.events = append(d.events, event)
+	return event
+}
+
+func (d *derivation) locateSegment(segment grid.SegmentIndex) location {
+	return location{
+		incident: cmp.Or(d.incidents[segment], d.before.Segment(segment).Incident),
+		feeder:   supervisor.GetFeederID(d.model, d.model.Segments[segment].Feeder), element: d.model.SegmentID(segment),
+	}
+}
+
+// locateSwitch files a tie under the feeder of its dead side.
+func (d *derivation) locateSwitch(sw grid.SwitchIndex) location {
+	device := &d.model.Switches[sw]
+	at := location{feeder: supervisor.GetFeederID(d.model, device.Feeder), element: device.ID}
+	for _, segment := range device.Segments {
+		if side := d.locateSegment(segment); side.incident > at.incident {
+			at.incident, at.feeder = side.incident, side.feeder
+		}
+	}
+	return at
+}
+
+func (d *derivation) locatePlan(plan *statepb.Plan) location {
+	var at location
+	for _, step := range plan.Steps {
+		if side := d.locateSwitch(grid.SwitchIndex(step.Switch)); at.feeder == "" || side.incident > at.incident {
+			at = side
+		}
+	}
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](plan.Segments) {
+		if served := d.locateSegment(segment); at.incident == 0 && served.incident != 0 {
+			at = served
+		}
+	}
+	return location{incident: at.incident, feeder: at.feeder}
+}
+
+func (d *derivation) locateTag(tag *statepb.Tag) location {
+	if tag.Bus != grid.None {
+		return d.locateSegment(d.model.Buses[tag.Bus].Segment)
+	}
+	return d.locateSwitch(grid.SwitchIndex(tag.Switch))
+}
+
+func (d *derivation) compareReceipt(receipt *statepb.Receipt) {
+	var target struct{ Bus, Switch, Feeder, ID string }
+	_ = json.Unmarshal([]byte(receipt.Request), &target) // A write without these fields has no location.
+	id, _ := strconv.ParseUint(target.ID, 10, 64)
+	at := location{feeder: target.Feeder}
+	if bus, ok := d.model.BusByID[target.Bus]; ok {
+		at = d.locateSegment(d.model.Buses[bus].Segment)
+	} else if sw, ok := d.model.SwitchByID[target.Switch]; ok {
+		at = d.locateSwitch(sw)
+	} else if plan := d.before.ActivePlan(id); plan != nil {
+		at = d.locatePlan(plan)
+	} else if tag := d.before.Tag(id); tag != nil {
+		at = d.locateTag(tag)
+	}
+	event := d.addEvent(fenmarkv1.Event_KIND_WRITE, at, "%s called %s", receipt.Caller, receipt.Action)
+	event.Caller, event.Action, event.Request, event.Reason = receipt.Caller, receipt.Action, receipt.Request, receipt.Reason
+}
+
+func (d *derivation) compareSwitch(previous, record *statepb.Switch) {
+	at := d.locateSwitch(grid.SwitchIndex(record.Index))
+	addChange := func(changed bool, text string) {
+		if changed {
+			d.addEvent(fenmarkv1.Event_KIND_SWITCH, at, "%s %s", at.element, text)
+		}
+	}
+	addChange(record.Closed != previous.Closed, describeMove(previous, record))
+	addChange(record.Stuck && !previous.Stuck, "is stuck")
+	addChange(record.Local && !previous.Local, "is in local mode")
+	addChange(previous.Local && !record.Local, "is in remote mode")
+}
+
+func describeMove(previous, record *statepb.Switch) string {
+	verb := "opened"
+	if record.Closed {
+		verb = "closed"
+	}
+	switch command := previous.Pending; {
+	case record.Tripped:
+		return "tripped"
+	case command != nil && command.Close == record.Closed:
+		return fmt.Sprintf("%s under plan %d", verb, command.Plan)
+	case record.Closed || record.Held:
+		return verb + " without a command"
+	default:
+		return "opened without a command, to isolate"
+	}
+}
+
+var conditionTexts = map[statepb.Condition]string{
+	statepb.Condition_CONDITION_SUSPECT:  "the indications locate a fault in %s",
+	statepb.Condition_CONDITION_DOUBTFUL: "contradictory indications suggest a fault in %s",
+	statepb.Condition_CONDITION_FAULTED:  "a line test found a fault in %s",
+	statepb.Condition_CONDITION_REPAIRED: "%s was reported repaired",
+}
+
+func (d *derivation) compareSegment(previous, record *statepb.Segment) {
+	index := grid.SegmentIndex(record.Index)
+	at, segment := d.locateSegment(index), &d.model.Segments[index]
+	at.incident = cmp.Or(record.Incident, previous.Incident)
+	var supply *fenmarkv1.Event
+	switch {
+	case record.Dead && !previous.Dead:
+		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, at, "%s lost supply (%d customers)", at.element, segment.Customers)
+	case previous.Dead && !record.Dead:
+		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, at, "%s has supply again after %.1f s (%d customers)",
+			at.element, float64(d.entry.WallMs-previous.DeadSinceWallMs)/1000, segment.Customers)
+		supply.DeadSinceUnixMs, supply.HeldFault = previous.DeadSinceWallMs, hasHeldFault(previous)
+	}
+	if supply != nil {
+		supply.Customers, supply.Kw = int32(segment.Customers), segment.KW
+	}
+	if text, ok := conditionTexts[record.Condition]; ok && record.Condition != previous.Condition {
+		d.addEvent(fenmarkv1.Event_KIND_CONDITION, at, text, at.element)
+	}
+	if record.Dead && record.Held && !previous.Held {
+		d.addEvent(fenmarkv1.Event_KIND_CONDITION, at, "%s is held", at.element)
+	}
+}
+
+// hasHeldFault reports whether a dead segment holds a fault, or did until its repair.
+func hasHeldFault(record *statepb.Segment) bool {
+	return record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_DOUBTFUL
+}
+
+func (d *derivation) comparePlan(previous, plan *statepb.Plan) {
+	at := d.locatePlan(plan)
+	for _, step := range plan.Steps {
+		isSameFailure := func(other *statepb.Step) bool { return other.Switch == step.Switch && other.Failure == step.Failure }
+		if step.Failure != "" && !slices.ContainsFunc(previous.GetSteps(), isSameFailure) {
+			d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "plan %d: %s failed: %s", plan.Id, d.describeStep(step), step.Failure)
+		}
+	}
+	name := fmt.Sprintf("%s plan %d", formatEnum(plan.Purpose.String(), "PURPOSE_"), plan.Id)
+	stateName := formatEnum(plan.State.String(), "PLAN_STATE_")
+	switch steps := d.describeSteps(plan); {
+	case plan.State >= statepb.PlanState_PLAN_STATE_APPLIED:
+		d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "%s %s", name, stateName)
+	case plan.State != previous.GetState():
+		d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "%s %s: %s", name, stateName, steps)
+	case steps != "" && steps != d.describeSteps(previous):
+		d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "%s amended: %s", name, steps)
+	}
+}
+
+// formatEnum turns PURPOSE_RETURN_TO_NORMAL, with the prefix PURPOSE_, into return-to-normal.
+func formatEnum(name, prefix string) string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(name, prefix)), "_", "-")
+}
+
+func (d *derivation) describeStep(step *statepb.Step) string {
+	if step.Close {
+		return "close " + d.model.Switches[step.Switch].ID
+	}
+	return "open " + d.model.Switches[step.Switch].ID
+}
+
+func (d *derivation) describeSteps(plan *statepb.Plan) string {
+	texts := make([]string, len(plan.Steps))
+	for i, step := range plan.Steps {
+		texts[i] = d.describeStep(step)
+	}
+	return strings.Join(texts, ", ")
+}
+
+func (d *derivation) compareTags() {
+	addChange := func(tag *statepb.Tag, change string) {
+		at := d.locateTag(tag)
+		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "tag %d of %s on %s %s", tag.Id, tag.Holder, at.element, change)
+	}
+	for _, tag := range d.entry.Tags {
+		if tag.Confirmed {
+			addChange(tag, "confirmed")
+		} else {
+			addChange(tag, "placed")
+		}
+	}
+	for _, id := range d.entry.RemovedIds {
+		if tag := d.before.Tag(id); tag != nil {
+			addChange(tag, "released")
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package history
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+)
+
+const (
+	fillInterval = time.Second
+	// fillEventLimit keeps a reply near 200 KB, so that it barely delays Raft's messages.
+	fillEventLimit = 1000
+	inboxCapacity  = 64
+)
+
+type peerMessage struct {
+	from int
+	data []byte
+}
+
+// fillMessage asks for the events of Range or, with IsReply, carries them.
+type fillMessage struct {
+	Format string `json:"format"`
+	Range
+	IsReply bool     `json:"is_reply"`
+	Events  [][]byte `json:"events"`
+}
+
+// HandlePeerMessage takes a message that another replica's Recorder sent. It does not block.
+func (r *Recorder) HandlePeerMessage(from int, data []byte) {
+	select {
+	case r.inbox <- peerMessage{from, data}:
+	default:
+		r.Counters.Add("history_messages_dropped_queue_full", 1)
+	}
+}
+
+// filler copies the events of this replica's gaps from its peers, and serves theirs.
+type filler struct {
+	*Recorder
+	send  func(to int, data []byte)
+	round int
+}
+
+// requestGaps asks the next peer for every gap. A peer that lacks a gap too does not reply.
+func (f *filler) requestGaps() {
+	if f.Count < 2 {
+		return
+	}
+	f.round++
+	peer := (f.Index + 1 + f.round%(f.Count-1)) % f.Count
+	for _, gap := range f.Store.ListGaps() {
+		f.sendMessage(peer, fillMessage{Range: Range{After: gap.FirstVersion - 1, Through: gap.LastVersion}})
+	}
+}
+
+func (f *filler) sendMessage(to int, message fillMessage) {
+	message.Format = Format
+	data, _ := json.Marshal(message) // It has no type that can fail.
+	f.send(to, data)
+}
+
+func (f *filler) handleMessage(received peerMessage) {
+	var message fillMessage
+	err := json.Unmarshal(received.data, &message)
+	switch {
+	case err != nil:
+	case message.Format != Format:
+		err = fmt.Errorf("the format is %q; this release reads %q", message.Format, Format)
+	case message.IsReply:
+		err = f.storeReply(received.from, message)
+	default:
+		err = f.answerRequest(received.from, message.Range)
+	}
+	if err != nil {
+		f.Counters.Add("history_fill_failed", 1)
+		f.Logger.Warn("history exchange failed", "peer", received.from, "error", err)
+	}
+}
+
+func (f *filler) answerRequest(from int, requested Range) error {
+	batch, ok, err := f.Store.ReadBatch(requested.After, requested.Through, fillEventLimit)
+	if !ok {
+		return err
+	}
+	reply := fillMessage{Range: batch.Range, IsReply: true}
+	for _, event := range batch.Events {
+		data, err := encodeEvent(event)
+		if err != nil {
+			return err
+		}
+		reply.Events = append(reply.Events, data)
+	}
+	f.sendMessage(from, reply)
+	return nil
+}
+
+func (f *filler) storeReply(from int, reply fillMessage) error {
+	if covered, ok := f.Store.coverage.Load().findRange(reply.After); ok && covered.After <= reply.After && covered.Through >= reply.Through {
+		return nil // A duplicate, which must not start a second chain of requests.
+	}
+	batch := Batch{Range: reply.Range}
+	for _, data := range reply.Events {
+		event, err := decodeEvent(data)
+		if err != nil {
+			return err
+		}
+		batch.Events = append(batch.Events, event)
+	}
+	if err := f.Store.appendBatches(batch); err != nil {
+		return err
+	}
+	f.Counters.Add("history_events_filled", int64(len(batch.Events)))
+	for _, gap := range f.Store.ListGaps() {
+		if gap.FirstVersion == reply.Through+1 {
+			f.sendMessage(from, fillMessage{Range: Range{After: reply.Through, Through: gap.LastVersion}})
+		}
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+// Package history keeps what the Raft log forgets: each incident's timeline, the
+// audit log, and the interruptions behind the storm report.
+//
+// A Recorder applies the committed entries to its own copy of the replicated
+// state, off the replica's event loop, and derives events from each change. The
+// console reads that copy too. Events are keyed by log index, so a replay stores
+// nothing twice, and the entries that a snapshot skips are a known gap, which the
+// Recorder fills from the other replicas.
+package history
+
+import (
+	"context"
+	"expvar"
+	"log/slog"
+	"sync"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+const (
+	// writeInterval bounds the rate of disk syncs, which compete with Raft's.
+	writeInterval = 200 * time.Millisecond
+	// maxUnsavedEvents bounds the memory used while writes fail. Dropped events become a gap.
+	maxUnsavedEvents = 500_000
+)
+
+// Config configures a Recorder.
+type Config struct {
+	Store *Store
+	Model *grid.Model
+	// Index and Count identify this replica in its group.
+	Index, Count int
+	Counters     *expvar.Map
+	Logger       *slog.Logger
+}
+
+// observation is a log entry or, with a model, a snapshot.
+type observation struct {
+	model *grid.Model
+	index uint64
+	data  []byte
+}
+
+// Recorder implements replica.Observer. It is safe for concurrent use.
+type Recorder struct {
+	Config
+	// queueMutex is the only lock that the event loop takes. The queue needs no
+	// bound: it is drained at every writeInterval, and its data belongs to the log.
+	queueMutex sync.Mutex
+	queue      []observation
+
+	mutex  sync.Mutex
+	mirror *state.State
+	wallMS int64
+	trend  trend
+	// unsaved holds the batches that are not yet in the Store.
+	unsaved []Batch
+
+	inbox chan peerMessage
+}
+
+// NewRecorder returns a Recorder at the start of the log.
+func NewRecorder(config Config) *Recorder {
+	return &Recorder{Config: config, mirror: state.New(config.Model, 0), inbox: make(chan peerMessage, inboxCapacity)}
+}
+
+// ObserveEntry implements replica.Observer.
+func (r *Recorder) ObserveEntry(index uint64, data []byte) { r.ObserveSnapshot(nil, index, data) }
+
+// ObserveSnapshot implements replica.Observer.
+func (r *Recorder) ObserveSnapshot(model *grid.Model, index uint64, data []byte) {
+	r.queueMutex.Lock()
+	defer r.queueMutex.Unlock()
+	r.queue = append(r.queue, observation{model, index, data})
+}
+
+// ReadState calls read with the state after every entry observed so far. read must not retain it.
+func (r *Recorder) ReadState(read func(*state.State)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.queueMutex.Lock()
+	queue := r.queue
+	r.queue = nil
+	r.queueMutex.Unlock()
+	for _, observed := range queue {
+		r.applyObservation(observed)
+	}
+	read(r.mirror)
+}
+
+func (r *Recorder) applyObservation(observed observation) {
+	entry := &statepb.Entry{}
+	if len(observed.data) > 0 {
+		var err error
+		if entry, err = state.Decode(observed.data); err != nil {
+			return // The replica stops at the same error.
+		}
+	}
+	if observed.model != nil {
+		r.mirror, r.wallMS = state.Restore(observed.model, 0, observed.index, entry), entry.WallMs
+		r.trend.resetCount(r.wallMS, r.mirror)
+		return
+	}
+	batch := Batch{Range: Range{After: r.mirror.Version, Through: observed.index, AfterMS: r.wallMS}}
+	if len(observed.data) > 0 {
+		batch.Events = deriveEvents(r.mirror, observed.index, entry)
+		r.mirror.Apply(0, entry)
+		r.wallMS = entry.WallMs
+		r.trend.addEvents(batch.Events)
+	}
+	r.mirror.Version, batch.ThroughMS = observed.index, r.wallMS
+	if last := len(r.unsaved) - 1; last >= 0 && r.unsaved[last].Through == batch.After {
+		joined := &r.unsaved[last]
+		joined.Through, joined.ThroughMS, joined.Events = batch.Through, batch.ThroughMS, append(joined.Events, batch.Events...)
+	} else {
+		r.unsaved = append(r.unsaved, batch)
+	}
+}
+
+// Run saves events and exchanges missing ones with the other replicas, until ctx
+// ends. send passes a message to a peer's HandlePeerMessage; it may lose it.
+func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
+	writes, fills := time.NewTicker(writeInterval), time.NewTicker(fillInterval)
+	defer writes.Stop()
+	defer fills.Stop()
+	filler, wasFailing := &filler{Recorder: r, send: send}, false
+	for ctx.Err() == nil {
+		select {
+		case message := <-r.inbox:
+			filler.handleMessage(message)
+			continue
+		case <-fills.C:
+			filler.requestGaps()
+			continue
+		case <-writes.C:
+		case <-ctx.Done():
+		}
+		err := r.saveEvents()
+		if err != nil && !wasFailing {
+			r.Logger.Error("history cannot be written", "error", err)
+		}
+		wasFailing = err != nil
+	}
+}
+
+func (r *Recorder) saveEvents() error {
+	var batches []Batch
+	r.ReadState(func(*state.State) { batches, r.unsaved = r.unsaved, nil })
+	if len(batches) == 0 {
+		return nil
+	}
+	err := r.Store.appendBatches(batches...)
+	if err == nil {
+		return nil
+	}
+	r.Counters.Add("history_write_failed", 1)
+	eventCount := 0
+	for _, batch := range batches {
+		eventCount += len(batch.Events)
+	}
+	if eventCount <= maxUnsavedEvents {
+		r.ReadState(func(*state.State) { r.unsaved = append(batches, r.unsaved...) })
+	}
+	return err
+}

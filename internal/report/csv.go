@@ -1,0 +1,42 @@
+package report
+
+import (
+	"encoding/csv"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// WriteCSV writes one row for each interruption. The sums of its last five columns
+// are the figures of the whole period.
+func (r *Report) WriteCSV(output io.Writer) error {
+	records := [][]string{{
+		"incident", "feeder", "segment", "start", "end", "duration_s", "class", "still_out", "held_fault", "customers", "kw", "customers_served",
+		"customer_minutes", "customer_minutes_avoided", "saidi_minutes", "saifi", "maifi",
+	}}
+	served := float64(r.CustomerCount)
+	for _, row := range r.Rows {
+		records = append(records, []string{
+			strconv.FormatUint(row.Incident, 10), escapeFormula(row.Feeder), escapeFormula(row.Segment),
+			r.formatTime(row.Start), r.formatTime(row.End), formatNumber((row.End - row.Start).Seconds(), 3),
+			string(row.Class), strconv.FormatBool(row.IsOpen), strconv.FormatBool(row.HeldFault),
+			strconv.Itoa(row.Customers), formatNumber(row.KW, 1), strconv.Itoa(r.CustomerCount),
+			formatNumber(row.CustomerMinutes, 3), formatNumber(row.AvoidedMinutes, 3), formatNumber(divideOrZero(row.SustainedMinutes, served), 9),
+			formatNumber(divideOrZero(float64(row.SustainedCustomers), served), 9), formatNumber(divideOrZero(float64(row.MomentaryCustomers), served), 9),
+		})
+	}
+	return csv.NewWriter(output).WriteAll(records)
+}
+
+func formatNumber(value float64, decimalCount int) string {
+	return strconv.FormatFloat(value, 'f', decimalCount, 64)
+}
+
+// escapeFormula puts an apostrophe before text that a spreadsheet would evaluate.
+func escapeFormula(text string) string {
+	if strings.IndexAny(strings.TrimLeftFunc(text, unicode.IsSpace), "=+-@＝＋－＠") == 0 {
+		return "'" + text
+	}
+	return text
+}

@@ -1,0 +1,95 @@
+package report
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/trace"
+)
+
+// The names of the report in a run's output directory.
+const (
+	HTMLFileName = "report.html"
+	CSVFileName  = "report.csv"
+)
+
+// WriteFiles writes both forms of the report into directory.
+func (r *Report) WriteFiles(directory string) error {
+	var html, csv bytes.Buffer
+	if err := errors.Join(r.WriteHTML(&html), r.WriteCSV(&csv)); err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(filepath.Join(directory, HTMLFileName), html.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(directory, CSVFileName), csv.Bytes(), 0o644))
+}
+
+// traceReplay follows the supply of every segment through a trace.
+type traceReplay struct {
+	Input
+	model  *grid.Model
+	walker *topology.Walker
+	closed []bool
+	// open indexes Interruptions for each dead segment.
+	open          map[grid.SegmentIndex]int
+	faultCounts   map[grid.SegmentIndex]int
+	incidentCount uint64
+}
+
+// BuildFromTrace returns the report of a run. Each open that de-energizes
+// segments is one incident. Records that name no element of model are ignored.
+func BuildFromTrace(model *grid.Model, records []trace.Record) *Report {
+	r := &traceReplay{
+		Input: Input{Network: model.Name, CustomerCount: CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
+		closed: make([]bool, len(model.Switches)), open: map[grid.SegmentIndex]int{}, faultCounts: map[grid.SegmentIndex]int{},
+	}
+	for i := range r.closed {
+		r.closed[i] = !model.Switches[i].NormallyOpen
+	}
+	for _, record := range records {
+		r.Duration = max(r.Duration, record.T)
+		if sw, ok := model.SwitchByID[record.Switch]; ok && record.Type == trace.TypeSwitch {
+			r.moveSwitch(record.T, sw, record.Position == trace.Closed)
+		}
+		bus, ok := model.BusByID[record.Bus]
+		if !ok {
+			continue
+		}
+		switch segment := model.Buses[bus].Segment; record.Type {
+		case trace.TypeFault:
+			r.faultCounts[segment]++
+			if index, isDead := r.open[segment]; isDead {
+				r.Interruptions[index].HeldFault = true
+			}
+		case trace.TypeFaultCleared:
+			r.faultCounts[segment]--
+		}
+	}
+	return Build(r.Input)
+}
+
+func (r *traceReplay) moveSwitch(now time.Duration, sw grid.SwitchIndex, closed bool) {
+	r.closed[sw] = closed
+	incident := r.incidentCount + 1
+	for _, side := range r.model.Switches[sw].Segments {
+		component := r.walker.WalkClosed(func(other grid.SwitchIndex) bool { return r.closed[other] }, side)
+		for _, member := range component.Segments {
+			switch index, wasDead := r.open[member]; {
+			case wasDead && component.IsSupplied():
+				r.Interruptions[index].End, r.Interruptions[index].IsOpen = now, false
+				delete(r.open, member)
+			case !wasDead && !component.IsSupplied():
+				segment := &r.model.Segments[member]
+				r.open[member], r.incidentCount = len(r.Interruptions), incident
+				r.Interruptions = append(r.Interruptions, Interruption{
+					Incident: incident, Feeder: r.model.Feeders[segment.Feeder].ID, Segment: r.model.SegmentID(member),
+					Customers: segment.Customers, KW: segment.KW, Start: now, IsOpen: true, HeldFault: r.faultCounts[member] > 0,
+				})
+			}
+		}
+	}
+}
