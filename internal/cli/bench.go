@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/controller"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/sim/bench"
+	"fenmark.example/fenmark/internal/sim/launch"
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+const samplesFileName = "samples.json"
+
+func init() {
+	register("bench", "Measure restoration times on new storms, audit each, and explain the slowest.", &benchCommand{})
+}
+
+type benchCommand struct {
+	Workloads []string `arg:"" optional:"" name:"workload" help:"Workloads to measure; none lists them."`
+	Mode      string   `enum:"run,simulate" default:"run" help:"run: real processes, one run at a time. simulate: virtual time, which charges nothing for CPU or disk."`
+	Runs      int      `default:"3" help:"Runs of each workload, on consecutive seeds."`
+	Seed      *uint64  `placeholder:"N" help:"Seed of the first run's network, storm and radio (default: random)."`
+	Workers   int      `placeholder:"N" help:"Parallel simulations (default: one a core)."`
+	layoutFlag
+	Network  string            `placeholder:"FILE" xor:"network" help:"Use this network instead of generating one."`
+	Feeders  int               `placeholder:"N" xor:"network" help:"Override the number of feeders."`
+	Faults   *int              `placeholder:"N" help:"Override the number of faults."`
+	Duration time.Duration     `help:"Override the time in which the faults begin."`
+	Pacing   map[string]string `placeholder:"NAME=VALUE" help:"With --mode simulate, override a field of the controllers' transmission schedule."`
+	Out      string            `placeholder:"DIR" help:"Keep each run's files in DIR/WORKLOAD-SEED (default: only after a violation or a failure)."`
+	JSON     bool              `help:"Print one JSON object for each workload."`
+}
+
+// benchInputs is what all the runs of one command share.
+type benchInputs struct {
+	firstSeed uint64
+	pacing    controller.Pacing
+	model     *grid.Model // nil: each run generates one
+	directory string
+}
+
+// Run implements the command.
+func (c *benchCommand) Run(ctx context.Context, console *Console) (err error) {
+	if len(c.Workloads) == 0 {
+		for _, workload := range bench.ListWorkloads() {
+			fmt.Fprintf(console.Out, "%-12s %s\n", workload.Name, workload.Description)
+		}
+		return nil
+	}
+	workloads, err := c.selectWorkloads()
+	if err != nil {
+		return err
+	}
+	inputs, err := c.prepareInputs()
+	if err != nil {
+		return err
+	}
+	for i := 0; i < len(workloads) && (err == nil || errors.Is(err, errViolation)); i++ {
+		err = cmp.Or(c.measureWorkload(ctx, console, &workloads[i], inputs), err)
+	}
+	if c.Out == "" && (err == nil || ctx.Err() != nil || errors.As(err, new(invalidUsage))) {
+		return errors.Join(err, os.RemoveAll(inputs.directory))
+	}
+	fmt.Fprintf(console.Err, "the runs' files are in %s\n", inputs.directory)
+	return err
+}
+
+func (c *benchCommand) selectWorkloads() (selected []bench.Workload, err error) {
+	known := bench.ListWorkloads()
+	for _, name := range c.Workloads {
+		index := slices.IndexFunc(known, func(w bench.Workload) bool { return w.Name == name })
+		if index < 0 {
+			return nil, usageError("unknown workload %q; `fenmark bench` lists them", name)
+		}
+		workload := known[index]
+		workload.FeederCount, workload.Storm.Duration = cmp.Or(c.Feeders, workload.FeederCount), cmp.Or(c.Duration, workload.Storm.Duration)
+		if c.Faults != nil {
+			workload.Storm.FaultCount = *c.Faults
+		}
+		selected = append(selected, workload)
+	}
+	return selected, nil
+}
+
+func (c *benchCommand) prepareInputs() (inputs *benchInputs, err error) {
+	if c.Runs < 1 || c.Workers < 0 {
+		return nil, usageError("--runs is %d and --workers is %d, expected at least 1", c.Runs, c.Workers)
+	}
+	if len(c.Pacing) > 0 && c.Mode != "simulate" {
+		return nil, usageError("--pacing needs --mode simulate; controller processes use the default schedule")
+	}
+	inputs = &benchInputs{firstSeed: rand.Uint64N(1e9), directory: c.Out}
+	if c.Seed != nil {
+		inputs.firstSeed = *c.Seed
+	}
+	if inputs.pacing, err = parsePacing(c.Pacing); err != nil {
+		return nil, usageError("--pacing: %w", err)
+	}
+	if c.Network != "" {
+		inputs.model, err = grid.Load(c.Network)
+	}
+	if err == nil && c.Out == "" {
+		inputs.directory, err = os.MkdirTemp("", "fenmark-bench-")
+	}
+	return inputs, err
+}
+
+func (c *benchCommand) measureWorkload(ctx context.Context, console *Console, workload *bench.Workload, inputs *benchInputs) error {
+	fmt.Fprintf(console.Err, "%s: --mode %s --seed %d --runs %d\n", workload.Name, c.Mode, inputs.firstSeed, c.Runs)
+	results := make([]*bench.Result, c.Runs)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(1)
+	if c.Mode == "simulate" {
+		group.SetLimit(cmp.Or(c.Workers, runtime.GOMAXPROCS(0)))
+	}
+	for i := 0; i < c.Runs && ctx.Err() == nil; i++ {
+		group.Go(func() (err error) {
+			seed := inputs.firstSeed + uint64(i)
+			if results[i], err = c.measureRun(ctx, console, workload, inputs, seed); err != nil {
+				return fmt.Errorf("%s, seed %d: %w", workload.Name, seed, err)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	if err != nil || slices.Contains(results, nil) {
+		return cmp.Or(err, ctx.Err())
+	}
+	if c.JSON {
+		err = console.printJSON(map[string]any{"workload": workload.Name, "mode": c.Mode, "targets": workload.Targets, "runs": results})
+	} else {
+		fmt.Fprintf(console.Out, "== %s (%s, %d runs from seed %d)\n", workload.Name, c.Mode, c.Runs, inputs.firstSeed)
+		err = bench.PrintReport(console.Out, workload, results)
+	}
+	if err == nil && slices.ContainsFunc(results, func(r *bench.Result) bool { return len(r.Violations) > 0 }) {
+		return errViolation
+	}
+	return err
+}
+
+func (c *benchCommand) measureRun(ctx context.Context, console *Console, workload *bench.Workload, inputs *benchInputs, seed uint64) (result *bench.Result, err error) {
+	model, played, err := workload.Generate(inputs.model, seed)
+	if err != nil {
+		return nil, usageError("%w", err)
+	}
+	directory := filepath.Join(inputs.directory, fmt.Sprintf("%s-%d", workload.Name, seed))
+	if c.Mode == "simulate" {
+		result, err = measureSimulation(ctx, model, played, virtual.Options{Seed: seed, Pacing: inputs.pacing}, directory)
+	} else {
+		result, err = measureProcesses(ctx, console, launch.Workload{Model: model, Scenario: played, Seed: seed, Packed: c.Layout == "packed"}, directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	result.Seed = seed
+	samples := struct {
+		Samples []bench.Sample `json:"samples"`
+	}{result.Samples}
+	return result, os.WriteFile(filepath.Join(directory, samplesFileName), input.EncodeJSON(&samples), 0o644)
+}
+
+func measureSimulation(ctx context.Context, model *grid.Model, played *scenario.Scenario, options virtual.Options, directory string) (*bench.Result, error) {
+	log := &bench.CommandLog{}
+	options.Log = log
+	simulated, err := virtual.Run(ctx, model, played, options)
+	if err := errors.Join(err, writeSimulation(directory, model, played, simulated)); err != nil {
+		return nil, err
+	}
+	summary := audit.Check(model, played, simulated.Records)
+	return bench.Analyze(model, played, simulated.Records, summary, log), summary.WriteFile(directory)
+}
+
+func measureProcesses(ctx context.Context, console *Console, workload launch.Workload, directory string) (*bench.Result, error) {
+	environment, err := createEnvironment(console, directory)
+	if err != nil {
+		return nil, err
+	}
+	// Replicas append to their logs, and an earlier run's records would be read as this one's.
+	if err := os.RemoveAll(filepath.Join(directory, "logs")); err != nil {
+		return nil, err
+	}
+	if err := launch.Run(ctx, workload, environment); err != nil {
+		return nil, err
+	}
+	return bench.AnalyzeRun(workload.Model, workload.Scenario, directory)
+}
