@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	register("admin", "Manage a cluster's tokens, keys, replicas and backups.", &adminCommand{})
+	register("admin", "Manage a cluster's tokens, keys, replicas, model and backups.", &adminCommand{})
 }
 
 type adminCommand struct {
@@ -22,6 +22,7 @@ type adminCommand struct {
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
 	Sync              syncCommand              `cmd:"" help:"Send the manifest to the replicas again."`
+	Model             modelCommand             `cmd:"" help:"Export, compare or replace the network model."`
 	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`
 	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`
 }

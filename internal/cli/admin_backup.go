@@ -85,6 +85,9 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		if err := session.Restore(backup); err != nil {
 			return err
 		}
+		if err := session.restoreModel(backup.Data); err != nil {
+			return err
+		}
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}

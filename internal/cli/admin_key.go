@@ -24,12 +24,13 @@ type keyFileFlag struct {
 
 func (f *keyFileFlag) writeKeyFiles(console *Console, keys *fieldlink.Keyring, model *grid.Model, switches []grid.SwitchIndex) error {
 	for _, index := range switches {
-		key := keys.ControllerKey(fieldlink.ControllerAddress(int(index)))
-		content, err := host.FormatKeyFile([]host.Identity{{Switch: int(index), Key: key}})
+		address := model.GetAddress(index)
+		key := keys.ControllerKey(fieldlink.ControllerAddress(address))
+		content, err := host.FormatKeyFile([]host.Identity{{Switch: address, Key: key}})
 		if err != nil {
 			return err
 		}
-		path, id := filepath.Join(f.Output, fmt.Sprintf("%d.key", index)), model.Switches[index].ID
+		path, id := filepath.Join(f.Output, fmt.Sprintf("%d.key", address)), model.Switches[index].ID
 		if err := cluster.WriteSecret(path, append(fmt.Appendf(nil, "# switch %q\n", id), content...)); err != nil {
 			return usageError("--output: %w", err)
 		}
@@ -66,7 +67,7 @@ func (c *provisionCommand) Run(_ context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	model, err := grid.Load(directory.NetworkPath())
+	model, err := directory.LoadModel()
 	if err != nil {
 		return err
 	}
@@ -96,7 +97,7 @@ func (c *addKeyCommand) Run(ctx context.Context, console *Console) error {
 // groupByGeneration returns switch ids by the newest key generation in which any
 // replica has heard their controllers. Generation 0 holds those not heard.
 func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]string, error) {
-	model, err := grid.Load(s.NetworkPath())
+	model, err := s.LoadModel()
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +114,8 @@ func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]stri
 	groups := map[uint32][]string{}
 	for index := range model.Switches {
 		if model.Switches[index].Remote {
-			groups[newest[index]] = append(groups[newest[index]], model.Switches[index].ID)
+			generation := newest[model.GetAddress(grid.SwitchIndex(index))]
+			groups[generation] = append(groups[generation], model.Switches[index].ID)
 		}
 	}
 	return groups, nil
@@ -177,7 +179,7 @@ type revokeKeyCommand struct {
 
 func (c *revokeKeyCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
-		model, err := grid.Load(session.NetworkPath())
+		model, err := session.LoadModel()
 		if err != nil {
 			return err
 		}
@@ -185,7 +187,7 @@ func (c *revokeKeyCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		session.Keyring().RevokeController(fieldlink.ControllerAddress(int(found[0])))
+		session.Keyring().RevokeController(fieldlink.ControllerAddress(model.GetAddress(found[0])))
 		session.AddFieldGeneration()
 		if err := session.Save(); err != nil {
 			return err

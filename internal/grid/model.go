@@ -2,6 +2,8 @@
 // model that every other package reads.
 package grid
 
+import "sync"
+
 // Element indexes equal the element's index in the network file. Segments are
 // numbered in order of their lowest bus index.
 type (
@@ -63,6 +65,12 @@ type Model struct {
 	SwitchByID     map[string]SwitchIndex
 	FeederByID     map[string]FeederIndex
 	SubstationByID map[string]SubstationIndex
+
+	// addresses and switchByAddress are nil while each address equals its switch index.
+	addresses       []uint32
+	switchByAddress []SwitchIndex
+	digestOnce      sync.Once
+	digest          uint64
 }
 
 // Bus is a node with a constant-power load.

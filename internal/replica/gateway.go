@@ -37,13 +37,12 @@ func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
 }
 
 // takeStatus records an authenticated status, whether it came directly or through another replica.
-func (r *Replica) takeStatus(index uint32, payload []byte) (status fieldpb.Status, isNew bool) {
-	switches := r.Model().Switches
-	if int64(index) >= int64(len(switches)) || !switches[index].Remote || status.UnmarshalVT(payload) != nil || status.Boot == 0 {
+func (r *Replica) takeStatus(address uint32, payload []byte) (status fieldpb.Status, isNew bool) {
+	sw := r.Model().FindSwitchAt(int(address))
+	if sw == grid.None || !r.Model().Switches[sw].Remote || status.UnmarshalVT(payload) != nil || status.Boot == 0 {
 		r.supervisor.Counters["datagram_invalid_status"]++
 		return status, false
 	}
-	sw := grid.SwitchIndex(index)
 	if !r.supervisor.Links.Record(r.now, sw, &status) {
 		r.supervisor.Counters["datagram_replayed"]++
 		return status, false
@@ -63,15 +62,19 @@ func (r *Replica) takeStatus(index uint32, payload []byte) (status fieldpb.Statu
 func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	message.Clock, message.StampMs = g.supervisor.Links.Clocks.Local, uint64(g.now.Milliseconds())
 	message.ReachableReplicas = g.relay.getReachableMask()
-	if datagram := g.endpoint.Seal(fieldlink.ControllerAddress(int(sw)), message); datagram.Data != nil {
+	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
 	}
 }
 
 // GetPeer implements execute.Field.
 func (g *gateway) GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer {
-	address := fieldlink.ControllerAddress(int(peer))
-	return &fieldpb.Peer{Address: uint32(address), WrappedKey: g.endpoint.WrapPeerKey(fieldlink.ControllerAddress(int(holder)), address)}
+	address := g.getAddress(peer)
+	return &fieldpb.Peer{Address: uint32(address), WrappedKey: g.endpoint.WrapPeerKey(g.getAddress(holder), address)}
+}
+
+func (g *gateway) getAddress(sw grid.SwitchIndex) fieldlink.Address {
+	return fieldlink.ControllerAddress(g.Model().GetAddress(sw))
 }
 
 // pollWitnesses asks the controllers for the log positions that they have seen, while recovery needs them.

@@ -32,6 +32,8 @@ type Config struct {
 	Logger *slog.Logger
 	// SnapshotEntries overrides replication.DefaultSnapshotEntries.
 	SnapshotEntries int
+	// Observer may be nil.
+	Observer Observer
 }
 
 // Output is what a Flush asks the runtime to send. Its slices are valid until the
@@ -58,6 +60,8 @@ type Replica struct {
 	failure       error
 	keysChanged   bool
 	inputsPending bool
+	// suspendedLeader has proposed a change of the model.
+	suspendedLeader *execute.Leader
 }
 
 // New loads the store and starts the replica.
@@ -88,8 +92,12 @@ func (m machine) Apply(index, term uint64, data []byte) {
 	if leader := m.supervisor.Leader; leader != nil && leader.Term != term {
 		m.stepDown()
 	}
+	model := m.Model()
 	_, err := m.supervisor.Apply(m.now, index, data)
 	m.failure = cmp.Or(m.failure, err)
+	if m.failure == nil {
+		m.observeEntry(model, index, data)
+	}
 	m.answerCommitted(index)
 }
 
@@ -101,7 +109,11 @@ func (m machine) Snapshot() []byte {
 
 func (m machine) Restore(index uint64, data []byte) error {
 	m.stepDown()
-	return m.supervisor.Restore(m.now, index, data)
+	err := m.supervisor.Restore(m.now, index, data)
+	if err == nil && m.config.Observer != nil {
+		m.config.Observer.ObserveSnapshot(m.Model(), index, data)
+	}
+	return err
 }
 
 // The last byte of a message between replicas tells its kind.
@@ -132,7 +144,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	if err := r.flushNode(); err != nil {
 		return nil, err
 	}
-	if leader := r.supervisor.Leader; leader != nil {
+	if leader := r.getActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, HistoryConflict: r.status.HistoryConflict,
 		})
@@ -142,11 +154,12 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	}
 	r.keysChanged, r.inputsPending = false, false
 	r.serveRequests()
-	if leader := r.supervisor.Leader; leader != nil {
+	if leader := r.getActiveLeader(); leader != nil {
 		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
 			r.supervisor.Counters["proposal_refused"]++
 		}
 	}
+	r.serveModelRequests()
 	r.gateway.pollWitnesses()
 	r.relay.flush()
 	output := r.output
@@ -173,6 +186,7 @@ func (r *Replica) flushNode() error {
 		r.stepDown()
 	}
 	if r.status.Leading && r.supervisor.Leader == nil {
+		r.suspendedLeader = nil
 		r.supervisor.Lead(r.now, r.status.Term, r.status.UnprovedElection)
 	}
 	return nil
@@ -192,8 +206,8 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.status.NeedsWitnesses {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}
-	if r.supervisor.Leader != nil {
-		deadline = min(deadline, r.supervisor.Leader.NextDeadline())
+	if leader := r.getActiveLeader(); leader != nil {
+		deadline = min(deadline, leader.NextDeadline())
 	}
 	return deadline
 }

@@ -39,6 +39,7 @@ type deferredResponse struct {
 
 type requests struct {
 	queued   []request
+	models   []modelRequest
 	deferred []deferredResponse // ascending by index
 }
 
@@ -69,7 +70,7 @@ func (r *Replica) serveRequest(q request) {
 	case !isWrite && !isListTags:
 		message, refusal := r.serveRead(q.message)
 		r.respond(q.id, message, refusal)
-	case r.supervisor.Leader == nil:
+	case r.getActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
 		r.deferResponse(q.id, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags()} })
@@ -90,7 +91,7 @@ func (r *Replica) serveRead(message proto.Message) (proto.Message, *fenmarkv1.Re
 		return r.describeStatus(), nil
 	}
 	if !r.isServing() {
-		return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "replica %d cannot prove that its view is fresh", r.config.Index)
+		return nil, RefuseAsStale(r.config.Index)
 	}
 	switch read := message.(type) {
 	case *fenmarkv1.GetSwitchStatesRequest:
@@ -116,11 +117,7 @@ func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {
 		Replica: int32(r.config.Index), ReplicaCount: int32(r.config.Count), Leader: int32(r.status.Leader), Term: r.status.Term,
 		Version: r.status.Applied, Serving: r.isServing(), Recovering: r.status.Recovering, Counters: r.Counters(),
 	}
-	for i, mask := 0, r.relay.getReachableMask(); i < r.config.Count; i++ {
-		if mask&(1<<i) != 0 {
-			status.ReachableReplicas = append(status.ReachableReplicas, int32(i))
-		}
-	}
+	status.ReachableReplicas = r.DescribeCluster(r.now).ReachableReplicas
 	r.supervisor.FillStatus(status)
 	return status
 }

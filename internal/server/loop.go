@@ -90,7 +90,9 @@ func drainQueue[T any](queue chan T, limit int, handle func(T)) int {
 // that the input had arrived by then.
 
 func (s *Server) handlePeerMessage(message peernet.Message) {
-	s.core.HandlePeer(s.readClock(), message.From, message.Data)
+	if !s.takeHistoryMessage(message) {
+		s.core.HandlePeer(s.readClock(), message.From, message.Data)
+	}
 }
 
 func (s *Server) handleDatagram(data []byte) { s.core.HandleDatagram(s.readClock(), data) }
@@ -118,6 +120,7 @@ func (s *Server) flush() error {
 	if err != nil {
 		return err
 	}
+	s.followModel()
 	for _, message := range output.Messages {
 		s.peers.Send(message.To, message.Data)
 	}

@@ -75,16 +75,21 @@ func (s *Server) Inspect(ctx context.Context, read func(now time.Duration, core 
 // Call passes a SupervisorService request to the core and waits for its
 // response. A refusal is a *connect.Error with the Refusal as its detail.
 func (s *Server) Call(ctx context.Context, caller replica.Caller, request proto.Message) (proto.Message, error) {
+	queue := s.reads
+	if _, isWrite := request.(writeRequest); isWrite {
+		queue = s.writes
+	}
+	return s.awaitResponse(ctx, queue, func(now time.Duration, id uint64) { s.core.HandleRequest(now, id, caller, request) })
+}
+
+// awaitResponse has the event loop call submit with a new request id, and waits for the core's response.
+func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func(now time.Duration, id uint64)) (proto.Message, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	id, waiter := s.pending.lastID.Add(1), make(chan replica.Response, 1)
 	s.pending.waiters.Store(id, waiter)
 	defer s.pending.waiters.Delete(id)
-	queue := s.reads
-	if _, isWrite := request.(writeRequest); isWrite {
-		queue = s.writes
-	}
-	if err := s.enqueueTask(queue, task{ctx, func(now time.Duration) { s.core.HandleRequest(now, id, caller, request) }}); err != nil {
+	if err := s.enqueueTask(queue, task{ctx, func(now time.Duration) { submit(now, id) }}); err != nil {
 		return nil, err
 	}
 	select {

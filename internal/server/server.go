@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/server/fieldnet"
@@ -35,6 +37,10 @@ type Server struct {
 	core  *replica.Replica
 	peers *peernet.Transport
 	field *fieldnet.Socket
+	// routedModel is the model that field was last given.
+	routedModel *grid.Model
+
+	recorder *history.Recorder
 
 	apiListener net.Listener
 	mux         *http.ServeMux
@@ -51,7 +57,10 @@ func New(directory *cluster.Replica, store replication.Store, logger *slog.Logge
 		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity),
 	}
 	s.metrics = newMetrics(s)
-	var err error
+	err := s.openHistory()
+	if err != nil {
+		return nil, err
+	}
 	s.core, err = replica.New(replica.Config{
 		Index:    directory.Config.Index,
 		Count:    len(directory.Manifest().Replicas),
@@ -61,16 +70,19 @@ func New(directory *cluster.Replica, store replication.Store, logger *slog.Logge
 		Seed:     rand.Uint64(),
 		Settings: convertSettings(directory.Config.Settings),
 		Logger:   logger,
+		Observer: s.recorder,
 	}, s.readClock())
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", directory.DataDirectory(), err)
+		return nil, errors.Join(fmt.Errorf("%s: %w", directory.DataDirectory(), err), s.recorder.Store.Close())
 	}
 	if err := s.listen(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, s.recorder.Store.Close())
 	}
 	s.mountSupervisorService()
 	s.mountAdminService()
+	s.mountModelService()
 	s.mountMonitoring()
+	s.mountConsole()
 	return s, nil
 }
 
@@ -95,6 +107,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.peers.Run(ctx) })
 	group.Go(func() { s.field.Run(ctx) })
+	group.Go(func() { s.runHistory(ctx) })
 	var apiErr error
 	group.Go(func() {
 		apiErr = s.serveAPI(ctx)
@@ -105,7 +118,7 @@ func (s *Server) Run(ctx context.Context) error {
 	err := s.runLoop(ctx, manifest)
 	cancel()
 	group.Wait()
-	return errors.Join(err, apiErr)
+	return errors.Join(err, apiErr, s.recorder.Store.Close())
 }
 
 // readClock returns the replica's monotonic time.

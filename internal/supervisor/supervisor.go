@@ -10,6 +10,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -43,7 +44,9 @@ type Config struct {
 type Supervisor struct {
 	config Config
 	tools  *execute.Tools
-	// Committed is replaced when a snapshot is installed.
+	// proposedModel saves the leader from parsing the model that it has just proposed.
+	proposedModel migrate.Version
+	// Committed is replaced when a snapshot is installed, and Links too when the model changes.
 	Committed *state.State
 	Links     *telemetry.Table
 	// Leader is nil unless this replica leads.
@@ -54,6 +57,7 @@ type Supervisor struct {
 
 // New returns a Supervisor with an empty log.
 func New(config Config, now time.Duration) *Supervisor {
+	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
 		config: config, tools: execute.NewTools(config.Model), Counters: map[string]uint64{},
 		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
@@ -68,10 +72,18 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 		return nil, nil
 	}
 	entry, err := state.Decode(data)
+	switch {
+	case err != nil:
+	case entry.Model != nil:
+		err = s.replaceState(now, index, entry)
+	default:
+		if err = checkDigest(entry.ModelDigest, s.Committed.ModelDigest()); err == nil {
+			s.Committed.Apply(now, entry)
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", index, err)
 	}
-	s.Committed.Apply(now, entry)
 	if s.Leader != nil {
 		s.Leader.HandleCommit(entry)
 	}
@@ -84,10 +96,12 @@ func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.Snapshot().
 // Restore replaces the committed state with a snapshot taken at index.
 func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error {
 	snapshot, err := state.Decode(data)
+	if err == nil {
+		err = s.replaceState(now, index, snapshot)
+	}
 	if err != nil {
 		return fmt.Errorf("snapshot %d: %w", index, err)
 	}
-	s.Committed, s.Leader = state.Restore(s.config.Model, now, index, snapshot), nil
 	return nil
 }
 

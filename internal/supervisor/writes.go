@@ -53,8 +53,8 @@ func withoutID(change func()) action {
 // entry. The answer holds once that entry commits.
 func (s *Supervisor) Write(caller Caller, request WriteRequest) (*fenmarkv1.WriteResponse, *fenmarkv1.Refusal) {
 	options := request.GetOptions()
-	if len(options.GetIdempotencyKey()) > maxKeyBytes || len(options.GetReason()) > maxReasonBytes {
-		return nil, refuseInvalid("idempotency_key is limited to %d bytes, and reason to %d", maxKeyBytes, maxReasonBytes)
+	if refusal := checkOptions(options); refusal != nil {
+		return nil, refusal
 	}
 	receipt, err := newReceipt(caller, request)
 	if err != nil {
@@ -76,6 +76,13 @@ func (s *Supervisor) Write(caller Caller, request WriteRequest) (*fenmarkv1.Writ
 	receipt.Id, receipt.Version = perform(), s.Leader.Draft().Version
 	s.Leader.RecordReceipt(receipt)
 	return &fenmarkv1.WriteResponse{Version: receipt.Version, Id: receipt.Id}, nil
+}
+
+func checkOptions(options *fenmarkv1.WriteOptions) *fenmarkv1.Refusal {
+	if len(options.GetIdempotencyKey()) > maxKeyBytes || len(options.GetReason()) > maxReasonBytes {
+		return refuseInvalid("idempotency_key is limited to %d bytes, and reason to %d", maxKeyBytes, maxReasonBytes)
+	}
+	return nil
 }
 
 func newReceipt(caller Caller, request WriteRequest) (*statepb.Receipt, error) {

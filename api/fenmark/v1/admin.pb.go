@@ -62,7 +62,7 @@ type GetCredentialsResponse struct {
 	ManifestVersion         uint64                 `protobuf:"varint,1,opt,name=manifest_version,json=manifestVersion,proto3" json:"manifest_version,omitempty"`
 	CertificateSerial       string                 `protobuf:"bytes,2,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	CertificateExpiryUnixMs int64                  `protobuf:"varint,3,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`
-	// By switch index: the newest key generation in which the controller has sent
+	// By controller address: the newest key generation in which the controller has sent
 	// to this replica since the replica started, or 0.
 	KeyGenerations []uint32 `protobuf:"varint,4,rep,packed,name=key_generations,json=keyGenerations,proto3" json:"key_generations,omitempty"`
 	unknownFields  protoimpl.UnknownFields

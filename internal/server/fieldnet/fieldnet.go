@@ -8,9 +8,9 @@ import (
 	"context"
 	"errors"
 	"expvar"
-	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -37,10 +37,12 @@ type Socket struct {
 
 	replica    *cluster.Replica
 	connection *ipv4.PacketConn
-	gateways   []*net.UDPAddr // by substation index
 	outbound   chan fieldlink.Datagram
 	filter     *filter
 	counters   *expvar.Map
+	// routes holds each controller's gateway, by address.
+	routes           atomic.Pointer[[]*net.UDPAddr]
+	resolvedGateways sync.Map // HOST:PORT to *net.UDPAddr
 }
 
 // Listen binds the replica's field address and resolves its gateways.
@@ -51,12 +53,8 @@ func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 		replica: replica, counters: counters,
 		filter: newFilter(replica.Config.Index, replica.Manifest().FieldKeys, len(replica.Model.Switches)),
 	}
-	for _, substation := range replica.Model.Substations {
-		gateway, err := net.ResolveUDPAddr("udp", replica.Config.GetGateway(substation.ID))
-		if err != nil {
-			return nil, fmt.Errorf("gateway of substation %q: %w", substation.ID, err)
-		}
-		s.gateways = append(s.gateways, gateway)
+	if err := s.SetModel(replica.Model, nil); err != nil {
+		return nil, err
 	}
 	config := net.ListenConfig{Control: setSocketOptions}
 	connection, err := config.ListenPacket(context.Background(), "udp", replica.GetListenEndpoints().Field)
@@ -98,6 +96,10 @@ func (s *Socket) Send(datagram fieldlink.Datagram) {
 	if len(datagram.Data) == 0 {
 		return // the controller is revoked
 	}
+	if s.getRoute(datagram.To.Index()) == nil {
+		s.counters.Add("datagrams_dropped_no_gateway", 1)
+		return
+	}
 	select {
 	case s.outbound <- datagram:
 	default:
@@ -105,12 +107,13 @@ func (s *Socket) Send(datagram fieldlink.Datagram) {
 	}
 }
 
-// ListKeyGenerations returns, by switch index, the newest key generation in which
+// ListKeyGenerations returns, by controller address, the newest key generation in which
 // the controller has sent, or 0.
 func (s *Socket) ListKeyGenerations() []uint32 {
-	generations := make([]uint32, len(s.filter.senders))
+	senders := *s.filter.senders.Load()
+	generations := make([]uint32, len(senders))
 	for index := range generations {
-		generations[index] = s.filter.senders[index].generation.Load()
+		generations[index] = senders[index].generation.Load()
 	}
 	return generations
 }
@@ -194,5 +197,5 @@ func (s *Socket) sendDatagrams(ctx context.Context) {
 
 func (s *Socket) setMessage(message *ipv4.Message, datagram fieldlink.Datagram) {
 	message.Buffers[0] = datagram.Data
-	message.Addr = s.gateways[s.replica.Model.Switches[datagram.To.Index()].Substation]
+	message.Addr = s.getRoute(datagram.To.Index())
 }

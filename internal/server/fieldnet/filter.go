@@ -2,6 +2,7 @@ package fieldnet
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,20 +42,31 @@ type senderState struct {
 // first, so a forgery never spends the tokens of the controller that it names.
 type filter struct {
 	endpoint *fieldlink.ReplicaEndpoint
-	senders  []senderState // by switch index
+	senders  atomic.Pointer[[]*senderState] // by address
 	status   fieldpb.Status
 }
 
 func newFilter(replicaIndex int, keys *fieldlink.Keyring, switchCount int) *filter {
-	return &filter{
-		endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(replicaIndex), keys),
-		senders:  make([]senderState, switchCount),
+	f := &filter{endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(replicaIndex), keys)}
+	f.senders.Store(new([]*senderState))
+	f.growSenders(switchCount)
+	return f
+}
+
+// growSenders accepts the addresses below count. It may run concurrently with classify.
+func (f *filter) growSenders(count int) {
+	senders := slices.Clone(*f.senders.Load())
+	added := make([]senderState, max(0, count-len(senders)))
+	for i := range added {
+		senders = append(senders, &added[i])
 	}
+	f.senders.Store(&senders)
 }
 
 // classify returns the datagram's priority, or the reason to drop it.
 func (f *filter) classify(now time.Duration, data []byte) (urgent bool, dropReason string) {
-	if from, _, ok := fieldlink.ParseHeader(data); ok && !from.IsReplica() && from.Index() >= len(f.senders) {
+	senders := *f.senders.Load()
+	if from, _, ok := fieldlink.ParseHeader(data); ok && !from.IsReplica() && from.Index() >= len(senders) {
 		return false, fieldlink.NameError(fieldlink.ErrMisaddressed)
 	}
 	from, payload, err := f.endpoint.Open(data)
@@ -66,7 +78,7 @@ func (f *filter) classify(now time.Duration, data []byte) (urgent bool, dropReas
 	if status.UnmarshalVT(payload) != nil {
 		return false, fieldlink.NameError(fieldlink.ErrMalformed)
 	}
-	sender := &f.senders[from.Index()]
+	sender := senders[from.Index()]
 	generation, _ := binary.Uvarint(data[1:]) // it follows the version byte
 	sender.generation.Store(max(sender.generation.Load(), uint32(generation)))
 	tokens := &sender.repeated

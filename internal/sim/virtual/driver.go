@@ -46,6 +46,7 @@ func (s *simulation) startScenario() {
 	}
 	s.driver = driver.New(driver.Config{Model: s.model, Scenario: s.scenario, Seed: s.Seed})
 	s.driver.ObserveLeader(s.leader)
+	s.scheduleReorders()
 	s.isDriverDirty, s.isPlantDirty = true, true
 }
 

@@ -122,12 +122,17 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.S
 		link.ContactAt = max(link.ContactAt, echo-FromMilliseconds(uint64(status.ContactMs)))
 		t.trackRoundTrip(sw, now-echo)
 	}
+	t.recordLosses(sw)
+	return true
+}
+
+func (t *Table) recordLosses(sw grid.SwitchIndex) {
+	link := &t.links[sw]
 	for side, segment := range t.model.Switches[sw].Segments {
 		if terminal := link.Terminal(grid.Side(side)); !terminal.Live {
 			t.lostAfter[segment] = max(t.lostAfter[segment], link.SampledAfter-Lengthen(terminal.DeadFor)-time.Millisecond)
 		}
 	}
-	return true
 }
 
 func (t *Table) trackRoundTrip(sw grid.SwitchIndex, sample time.Duration) {

@@ -1,0 +1,194 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+const modelRetryDelay = 100 * time.Millisecond
+
+type modelCommand struct {
+	Export exportModelCommand `cmd:"" help:"Write the network that is in force."`
+	Diff   diffModelCommand   `cmd:"" help:"Check a network file against the running cluster, and show the difference."`
+	Apply  applyModelCommand  `cmd:"" help:"Replace the running cluster's network."`
+}
+
+// modelFlags are common to the model commands.
+type modelFlags struct {
+	clusterFlag
+	Timeout time.Duration `default:"2m" help:"How long to retry."`
+}
+
+func (f *modelFlags) useModelSession(ctx context.Context, console *Console, use func(context.Context, *adminSession) error) error {
+	ctx, cancel := context.WithTimeout(ctx, f.Timeout)
+	defer cancel()
+	return f.useSession(console, func(session *adminSession) error { return classifyAPIError(use(ctx, session)) })
+}
+
+// callModelService retries at whichever replica leads. Each attempt may take
+// longer than the client allows its own calls.
+func (s *adminSession) callModelService(ctx context.Context, call func(fenmarkv1connect.ModelServiceClient) error) error {
+	for {
+		// A linearizable read finds the leader.
+		if _, err := s.api.ListTags(ctx, &fenmarkv1.ListTagsRequest{}); err != nil {
+			return err
+		}
+		leader := s.api.Replica(s.api.LastReplica())
+		err := call(fenmarkv1connect.NewModelServiceClient(leader, leader.URL(), connect.WithSendGzip()))
+		if code := connect.CodeOf(err); err == nil || ctx.Err() != nil ||
+			connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
+			return err
+		}
+		time.Sleep(modelRetryDelay)
+	}
+}
+
+// fetchModel returns the model in force, and stores it in the cluster directory.
+func (s *adminSession) fetchModel(ctx context.Context) (*grid.Model, error) {
+	var response *fenmarkv1.GetModelResponse
+	err := s.callModelService(ctx, func(service fenmarkv1connect.ModelServiceClient) (err error) {
+		response, err = service.GetModel(ctx, &fenmarkv1.GetModelRequest{})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	model, err := grid.Parse("the network in force", response.Network)
+	if err == nil {
+		err = model.SetAddresses(response.Addresses, int(response.AddressCount))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return model, s.SaveModel(model)
+}
+
+// restoreModel stores the model of a backup's snapshot in the cluster directory.
+func (s *adminSession) restoreModel(snapshotData []byte) error {
+	snapshot, err := state.Decode(snapshotData)
+	if err != nil {
+		return err
+	}
+	var model *grid.Model
+	if snapshot.Model != nil {
+		model, err = migrate.DecodeModel(snapshot.Model)
+	} else {
+		model, err = grid.Load(s.NetworkPath())
+	}
+	if err != nil {
+		return err
+	}
+	return s.SaveModel(model)
+}
+
+type exportModelCommand struct {
+	modelFlags
+	outputFileFlag
+}
+
+func (c *exportModelCommand) Run(ctx context.Context, console *Console) error {
+	return c.useModelSession(ctx, console, func(ctx context.Context, session *adminSession) error {
+		model, err := session.fetchModel(ctx)
+		if err != nil {
+			return err
+		}
+		network := model.Network()
+		return c.writeOutput(console, network.Marshal(), describeNetwork(network)+", digest "+migrate.FormatDigest(model.GetDigest()))
+	})
+}
+
+// modelChangeFlags are common to diff and apply.
+type modelChangeFlags struct {
+	modelFlags
+	File       string            `arg:"" help:"The new network file."`
+	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The radio gateway of a new substation, unless the default one serves it."`
+	JSON       bool              `name:"json" help:"Print the API's response as JSON."`
+}
+
+// sendChange completes request with the file, sends it, and prints the response.
+func (f *modelChangeFlags) sendChange(ctx context.Context, session *adminSession, request *fenmarkv1.ChangeModelRequest) (response *fenmarkv1.ChangeModelResponse, err error) {
+	next, err := grid.Load(f.File)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := session.LoadModel()
+	if err != nil {
+		return nil, err
+	}
+	request.Network, request.Gateways, request.FirstFreeAddress = next.Network().Marshal(), f.Substation, uint32(stored.GetAddressCount())
+	err = session.callModelService(ctx, func(service fenmarkv1connect.ModelServiceClient) (err error) {
+		response, err = service.ChangeModel(ctx, request)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, (&remoteFlags{JSON: f.JSON}).printResponse(session.console, response, func(table io.Writer) { printModelChange(table, response) })
+}
+
+func printModelChange(table io.Writer, response *fenmarkv1.ChangeModelResponse) {
+	for _, d := range response.Differences {
+		if d.Field == "" {
+			printRow(table, d.Change, d.Element, d.Id)
+		} else {
+			printRow(table, d.Change, d.Element, d.Id, fmt.Sprintf("%s: %s -> %s", d.Field, d.Before, d.After))
+		}
+	}
+	if omittedCount := int(response.DifferenceCount) - len(response.Differences); omittedCount > 0 {
+		printRow(table, fmt.Sprintf("and %d more", omittedCount))
+	}
+	for _, note := range response.Notes {
+		printRow(table, "note: "+note)
+	}
+	if response.Version != 0 {
+		printRow(table, fmt.Sprintf("committed at version %d", response.Version))
+	} else {
+		printRow(table, fmt.Sprintf("%d differences from the model in force, which has digest %s", response.DifferenceCount, response.BaseDigest))
+	}
+}
+
+type diffModelCommand struct{ modelChangeFlags }
+
+func (c *diffModelCommand) Run(ctx context.Context, console *Console) error {
+	return c.useModelSession(ctx, console, func(ctx context.Context, session *adminSession) error {
+		response, err := c.sendChange(ctx, session, &fenmarkv1.ChangeModelRequest{Options: &fenmarkv1.WriteOptions{DryRun: true}})
+		if err == nil && len(response.Obstacles) > 0 {
+			return errors.New("the change would be refused:\n" + strings.Join(response.Obstacles, "\n"))
+		}
+		return err
+	})
+}
+
+type applyModelCommand struct {
+	modelChangeFlags
+	Expect string `placeholder:"DIGEST" help:"Refuse unless the model in force has this digest, from diff or export."`
+	Reason string `placeholder:"TEXT" help:"Text for the audit log."`
+}
+
+func (c *applyModelCommand) Run(ctx context.Context, console *Console) error {
+	return c.useModelSession(ctx, console, func(ctx context.Context, session *adminSession) error {
+		_, err := c.sendChange(ctx, session, &fenmarkv1.ChangeModelRequest{
+			Options: &fenmarkv1.WriteOptions{Reason: c.Reason, IdempotencyKey: rand.Text()}, ExpectedDigest: c.Expect,
+		})
+		if err != nil {
+			return err
+		}
+		if _, err := session.fetchModel(ctx); err != nil {
+			return fmt.Errorf("the change is in force, but the cluster directory lacks it; run the command again: %w", err)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,88 @@
+package grid
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+)
+
+// The values of Difference.Element.
+const (
+	ElementNetwork = "network"
+	ElementSource  = "source"
+	ElementFeeder  = "feeder"
+	ElementBus     = "bus"
+	ElementLine    = "line"
+	ElementSwitch  = "switch"
+)
+
+// The values of Difference.Change.
+const (
+	Added   = "added"
+	Removed = "removed"
+	Changed = "changed"
+)
+
+// Difference is an element that was added or removed, or one changed field of it.
+type Difference struct {
+	Change, Element, ID string
+	// Field is the name in the network file. It, Before and After are set for Changed.
+	Field, Before, After string
+}
+
+// Compare matches elements by id, so their order in the files makes no difference.
+func Compare(before, after *Model) []Difference {
+	type header struct {
+		ID           string  `json:"id"`
+		Name         string  `json:"name"`
+		MinVoltagePU float64 `json:"min_voltage_pu"`
+	}
+	a, b := before.Network(), after.Network()
+	differences := appendDifferences(nil, ElementNetwork, []header{{"", a.Name, *a.MinVoltagePU}}, []header{{"", b.Name, *b.MinVoltagePU}})
+	differences = appendDifferences(differences, ElementSource, a.Sources, b.Sources)
+	differences = appendDifferences(differences, ElementFeeder, a.Feeders, b.Feeders)
+	differences = appendDifferences(differences, ElementSwitch, a.Switches, b.Switches)
+	differences = appendDifferences(differences, ElementLine, a.Lines, b.Lines)
+	return appendDifferences(differences, ElementBus, a.Buses, b.Buses)
+}
+
+// appendDifferences compares records whose first field is their id.
+func appendDifferences[Record any](differences []Difference, element string, before, after []Record) []Difference {
+	unmatched := make(map[string]reflect.Value, len(before))
+	for i := range before {
+		record := reflect.ValueOf(&before[i]).Elem()
+		unmatched[record.Field(0).String()] = record
+	}
+	for i := range after {
+		record := reflect.ValueOf(&after[i]).Elem()
+		id := record.Field(0).String()
+		earlier, exists := unmatched[id]
+		if !exists {
+			differences = append(differences, Difference{Change: Added, Element: element, ID: id})
+			continue
+		}
+		delete(unmatched, id)
+		for field := range record.NumField() {
+			if from, to := reflect.Indirect(earlier.Field(field)), reflect.Indirect(record.Field(field)); !from.Equal(to) {
+				name, _, _ := strings.Cut(record.Type().Field(field).Tag.Get("json"), ",")
+				differences = append(differences, Difference{Changed, element, id, name, formatField(name, from), formatField(name, to)})
+			}
+		}
+	}
+	for i := range before {
+		if id := reflect.ValueOf(&before[i]).Elem().Field(0).String(); unmatched[id].IsValid() {
+			differences = append(differences, Difference{Change: Removed, Element: element, ID: id})
+		}
+	}
+	return differences
+}
+
+func formatField(name string, value reflect.Value) string {
+	switch {
+	case !value.IsValid():
+		return "default"
+	case strings.HasPrefix(name, "rating_") && value.IsZero():
+		return "unlimited"
+	}
+	return fmt.Sprint(value)
+}

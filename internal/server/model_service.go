@@ -1,0 +1,99 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/migrate"
+)
+
+// modelService implements fenmarkv1connect.ModelServiceHandler. It parses and
+// compares networks off the event loop.
+type modelService struct{ *Server }
+
+func (s *Server) mountModelService() {
+	path, handler := fenmarkv1connect.NewModelServiceHandler(modelService{s}, HandlerOptions, connect.WithReadMaxBytes(input.MaxFileBytes))
+	s.Mount(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
+}
+
+func (s modelService) getVersion(ctx context.Context) (migrate.Version, error) {
+	var version migrate.Version
+	var isFresh bool
+	if err := s.Inspect(ctx, func(now time.Duration, core *replica.Replica) { version, isFresh = core.GetModelVersion(now) }); err != nil {
+		return migrate.Version{}, err
+	}
+	if !isFresh {
+		return version, convertRefusal(replica.RefuseAsStale(s.directory.Config.Index))
+	}
+	return version, nil
+}
+
+func (s modelService) GetModel(ctx context.Context, _ *fenmarkv1.GetModelRequest) (*fenmarkv1.GetModelResponse, error) {
+	version, err := s.getVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &fenmarkv1.GetModelResponse{
+		Network: version.Model.Network().Marshal(), Digest: migrate.FormatDigest(version.GetDigest()),
+		Addresses: version.Model.ListAddresses(), AddressCount: uint32(version.Model.GetAddressCount()),
+	}, nil
+}
+
+func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.ChangeModelRequest) (*fenmarkv1.ChangeModelResponse, error) {
+	base, err := s.getVersion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	change, err := s.prepareChange(base, request)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	caller := GetCaller(ctx)
+	message, err := s.awaitResponse(ctx, s.writes, func(now time.Duration, id uint64) {
+		s.core.HandleModelRequest(now, id, caller, supervisor.ModelRequest{Options: request.Options, ExpectedDigest: request.ExpectedDigest, Change: change})
+	})
+	response, _ := message.(*fenmarkv1.ChangeModelResponse)
+	s.logger.Info("write", "method", "ChangeModel", "caller", caller.Name, "options", request.Options,
+		"difference_count", len(change.Differences), "version", response.GetVersion(), "error", err)
+	return response, err
+}
+
+func (s modelService) prepareChange(base migrate.Version, request *fenmarkv1.ChangeModelRequest) (*migrate.Change, error) {
+	next, err := grid.Parse("network", request.Network)
+	if err != nil {
+		return nil, err
+	}
+	change, err := migrate.Prepare(base, next, request.Gateways, int(request.FirstFreeAddress))
+	if err != nil {
+		return nil, err
+	}
+	for id := range request.Gateways {
+		if _, exists := next.SubstationByID[id]; !exists {
+			err = errors.Join(err, fmt.Errorf("gateways: the network has no substation %q", id))
+		} else if _, isListed := s.directory.Config.Gateways[id]; isListed {
+			err = errors.Join(err, fmt.Errorf("gateways: the replica's config.json lists substation %q, and takes precedence", id))
+		}
+	}
+	return change, errors.Join(err, s.field.CheckGateways(next, change.Next.Record.Gateways))
+}
+
+// followModel routes the field's datagrams by the committed model.
+func (s *Server) followModel() {
+	version, _ := s.core.GetModelVersion(s.readClock())
+	if version.Model != s.routedModel {
+		s.routedModel = version.Model
+		if err := s.field.SetModel(version.Model, version.Record.GetGateways()); err != nil {
+			s.logger.Error("a substation has no usable gateway, so its controllers cannot be reached", "error", err)
+		}
+	}
+}

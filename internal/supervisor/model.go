@@ -1,0 +1,137 @@
+package supervisor
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strings"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+const (
+	changeModelAction = "ChangeModel"
+	// maxListedDifferences bounds a response, and maxListedObstacles a refusal.
+	maxListedDifferences = 10_000
+	maxListedObstacles   = 20
+)
+
+// ModelRequest is a ChangeModelRequest whose network has been parsed and compared.
+type ModelRequest struct {
+	Options        *fenmarkv1.WriteOptions
+	ExpectedDigest string
+	Change         *migrate.Change
+}
+
+// GetModelVersion returns the committed model.
+func (s *Supervisor) GetModelVersion() migrate.Version {
+	return migrate.Version{Model: s.Committed.Model, Record: s.Committed.ModelRecord()}
+}
+
+// ChangeModel checks a request against the leader's whole log. It returns the entry
+// to log at index, or nil if there is none. The leader must propose nothing after
+// that entry; applying it ends the Leader.
+func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request ModelRequest, index uint64) ([]byte, *fenmarkv1.ChangeModelResponse, *fenmarkv1.Refusal) {
+	draft, options, change := s.Leader.Draft(), request.Options, request.Change
+	if refusal := checkOptions(options); refusal != nil {
+		return nil, nil, refusal
+	}
+	if change.Base.Model != draft.Model {
+		return nil, nil, Refuse(fenmarkv1.Refusal_CODE_STALE, "the model changed during the comparison; try again")
+	}
+	response := describeChange(change)
+	if earlier := draft.FindReceipt(caller.Name, options.GetIdempotencyKey()); earlier != nil && !options.GetDryRun() {
+		if earlier.Action != changeModelAction {
+			return nil, nil, refuseInvalid("idempotency_key %q was already used for %s", earlier.IdempotencyKey, earlier.Action)
+		}
+		return nil, &fenmarkv1.ChangeModelResponse{Version: earlier.Version, BaseDigest: response.BaseDigest}, nil
+	}
+	if len(change.Differences) == 0 {
+		return nil, response, nil
+	}
+	if expected := request.ExpectedDigest; expected != "" && !strings.EqualFold(expected, response.BaseDigest) {
+		return nil, nil, Refuse(fenmarkv1.Refusal_CODE_UNSAFE, "the model in force has digest %s, expected %.32s; review the difference again", response.BaseDigest, expected)
+	}
+	outcome := change.Convert(draft, index)
+	response.Notes, response.Obstacles = outcome.Notes, outcome.Obstacles
+	if options.GetDryRun() {
+		return nil, response, nil
+	}
+	if count := len(outcome.Obstacles); count > 0 {
+		return nil, nil, Refuse(fenmarkv1.Refusal_CODE_UNSAFE, "%s", strings.Join(outcome.Obstacles[:min(count, maxListedObstacles)], "\n"))
+	}
+	arguments, _ := json.Marshal(map[string]any{ // every value is encodable
+		"base_digest": response.BaseDigest, "digest": migrate.FormatDigest(change.Next.GetDigest()), "difference_count": len(change.Differences),
+	})
+	entry := outcome.Entry
+	entry.LogTimeMs = uint64(draft.LogTime(now).Milliseconds())
+	entry.Receipts = append(entry.Receipts, &statepb.Receipt{
+		Caller: caller.Name, IdempotencyKey: options.GetIdempotencyKey(), Reason: options.GetReason(),
+		Action: changeModelAction, Request: string(arguments), Version: index,
+	})
+	data, err := entry.MarshalVT()
+	if err != nil {
+		return nil, nil, refuseInvalid("%v", err)
+	}
+	s.proposedModel, response.Version = change.Next, index
+	return data, response, nil
+}
+
+func describeChange(change *migrate.Change) *fenmarkv1.ChangeModelResponse {
+	response := &fenmarkv1.ChangeModelResponse{BaseDigest: migrate.FormatDigest(change.Base.GetDigest()), DifferenceCount: uint32(len(change.Differences))}
+	for _, d := range change.Differences[:min(len(change.Differences), maxListedDifferences)] {
+		response.Differences = append(response.Differences, &fenmarkv1.ModelDifference{
+			Change: d.Change, Element: d.Element, Id: d.ID, Field: d.Field, Before: d.Before, After: d.After,
+		})
+	}
+	return response
+}
+
+// checkDigest refuses a log that was written for another network, whose indexes
+// would name the wrong elements. A logged digest of 0 is absent.
+func checkDigest(logged, own uint64) error {
+	if cmp.Or(logged, own) == own {
+		return nil
+	}
+	return input.Errorf("network.json", "the network has digest %s, but the log was written for %s; put back the file with which "+
+		"the cluster was initialized, and change the model with `fenmark admin model apply`", migrate.FormatDigest(own), migrate.FormatDigest(logged))
+}
+
+// isSameModel reports whether record decodes to the same model as other, which may be nil.
+func isSameModel(record, other *statepb.Model) bool {
+	return other != nil && record.Digest == other.Digest && record.AddressCount == other.AddressCount && slices.Equal(record.Addresses, other.Addresses)
+}
+
+// replaceState installs a snapshot, with the model that it names.
+func (s *Supervisor) replaceState(now time.Duration, index uint64, snapshot *statepb.Entry) error {
+	model, initialDigest := s.config.Model, snapshot.ModelDigest
+	if snapshot.Model != nil {
+		initialDigest = snapshot.Model.InitialDigest
+	}
+	err := checkDigest(initialDigest, model.GetDigest())
+	switch {
+	case err != nil || snapshot.Model == nil:
+	case isSameModel(snapshot.Model, s.Committed.ModelRecord()):
+		model = s.Committed.Model
+	case isSameModel(snapshot.Model, s.proposedModel.Record):
+		model = s.proposedModel.Model
+	default:
+		model, err = migrate.DecodeModel(snapshot.Model)
+	}
+	if err != nil {
+		return err
+	}
+	if model != s.Committed.Model {
+		s.tools, s.Links = execute.NewTools(model), s.Links.Convert(model)
+		s.Counters["model_changed"]++
+		s.config.Logger.Info("model changed", "index", index, "digest", migrate.FormatDigest(snapshot.ModelDigest))
+	}
+	s.Committed, s.Leader, s.proposedModel = state.Restore(model, now, index, snapshot), nil, migrate.Version{}
+	return nil
+}
