@@ -13,7 +13,7 @@ import (
 type evidence struct{ *Leader }
 
 func (e evidence) IsDead(segment grid.SegmentIndex) bool { return e.draft.IsDead(segment) }
-func (e evidence) MayBeClosed(sw grid.SwitchIndex) bool  { return e.draft.MayBeClosed(sw) }
+func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClosed(sw) }
 
 func (e evidence) WasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment)

@@ -46,7 +46,7 @@ func (v loadView) WarmScale(segment grid.SegmentIndex) float64 {
 func (v loadView) LoadScale(segment grid.SegmentIndex) float64 {
 	factor := v.getHeldColdFactor(segment)
 	if v.draft.IsDead(segment) {
-		factor = max(factor, v.getPickupFactor(segment, v.getCloseDelay()))
+		factor = max(factor, v.getPickupFactor(segment))
 	}
 	return v.WarmScale(segment) * factor
 }
@@ -69,9 +69,23 @@ func (l *Leader) getColdFactor(deadFor time.Duration) float64 {
 	return max(1, 1+(cold.Factor-1)*float64(deadFor)/float64(cold.Ramp))
 }
 
-// getPickupFactor bounds the cold-load factor of a dead segment that is energized within delay.
-func (l *Leader) getPickupFactor(segment grid.SegmentIndex, delay time.Duration) float64 {
-	return max(l.draft.Segment(segment).AdmittedColdFactor, l.getColdFactor(telemetry.Lengthen(l.now+delay-l.getLossTime(segment))))
+// getPickupFactor bounds the cold-load factor of a dead segment for a close released now.
+func (l *Leader) getPickupFactor(segment grid.SegmentIndex) float64 {
+	return max(l.draft.Segment(segment).AdmittedColdFactor, l.getColdFactor(l.getDeadTime(segment)+l.getCloseDelay()))
+}
+
+// getDeadTime returns an upper bound on how long a dead segment has been dead. One
+// that no controller borders lost supply with the segments that manual switches join to it.
+func (l *Leader) getDeadTime(segment grid.SegmentIndex) time.Duration {
+	lossTime := l.getLossTime(segment)
+	if !slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.Links.Link(sw).IsHeard() }) {
+		for _, joined := range l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+			return l.draft.IsClosed(sw) && !l.model.Switches[sw].Remote && !l.model.Switches[sw].IsProtective()
+		}, segment).Segments {
+			lossTime = max(lossTime, l.Links.LostAfter(joined))
+		}
+	}
+	return telemetry.Lengthen(l.now - lossTime)
 }
 
 // getHeldColdFactor returns the factor that earlier outages still cause.
@@ -91,7 +105,13 @@ func (l *Leader) isHolding(cold *statepb.ColdLoad) bool {
 // addColdLoad returns the cold loads of a dead segment that has just been energized.
 func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 	until := l.draft.LogTime(l.now) + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin
-	added := &statepb.ColdLoad{Factor: l.getPickupFactor(segment, 0), UntilMs: uint64(until.Milliseconds())}
+	// The admitted factor allowed for a close as late as its expiry. The measured
+	// outage is usually shorter, unless a later loss of voltage has replaced its start.
+	factor, admitted := l.getColdFactor(l.getDeadTime(segment)), l.draft.Segment(segment).AdmittedColdFactor
+	if admitted > 0 && (admitted < factor || l.Links.LostAfter(segment) > l.draft.SegmentTimes(segment).DiedBefore) {
+		factor = admitted
+	}
+	added := &statepb.ColdLoad{Factor: factor, UntilMs: uint64(until.Milliseconds())}
 	larger := slices.DeleteFunc(slices.Clone(l.draft.Segment(segment).ColdLoads), func(cold *statepb.ColdLoad) bool {
 		return !l.isHolding(cold) || cold.Factor <= added.Factor
 	})

@@ -26,6 +26,13 @@ func (l *Leader) RequestReturn(feeder grid.FeederIndex) {
 	l.feederTimers.schedule(feeder, l.now)
 }
 
+// cancelReturn withdraws the request for the feeder of sw.
+func (l *Leader) cancelReturn(sw grid.SwitchIndex) {
+	if feeder := l.model.Switches[sw].Feeder; feeder != grid.None && l.draft.Feeder(feeder).ReturnRequested {
+		l.draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
+	}
+}
+
 // returnFeeder starts the next break-before-make exchange, working outward from the source.
 func (l *Leader) returnFeeder(feeder grid.FeederIndex) {
 	switches := l.model.Feeders[feeder].Switches

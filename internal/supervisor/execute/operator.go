@@ -159,9 +159,7 @@ func (l *Leader) AbortPlan(active *statepb.Plan, reason string) {
 		return
 	}
 	for _, step := range active.Steps {
-		if feeder := l.model.Switches[step.Switch].Feeder; feeder != grid.None {
-			l.draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
-		}
+		l.cancelReturn(grid.SwitchIndex(step.Switch))
 	}
 }
 

@@ -223,7 +223,7 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 	}
 	command.Energizes = state.ConvertIndexes[int32](energized)
 	for _, segment := range energized {
-		factor := l.getPickupFactor(segment, l.getCloseDelay())
+		factor := l.getPickupFactor(segment)
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 			record.AdmittedColdFactor = factor
 			record.Probed = record.Probed || command.Probe

@@ -252,5 +252,9 @@ func (l *Leader) makeRoom(view *planView) {
 	}
 	if len(transfers) > 0 && l.checkTransfer(transfers[0].Switch, transfers[1].Switch) == nil {
 		l.startSequence(statepb.Purpose_PURPOSE_TRANSFER, transfers, view.area)
+		// An earlier request for the normal configuration would undo the transfer before the pickup.
+		for _, transfer := range transfers {
+			l.cancelReturn(transfer.Switch)
+		}
 	}
 }

@@ -29,7 +29,7 @@ const (
 type Evidence interface {
 	GetPassage(grid.SwitchIndex, grid.SegmentIndex) Passage
 	IsDead(grid.SegmentIndex) bool
-	MayBeClosed(grid.SwitchIndex) bool
+	IsClosed(grid.SwitchIndex) bool
 	// WasOpen reports that the switch was open before the segment lost supply.
 	WasOpen(grid.SwitchIndex, grid.SegmentIndex) bool
 	// IsRepaired reports that a crew has cleared the segment since it lost supply.
@@ -155,7 +155,7 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		}
 		// An awaited recloser may have tripped for a fault of its own just before this loss.
 		device := &l.model.Switches[sw]
-		if !evidence.IsDead(device.Across(segment)) || !evidence.MayBeClosed(sw) || passage == Awaited && device.IsProtective() {
+		if !evidence.IsDead(device.Across(segment)) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective() {
 			counts.unseenEntries++
 		} else if device.IsProtective() {
 			counts.silentReclosers++
@@ -170,7 +170,7 @@ func (l *Locator) findZone(evidence Evidence, segment grid.SegmentIndex) []grid.
 }
 
 func (l *Locator) joinsZone(evidence Evidence, sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-	return evidence.IsDead(far) && evidence.MayBeClosed(sw) &&
+	return evidence.IsDead(far) && evidence.IsClosed(sw) &&
 		min(evidence.GetPassage(sw, l.model.Switches[sw].Across(far)), evidence.GetPassage(sw, far)) <= Unavailable
 }
 
