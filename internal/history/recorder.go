@@ -12,6 +12,7 @@ import (
 	"context"
 	"expvar"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,11 +38,12 @@ type Config struct {
 	Logger       *slog.Logger
 }
 
-// observation is a log entry or, with a model, a snapshot.
+// observation is a log entry or a snapshot.
 type observation struct {
-	model *grid.Model
-	index uint64
-	data  []byte
+	model      *grid.Model
+	index      uint64
+	data       []byte
+	isSnapshot bool
 }
 
 // Recorder implements replica.Observer. It is safe for concurrent use.
@@ -68,13 +70,19 @@ func NewRecorder(config Config) *Recorder {
 }
 
 // ObserveEntry implements replica.Observer.
-func (r *Recorder) ObserveEntry(index uint64, data []byte) { r.ObserveSnapshot(nil, index, data) }
+func (r *Recorder) ObserveEntry(model *grid.Model, index uint64, data []byte) {
+	r.enqueueObservation(observation{model, index, data, false})
+}
 
 // ObserveSnapshot implements replica.Observer.
 func (r *Recorder) ObserveSnapshot(model *grid.Model, index uint64, data []byte) {
+	r.enqueueObservation(observation{model, index, data, true})
+}
+
+func (r *Recorder) enqueueObservation(observed observation) {
 	r.queueMutex.Lock()
 	defer r.queueMutex.Unlock()
-	r.queue = append(r.queue, observation{model, index, data})
+	r.queue = append(r.queue, observed)
 }
 
 // ReadState calls read with the state after every entry observed so far. read must not retain it.
@@ -99,13 +107,18 @@ func (r *Recorder) applyObservation(observed observation) {
 			return // The replica stops at the same error.
 		}
 	}
-	if observed.model != nil {
-		r.mirror, r.wallMS = state.Restore(observed.model, 0, observed.index, entry), entry.WallMs
-		r.trend.resetCount(r.wallMS, r.mirror)
+	if observed.isSnapshot {
+		r.trend = trend{} // What came before a snapshot is unknown.
+		r.replaceMirror(observed, entry)
 		return
 	}
 	batch := Batch{Range: Range{After: r.mirror.Version, Through: observed.index, AfterMS: r.wallMS}}
-	if len(observed.data) > 0 {
+	switch {
+	case entry.Model != nil: // The entry holds the whole state, converted to a new model.
+		receipts := slices.DeleteFunc(slices.Clone(entry.Receipts), func(receipt *statepb.Receipt) bool { return receipt.Version != observed.index })
+		batch.Events = deriveEvents(r.mirror, observed.index, &statepb.Entry{WallMs: entry.WallMs, Receipts: receipts})
+		r.replaceMirror(observed, entry)
+	case len(observed.data) > 0:
 		batch.Events = deriveEvents(r.mirror, observed.index, entry)
 		r.mirror.Apply(0, entry)
 		r.wallMS = entry.WallMs
@@ -118,6 +131,11 @@ func (r *Recorder) applyObservation(observed observation) {
 	} else {
 		r.unsaved = append(r.unsaved, batch)
 	}
+}
+
+func (r *Recorder) replaceMirror(observed observation, whole *statepb.Entry) {
+	r.mirror, r.wallMS = state.Restore(observed.model, 0, observed.index, whole), whole.WallMs
+	r.trend.recountCustomers(r.wallMS, r.mirror)
 }
 
 // Run saves events and exchanges missing ones with the other replicas, until ctx

@@ -52,12 +52,13 @@ func (t *trend) addEvents(events []*fenmarkv1.Event) {
 	}
 }
 
-// resetCount starts the trend again from a snapshot, since what came before it is unknown.
-func (t *trend) resetCount(wallMS int64, current *state.State) {
-	*t = trend{}
+// recountCustomers takes the number of customers out from a state that no events led to.
+func (t *trend) recountCustomers(wallMS int64, current *state.State) {
+	change := -t.customersOut
 	for _, segment := range current.DeadSegments() {
-		t.addCustomers(wallMS, int32(current.Model.Segments[segment].Customers))
+		change += int32(current.Model.Segments[segment].Customers)
 	}
+	t.addCustomers(wallMS, change)
 }
 
 // GetTrend returns the outage trend up to now.

@@ -92,11 +92,10 @@ func (m machine) Apply(index, term uint64, data []byte) {
 	if leader := m.supervisor.Leader; leader != nil && leader.Term != term {
 		m.stepDown()
 	}
-	model := m.Model()
 	_, err := m.supervisor.Apply(m.now, index, data)
 	m.failure = cmp.Or(m.failure, err)
-	if m.failure == nil {
-		m.observeEntry(model, index, data)
+	if m.failure == nil && m.config.Observer != nil {
+		m.config.Observer.ObserveEntry(m.Model(), index, data)
 	}
 	m.answerCommitted(index)
 }

@@ -1,0 +1,127 @@
+package console_test
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"fenmark.example/fenmark/internal/cluster/clustertest"
+)
+
+var screenshotDirectory = flag.String("screenshots", "", "save the browser tests' screenshots in this directory")
+
+// browser is one tab of headless Chromium.
+type browser struct {
+	*testing.T
+	ctx context.Context
+}
+
+// startBrowser fails the test at any uncaught exception or refusal by the content security policy.
+func startBrowser(t *testing.T) *browser {
+	t.Helper()
+	path, err := exec.LookPath(cmp.Or(os.Getenv("FENMARK_CHROMIUM"), "chromium"))
+	if err != nil {
+		t.Skip("no browser: install chromium, or set FENMARK_CHROMIUM to its path")
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	var group sync.WaitGroup
+	t.Cleanup(func() {
+		closeTab()
+		stopBrowser()
+		group.Wait()
+	})
+	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1600, 1000)))
+	messages := chromedp.Console(ctx)
+	group.Go(func() {
+		for message, err := range messages {
+			if err != nil {
+				return
+			}
+			if message.IsException() || message.Source == "security" {
+				t.Errorf("the page reported: %s", message)
+			}
+		}
+	})
+	return &browser{t, ctx}
+}
+
+func evaluateScript[T any](b *browser, format string, arguments ...any) T {
+	b.Helper()
+	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, arguments...), chromedp.EvalAwaitPromise))
+	check(b, err)
+	return result
+}
+
+func (b *browser) openPage(url string) {
+	b.Helper()
+	check(b, chromedp.Do(b.ctx, chromedp.Navigate(url)))
+}
+
+// buildFinder returns a script whose value is the first element that matches selector and contains text.
+func buildFinder(selector, text string) string {
+	return fmt.Sprintf("[...document.querySelectorAll(%q)].find((element) => element.textContent.includes(%q))", selector, text)
+}
+
+func (b *browser) hasElement(selector, text string) bool {
+	b.Helper()
+	return evaluateScript[bool](b, "%s !== undefined", buildFinder(selector, text))
+}
+
+func (b *browser) waitForElement(selector, text string) {
+	b.Helper()
+	for deadline := time.Now().Add(clustertest.Timeout); !b.hasElement(selector, text); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			b.saveScreenshot("failure")
+			b.Fatalf("no %s contains %q; the page shows:\n%s", selector, text, evaluateScript[string](b, "document.body.innerText"))
+		}
+	}
+}
+
+// clickElement clicks with the mouse, so a covered or disabled element does not react.
+func (b *browser) clickElement(selector, text string) {
+	b.Helper()
+	b.waitForElement(selector, text)
+	point := evaluateScript[[2]float64](b, `{
+		const element = %s;
+		element.scrollIntoView({block: "nearest", inline: "nearest"});
+		const box = element.getBoundingClientRect();
+		[box.x + box.width / 2, box.y + box.height / 2];
+	}`, buildFinder(selector, text))
+	check(b, chromedp.Do(b.ctx, chromedp.MouseClickXY(point[0], point[1])))
+}
+
+func (b *browser) typeText(selector, text string) {
+	b.Helper()
+	b.clickElement(selector, "")
+	check(b, chromedp.Do(b.ctx, chromedp.KeyEvent(text)))
+}
+
+// confirmControl selects the control with that label, gives a reason, and confirms.
+func (b *browser) confirmControl(label, reason string) {
+	b.Helper()
+	b.clickElement("button.control:enabled", label)
+	b.typeText("#confirmation[open] #action-reason", reason)
+	b.clickElement("#confirmation[open] button:enabled", "Confirm")
+	b.waitForElement("#confirmation:not([open])", "")
+}
+
+func (b *browser) saveScreenshot(name string) {
+	b.Helper()
+	if *screenshotDirectory != "" {
+		image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+		check(b, err)
+		check(b, os.WriteFile(filepath.Join(*screenshotDirectory, name+".png"), image, 0o644))
+	}
+}

@@ -1,0 +1,186 @@
+// Package console serves the web console and ConsoleService, the read models behind it.
+//
+// The replica's event loop gives only what is not in the log: its own condition,
+// the radio links, and the detail of one feeder. Everything that concerns the
+// whole utility is computed from the history Recorder's copy of the state. Each
+// result is cached briefly, so the loop's cost does not grow with the number of consoles.
+package console
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/history"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+const (
+	// refreshInterval is how long a survey or a feeder's detail is reused.
+	refreshInterval = 200 * time.Millisecond
+	// keepaliveInterval is the longest silence on a stream.
+	keepaliveInterval = time.Second
+	// inspectTimeout bounds the wait for the event loop.
+	inspectTimeout = 2 * time.Second
+)
+
+// Host is the server that runs the replica.
+type Host struct {
+	// Inspect runs read on the event loop. After an error, read may still be running.
+	Inspect func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
+	// GetCaller returns the authenticated caller of a request.
+	GetCaller func(context.Context) replica.Caller
+	// CheckCaller fails if the token of a running request has since been revoked.
+	CheckCaller func(context.Context) error
+	// ConvertRefusal returns the API error that carries a refusal.
+	ConvertRefusal func(*fenmarkv1.Refusal) error
+}
+
+// Service implements fenmarkv1connect.ConsoleServiceHandler.
+type Service struct {
+	host     Host
+	recorder *history.Recorder
+
+	surveys cache[*survey]
+	links   cache[*linkSurvey]
+	feeders sync.Map // feeder id to *cache[*fenmarkv1.GetFeederResponse]
+
+	indexMutex sync.Mutex
+	index      *searchIndex
+}
+
+// NewService returns a Service. It does no work while nobody calls it.
+func NewService(host Host, recorder *history.Recorder) *Service {
+	return &Service{host: host, recorder: recorder}
+}
+
+// cache shares one result among concurrent and closely spaced callers.
+type cache[T any] struct {
+	mutex     sync.Mutex
+	value     T
+	err       error
+	expiresAt time.Time
+}
+
+// getValue returns the cached result, or else that of compute. The context of
+// compute is not a caller's, since every waiting caller gets its result.
+func (c *cache[T]) getValue(lifetime time.Duration, compute func(context.Context) (T, error)) (T, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if start := time.Now(); !start.Before(c.expiresAt) {
+		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
+		defer cancel()
+		c.value, c.err = compute(ctx)
+		if c.expiresAt = start.Add(lifetime); c.err != nil {
+			c.expiresAt = time.Now().Add(min(lifetime, refreshInterval)) // Waiting callers do not each sit out a timeout.
+		}
+	}
+	return c.value, c.err
+}
+
+func (s *Service) getModel() (model *grid.Model) {
+	s.recorder.ReadState(func(current *state.State) { model = current.Model })
+	return model
+}
+
+func (s *Service) refuse(code fenmarkv1.Refusal_Code, format string, arguments ...any) error {
+	return s.host.ConvertRefusal(supervisor.Refuse(code, format, arguments...))
+}
+
+// getFreshSurvey refuses while the replica cannot prove its view.
+func (s *Service) getFreshSurvey() (*survey, error) {
+	current, err := s.getSurvey()
+	if err == nil && !current.overview.Cluster.Serving {
+		err = s.host.ConvertRefusal(replica.RefuseAsStale(int(current.overview.Cluster.Replica)))
+	}
+	return current, err
+}
+
+// GetSession implements the RPC.
+func (s *Service) GetSession(ctx context.Context, _ *fenmarkv1.GetSessionRequest) (*fenmarkv1.GetSessionResponse, error) {
+	caller, model := s.host.GetCaller(ctx), s.getModel()
+	response := &fenmarkv1.GetSessionResponse{
+		Caller: caller.Name, Role: caller.Role, Network: model.Name,
+		FeederCount: int32(len(model.Feeders)), SwitchCount: int32(len(model.Switches)), CustomerCount: int64(report.CountCustomers(model)),
+	}
+	for i := range model.Substations {
+		response.Substations = append(response.Substations, model.Substations[i].ID)
+	}
+	return response, nil
+}
+
+// GetOverview implements the RPC.
+func (s *Service) GetOverview(context.Context, *fenmarkv1.GetOverviewRequest) (*fenmarkv1.Overview, error) {
+	current, err := s.getFreshSurvey()
+	if err != nil {
+		return nil, err
+	}
+	return current.overview, nil
+}
+
+// WatchOverview implements the RPC. A slow client skips overviews; nothing queues for it.
+func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest, stream *connect.ServerStream[fenmarkv1.Overview]) error {
+	var sent *survey
+	for {
+		current, err := s.getSurvey()
+		if err != nil {
+			return err
+		}
+		if sent == nil || current.overview.Version != sent.overview.Version || current.takenAt.Sub(sent.takenAt) > keepaliveInterval-refreshInterval {
+			if err := stream.Send(current.overview); err != nil {
+				return err
+			}
+			sent = current
+		}
+		if err := s.waitForRefresh(ctx, current.takenAt); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForRefresh waits until a result of the time takenAt has expired. It fails if
+// ctx ends, or if the stream's caller is no longer accepted.
+func (s *Service) waitForRefresh(ctx context.Context, takenAt time.Time) error {
+	select {
+	case <-time.After(time.Until(takenAt.Add(refreshInterval))):
+		return s.host.CheckCaller(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetSubstation implements the RPC.
+func (s *Service) GetSubstation(_ context.Context, request *fenmarkv1.GetSubstationRequest) (*fenmarkv1.GetSubstationResponse, error) {
+	current, err := s.getFreshSurvey()
+	if err != nil {
+		return nil, err
+	}
+	model := current.model
+	index, ok := model.SubstationByID[request.Substation]
+	if !ok {
+		return nil, s.refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no substation has the id %q", request.Substation)
+	}
+	response := &fenmarkv1.GetSubstationResponse{Version: current.overview.Version, Summary: findSummary(current.substations, index, request.Substation)}
+	for _, source := range model.Substations[index].Sources {
+		for _, feeder := range model.Sources[source].Feeders {
+			response.Feeders = append(response.Feeders, findSummary(current.feeders, feeder, model.Feeders[feeder].ID))
+		}
+	}
+	return response, nil
+}
+
+// GetHealth implements the RPC.
+func (s *Service) GetHealth(context.Context, *fenmarkv1.GetHealthRequest) (*fenmarkv1.GetHealthResponse, error) {
+	current, err := s.getSurvey()
+	if err != nil {
+		return nil, err
+	}
+	return current.health, nil
+}

@@ -1,0 +1,113 @@
+package console
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/history"
+)
+
+const (
+	defaultEventLimit = 200
+	maxEventLimit     = 10_000
+	defaultPeriod     = 24 * time.Hour
+	maxPeriod         = 3660 * 24 * time.Hour
+)
+
+// ListEvents implements the RPC. The history is a record of the past, so a
+// replica answers from what it has even without a majority.
+func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsRequest) (*fenmarkv1.ListEventsResponse, error) {
+	topics := make([]history.Topic, 0, 1)
+	if request.Incident != 0 {
+		topics = append(topics, history.GetIncidentTopic(request.Incident))
+	}
+	if request.Feeder != "" {
+		topics = append(topics, history.GetFeederTopic(request.Feeder))
+	}
+	if request.WritesOnly {
+		topics = append(topics, history.WritesTopic)
+	}
+	if len(topics) > 1 {
+		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "set at most one of incident, feeder and writes_only")
+	}
+	if request.Limit < 0 || request.Limit > maxEventLimit {
+		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "limit is %d; expected 1 to %d", request.Limit, maxEventLimit)
+	}
+	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.Store.ListGaps()}
+	err := s.recorder.Store.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
+		if count := len(response.Events); count >= limit && event.Version != response.Events[count-1].Version {
+			response.NextBeforeVersion = response.Events[count-1].Version
+			return false
+		}
+		response.Events = append(response.Events, event)
+		return true
+	})
+	return response, err
+}
+
+// WatchEvents implements the RPC. It reads the file, so a slow client delays only itself.
+func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEventsRequest, stream *connect.ServerStream[fenmarkv1.WatchEventsResponse]) error {
+	version := s.recorder.Store.GetLastVersion()
+	if request.AfterVersion != nil {
+		version = *request.AfterVersion
+	}
+	for sentAt := (time.Time{}); ; {
+		batch, found, err := s.recorder.Store.ReadBatch(version, math.MaxUint64, defaultEventLimit)
+		if err != nil {
+			return err
+		}
+		response := &fenmarkv1.WatchEventsResponse{Events: batch.Events, Version: max(version, batch.Through)}
+		if batch.After > version {
+			response.Gap = &fenmarkv1.HistoryGap{FirstVersion: version + 1, LastVersion: batch.After, ToUnixMs: batch.AfterMS}
+		}
+		if found || time.Since(sentAt) > keepaliveInterval-refreshInterval {
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+			version, sentAt = response.Version, time.Now()
+		}
+		if len(batch.Events) < defaultEventLimit {
+			if err := s.waitForRefresh(ctx, time.Now()); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// GetReport implements the RPC.
+func (s *Service) GetReport(_ context.Context, request *fenmarkv1.GetReportRequest) (*fenmarkv1.GetReportResponse, error) {
+	if _, err := s.getFreshSurvey(); err != nil {
+		return nil, err // A stale state would show restored segments as still out.
+	}
+	now := time.Now().UnixMilli()
+	toMS := min(cmp.Or(request.ToUnixMs, now), now)
+	from, to := time.UnixMilli(cmp.Or(request.FromUnixMs, toMS-defaultPeriod.Milliseconds())), time.UnixMilli(toMS)
+	if !from.Before(to) || to.Sub(from) > maxPeriod {
+		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "the period is %s to %s; expected a start in the past, and an end after it by at most 10 years",
+			from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
+	}
+	built, gaps, err := s.recorder.BuildReport(from, to)
+	if err != nil {
+		return nil, err
+	}
+	var document strings.Builder
+	switch request.Format {
+	case fenmarkv1.GetReportRequest_FORMAT_HTML:
+		err = built.WriteHTML(&document)
+	case fenmarkv1.GetReportRequest_FORMAT_CSV:
+		err = built.WriteCSV(&document)
+	default:
+	}
+	return &fenmarkv1.GetReportResponse{
+		Document: document.String(), Gaps: gaps, IncidentCount: int32(len(built.Incidents)), PeakCustomersOut: int32(built.PeakCustomersOut),
+		CustomerMinutes: built.CustomerMinutes, CustomerMinutesAvoided: built.AvoidedMinutes,
+		SaidiMinutes: built.SAIDI, Saifi: built.SAIFI, CaidiMinutes: built.CAIDI, Maifi: built.MAIFI,
+		SustainedCustomers: int64(built.SustainedCustomers), MomentaryCustomers: int64(built.MomentaryCustomers),
+	}, err
+}

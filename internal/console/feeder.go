@@ -1,0 +1,92 @@
+package console
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/history"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+const maxFinishedPlans = 3
+
+// GetFeeder implements the RPC.
+func (s *Service) GetFeeder(_ context.Context, request *fenmarkv1.GetFeederRequest) (*fenmarkv1.GetFeederResponse, error) {
+	id := request.Feeder
+	if (id == "") == (request.Incident == 0) {
+		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "set exactly one of feeder and incident")
+	}
+	if id == "" {
+		var err error
+		if id, err = s.findIncidentFeeder(request.Incident); err != nil {
+			return nil, err
+		}
+		if id == "" {
+			return nil, s.refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "the history has no incident with the id %d", request.Incident)
+		}
+	}
+	if _, ok := s.getModel().FeederByID[id]; !ok {
+		return nil, s.refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no feeder has the id %q", id)
+	}
+	cached, _ := s.feeders.LoadOrStore(id, new(cache[*fenmarkv1.GetFeederResponse]))
+	return cached.(*cache[*fenmarkv1.GetFeederResponse]).getValue(refreshInterval/2, func(ctx context.Context) (*fenmarkv1.GetFeederResponse, error) {
+		return s.describeFeeder(ctx, id)
+	})
+}
+
+// findIncidentFeeder returns the feeder of the incident's first event, or "".
+func (s *Service) findIncidentFeeder(incident uint64) (feeder string, err error) {
+	err = s.recorder.Store.ScanBackward(history.GetIncidentTopic(incident), math.MaxUint64, func(event *fenmarkv1.Event) bool {
+		feeder = event.Feeder
+		return true
+	})
+	return feeder, err
+}
+
+func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.GetFeederResponse, error) {
+	var response *fenmarkv1.GetFeederResponse
+	var refusal *fenmarkv1.Refusal
+	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { response, refusal = core.DescribeFeeder(now, id) }); err != nil {
+		return nil, err
+	}
+	if refusal != nil {
+		return nil, s.host.ConvertRefusal(refusal)
+	}
+	s.recorder.ReadState(func(current *state.State) { addTagsAndFinishedPlans(current, response) })
+	return response, nil
+}
+
+// addTagsAndFinishedPlans does the part of a feeder's detail that needs a scan, off the event loop.
+func addTagsAndFinishedPlans(current *state.State, response *fenmarkv1.GetFeederResponse) {
+	model := current.Model
+	switches, segments := map[int32]bool{}, map[string]bool{}
+	for _, detail := range response.Switches {
+		if sw, ok := model.SwitchByID[detail.State.Id]; ok {
+			switches[int32(sw)] = true
+		}
+	}
+	for _, detail := range response.Segments {
+		segments[detail.Id] = true
+	}
+	for _, tag := range current.Tags() {
+		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] {
+			response.Tags = append(response.Tags, supervisor.DescribeTag(model, tag))
+		}
+	}
+	limit := len(response.Plans) + maxFinishedPlans
+	for _, plan := range slices.Backward(current.FinishedPlans(0)) {
+		// A later plan may still be listed as unfinished.
+		if plan.Version <= response.Version && slices.ContainsFunc(plan.Steps, func(step *statepb.Step) bool { return switches[step.Switch] }) {
+			if response.Plans = append(response.Plans, supervisor.DescribePlan(model, plan)); len(response.Plans) == limit {
+				break
+			}
+		}
+	}
+}

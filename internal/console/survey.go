@@ -1,0 +1,168 @@
+package console
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+const maxProblems = 500
+
+// survey is one pass over the whole utility. It does not change once it is built.
+type survey struct {
+	model    *grid.Model
+	takenAt  time.Time
+	overview *fenmarkv1.Overview
+	health   *fenmarkv1.GetHealthResponse
+	// substations and feeders hold the areas that are not in their normal state.
+	substations map[grid.SubstationIndex]*fenmarkv1.AreaSummary
+	feeders     map[grid.FeederIndex]*fenmarkv1.AreaSummary
+}
+
+func findSummary[Index comparable](summaries map[Index]*fenmarkv1.AreaSummary, index Index, id string) *fenmarkv1.AreaSummary {
+	if summary := summaries[index]; summary != nil {
+		return summary
+	}
+	return &fenmarkv1.AreaSummary{Id: id, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}
+}
+
+func (s *Service) getSurvey() (*survey, error) {
+	return s.surveys.getValue(refreshInterval, func(ctx context.Context) (*survey, error) {
+		takenAt := time.Now()
+		links, err := s.links.getValue(linkInterval, s.surveyLinks)
+		if err != nil {
+			return nil, err
+		}
+		// The state is read after the proof, so it is at least as fresh as the proof says.
+		var cluster *fenmarkv1.ClusterView
+		if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { cluster = core.DescribeCluster(now) }); err != nil {
+			return nil, err
+		}
+		var result *survey
+		trend, gaps := s.recorder.GetTrend(takenAt), s.recorder.Store.ListGaps()
+		s.recorder.ReadState(func(current *state.State) { result = buildSurvey(current, cluster, links, takenAt) })
+		result.overview.Trend, result.health.HistoryGaps = trend, gaps
+		if !cluster.Serving {
+			result.overview = &fenmarkv1.Overview{Cluster: cluster}
+		}
+		return result, nil
+	})
+}
+
+// surveyor builds a survey.
+type surveyor struct {
+	*survey
+	current *state.State
+	links   *linkSurvey
+}
+
+func buildSurvey(current *state.State, cluster *fenmarkv1.ClusterView, links *linkSurvey, takenAt time.Time) *survey {
+	model := current.Model
+	if links.model != model {
+		links = &linkSurvey{model: model} // The next link survey follows the new model.
+	}
+	s := surveyor{current: current, links: links, survey: &survey{
+		model: model, takenAt: takenAt,
+		substations: map[grid.SubstationIndex]*fenmarkv1.AreaSummary{}, feeders: map[grid.FeederIndex]*fenmarkv1.AreaSummary{},
+		overview: &fenmarkv1.Overview{
+			Cluster: cluster, Version: current.Version, UnixMs: takenAt.UnixMilli(), SwitchCount: int32(len(model.Switches)),
+			Mode: fenmarkv1.Mode(current.SystemMode()), ClosingStopped: current.Policy().ClosingStopped, TagCount: int32(current.TagCount()),
+		},
+		health: &fenmarkv1.GetHealthResponse{
+			Cluster: cluster, Version: current.Version, Collectors: links.collectors,
+			ControllerCount: int32(links.controllerCount), SilentCount: int32(len(links.silent)),
+		},
+	}}
+	s.surveySwitches()
+	s.surveySettings()
+	s.surveyIncidents()
+	s.addRadioAlarms()
+	s.addPlanAlarms()
+	s.addSystemAlarms()
+	s.rankAlarms()
+	for _, index := range slices.Sorted(maps.Keys(s.substations)) {
+		s.overview.Substations = append(s.overview.Substations, s.substations[index])
+	}
+	return s.survey
+}
+
+func (s surveyor) getSubstation(feeder grid.FeederIndex) grid.SubstationIndex {
+	return s.model.Sources[s.model.Feeders[feeder].Source].Substation
+}
+
+func (s surveyor) getSubstationSummary(index grid.SubstationIndex) *fenmarkv1.AreaSummary {
+	s.substations[index] = findSummary(s.substations, index, s.model.Substations[index].ID)
+	return s.substations[index]
+}
+
+// updateSummaries applies update to the summaries of feeder and of its substation.
+func (s surveyor) updateSummaries(feeder grid.FeederIndex, update func(*fenmarkv1.AreaSummary)) {
+	if feeder == grid.None {
+		return
+	}
+	s.feeders[feeder] = findSummary(s.feeders, feeder, s.model.Feeders[feeder].ID)
+	update(s.feeders[feeder])
+	update(s.getSubstationSummary(s.getSubstation(feeder)))
+}
+
+func (s surveyor) surveySwitches() {
+	silent := s.links.silent
+	for i := range s.model.Switches {
+		sw := grid.SwitchIndex(i)
+		device, record := &s.model.Switches[sw], s.current.Switch(sw)
+		if record.Closed == device.NormallyOpen {
+			s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.OffNormalCount++ })
+		}
+		var silentFor time.Duration
+		if len(silent) > 0 && silent[0].sw == sw {
+			silentFor, silent = silent[0].silentFor, silent[1:]
+			s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.SilentCount++ })
+		}
+		if record.Stuck {
+			s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
+				Id: "stuck/" + device.ID, Priority: medium, Kind: "stuck_switch", Text: "Switch " + device.ID + " did not move when commanded",
+			})
+		}
+		if silentFor == 0 && !record.Stuck && !record.Local && !record.IndicatorBad {
+			continue
+		}
+		if s.health.ProblemCount++; s.health.ProblemCount <= maxProblems {
+			s.health.Problems = append(s.health.Problems, &fenmarkv1.SwitchProblem{
+				Switch: device.ID, Feeder: supervisor.GetFeederID(s.model, device.Feeder), SilentS: int32(silentFor.Seconds()),
+				Stuck: record.Stuck, Local: record.Local, IndicatorBad: record.IndicatorBad,
+			})
+		}
+	}
+}
+
+// surveySettings adds the tags and the modes.
+func (s surveyor) surveySettings() {
+	for _, tag := range s.current.Tags() {
+		var feeder grid.FeederIndex
+		if tag.Bus != grid.None {
+			feeder = s.model.Segments[s.model.Buses[tag.Bus].Segment].Feeder
+		} else {
+			feeder = s.model.Switches[tag.Switch].Feeder
+		}
+		s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { summary.TagCount++ })
+	}
+	for i, mode := range s.current.Policy().SubstationModes {
+		if state.Mode(mode) > state.Automatic {
+			s.getSubstationSummary(grid.SubstationIndex(i)).Mode = fenmarkv1.Mode(mode)
+		}
+	}
+	for i := range s.model.Feeders {
+		feeder := grid.FeederIndex(i)
+		if mode := s.current.Feeder(feeder).Mode; state.Mode(mode) > state.Automatic {
+			s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { summary.RestrictedFeederCount++ })
+			s.feeders[feeder].Mode, s.feeders[feeder].RestrictedFeederCount = fenmarkv1.Mode(mode), 0
+		}
+	}
+}

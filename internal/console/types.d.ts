@@ -1,0 +1,89 @@
+// The JSON form of the API messages that the console reads. A 64-bit integer is a string.
+
+type Mode = "MODE_AUTOMATIC" | "MODE_ADVISORY" | "MODE_SUPPLY_ONLY" | "MODE_DISABLED";
+type Position = "POSITION_UNKNOWN" | "POSITION_OPEN" | "POSITION_CLOSED";
+type Priority = "PRIORITY_UNSPECIFIED" | "PRIORITY_HIGH" | "PRIORITY_MEDIUM" | "PRIORITY_LOW";
+
+interface Session { caller: string; role: string; network: string; substations: string[]; feederCount: number; switchCount: number; customerCount: string }
+interface ClusterView {
+  replica: number; replicaCount: number; leader: number; term: string; serving: boolean; viewAgeMs: number;
+  reachableReplicas: number[]; recovering: boolean; diskFull: boolean;
+}
+interface Overview {
+  cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;
+  incidentCount: number; tagCount: number; switchCount: number; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trend: Trend;
+}
+interface AreaSummary {
+  id: string; customersOut: number; incidentCount: number; tagCount: number; offNormalCount: number; silentCount: number;
+  mode: Mode; priority: Priority; restrictedFeederCount: number;
+}
+interface Trend { startUnixMs: string; intervalMs: number; customersOut: number[] }
+interface Alarm { id: string; priority: Priority; kind: string; text: string; substation: string; feeder: string; incident: string; customers: number; sinceUnixMs: string }
+interface SubstationDetail { summary: AreaSummary; feeders: AreaSummary[] }
+interface FeederDetail {
+  version: string; feeder: string; substation: string; mode: Mode; ownMode: Mode; returnRequested: boolean; fromLeader: boolean;
+  segments: SegmentDetail[]; switches: SwitchDetail[]; loadings: FeederLoading[]; plans: Plan[]; tags: Tag[];
+}
+interface SegmentDetail {
+  id: string; feeder: string; supplier: string; customers: number; kw: number; dead: boolean; unknown: boolean; condition: string;
+  held: boolean; tagged: boolean; incident: string; deadSinceUnixMs: string; cause: string; detail: string; rejectedTies: string[];
+}
+interface SwitchState {
+  id: string; position: Position; lastKnownPosition: Position; normalPosition: Position; commandedPosition: Position;
+  local: boolean; stuck: boolean; indicatorBad: boolean; tagged: boolean;
+}
+interface SwitchDetail {
+  state: SwitchState; kind: string; fromSegment: string; toSegment: string; remote: boolean; inDoubt: boolean; tripped: boolean; held: boolean;
+  statusAgeMs: number; fromLive: boolean; toLive: boolean; currentA: number; passageToward: string;
+}
+interface FeederLoading { feeder: string; presentKva: number; reservedKva: number; limitKva: number }
+interface Plan { id: string; state: string; purpose: string; steps: Step[]; version: string; createdUnixMs: string }
+interface Step { switch: string; position: Position; state: string; underLoad: boolean; failure: string }
+interface Tag { id: string; bus: string; switch: string; holder: string; reason: string; placedUnixMs: string; confirmed: boolean }
+interface Health {
+  cluster: ClusterView; version: string; controllerCount: number; silentCount: number; collectors: Collector[];
+  problems: SwitchProblem[]; problemCount: number; historyGaps: HistoryGap[];
+}
+interface Collector { substation: string; controllerCount: number; silentCount: number; roundTripMs: number; down: boolean }
+interface SwitchProblem { switch: string; feeder: string; silentS: number; stuck: boolean; local: boolean; indicatorBad: boolean }
+interface Match { kind: string; id: string; substation: string; feeder: string; segment: string }
+interface HistoryEvent { version: string; unixMs: string; kind: string; text: string; incident: string; feeder: string; request: string; reason: string }
+interface HistoryGap { firstVersion: string; lastVersion: string; fromUnixMs: string; toUnixMs: string }
+interface EventPage { events: HistoryEvent[]; nextBeforeVersion: string; gaps: HistoryGap[] }
+interface StormReport {
+  document: string; incidentCount: number; peakCustomersOut: number; customerMinutes: number; customerMinutesAvoided: number;
+  saidiMinutes: number; saifi: number; caidiMinutes: number; maifi: number; momentaryCustomers: string; gaps: HistoryGap[];
+}
+
+// The console's own types.
+
+/** A description of an element, from createNode. */
+interface VirtualNode { tag: string; attributes: Record<string, unknown>; children: (VirtualNode | string)[] }
+type Child = VirtualNode | string | number | false | null | undefined | Child[];
+
+/** The parameters in the URL's fragment. */
+type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before", string>>;
+
+/** What a view may read besides its own data. */
+interface Context { route: Route; session: Session; overview: Overview; canOperate: boolean }
+
+interface View<Data> {
+  /** Fetches the view's data. */
+  loadData(route: Route): Promise<Data>;
+  renderContent(data: Data, context: Context): Child;
+  /** The data shows the present state, so its age counts toward staleness. */
+  isLive: boolean;
+  /** The least time between loads. */
+  reloadMs: number;
+}
+
+/** An operator's write, selected and not yet confirmed. */
+interface Action {
+  title: string;
+  consequence: string;
+  method: string;
+  request: object;
+  needsReason?: boolean;
+  /** A number that the operator enters, and the part of the request that it gives. */
+  numberField?: { label: string; buildRequest(value: number): object };
+}

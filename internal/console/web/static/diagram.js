@@ -1,0 +1,106 @@
+// The one-line diagram. Every state has its own shape or label besides its colour.
+
+import { createNode as node } from "./dom.js";
+import { formatCount, formatEnum, formatRoute } from "./format.js";
+import { layOutFeeder } from "./layout.js";
+
+/** @typedef {import("./layout.js").Cell} Cell */
+
+// Within a cell, the switch is centred at x = 0, and branches leave the conductor at branchX.
+const columnWidth = 156, rowHeight = 96, branchX = 116, switchRadius = 9, maxLabelLength = 13;
+/** The source takes only the right part of its cell. */
+const leftEdge = 20;
+
+/** @param {SegmentDetail} segment */
+export function holdsFault(segment) {
+  return segment.condition !== "" && segment.condition !== "repaired";
+}
+
+/** Returns the class and the label of a segment's state. @param {SegmentDetail} segment @returns {[string, string]} */
+export function getSegmentState(segment) {
+  if (holdsFault(segment)) return ["faulted", segment.condition];
+  if (segment.unknown) return ["unknown", segment.dead ? "unknown, was dead" : "unknown"];
+  if (segment.dead) return ["dead", segment.held ? "dead, held" : "dead"];
+  return segment.supplier && segment.supplier !== segment.feeder ? ["backfed", `via ${segment.supplier}`] : ["live", ""];
+}
+
+/** Lists what is abnormal about a switch, most important first. @param {SwitchDetail} device */
+export function listSwitchNotes({ state, inDoubt, tripped, held, remote }) {
+  const isKnown = state.position !== "POSITION_UNKNOWN";
+  return /** @type {string[]} */ ([
+    inDoubt && "in doubt", !isKnown && (remote ? "unknown" : "manual"), state.stuck && "stuck", state.local && "local",
+    state.commandedPosition === "POSITION_OPEN" && "opening", tripped && "tripped", held && "held",
+    isKnown && !tripped && state.position !== state.normalPosition && formatEnum(state.position), state.indicatorBad && "bad indicator",
+  ].filter(Boolean));
+}
+
+/** Keeps the end of a long id, which is where ids differ. @param {string} text */
+function shortenLabel(text) {
+  return text.length > maxLabelLength ? `…${text.slice(1 - maxLabelLength)}` : text;
+}
+
+/** @param {number} x @param {number} y */
+function renderTagSymbol(x, y) {
+  return node("g.tag", { transform: `translate(${x} ${y})` }, node("path", { d: "M-18 0l7-7h27v14h-27z" }), node("text", { x: 1, y: 3.5 }, "TAG"));
+}
+
+/** @param {Cell} cell @param {Route} route @param {string} feeder */
+function renderSegment({ segment, parent, children, row, isTie }, route, feeder) {
+  const [stateClass, stateLabel] = getSegmentState(segment), centre = 70;
+  const lastBranch = children.at(-1), end = children.length ? columnWidth - switchRadius : branchX - 8;
+  const path = `M${parent ? switchRadius : 82} 0H${isTie ? 40 : end}` + children.slice(1).map((child) => `M${branchX} ${(child.row - row) * rowHeight}H${end}`).join("") +
+    (lastBranch && lastBranch.row > row ? `M${branchX} 0V${(lastBranch.row - row) * rowHeight + 2}` : "");
+  const isForeign = segment.feeder !== feeder && segment.feeder !== "";
+  const href = formatRoute(isForeign ? { view: "feeder", feeder: segment.feeder, segment: segment.id } : { ...route, segment: segment.id, switch: "" });
+  return node("a.segment", { href, class: `${stateClass}${route.segment === segment.id ? " selected" : ""}`, "data-segment": segment.id, "data-state": stateClass },
+    node("title", null, `${segment.id}: ${stateLabel || "live"}, ${formatCount(segment.customers)} customers, ${formatCount(segment.kw)} kW`),
+    node("rect.target", { x: 26, y: -36, width: 88, height: 76, rx: 3 }),
+    node("path.conductor", { d: path }), node("path.core", { d: path }),
+    !parent && [node("circle.winding", { cx: 52, r: 12 }), node("circle.winding", { cx: 69, r: 12 })],
+    isTie && [node("path.neighbour", { d: "M40 -10h58l10 10-10 10h-58z" }), node("text.name", { x: centre + 2, y: 4 }, shortenLabel(isForeign ? segment.feeder : "own feeder"))],
+    node("text", { class: !isTie && "name", x: parent ? centre : 60, y: parent && !isTie ? -23 : -17 }, shortenLabel(segment.id)),
+    parent && !isTie && node("text", { x: centre, y: -10 }, `${formatCount(segment.customers)} cust.`),
+    stateClass === "faulted" && !isTie && node("path.bolt", { d: "M108 -17l-12 19h7l-3 15 13-20h-7l5-14z" }),
+    node("text.state", { x: centre, y: isTie ? 23 : 18 }, stateLabel),
+    segment.tagged && renderTagSymbol(centre, stateLabel || isTie ? 32 : 16));
+}
+
+/** @param {Cell} cell @param {SwitchDetail} device @param {Route} route */
+function renderSwitch(cell, device, route) {
+  const { state, kind } = device, notes = listSwitchNotes(device), r = switchRadius;
+  const position = device.inDoubt ? "doubt" : state.position === "POSITION_UNKNOWN" ? "unknown" : formatEnum(state.position);
+  const classes = [position, notes.length > 0 && device.remote && "abnormal", route.switch === state.id && "selected"];
+  return node("a.switch", {
+    href: formatRoute({ ...route, switch: state.id, segment: "" }), class: classes.filter(Boolean).join(" "), "data-switch": state.id, "data-state": position,
+  },
+  node("title", null, `${kind} ${state.id}: ${formatEnum(state.position)}; ${[...notes, `normally ${formatEnum(state.normalPosition)}`].join(", ")}`),
+  node("rect.target", { x: -30, y: -28, width: 56, height: 68, rx: 3 }),
+  kind === "sectionalizer" ? node("circle.body", { r }) : node("rect.body", { x: -r, y: -r, width: 2 * r, height: 2 * r }),
+  position === "doubt" && node("path.half", { d: "M-6 6L6 -6V6z" }),
+  node("text.letter", { y: 4 }, position === "unknown" ? "?" : { breaker: "B", recloser: "R" }[kind]),
+  node("text", { y: 23 }, shortenLabel(state.id)), node("text.state", { y: 35 }, notes[0]),
+  device.passageToward && node("path.passage", { d: device.passageToward === cell.segment.id ? "M-11 -20h12v-4l10 6-10 6v-4h-12z" : "M11 -20h-12v-4l-10 6 10 6v-4h12z" }),
+  state.tagged && renderTagSymbol(0, device.passageToward ? -33 : -20));
+}
+
+/** @param {FeederDetail} feeder @param {Route} route */
+export function renderDiagram(feeder, route) {
+  const cells = layOutFeeder(feeder);
+  const width = columnWidth * Math.max(...cells.map((cell) => cell.column)) + branchX + 16 - leftEdge;
+  const height = rowHeight * (1 + Math.max(...cells.map((cell) => cell.row)));
+  return node("div.diagram-frame", null, node("svg.diagram", { width, height, viewBox: `${leftEdge} ${-rowHeight / 2} ${width} ${height}` },
+    cells.map((cell) => node("g", { transform: `translate(${cell.column * columnWidth} ${cell.row * rowHeight})` },
+      renderSegment(cell, route, feeder.feeder), cell.device && renderSwitch(cell, cell.device, route)))));
+}
+
+export function renderLegend() {
+  /** @param {string} className @param {string} label @param {Child[]} symbol */
+  const renderEntry = (className, label, ...symbol) =>
+    node("span", null, node("svg.diagram", { width: 26, height: 20, viewBox: "-13 -10 26 20" }, node("g", { class: className }, symbol)), label);
+  const line = [node("path.conductor", { d: "M-12 0h24" }), node("path.core", { d: "M-12 0h24" })], body = node("circle.body", { r: 7 });
+  return node("div.legend", null,
+    Object.entries({ live: "live", backfed: "fed by a tie", dead: "dead", faulted: "fault", unknown: "unknown" }).map(([state, label]) => renderEntry(`segment ${state}`, label, line)),
+    renderEntry("switch closed", "closed", body), renderEntry("switch open", "open", body),
+    renderEntry("switch doubt abnormal", "in doubt", body, node("path.half", { d: "M-5 5L5 -5V5z" })),
+    renderEntry("switch", "fault current", node("path.passage", { d: "M-11 -2h12v-4l10 6-10 6v-4h-12z" })));
+}

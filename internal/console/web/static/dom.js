@@ -1,0 +1,79 @@
+// Views describe elements, and patchChildren updates the page in place, so focus,
+// scrolling and clicks survive a refresh. A string is only ever a text node or an attribute.
+
+/**
+ * Describes an element. An attribute whose name starts with "on" is a handler; one
+ * that is false or undefined is left out.
+ * @param {string} selector A tag name and optional classes, such as "td.number".
+ * @param {Record<string, unknown> | null} attributes
+ * @param {Child[]} children
+ * @returns {VirtualNode}
+ */
+export function createNode(selector, attributes, ...children) {
+  const [tag, ...classes] = selector.split(".");
+  const className = [...classes, attributes?.class].filter(Boolean).join(" ");
+  return { tag, attributes: { ...attributes, class: className || undefined }, children: flattenChildren(children) };
+}
+
+/** @param {Child} child @returns {(VirtualNode | string)[]} */
+function flattenChildren(child) {
+  if (Array.isArray(child)) return child.flatMap(flattenChildren);
+  if (child === false || child === null || child === undefined || child === "") return [];
+  return [typeof child === "number" ? String(child) : child];
+}
+
+/** @type {WeakMap<Node, VirtualNode>} */
+const rendered = new WeakMap();
+
+/** Makes the children of parent match content. @param {Element} parent @param {Child} content */
+export function patchChildren(parent, content) {
+  patchNodes(parent, flattenChildren(content));
+}
+
+/** @param {Element} parent @param {(VirtualNode | string)[]} nodes */
+function patchNodes(parent, nodes) {
+  /** @type {ChildNode | null} */
+  let existing = parent.firstChild;
+  for (const node of nodes) {
+    const patched = patchNode(parent, existing, node);
+    if (!existing) parent.append(patched);
+    else if (patched !== existing) existing.replaceWith(patched);
+    existing = patched.nextSibling;
+  }
+  while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+}
+
+/** @param {Element} parent @param {ChildNode | null} existing @param {VirtualNode | string} node @returns {ChildNode} */
+function patchNode(parent, existing, node) {
+  if (typeof node === "string") {
+    if (!(existing instanceof Text)) return new Text(node);
+    if (existing.data !== node) existing.data = node;
+    return existing;
+  }
+  let previous = existing && rendered.get(existing);
+  let element = /** @type {Element} */ (existing);
+  if (previous?.tag !== node.tag) {
+    element = document.createElementNS(node.tag === "svg" ? "http://www.w3.org/2000/svg" : parent.namespaceURI, node.tag);
+    previous = undefined;
+  }
+  for (const name in { ...previous?.attributes, ...node.attributes }) {
+    const value = node.attributes[name];
+    if (value === previous?.attributes[name]) continue;
+    if (name.startsWith("on")) Object.assign(element, { [name]: value ?? null });
+    else if (value === false || value === undefined) element.removeAttribute(name);
+    else element.setAttribute(name, value === true ? "" : String(value));
+  }
+  rendered.set(element, node);
+  patchNodes(element, node.children);
+  return element;
+}
+
+/** @template {HTMLElement} [T=HTMLElement] @param {string} id */
+export function getElement(id) {
+  return /** @type {T} */ (document.getElementById(id));
+}
+
+/** Returns the text of the input or select with that id. @param {string} id */
+export function getValue(id) {
+  return /** @type {HTMLInputElement | null} */ (document.getElementById(id))?.value.trim() ?? "";
+}

@@ -1,0 +1,88 @@
+// The incident view: one feeder with its ties.
+
+import { callConsole, callLeader } from "./api.js";
+import { renderPlan, renderSegmentChips, renderSelection } from "./controls.js";
+import { renderDiagram, renderLegend } from "./diagram.js";
+import { createNode as node } from "./dom.js";
+import { formatCount, formatDuration, formatEnum, formatRoute } from "./format.js";
+import { renderChip, renderControl, renderEvents, renderFeederLink, renderModeSelector, renderPanel, renderTable, renderTags } from "./widgets.js";
+
+/** The limit's position along a loading bar, in percent. */
+const limitPosition = 85;
+
+/** @param {FeederLoading} loading */
+function renderLoading({ feeder, presentKva, reservedKva, limitKva }) {
+  const fullScale = limitKva || Math.max(1, presentKva, reservedKva);
+  const getWidth = (/** @type {number} */ kva) => `${Math.min(100, Math.max(0, kva) / fullScale * limitPosition)}%`;
+  const formatMva = (/** @type {number} */ kva) => kva < 0 ? "?" : (kva / 1000).toFixed(1);
+  const isOver = limitKva > 0 && Math.max(presentKva, reservedKva) > limitKva;
+  return [
+    renderFeederLink(feeder),
+    node("svg.loading", { class: isOver && "over" }, node("rect.track", { width: "100%", height: 16 }),
+      node("rect.reserved", { width: getWidth(reservedKva), height: 16 }), node("rect.present", { width: getWidth(presentKva), y: 5, height: 6 }),
+      limitKva > 0 && node("rect.limit", { x: `${limitPosition}%`, width: 2, height: 16 })),
+    formatMva(presentKva), [formatMva(reservedKva), isOver && renderChip("high", "over")], limitKva ? formatMva(limitKva) : "none",
+  ];
+}
+
+/** @param {Context} context @param {FeederDetail} feeder */
+function renderOutages(context, feeder) {
+  return renderTable(["Segment", "State", "Customers", "For", "Why it is dead"], feeder.segments.filter((segment) => segment.dead && segment.feeder === feeder.feeder).map((segment) => [
+    node("a", { href: formatRoute({ ...context.route, segment: segment.id, switch: "" }) }, segment.id), renderSegmentChips(segment),
+    formatCount(segment.customers), formatDuration(Number(context.overview.unixMs) - Number(segment.deadSinceUnixMs)),
+    [feeder.fromLeader ? segment.detail : "only the leader knows", segment.rejectedTies.map((tie) => node("small.line", null, tie))],
+  ]), "Every segment has supply.");
+}
+
+/** Lists the newest status of each switch beside a dead segment. @param {FeederDetail} feeder */
+function renderEvidence({ segments, switches }) {
+  const dead = new Set(segments.filter((segment) => segment.dead).map((segment) => segment.id));
+  const describeSide = (/** @type {string} */ segment, /** @type {boolean} */ isLive) => `${segment} ${isLive ? "live" : "dead"}`;
+  return renderTable(["Switch", "Position", "Fault current", "Voltage", "Heard"],
+    switches.filter((device) => dead.has(device.fromSegment) || dead.has(device.toSegment)).map((device) => {
+      const { id, position, lastKnownPosition, indicatorBad } = device.state, isKnown = position !== "POSITION_UNKNOWN";
+      return [
+        id, isKnown ? formatEnum(position) : renderChip("low", `unknown, was ${formatEnum(lastKnownPosition)}`),
+        indicatorBad ? "ignored" : device.passageToward ? node("b", null, `toward ${device.passageToward}`) : isKnown ? "none" : "no report",
+        isKnown ? `${describeSide(device.fromSegment, device.fromLive)}, ${describeSide(device.toSegment, device.toLive)}` : "?",
+        device.statusAgeMs < 0 ? "never" : `${formatDuration(device.statusAgeMs)} ago`,
+      ];
+    }), "No switch borders a dead segment.");
+}
+
+/** @type {View<[FeederDetail, EventPage]>} */
+export const feederView = {
+  isLive: true,
+  reloadMs: 300,
+  loadData: ({ feeder, incident }) => Promise.all([
+    callLeader("Console", "GetFeeder", feeder ? { feeder } : { incident }),
+    callConsole("ListEvents", incident ? { incident } : { feeder, limit: 60 }),
+  ]),
+  renderContent([feeder, events], context) {
+    const { route } = context, id = feeder.feeder;
+    return [
+      node("div.title", null, node("h1", null, `Feeder ${id}`),
+        node("span", null, "Substation ", node("a", { href: formatRoute({ view: "substation", substation: feeder.substation }) }, feeder.substation),
+          route.incident && `, incident ${route.incident}`, " ",
+          feeder.mode !== feeder.ownMode && renderChip("notice", `${formatEnum(feeder.mode)} applies`), feeder.returnRequested && renderChip("notice", "return requested")),
+        renderControl(context, "Return to normal", {
+          title: `Return ${id} to normal`, method: "ReturnToNormal", request: { feeder: id },
+          consequence: "Load on ties moves back as faults and limits allow. Each move briefly interrupts its customers.",
+        }),
+        renderModeSelector(context, feeder.ownMode, `feeder ${id}`, { feeder: id })),
+      renderPanel("One-line diagram", renderLegend(), renderDiagram(feeder, route)),
+      node("div.columns", null,
+        node("div.stack", null,
+          renderSelection(context, feeder),
+          renderPanel("Plans", null, feeder.plans.length ? feeder.plans.map((plan) => renderPlan(context, plan)) : node("p.empty", null, "No plans.")),
+          renderPanel("Loading", node("small", null, "MVA; reserved counts plans, forecast and cold load"),
+            renderTable(["Feeder", "", "Present", "Reserved", "Limit"], feeder.loadings.map(renderLoading), "")),
+          renderPanel("Tags", null, renderTags(context, feeder.tags))),
+        node("div.stack", null,
+          renderPanel("Dead segments", null, renderOutages(context, feeder)),
+          renderPanel("Evidence", null, renderEvidence(feeder)),
+          renderPanel(route.incident ? `Timeline of incident ${route.incident}` : "Recent events",
+            route.incident && node("a", { href: formatRoute({ ...route, feeder: id, incident: "" }) }, "All of the feeder's events"), renderEvents(events, false)))),
+    ];
+  },
+};

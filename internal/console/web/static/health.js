@@ -1,0 +1,47 @@
+import { callConsole } from "./api.js";
+import { createNode as node } from "./dom.js";
+import { formatCount, formatDuration, formatRoute } from "./format.js";
+import { renderChip, renderFeederLink, renderFigures, renderGaps, renderPanel, renderTable } from "./widgets.js";
+
+/** @param {ClusterView} cluster */
+function renderReplicas(cluster) {
+  return renderTable(["Replica", "Role", "State"], Array.from({ length: cluster.replicaCount }, (_, index) => {
+    const isReachable = cluster.reachableReplicas.includes(index), isSelf = index === cluster.replica;
+    return [
+      [index, isSelf && " (serves this page)"], !isReachable ? "?" : index === cluster.leader ? `leader of term ${cluster.term}` : "follower",
+      [isReachable ? "reachable " : renderChip("high", "unreachable"), isSelf && [
+        !cluster.serving && renderChip("high", "view not proved"), cluster.recovering && renderChip("medium", "recovering"), cluster.diskFull && renderChip("high", "disk full"),
+      ]],
+    ];
+  }), "");
+}
+
+/** @param {Collector} collector */
+function renderCollector({ substation, controllerCount, silentCount, roundTripMs, down }) {
+  return node("a.tile", { href: formatRoute({ view: "substation", substation }), class: down ? "high" : silentCount > 0 && "low" },
+    node("span.tile-name", null, substation), node("b", null, down ? "Down" : silentCount > 0 && `${silentCount} silent`),
+    node("small", null, `${controllerCount - silentCount}/${controllerCount}, ${roundTripMs} ms`));
+}
+
+/** @type {View<Health>} */
+export const healthView = {
+  isLive: true,
+  reloadMs: 700,
+  loadData: () => callConsole("GetHealth"),
+  renderContent: (health) => [
+    node("div.title", null, node("h1", null, "Health"), node("span", null, `As replica ${health.cluster.replica} sees it, at version ${health.version}`)),
+    node("div.columns", null,
+      renderPanel("Replicas", null, renderReplicas(health.cluster), renderGaps(health.historyGaps)),
+      renderPanel("Controllers", null, renderFigures([
+        ["Controllers", formatCount(health.controllerCount)], ["Silent", formatCount(health.silentCount)],
+        ["Radio collectors", formatCount(health.collectors.length)], ["Collectors down", formatCount(health.collectors.filter(({ down }) => down).length)],
+      ]))),
+    renderPanel("Radio collectors", node("small", null, "Controllers in contact, and the typical round trip"),
+      node("div.tiles", { class: health.collectors.length > 40 && "dense" }, health.collectors.map(renderCollector))),
+    renderPanel("Switches with a problem", node("span", null, `${health.problems.length} of ${formatCount(health.problemCount)}`),
+      renderTable(["Switch", "Feeder", "Problem"], health.problems.map((problem) => [problem.switch, renderFeederLink(problem.feeder, { switch: problem.switch }), [
+        problem.silentS > 0 && renderChip("low", `silent for ${formatDuration(problem.silentS * 1000)}`), problem.stuck && renderChip("medium", "stuck"),
+        problem.local && renderChip("notice", "local"), problem.indicatorBad && renderChip("notice", "bad indicator"),
+      ]]), "None.")),
+  ],
+};

@@ -1,0 +1,168 @@
+// Connects to the replica, loads the data of the current view, and draws the page.
+
+import { ApiError, callConsole, describeError, storeToken, waitFor, watchOverview } from "./api.js";
+import { updateConfirmation } from "./confirmation.js";
+import { createNode as node, getElement, getValue, patchChildren } from "./dom.js";
+import { feederView } from "./feeder.js";
+import { formatClock, formatRoute } from "./format.js";
+import { renderAlarms, renderHeader } from "./header.js";
+import { healthView } from "./health.js";
+import { overviewView, substationView } from "./overview.js";
+import { historyView, tagsView } from "./records.js";
+import { detectSimulator, renderSimulator } from "./simulator.js";
+
+const staleAgeMs = 5000;
+/** The stream sends at least once a second, so this much silence or delay means that it is broken. */
+const streamTimeoutMs = 2500;
+const reconnectDelayMs = 150, clockIntervalMs = 250;
+
+/** @type {Map<string | undefined, View<any>>} */
+const views = new Map(Object.entries({ substation: substationView, feeder: feederView, tags: tagsView, history: historyView, health: healthView }));
+
+/** @type {Session | null} */
+let session = null;
+/** The newest view of the group, or null while no replica answers. @type {ClusterView | null} */
+let cluster = null;
+/** The newest proved overview. @type {Overview} */
+let overview = {
+  cluster: /** @type {ClusterView} */ ({}), version: "0", unixMs: "0", mode: "MODE_AUTOMATIC", closingStopped: false, customersOut: 0, kwOut: 0, incidentCount: 0,
+  tagCount: 0, switchCount: 0, substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
+};
+/** When that overview was true, by performance.now(). */
+let provedAt = -Infinity;
+/** @type {Route} */
+let route = {};
+
+/** The current view with its data. provedAt is when the last load that succeeded began. */
+let page = createPage("");
+
+/** @param {string} key */
+function createPage(key) {
+  const view = views.get(route.view) ?? overviewView;
+  return { key, view, data: /** @type {unknown} */ (undefined), error: "", provedAt: performance.now(), startedAt: -Infinity, isLoading: false, isDue: false };
+}
+
+function handleNavigation() {
+  const parameters = new URLSearchParams(location.hash.slice(1)), token = parameters.get("token");
+  if (token) {
+    storeToken(token);
+    parameters.delete("token");
+    history.replaceState(null, "", `#${parameters}`);
+  }
+  route = Object.fromEntries(parameters);
+  const key = formatRoute({ ...route, view: route.view ?? "overview", segment: "", switch: "" });
+  if (key !== page.key) {
+    page = createPage(key);
+    getElement("view").scrollTop = 0;
+    reloadPage();
+  }
+  renderPage();
+}
+
+/** Loads the view's data, or has that done once the running load and the view's interval are over. */
+async function reloadPage() {
+  const loaded = page;
+  loaded.isDue = true;
+  if (loaded.isLoading) return;
+  for (loaded.isLoading = true; loaded === page && loaded.isDue; await waitFor(loaded.startedAt + loaded.view.reloadMs - performance.now())) {
+    const isFirst = loaded.data === undefined;
+    Object.assign(loaded, { isDue: false, startedAt: performance.now() });
+    try {
+      Object.assign(loaded, { data: await loaded.view.loadData(route), error: "", provedAt: loaded.startedAt });
+    } catch (error) {
+      loaded.error = describeError(error);
+    }
+    if (loaded.view !== overviewView || isFirst) renderPage();
+    if (isFirst) document.querySelector(".diagram .selected, .diagram a.faulted")?.scrollIntoView({ block: "nearest", inline: "center" });
+  }
+  loaded.isLoading = false;
+}
+
+let wasStale = false;
+
+/** Draws what changes with time alone, and returns the context of the views. @param {Session} signedIn */
+function renderStatus(signedIn) {
+  const hasLiveData = page.view.isLive && page.data !== undefined;
+  const ageMs = performance.now() - Math.min(provedAt, hasLiveData ? page.provedAt : Infinity), isStale = ageMs > staleAgeMs;
+  const context = { route, session: signedIn, overview, canOperate: !isStale && signedIn.role !== "ROLE_VIEWER" };
+  wasStale = isStale;
+  document.body.classList.toggle("stale", isStale);
+  patchChildren(getElement("header"), renderHeader(context, cluster, ageMs, isStale));
+  patchChildren(getElement("banner"), isStale && (cluster || provedAt > -Infinity) && [node("b", null, "Stale data. "),
+    !cluster ? "No replica answers. " : cluster.serving ? `${page.error}. ` : `Replica ${cluster.replica} cannot reach a majority. `,
+    provedAt > -Infinity && `This shows the state at ${formatClock(Date.now() - ageMs)}. `, "Controls are disabled."]);
+  patchChildren(getElement("simulator"), renderSimulator(context));
+  updateConfirmation(context.canOperate);
+  return context;
+}
+
+function renderPage() {
+  if (!session) return;
+  const context = renderStatus(session), hasOverview = provedAt > -Infinity;
+  const isReady = page.data !== undefined && (hasOverview || page.view !== overviewView);
+  patchChildren(getElement("alarms"), hasOverview && renderAlarms(overview));
+  patchChildren(getElement("view"), isReady ? page.view.renderContent(page.data, context) : node("p.empty", null, page.error || "Waiting for data…"));
+}
+
+/** Follows one stream until it breaks, lags or stays stale, since a proxy may then offer a better replica. */
+async function followStream() {
+  const controller = new AbortController(), connectedAt = performance.now();
+  let watchdog = setTimeout(() => controller.abort(), streamTimeoutMs), leastOffsetMs = Infinity;
+  try {
+    for await (const received of watchOverview(controller.signal)) {
+      clearTimeout(watchdog);
+      watchdog = setTimeout(() => controller.abort(), streamTimeoutMs);
+      const now = performance.now();
+      cluster = received.cluster;
+      if (cluster.serving) {
+        // A message that waited on the way is that much older.
+        leastOffsetMs = Math.min(leastOffsetMs, now - Number(received.unixMs));
+        const delayMs = now - Number(received.unixMs) - leastOffsetMs;
+        [overview, provedAt] = [received, now - delayMs - cluster.viewAgeMs];
+        if (delayMs > streamTimeoutMs) return;
+      }
+      renderPage();
+      reloadPage();
+      if (cluster.serving ? session && received.switchCount !== session.switchCount : now - connectedAt > streamTimeoutMs) return;
+    }
+  } finally {
+    clearTimeout(watchdog);
+    controller.abort();
+  }
+}
+
+/** Resolves when the user has entered a token. */
+function requestToken() {
+  const dialog = /** @type {HTMLDialogElement} */ (getElement("sign-in"));
+  patchChildren(dialog, null);
+  patchChildren(dialog, node("form", { onsubmit: (/** @type {Event} */ event) => { event.preventDefault(); storeToken(getValue("token")); dialog.close(); } },
+    node("h2", null, "Sign in to Fenmark"), node("p", null, "The token is missing, unknown or revoked. Enter the one in your profile file. It is kept until this tab closes."),
+    node("label", null, "Token", node("input", { id: "token", type: "password", required: true, autocomplete: "off" })),
+    node("div.buttons", null, node("button.primary", { type: "submit" }, "Sign in"))));
+  dialog.showModal();
+  return new Promise((resolve) => { dialog.onclose = resolve; });
+}
+
+async function runConnection() {
+  for (; ; await waitFor(reconnectDelayMs)) {
+    try {
+      const previousCaller = session?.caller;
+      session = await callConsole("GetSession");
+      if (session?.caller !== previousCaller) detectSimulator();
+      await followStream();
+    } catch (error) {
+      cluster = null;
+      if (error instanceof ApiError && error.code === "unauthenticated") await requestToken();
+      else if (!session) patchChildren(getElement("view"), node("p.empty", null, describeError(error)));
+    }
+  }
+}
+
+addEventListener("hashchange", handleNavigation);
+handleNavigation();
+runConnection();
+setInterval(() => {
+  const previous = wasStale;
+  if (session) renderStatus(session);
+  if (wasStale !== previous) renderPage();
+}, clockIntervalMs);

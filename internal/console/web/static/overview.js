@@ -1,0 +1,66 @@
+import { callConsole } from "./api.js";
+import { createNode as node } from "./dom.js";
+import { formatClock, formatCount, formatQuantity } from "./format.js";
+import { renderControl, renderFigures, renderModeSelector, renderPanel, renderTile } from "./widgets.js";
+
+const trendWidth = 720, trendHeight = 96;
+/** The trend widens from this many intervals as data arrives. */
+const minIntervalCount = 30;
+
+/** @param {Trend} trend */
+function renderTrend({ startUnixMs, intervalMs, customersOut }) {
+  const intervalCount = Math.max(minIntervalCount, customersOut.length), firstIndex = intervalCount - customersOut.length;
+  const magnitude = 10 ** Math.floor(Math.log10(Math.max(10, ...customersOut)));
+  const maximum = Math.ceil(Math.max(10, ...customersOut) / magnitude) * magnitude;
+  const getX = (/** @type {number} */ index) => (index * trendWidth / intervalCount).toFixed(1);
+  const steps = customersOut.map((count, i) => `V${(trendHeight * (1 - count / maximum)).toFixed(1)}H${getX(firstIndex + i + 1)}`);
+  return node("svg.trend", { viewBox: `-56 -8 ${trendWidth + 90} ${trendHeight + 28}`, role: "img", "aria-label": "Customers out over time" },
+    [0, 0.5, 1].map((share) => [
+      node("path.gridline", { d: `M0 ${trendHeight * (1 - share)}H${trendWidth}` }),
+      node("text.end", { x: -6, y: trendHeight * (1 - share) + 4 }, formatCount(maximum * share)),
+      node("text", { x: trendWidth * share, y: trendHeight + 16 }, formatClock(Number(startUnixMs) + (intervalCount * share - firstIndex) * intervalMs)),
+    ]),
+    node("path.area", { d: `M${getX(firstIndex)} ${trendHeight}${steps.join("")}V${trendHeight}` }));
+}
+
+/** @type {View<null>} */
+export const overviewView = {
+  isLive: false,
+  reloadMs: 1000,
+  loadData: async () => null,
+  renderContent(_, context) {
+    const { overview, session } = context;
+    const summaries = new Map(overview.substations.map((summary) => [summary.id, summary]));
+    return [
+      node("div.title", null, node("h1", null, session.network || "Overview"),
+        node("span", null, `${formatQuantity(session.feederCount, "feeder")}, ${formatCount(session.switchCount)} switches, ${formatCount(session.customerCount)} customers`),
+        renderControl(context, "Set forecast", {
+          title: "Set the load forecast", method: "SetForecast", request: {},
+          consequence: "This replaces the whole forecast with one scale, at which every later close is checked.",
+          numberField: { label: "Highest expected load, as a multiple of nominal", buildRequest: (scale) => ({ profile: [{ atS: 0, scale }] }) },
+        }),
+        renderModeSelector(context, overview.mode, "the system", {})),
+      node("div.columns.summary", null,
+        renderPanel("Now", null, renderFigures([
+          ["Customers out", formatCount(overview.customersOut)], ["Load out", `${(overview.kwOut / 1000).toFixed(1)} MW`],
+          ["Open incidents", formatCount(overview.incidentCount)], ["Tags", formatCount(overview.tagCount)],
+        ])),
+        renderPanel("Customers out", null, renderTrend(overview.trend))),
+      renderPanel("Substations", null, node("div.tiles", { class: session.substations.length > 40 && "dense" },
+        session.substations.map((id) => renderTile(summaries.get(id) ?? { id }, { view: "substation", substation: id })))),
+    ];
+  },
+};
+
+/** @type {View<SubstationDetail>} */
+export const substationView = {
+  isLive: true,
+  reloadMs: 200,
+  loadData: ({ substation }) => callConsole("GetSubstation", { substation }),
+  renderContent: ({ summary, feeders }, context) => [
+    node("div.title", null, node("h1", null, `Substation ${summary.id}`),
+      node("span", null, `${formatCount(summary.customersOut)} customers out, ${formatQuantity(summary.incidentCount, "incident")}`),
+      renderModeSelector(context, summary.mode, `substation ${summary.id}`, { substation: summary.id })),
+    renderPanel("Feeders", null, node("div.tiles", null, feeders.map((feeder) => renderTile(feeder, { view: "feeder", feeder: feeder.id })))),
+  ],
+};

@@ -1,0 +1,227 @@
+package history
+
+import (
+	"bytes"
+	"expvar"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+var check = clustertest.Check
+
+// Segments 1 to 3 are a, b and c, in a line behind switches 0 to 2.
+const networkText = `{"format": "fenmark-network/1",
+	"sources": [{"id": "t", "bus": "sub", "kv": 12.47}], "feeders": [{"id": "f", "breaker": "cb"}],
+	"buses": [{"id": "sub"}, {"id": "a", "customers": 10}, {"id": "b", "customers": 20}, {"id": "c", "customers": 70}],
+	"switches": [{"id": "cb", "kind": "breaker", "from": "sub", "to": "a"}, {"id": "s1", "from": "a", "to": "b"}, {"id": "s2", "from": "b", "to": "c"}]}`
+
+const originMS = 1_700_000_000_000
+
+// buildStory returns a trip, the isolation of c, the return of a and b after 1 s, and the repair of c after 10 minutes.
+func buildStory(incident uint64, startMS int64) []*statepb.Entry {
+	newDead := func(index int32, condition statepb.Condition) *statepb.Segment {
+		return &statepb.Segment{Index: index, Dead: true, Incident: incident, DeadSinceWallMs: startMS, Condition: condition}
+	}
+	newPlan := func(planState statepb.PlanState) []*statepb.Plan {
+		return []*statepb.Plan{{Id: incident + 1, State: planState, Purpose: statepb.Purpose_PURPOSE_RESTORATION, Steps: []*statepb.Step{{Close: true}}}}
+	}
+	return []*statepb.Entry{
+		{WallMs: startMS, Switches: []*statepb.Switch{{Tripped: true}},
+			Segments: []*statepb.Segment{newDead(1, 0), newDead(2, 0), newDead(3, 0), newDead(3, statepb.Condition_CONDITION_SUSPECT)}},
+		{WallMs: startMS + 200, Plans: newPlan(statepb.PlanState_PLAN_STATE_RUNNING),
+			Switches: []*statepb.Switch{{Index: 2}, {Tripped: true, Pending: &statepb.Command{Close: true, Plan: incident + 1}}}},
+		{WallMs: startMS + 1000, Plans: newPlan(statepb.PlanState_PLAN_STATE_APPLIED),
+			Switches: []*statepb.Switch{{Closed: true}}, Segments: []*statepb.Segment{{Index: 1}, {Index: 2}}},
+		{WallMs: startMS + 600_000, Receipts: []*statepb.Receipt{{Caller: "ann", Action: "ReportRepair", Request: `{"bus":"c"}`, Reason: "done"}},
+			Switches: []*statepb.Switch{{Index: 2, Closed: true}}, Segments: []*statepb.Segment{{Index: 3}}},
+	}
+}
+
+func buildStories(count int) (entries []*statepb.Entry) {
+	for i := range count {
+		entries = append(entries, buildStory(uint64(1+2*i), originMS+int64(i)*700_000)...)
+	}
+	return entries
+}
+
+type fixture struct {
+	*testing.T
+	*Recorder
+}
+
+func openRecorder(t *testing.T, path string, index int) fixture {
+	model, err := grid.Parse("network", []byte(networkText))
+	check(t, err)
+	store, err := OpenStore(path)
+	check(t, err)
+	t.Cleanup(func() { check(t, store.Close()) })
+	return fixture{t, NewRecorder(Config{Store: store, Model: model, Index: index, Count: 3, Counters: new(expvar.Map), Logger: slog.New(slog.DiscardHandler)})}
+}
+
+func createRecorder(t *testing.T, index int) fixture {
+	return openRecorder(t, filepath.Join(t.TempDir(), "history.db"), index)
+}
+
+func (f fixture) encodeEntry(entry *statepb.Entry) []byte {
+	entry.Format = state.Format
+	data, err := entry.MarshalVT()
+	check(f, err)
+	return data
+}
+
+// applyEntries applies the part of the log above the version after.
+func (f fixture) applyEntries(log []*statepb.Entry, after int) {
+	for i := after; i < len(log); i++ {
+		f.ObserveEntry(f.Model, uint64(i+1), f.encodeEntry(log[i]))
+	}
+	check(f, f.saveEvents())
+}
+
+func (f fixture) installSnapshot(log []*statepb.Entry) {
+	current := state.New(f.Model, 0)
+	for _, entry := range log {
+		current.Apply(0, entry)
+	}
+	f.ObserveSnapshot(f.Model, uint64(len(log)), f.encodeEntry(current.Snapshot()))
+}
+
+func (f fixture) listTexts(topic Topic) (texts []string) {
+	check(f, f.Store.ScanBackward(topic, math.MaxUint64, func(event *fenmarkv1.Event) bool {
+		texts = append(texts, fmt.Sprint(event.Version, " ", event.Text))
+		return true
+	}))
+	slices.Reverse(texts)
+	return texts
+}
+
+func expectTexts(t *testing.T, actual, expected []string) {
+	t.Helper()
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the events are\n%s\nexpected\n%s", strings.Join(actual, "\n"), strings.Join(expected, "\n"))
+	}
+}
+
+func TestTimelineAndAuditLog(t *testing.T) {
+	f := createRecorder(t, 0)
+	f.applyEntries(buildStories(2), 0)
+	expectTexts(t, f.listTexts(GetIncidentTopic(1)), []string{
+		"1 cb tripped", "1 a lost supply (10 customers)", "1 b lost supply (20 customers)", "1 c lost supply (70 customers)", "1 the indications locate a fault in c",
+		"2 s2 opened without a command, to isolate", "2 restoration plan 2 running: close cb",
+		"3 cb closed under plan 2", "3 a has supply again after 1.0 s (10 customers)", "3 b has supply again after 1.0 s (20 customers)", "3 restoration plan 2 applied",
+		"4 ann called ReportRepair", "4 s2 closed without a command", "4 c has supply again after 600.0 s (70 customers)",
+	})
+	expectTexts(t, f.listTexts(WritesTopic), []string{"4 ann called ReportRepair", "8 ann called ReportRepair"})
+}
+
+func TestReplayAfterARestartStoresNothingTwice(t *testing.T) {
+	log, path := buildStories(3), filepath.Join(t.TempDir(), "history.db")
+	reference, first := createRecorder(t, 0), openRecorder(t, path, 0)
+	reference.applyEntries(log, 0)
+	first.applyEntries(log[:9], 0)
+	check(t, first.Store.Close())
+	second := openRecorder(t, path, 0)
+	second.installSnapshot(log[:6])
+	second.applyEntries(log, 6)
+	expectTexts(t, second.listTexts(""), reference.listTexts(""))
+	if gaps := second.Store.ListGaps(); len(gaps) > 0 {
+		t.Errorf("gaps are %v, expected none", gaps)
+	}
+}
+
+func TestGapIsReportedAndThenFilledFromTwoPeers(t *testing.T) {
+	log := buildStories(300) // The gap needs several replies.
+	reference, group := createRecorder(t, 0), []fixture{createRecorder(t, 0), createRecorder(t, 1), createRecorder(t, 2)}
+	reference.applyEntries(log, 0)
+	group[0].applyEntries(log[:2], 0)
+	group[0].installSnapshot(log[:1101])
+	group[0].applyEntries(log, 1101)
+	group[1].applyEntries(log[:700], 0)
+	group[2].installSnapshot(log[:601])
+	group[2].applyEntries(log, 601)
+	from, to := time.UnixMilli(originMS), time.UnixMilli(log[len(log)-1].WallMs)
+	partial, gaps, err := group[0].BuildReport(from, to)
+	check(t, err)
+	if len(gaps) != 1 || gaps[0].FirstVersion != 3 || gaps[0].LastVersion != 1101 || !partial.IsIncomplete {
+		t.Fatalf("gaps are %v and IsIncomplete is %v, expected versions 3 to 1101 and true", gaps, partial.IsIncomplete)
+	}
+	ctx := t.Context()
+	for _, member := range group {
+		done := make(chan struct{})
+		t.Cleanup(func() { <-done })
+		go func() {
+			defer close(done)
+			member.Recorder.Run(ctx, func(to int, data []byte) { group[to].HandlePeerMessage(member.Index, data) })
+		}()
+	}
+	clustertest.WaitUntil(t, "the gap is filled", func() bool { return len(group[0].Store.ListGaps()) == 0 })
+	expectTexts(t, group[0].listTexts(GetFeederTopic("f")), reference.listTexts(""))
+	whole, _, err := group[0].BuildReport(from, to)
+	check(t, err)
+	if whole.IsIncomplete || math.Abs(whole.SAIDI-300*7) > 1e-6 || math.Abs(whole.MAIFI-300*0.3) > 1e-6 {
+		t.Errorf("IsIncomplete, SAIDI and MAIFI are %v, %v and %v, expected false, 2100 and 90", whole.IsIncomplete, whole.SAIDI, whole.MAIFI)
+	}
+}
+
+func TestModelChangeIsAuditedOnceAndLeavesNoGap(t *testing.T) {
+	f := createRecorder(t, 0)
+	log := append(buildStories(1)[:3], &statepb.Entry{
+		WallMs: originMS + 2000, Model: &statepb.Model{}, Segments: []*statepb.Segment{{Index: 3, Dead: true, Incident: 1}},
+		Receipts: []*statepb.Receipt{{Caller: "ann", Action: "SetMode", Version: 2}, {Caller: "bob", Action: "ChangeModel", Version: 4}},
+	})
+	f.applyEntries(log, 0)
+	expectTexts(t, f.listTexts(WritesTopic), []string{"4 bob called ChangeModel"})
+	trend := f.GetTrend(time.UnixMilli(originMS + 2*trendIntervalMS))
+	if gaps := f.Store.ListGaps(); len(gaps) > 0 || !slices.Equal(trend.CustomersOut, []int32{100, 70, 70}) {
+		t.Errorf("gaps are %v and the trend is %v, expected none and [100 70 70]", gaps, trend.CustomersOut)
+	}
+}
+
+func TestFailedWriteIsRetried(t *testing.T) {
+	log, f := buildStories(1), createRecorder(t, 0)
+	working, closed := f.Store, createRecorder(t, 0).Store
+	check(t, closed.Close())
+	f.Store = closed
+	f.ObserveEntry(f.Model, 1, f.encodeEntry(log[0]))
+	if f.saveEvents() == nil {
+		t.Fatal("a write to a closed store succeeded")
+	}
+	f.Store = working
+	f.applyEntries(log, 1)
+	if texts := f.listTexts(""); len(f.Store.ListGaps()) > 0 || texts[0] != "1 cb tripped" {
+		t.Errorf("the events are %v, expected the first entry's too", texts)
+	}
+}
+
+func TestDamageAndUnknownFormatAreReported(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history.db")
+	f := openRecorder(t, path, 0)
+	f.applyEntries(buildStories(1), 0)
+	check(t, f.Store.Close())
+	data, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("ann called"), []byte("bob called")), 0o600))
+	f = openRecorder(t, path, 0)
+	if err := f.Store.ScanBackward("", math.MaxUint64, func(*fenmarkv1.Event) bool { return true }); err == nil {
+		t.Error("a changed event passed its checksum")
+	}
+	check(t, f.Store.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(metaBucket).Put(formatKey, []byte("fenmark-history/2")) }))
+	check(t, f.Store.Close())
+	if _, err := OpenStore(path); err == nil || !strings.Contains(err.Error(), "fenmark-history/2") {
+		t.Errorf("OpenStore returned %v, expected an error that names the format", err)
+	}
+}

@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+// Observer follows the committed state. Its methods are called from within the
+// Replica's, so they must not block. They may retain data, but not change it.
+type Observer interface {
+	// ObserveEntry takes each applied entry, with the model in force after it. data
+	// is empty for a leader's first entry.
+	ObserveEntry(model *grid.Model, index uint64, data []byte)
+	// ObserveSnapshot replaces the whole state with that at index.
+	ObserveSnapshot(model *grid.Model, index uint64, data []byte)
+}
+
+// DescribeCluster returns this replica's view of the group, in constant time.
+func (r *Replica) DescribeCluster(now time.Duration) *fenmarkv1.ClusterView {
+	r.now = now
+	view := &fenmarkv1.ClusterView{
+		Replica: int32(r.config.Index), ReplicaCount: int32(r.config.Count), Leader: int32(r.status.Leader), Term: r.status.Term,
+		Serving: r.isServing(), ViewAgeMs: -1, Recovering: r.status.Recovering, DiskFull: r.status.DiskFull,
+	}
+	if r.status.ProvedAt >= 0 {
+		view.ViewAgeMs = int32(min((now - r.status.ProvedAt).Milliseconds(), math.MaxInt32))
+	}
+	for i, mask := 0, r.relay.getReachableMask(); i < r.config.Count; i++ {
+		if mask&(1<<i) != 0 {
+			view.ReachableReplicas = append(view.ReachableReplicas, int32(i))
+		}
+	}
+	return view
+}
+
+// DescribeFeeder returns the detail of one feeder, if this replica can prove its view.
+func (r *Replica) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.GetFeederResponse, *fenmarkv1.Refusal) {
+	if r.now = now; !r.isServing() {
+		return nil, RefuseAsStale(r.config.Index)
+	}
+	return r.supervisor.DescribeFeeder(now, id)
+}
+
+// RefuseAsStale returns the refusal of a replica that cannot prove its view.
+func RefuseAsStale(index int) *fenmarkv1.Refusal {
+	return supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "replica %d cannot prove that its view is fresh", index)
+}
+
+// LinkSample is the condition of one controller's radio link.
+type LinkSample struct {
+	// UplinkAge is the time since its last status, and DownlinkAge the age of the
+	// newest message that it has received. Neither exceeds this replica's uptime.
+	UplinkAge, DownlinkAge time.Duration
+	// RoundTrip is typical of its collector.
+	RoundTrip time.Duration
+}
+
+// SampleLinks fills samples for the switches from index first on.
+func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples []LinkSample) {
+	links := r.supervisor.Links
+	for i := range samples {
+		sw := first + grid.SwitchIndex(i)
+		link := links.Link(sw)
+		samples[i] = LinkSample{now - max(link.ReceivedAt, r.bootedAt), now - max(link.ContactAt, r.bootedAt), links.RoundTrip(sw)}
+	}
+}

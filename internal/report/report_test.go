@@ -1,0 +1,98 @@
+package report_test
+
+import (
+	"encoding/csv"
+	"math"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/sim/demo"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+var check = clustertest.Check
+
+func expectClose(t *testing.T, name string, actual, expected float64) {
+	t.Helper()
+	if math.Abs(actual-expected) > 0.01 {
+		t.Errorf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
+func readCSV(t *testing.T, r *report.Report) [][]string {
+	var text strings.Builder
+	check(t, r.WriteCSV(&text))
+	records, err := csv.NewReader(strings.NewReader(text.String())).ReadAll()
+	check(t, err)
+	return records[1:]
+}
+
+func TestFiguresOfAWorkedExample(t *testing.T) {
+	const minute = time.Minute
+	r := report.Build(report.Input{CustomerCount: 1000, Duration: 200 * minute, Interruptions: []report.Interruption{
+		{Incident: 1, Customers: 100, End: 120 * minute, HeldFault: true},
+		{Incident: 1, Customers: 300, End: 5 * minute},                       // momentary; avoids 55 minutes
+		{Incident: 1, Customers: 50, End: 10 * minute},                       // sustained; avoids 50 minutes
+		{Incident: 2, Customers: 40, Start: 130 * minute, End: 131 * minute}, // a transfer avoids nothing
+		{Incident: 3, Customers: 20, Start: 198 * minute, End: 300 * minute, HeldFault: true},
+		{Incident: 3, Customers: 10, Start: 198 * minute, End: 199 * minute}, // avoids the last minute of the period
+		{Incident: 4, Customers: 999, Start: -minute, IsOpen: true},          // began before the period
+	}})
+	expectClose(t, "CustomerMinutes", r.CustomerMinutes, 12000+1500+500+40+40+10)
+	expectClose(t, "AvoidedMinutes", r.AvoidedMinutes, 300*55+50*50+10)
+	expectClose(t, "SAIDI", r.SAIDI, 12.5)
+	expectClose(t, "SAIFI", r.SAIFI, 0.15)
+	expectClose(t, "CAIDI", r.CAIDI, 12500.0/150)
+	expectClose(t, "MAIFI", r.MAIFI, 0.35)
+	expectClose(t, "OngoingCustomers", float64(r.OngoingCustomers), 20)
+	expectClose(t, "PeakCustomersOut", float64(r.PeakCustomersOut), 450)
+	expected := []float64{r.CustomerMinutes, r.AvoidedMinutes, r.SAIDI, r.SAIFI, r.MAIFI}
+	for column := range expected {
+		sum := 0.0
+		for _, record := range readCSV(t, r) {
+			value, err := strconv.ParseFloat(record[len(record)-len(expected)+column], 64)
+			check(t, err)
+			sum += value
+		}
+		expectClose(t, "the sum of a CSV column", sum, expected[column])
+	}
+}
+
+func TestNamesStayText(t *testing.T) {
+	for _, name := range []string{"=1+1", "+1", "-1", "@A1", "\t=1", " =HYPERLINK(\"x\")\n,<script>"} {
+		r := report.Build(report.Input{Network: name, Duration: time.Minute, Interruptions: []report.Interruption{{Feeder: name, Segment: name, HeldFault: true}}})
+		if record := readCSV(t, r)[0]; record[1] != "'"+name || record[2] != "'"+name {
+			t.Errorf("the CSV has %q and %q for %q, expected an apostrophe first", record[1], record[2], name)
+		}
+		var page strings.Builder
+		check(t, r.WriteHTML(&page))
+		if strings.Contains(page.String(), "<script") {
+			t.Errorf("the page holds %q as markup", name)
+		}
+	}
+}
+
+func TestEmptyPeriodHasNoUndefinedFigure(t *testing.T) {
+	var page strings.Builder
+	check(t, report.Build(report.Input{}).WriteHTML(&page))
+	if text := page.String(); strings.Contains(text, "NaN") || strings.Contains(text, "Inf") {
+		t.Errorf("the page has an undefined figure:\n%s", text)
+	}
+}
+
+func TestTraceReportAgreesWithTheAuditor(t *testing.T) {
+	model, played, err := demo.Build(time.Minute)
+	check(t, err)
+	result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1})
+	check(t, err)
+	r := report.BuildFromTrace(model, result.Records)
+	expectClose(t, "CustomerMinutes", r.CustomerMinutes, audit.Check(model, played, result.Records).CustomerMinutesInterrupted)
+	if r.AvoidedMinutes == 0 || r.MomentaryCustomers == 0 {
+		t.Errorf("AvoidedMinutes is %v and MomentaryCustomers %v, expected both above 0", r.AvoidedMinutes, r.MomentaryCustomers)
+	}
+}
