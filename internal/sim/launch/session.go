@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/input"
@@ -46,6 +47,9 @@ func (s *Session) InjectEvent(event scenario.Event) error {
 	})
 	return nil
 }
+
+// GetTime returns the time since time 0, on the clock of the trace.
+func (s *Session) GetTime() time.Duration { return s.host.getTime() }
 
 // GetLeader returns the replica that was last seen to lead.
 func (s *Session) GetLeader() int { return s.host.statuses.getLeader() }

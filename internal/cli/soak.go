@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"fenmark.example/fenmark/internal/sim/launch"
+	"fenmark.example/fenmark/internal/sim/soak"
+)
+
+func init() {
+	register("soak", "Run real processes through a storm and random failures with concurrent operators, and check all that they saw.", &soakCommand{})
+}
+
+type soakCommand struct {
+	Out       string        `required:"" placeholder:"DIR" help:"Directory for the history, the trace and the results."`
+	Duration  time.Duration `default:"30m" help:"Length of the storm and the failures."`
+	Feeders   int           `default:"300" help:"Number of feeders, with 8 switches each on average."`
+	Replicas  int           `default:"3" help:"Number of supervisor replicas."`
+	Operators int           `default:"6" help:"Number of concurrent API clients, each with its own token."`
+	Seed      *uint64       `placeholder:"N" help:"Seed of the network, the storm and the failures (default: random)."`
+	CheckOnly bool          `help:"Start nothing, and check the recording in DIR again."`
+}
+
+// Run implements the command.
+func (c *soakCommand) Run(ctx context.Context, console *Console) error {
+	if !c.CheckOnly {
+		if err := c.record(ctx, console); err != nil {
+			return err
+		}
+	}
+	report, err := soak.CheckDirectory(c.Out)
+	if err != nil {
+		return err
+	}
+	report.Print(console.Out)
+	if report.HasViolations() {
+		return errViolation
+	}
+	return nil
+}
+
+func (c *soakCommand) record(ctx context.Context, console *Console) error {
+	options := soak.Options{Duration: c.Duration, FeederCount: c.Feeders, ReplicaCount: c.Replicas, OperatorCount: c.Operators, Seed: rand.Uint64()}
+	if c.Seed != nil {
+		options.Seed = *c.Seed
+	}
+	workload, err := soak.BuildWorkload(options)
+	if err != nil {
+		return usageError("%w", err)
+	}
+	binaryDirectory, err := launch.FindBinaries()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(console.Err, "%d feeders, %d events in %v, seed %d\n", c.Feeders, len(workload.Scenario.Events), workload.Scenario.Duration(), options.Seed)
+	return soak.Run(ctx, options, workload, binaryDirectory, c.Out, console.Err)
+}

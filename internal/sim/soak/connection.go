@@ -1,0 +1,83 @@
+package soak
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+const (
+	// attemptTimeout outlasts many pauses, so that a deposed leader gets to answer what it received while paused.
+	attemptTimeout = 3 * time.Second
+	retryDelay     = 50 * time.Millisecond
+)
+
+// connection is one operator's access to the API. It retries by itself, so that every attempt is recorded.
+type connection struct {
+	api     *client.Client
+	caller  string
+	getTime func() time.Duration
+	history *historyWriter
+	// target is the replica of the next attempt.
+	target int
+}
+
+// callUntilAnswered returns the first answer to request, or the last attempt if ctx ends.
+func (c *connection) callUntilAnswered(ctx context.Context, request Request) *Call {
+	for attemptCount := 1; ; attemptCount++ {
+		call := c.callOnce(ctx, request, attemptTimeout)
+		if call.isAnswered() || ctx.Err() != nil {
+			return call
+		}
+		if attemptCount%c.api.ReplicaCount() == 0 {
+			time.Sleep(retryDelay)
+		}
+	}
+}
+
+func (c *connection) callOnce(ctx context.Context, request Request, timeout time.Duration) *Call {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	call := &Call{Caller: c.caller, Replica: c.target, Request: request, Outcome: Accepted, Sent: c.getTime()}
+	response, err := c.api.Replica(c.target).Call(ctx, buildMessage(request))
+	call.Returned = c.getTime()
+	switch response := response.(type) {
+	case *fenmarkv1.WriteResponse:
+		call.Version, call.ID = response.Version, response.Id
+	case *fenmarkv1.ListTagsResponse:
+		call.Version = response.Version
+		for _, tag := range response.Tags {
+			call.Tags = append(call.Tags, ListedTag{tag.Reason, tag.Id, tag.Holder, tag.Bus, tag.Switch, tag.Confirmed})
+		}
+	default:
+		call.Outcome, call.Error = Unknown, err.Error()
+		if refusal := client.GetRefusal(err); refusal != nil && refusal.Code != fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN {
+			call.Outcome = Outcome(refusal.Code.String())
+		}
+	}
+	if !call.isAnswered() {
+		c.target = (c.target + 1) % c.api.ReplicaCount()
+	}
+	c.history.writeCall(call)
+	return call
+}
+
+func buildMessage(r Request) proto.Message {
+	options := &fenmarkv1.WriteOptions{IdempotencyKey: r.Key, Reason: r.Key, DryRun: r.DryRun}
+	switch r.Method {
+	case PlaceTag:
+		return &fenmarkv1.PlaceTagRequest{Options: options, Bus: r.Bus, Switch: r.Switch}
+	case ReleaseTag:
+		return &fenmarkv1.ReleaseTagRequest{Options: options, Id: r.TagID, Override: r.Override}
+	case OperateSwitch:
+		return &fenmarkv1.OperateSwitchRequest{Options: options, Switch: r.Switch, Position: fenmarkv1.Position_POSITION_CLOSED}
+	case SetMode:
+		return &fenmarkv1.SetModeRequest{Options: options, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}
+	default:
+		return &fenmarkv1.ListTagsRequest{}
+	}
+}
