@@ -65,6 +65,14 @@ explanation is likely, not proved. The replica still has one FIFO for acknowledg
 
 Shards of 4,000 switches cost 3.5 cores at the reference size, mostly in wake-ups, so the size became 8,000. That change was not measured by itself.
 
+## Result
+
+At the headroom target's fault rate, but for 4 minutes (1,600 faults, leader killed), one run gave `restore_s` p50 0.730 s,
+p99 1.58 s and max 3.79 s, with no violation and nothing stranded. The leader used 1.7 cores and 655 MiB.
+
+An earlier attempt at the full 10 minutes never became ready: an election during start-up was unproved, and soon after no
+replica led. That build preceded the fix of the supervisor's utility-wide walks after such an election, which is the likely cause.
+
 ## What remains
 
 Start-up takes about a minute at 120,000, nearly all of it creating state files, and deleting them takes 30 s. The replicas

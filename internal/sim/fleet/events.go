@@ -37,8 +37,12 @@ func (f *Fleet) SetTimeZero(timeZero time.Time) error {
 // ApplyAction starts or ends an event on this host's devices. It ignores events
 // that concern only replicas or other hosts.
 func (f *Fleet) ApplyAction(action driver.Action) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+	mutex := &f.mutex
+	if action.Event.Type == scenario.ControllerKill || action.Event.Type == scenario.ControllerPause {
+		mutex = &f.controllerMutex
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
 	if f.stopped || f.translator == nil {
 		return errNotRunning
 	}

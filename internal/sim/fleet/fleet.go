@@ -89,6 +89,10 @@ type Fleet struct {
 	saved                      snapshot        // the state to start from; empty unless Persistent
 	snapshot                   *snapshotWriter // nil unless Persistent
 
+	// controllerMutex guards the controller processes, so that restarting hundreds of
+	// them delays no fault. It is locked before mutex; stopped is written under both.
+	controllerMutex sync.Mutex
+
 	mutex        sync.Mutex
 	radioSockets map[int32]*os.File // by shard, until Start
 	listeners    map[int32]*os.File // by group, until Start
@@ -200,6 +204,8 @@ func (f *Fleet) quoteLog() string {
 
 // ProcessCount returns the number of processes that Start started.
 func (f *Fleet) ProcessCount() int {
+	f.controllerMutex.Lock()
+	defer f.controllerMutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return len(f.listDevices()) + len(f.listControllerProcesses())
@@ -240,6 +246,8 @@ func (f *Fleet) waitForReply(ctx context.Context, p *process) error {
 // Stop delivers the last records and ends every process. It returns the number
 // of distinct event reports since time 0. Later calls return the same number.
 func (f *Fleet) Stop() (reportCount int, err error) {
+	f.controllerMutex.Lock()
+	defer f.controllerMutex.Unlock()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.stopped {
