@@ -130,6 +130,8 @@ func (l *Leader) finishCommand(sw grid.SwitchIndex, command *statepb.Command, re
 	case result == fieldpb.Result_RESULT_LINE_TEST_FAILED:
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		l.recordFailedTest(sw, command, false)
+	case result == fieldpb.Result_RESULT_LIVE && command.OnlyIfDead:
+		l.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "") // The status that says so has the area planned again.
 	case failed:
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		l.avoidSwitch(sw)

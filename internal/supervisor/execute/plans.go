@@ -36,7 +36,7 @@ func (l *Leader) amendPlans(view *planView) {
 		amended := l.draft.ActivePlan(id).CloneVT()
 		isEnding := amended.Cancelled || slices.ContainsFunc(amended.Steps, isFailedStep)
 		amended.Steps = slices.DeleteFunc(amended.Steps, func(step *statepb.Step) bool {
-			if !isWaitingStep(step) || l.draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close {
+			if !isWaitingStep(step) || !step.Close && !l.draft.IsClosed(grid.SwitchIndex(step.Switch)) {
 				return false
 			}
 			index := slices.IndexFunc(missing, func(move plan.Step) bool { return isSameMove(step, move) && !isEnding })
@@ -120,6 +120,14 @@ func (l *Leader) updateStep(sw grid.SwitchIndex, update func(*statepb.Step)) {
 func (l *Leader) setStepState(sw grid.SwitchIndex, stepState statepb.StepState, failure string) {
 	l.wakeSwitch(sw)
 	l.updateStep(sw, func(step *statepb.Step) { step.State, step.Failure = stepState, failure })
+}
+
+// withdrawStep removes the waiting step that moves sw from its plan.
+func (l *Leader) withdrawStep(sw grid.SwitchIndex) {
+	active, step := l.draft.FindStep(sw)
+	index, changed := slices.Index(active.Steps, step), active.CloneVT()
+	changed.Steps = slices.Delete(changed.Steps, index, index+1)
+	l.putPlan(changed)
 }
 
 // cancelPlan fails the plan's waiting steps. Released ones run to their result.

@@ -53,10 +53,10 @@ func (l *Leader) advanceRestoration(active *statepb.Plan) {
 		sw := grid.SwitchIndex(step.Switch)
 		switch {
 		case !isWaitingStep(step):
-		case l.draft.IsClosed(sw) == step.Close && !l.draft.IsInDoubt(sw):
+		case !step.Close && !l.draft.MayBeClosed(sw):
 			l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 		case active.Cancelled || !slices.ContainsFunc(served, l.draft.IsDead):
-			l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the step is no longer needed")
+			l.withdrawStep(sw)
 		case l.needsApproval(active, step):
 		default:
 			err := l.releaseStep(active, step)
@@ -91,7 +91,7 @@ func (l *Leader) advanceSequence(active *statepb.Plan) {
 	}
 	switch {
 	case isFailedStep(step) || active.Cancelled || l.isStalled(active):
-		l.cancelPlan(active.Id, "an earlier step failed, or a controller is silent")
+		l.cancelSequence(active, "an earlier step failed, or a controller is silent")
 	case !isWaitingStep(step):
 		if next != nil {
 			l.ensureStamp(grid.SwitchIndex(next.Switch), l.getHeartbeatTimeout(sw))
@@ -107,7 +107,17 @@ func (l *Leader) advanceSequence(active *statepb.Plan) {
 			err = l.releaseStep(active, step)
 		}
 		if l.isBlockedTooLong(active.Id, err != nil && !errors.Is(err, errAwaitingStatus)) {
-			l.cancelPlan(active.Id, err.Error())
+			l.cancelSequence(active, err.Error())
+		}
+	}
+}
+
+// cancelSequence cancels an ordered plan. A return to normal that interrupted customers in vain is not tried again unasked.
+func (l *Leader) cancelSequence(active *statepb.Plan, reason string) {
+	l.cancelPlan(active.Id, reason)
+	for _, step := range active.Steps {
+		if isDoneStep(active.Steps[0]) {
+			l.cancelReturn(grid.SwitchIndex(step.Switch))
 		}
 	}
 }
