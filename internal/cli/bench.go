@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
@@ -162,7 +163,7 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 	if c.Mode == "simulate" {
 		result, err = measureSimulation(ctx, model, played, virtual.Options{Seed: seed, Pacing: inputs.pacing}, directory)
 	} else {
-		result, err = measureProcesses(ctx, console, launch.Workload{Model: model, Scenario: played, Seed: seed, Packed: c.Layout == "packed"}, directory)
+		result, err = measureProcesses(ctx, console, launch.Workload{Model: model, Scenario: played, Seed: seed, Packed: c.Layout == "packed"}, workload.ConsoleCount, directory)
 	}
 	if err != nil {
 		return nil, err
@@ -185,7 +186,7 @@ func measureSimulation(ctx context.Context, model *grid.Model, played *scenario.
 	return bench.Analyze(model, played, simulated.Records, summary, log), summary.WriteFile(directory)
 }
 
-func measureProcesses(ctx context.Context, console *Console, workload launch.Workload, directory string) (*bench.Result, error) {
+func measureProcesses(ctx context.Context, console *Console, workload launch.Workload, consoleCount int, directory string) (result *bench.Result, err error) {
 	environment, err := createEnvironment(console, directory)
 	if err != nil {
 		return nil, err
@@ -194,6 +195,16 @@ func measureProcesses(ctx context.Context, console *Console, workload launch.Wor
 	if err := os.RemoveAll(filepath.Join(directory, "logs")); err != nil {
 		return nil, err
 	}
+	var consoles *bench.Consoles
+	environment.OnReady = func(session *launch.Session) (err error) {
+		consoles, err = bench.StartConsoles(ctx, session.Cluster.ProfilePath(cluster.AdminName), workload.Model, consoleCount, workload.Scenario.Duration())
+		return err
+	}
+	defer func() {
+		if consoles != nil {
+			consoles.Stop(result)
+		}
+	}()
 	if err := launch.Run(ctx, workload, environment); err != nil {
 		return nil, err
 	}

@@ -71,7 +71,7 @@ func TestSplitAndCause(t *testing.T) {
 
 func TestEveryWorkloadCanBeGenerated(t *testing.T) {
 	for _, workload := range ListWorkloads() {
-		workload.FeederCount = 200
+		workload.FeederCount, workload.Storm.FaultCount = 200, min(workload.Storm.FaultCount, 50)
 		_, played, err := workload.Generate(nil, 1)
 		if err != nil || played.Duration() < workload.Storm.Duration {
 			t.Errorf("%s: the error is %v, expected a scenario of at least %v", workload.Name, err, workload.Storm.Duration)

@@ -23,6 +23,7 @@ const (
 	metricFirstClose   = "first_close_after_kill_s"
 	metricQueryP99     = "query_p99_ms"
 	metricUnknown      = "unknown_percent"
+	metricConsoleGap   = "console_max_gap_s"
 	metricLeaderCores  = "leader_mean_cores"
 	metricLeaderMemory = "leader_max_rss_mib"
 	metricElections    = "elections"
@@ -33,7 +34,7 @@ const (
 
 var metricNames = []string{
 	metricRestoreP50, metricRestoreP99, metricRestoreMax, metricIsolateP99, metricFirstClose, metricQueryP99, metricUnknown,
-	metricLeaderCores, metricLeaderMemory, metricElections, metricFailedTests, metricStranded, metricViolations,
+	metricConsoleGap, metricLeaderCores, metricLeaderMemory, metricElections, metricFailedTests, metricStranded, metricViolations,
 }
 
 // Result is the outcome of one audited run.

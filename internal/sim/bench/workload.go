@@ -20,14 +20,16 @@ type Workload struct {
 	Name, Description string
 	FeederCount       int
 	Storm             generate.StormOptions
-	// Targets holds upper limits, by the name of a Metric.
+	// ConsoleCount applies only to runs on real processes.
+	ConsoleCount int
+	// Targets holds upper limits, by the name of a metric.
 	Targets map[string]float64
 }
 
 // ListWorkloads returns the named workloads.
 func ListWorkloads() []Workload {
 	define := func(name, description string, targets map[string]float64, adjust func(*Workload)) Workload {
-		w := Workload{name, description, referenceFeederCount, generate.DefaultStormOptions(), targets}
+		w := Workload{Name: name, Description: description, FeederCount: referenceFeederCount, Storm: generate.DefaultStormOptions(), Targets: targets}
 		w.Storm.Duration, w.Storm.ReplicaFailureCount = 2*time.Minute, 0
 		adjust(&w)
 		return w
@@ -48,8 +50,8 @@ func ListWorkloads() []Workload {
 				w.FeederCount, w.Storm.FaultCount = 10*referenceFeederCount, 4000
 				w.Storm.Duration, w.Storm.KillLeaderAtPeak = 10*time.Minute, true
 			}),
-		define("queries", "peak, with 2,000 one-feeder queries a second",
-			map[string]float64{metricQueryP99: 20, metricUnknown: 0.1}, func(w *Workload) { w.Storm.QueriesPerS = 2000 }),
+		define("queries", "peak, with 2,000 one-feeder queries a second and 50 consoles",
+			map[string]float64{metricQueryP99: 20, metricUnknown: 0.1}, func(w *Workload) { w.Storm.QueriesPerS, w.ConsoleCount = 2000, 50 }),
 		define("steady", "12,000 controllers, no fault, 30 min",
 			map[string]float64{metricLeaderCores: 0.5, metricLeaderMemory: 300, metricElections: 0}, func(w *Workload) {
 				w.Storm.FaultCount, w.Storm.Duration = 0, 30*time.Minute
