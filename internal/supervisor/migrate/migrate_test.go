@@ -236,6 +236,8 @@ func TestObstacles(t *testing.T) {
 		{"tagged bus", &statepb.Entry{Tags: []*statepb.Tag{{Id: 4, Bus: busC1, Switch: grid.None}}}, removeSegmentC, `lose its bus "c1"`},
 		{"tagged switch", &statepb.Entry{Tags: []*statepb.Tag{{Id: 4, Bus: grid.None, Switch: switchS2}}}, replaceWithLine("s2"), `lose its switch "s2"`},
 		{"unresolved command", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Pending: &statepb.Command{Epoch: 9}}}}, removeSegmentC, "epoch 9"},
+		{"unresolved close nearby", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Pending: &statepb.Command{Epoch: 9, Close: true}}}}, splitSegmentB, "epoch 9"},
+		{"unresolved open nearby", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Pending: &statepb.Command{Epoch: 9}}}}, splitSegmentB, ""},
 		{"removed fault", &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_SUSPECT}}}, removeSegmentC, "may hold a fault"},
 		{"dead merged with live", &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentB, Dead: true}}}, replaceWithLine("s1"), `live segment "a1"`},
 		{"loop", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchS2}, {Index: switchTie, Closed: true}}}, replaceWithLine("s2"), "form a loop"},

@@ -46,10 +46,13 @@ func (c *conversion) isSwitchAffected(sw int32) bool {
 
 func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	device, record, later := &c.base.Switches[sw], c.current.Switch(sw), c.switches[sw]
+	isKept := later != grid.None && c.next.Switches[later].Remote
 	switch {
-	case record.Pending != nil && (c.isSwitchAffected(int32(sw)) || c.isAnyAffected(record.Pending.Energizes)):
+	// An open to a broken controller stays unresolved, and must not block every change to its feeder.
+	case record.Pending != nil && !isKept,
+		record.Pending.GetClose() && (c.isSwitchAffected(int32(sw)) || c.isAnyAffected(record.Pending.Energizes)):
 		c.addObstacle("switch %q has an unresolved command with epoch %d", device.ID, record.Pending.Epoch)
-	case later == grid.None || !device.Remote || c.next.Switches[later].Remote:
+	case isKept || later == grid.None || !device.Remote:
 	case record.Closed == c.next.Switches[later].NormallyOpen && !record.Unverified:
 		c.addObstacle("switch %q would lose its controller while it is not in its normal position", device.ID)
 	}
