@@ -52,6 +52,9 @@ strict, and docs/simulation.md lists them.
 - Seed 2602 combined no line test, a wrong indicator and a silent controller, where promises 1 and 6 conflict.
 - Cases with moves by hand reported stranded segments that the supervisor holds on purpose. Skipping
   the restoration checks for the whole case is coarse: it also hides a real stranding in such a case.
+- Some seeds left segments dead beside a silent controller after an unproved election, or
+  where only a missing line test could clear them. These are excused by segment, on the leader's own
+  stated cause, so a wrong cause could hide a fault. They remain misses of promise 6.
 
 The shrinker once removed a fault and kept its repair. The result failed with the same message, for
 another reason: a false repair report. It now keeps them paired.
@@ -68,6 +71,9 @@ relayed and acknowledged. The first version took 8 min 40 s. All figures are sin
 | shared default pacing, uplink key inline; 210 virtual s | 20.4 s | 20.0 s | yes |
 | a timer wheel in front of the controllers' heap; 210 virtual s | 20.0 s | 19.6 s | no: 50 lines for 2%, never committed |
 | `GOGC=300`; 210 virtual s | 19.6 s | 19.9 s | no |
+
+With the first two it took 7 min 12 s and 6 min 40 s (bde1d3c), which misses the target of 5 minutes.
+It has not been measured on an idle machine.
 
 The profile is now flat. SHA-256 is the largest entry at 8%, and the next ones are each the first
 touch of some controller's state, in the radio, the controller or a replica. Running the field and

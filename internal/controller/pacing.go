@@ -36,6 +36,8 @@ type Pacing struct {
 	RoundTrip time.Duration
 	// ReplyGap is the least time between two replies to polls or commands.
 	ReplyGap time.Duration
+	// CommandReplyGap is the least time between two replies to copies of one command.
+	CommandReplyGap time.Duration
 
 	// PeerCopies reports, CopyGap apart, go to each peer at a loss of voltage.
 	PeerCopies int
@@ -67,6 +69,7 @@ func DefaultPacing() Pacing {
 		RetryBackoff:     1.6,
 		RoundTrip:        170 * time.Millisecond,
 		ReplyGap:         20 * time.Millisecond,
+		CommandReplyGap:  80 * time.Millisecond,
 		PeerCopies:       3,
 		PeerRetry:        100 * time.Millisecond,
 		RadioKbitS:       64,
@@ -77,10 +80,10 @@ func DefaultPacing() Pacing {
 // Validate rejects a schedule that would never send or never wait.
 func (p *Pacing) Validate() error {
 	if min(p.Heartbeat, p.HeartbeatTimeout, p.CopyGap, p.Retry, p.RoundTrip, p.PeerRetry) < time.Millisecond {
-		return fmt.Errorf("pacing: Heartbeat, HeartbeatTimeout, CopyGap, Retry, RoundTrip and PeerRetry must be at least 1ms, got %+v", *p)
+		return fmt.Errorf("pacing fields Heartbeat, HeartbeatTimeout, CopyGap, Retry, RoundTrip and PeerRetry must be at least 1ms, got %+v", *p)
 	}
 	if min(p.UrgentCopies, p.EvidenceCopies, p.PeerCopies) < 1 || !(p.RetryBackoff > 1) || !(p.RadioKbitS > 0) || p.RadioBacklog < 0 {
-		return fmt.Errorf("pacing: copy counts must be at least 1, RetryBackoff above 1, RadioKbitS above 0 and RadioBacklog at least 0, got %+v", *p)
+		return fmt.Errorf("pacing copy counts must be at least 1, RetryBackoff above 1, RadioKbitS above 0 and RadioBacklog at least 0, got %+v", *p)
 	}
 	return nil
 }

@@ -71,8 +71,13 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	if !checksRestoration {
 		result.Counters["audit.cases_without_restoration_check"] = 1
 	}
+	excused := c.findExcusedSegments(result, summary.Stranded)
+	if checksRestoration && len(excused) > 0 {
+		result.Counters["audit.cases_with_excused_segments"] = 1
+	}
+	isChecked := func(segment string) bool { return checksRestoration && !excused[segment] }
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
-	return &Outcome{result, cmp.Or(findFailure(summary, checksRestoration), findOscillation(result.Records, quietFrom))}, nil
+	return &Outcome{result, cmp.Or(findFailure(summary, result.Outages, isChecked), findOscillation(result.Records, quietFrom))}, nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise
@@ -92,25 +97,24 @@ func findOscillation(records []trace.Record, quietFrom time.Duration) *Failure {
 }
 
 // findFailure prefers a safety violation to a late isolation or restoration.
-func findFailure(summary *audit.Summary, checksRestoration bool) *Failure {
+// isChecked selects the segments whose restoration counts.
+func findFailure(summary *audit.Summary, outages map[string]virtual.Outage, isChecked func(segment string) bool) *Failure {
 	for _, violation := range summary.Violations {
 		if violation.Kind != audit.TimeLimit {
 			return describeViolation(violation)
 		}
 	}
 	for _, violation := range summary.Violations {
-		if checksRestoration || !restorationMeasure.MatchString(violation.Message) {
+		if !restorationMeasure.MatchString(violation.Message) || slices.ContainsFunc(violation.Elements, isChecked) {
 			return describeViolation(violation)
 		}
 	}
-	if !checksRestoration {
-		return nil
-	}
 	for _, dead := range summary.Stranded {
 		for _, sample := range summary.OutageSamples {
-			if sample.Segment == dead.Segment && sample.Switch == "" && sample.RestoreS > strandedLimitS {
-				return &Failure{KindStranded, fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s",
-					dead.Segment, sample.RestoreS, strings.Join(dead.Path, " "))}
+			if sample.Segment == dead.Segment && sample.Switch == "" && sample.RestoreS > strandedLimitS && isChecked(dead.Segment) {
+				outage := outages[dead.Segment]
+				return &Failure{KindStranded, fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s; stated cause: %s\n  %s",
+					dead.Segment, sample.RestoreS, strings.Join(dead.Path, " "), outage.Cause, outage.Detail)}
 			}
 		}
 	}

@@ -112,3 +112,24 @@ func (s *simulation) sendResponse(response replica.Response) {
 		}
 	})
 }
+
+// collectOutages asks the last leader, after the end of the trace, why segments are dead.
+func (s *simulation) collectOutages() {
+	node := s.replicas[s.leader]
+	if s.err != nil || node.core == nil || node.isPaused {
+		return
+	}
+	now := node.clock.convertToLocal(s.now)
+	node.core.HandleRequest(now, readinessRequestID, administrator, &fenmarkv1.ListOutagesRequest{})
+	output, err := node.core.Flush(now, node.clock.readWallTime(s.now))
+	if err != nil {
+		return // a write was set to crash the node
+	}
+	s.outages = map[string]Outage{}
+	for _, response := range output.Responses {
+		listed, _ := response.Message.(*fenmarkv1.ListOutagesResponse)
+		for _, segment := range listed.GetSegments() {
+			s.outages[segment.Id] = Outage{segment.Cause, segment.Detail}
+		}
+	}
+}

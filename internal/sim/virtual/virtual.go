@@ -53,7 +53,12 @@ type Result struct {
 	// Counters sums every boot of every node. Names begin with "replica.",
 	// "controller.", "radio." or "simulation.".
 	Counters map[string]uint64
+	// Outages holds the leader's account of each segment that is dead at the end, by id.
+	Outages map[string]Outage
 }
+
+// Outage is the stated reason for which a segment is dead.
+type Outage struct{ Cause, Detail string }
 
 // simulation holds every node. Its times count from the first boot, not from time 0.
 type simulation struct {
@@ -83,6 +88,7 @@ type simulation struct {
 	injector         *injector // nil unless hostile datagrams are drawn
 
 	records  []trace.Record
+	outages  map[string]Outage
 	counters map[string]uint64
 }
 
@@ -103,7 +109,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		if cause := recover(); cause != nil {
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
-		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters}, s.err
+		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Outages: s.outages}, s.err
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
@@ -117,6 +123,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		}
 		s.runStep()
 	}
+	s.collectOutages()
 	s.collectCounters()
 	return
 }
