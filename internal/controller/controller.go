@@ -195,10 +195,15 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 	}
 	c.uplink.acknowledge(m.AcknowledgedReading)
 	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)
+	// The copies that follow a command at once need no reply of their own.
+	needsCommandReply := m.Command != nil && (m.Command.Epoch != c.durable.epoch || now >= c.uplink.commandReplyAfter)
+	if needsCommandReply {
+		c.uplink.commandReplyAfter = now + c.pacing.CommandReplyGap
+	}
 	if m.Command != nil {
 		c.handleCommand(now, m.Command)
 	}
-	if m.Poll || m.Command != nil || isNewGrant {
+	if m.Poll || needsCommandReply || isNewGrant {
 		c.uplink.replyTo |= 1 << replica
 	}
 }

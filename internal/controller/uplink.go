@@ -41,6 +41,8 @@ type uplink struct {
 
 	replyTo    uint32 // bit i: replica i is owed a reply
 	replyAfter time.Duration
+	// commandReplyAfter is when a repeat of the current command is next answered.
+	commandReplyAfter time.Duration
 	// recoveryPolls holds the stamp of each recovering replica that is owed a reply.
 	recoveryPolls map[int]clockEcho
 	// sampleAfter keeps status timestamps strictly increasing.

@@ -19,6 +19,9 @@ type contact struct {
 	// requested means that a status is needed; the next poll or command copy is due at sendAt.
 	requested bool
 	sendAt    time.Duration
+	// isUrgent exempts the request from the poll budget, since a command waits for it.
+	isUrgent  bool
+	pollCount int
 	// askedAt is when the oldest unanswered poll or command was sent, or state.Never.
 	askedAt time.Duration
 	heardAt time.Duration
@@ -103,6 +106,7 @@ func (l *Leader) ensureStamp(sw grid.SwitchIndex, maxContactAge time.Duration) b
 		return true
 	}
 	l.requestStatus(sw, 0)
+	l.contacts[sw].isUrgent = true
 	return false
 }
 
@@ -120,7 +124,7 @@ func (l *Leader) noteAnswer(sw grid.SwitchIndex) bool {
 	c.heardAt = l.now
 	// Stamps are truncated to milliseconds.
 	if c.askedAt == state.Never || link.ContactAt >= c.askedAt-time.Millisecond && l.now-link.ContactAt < maxAnswerDelay {
-		c.askedAt, c.requested, c.wasSilent = state.Never, false, false
+		c.askedAt, c.requested, c.wasSilent, c.isUrgent, c.pollCount = state.Never, false, false, false, 0
 		if pending := l.draft.Switch(sw).Pending; pending != nil && link.Status.Epoch == pending.Epoch {
 			c.copyCount, c.sendAt = commandCopies, max(c.sendAt, l.now+l.getResultDelay(sw, pending))
 		}
@@ -246,7 +250,7 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	if c.wasSilent {
 		burst /= 2 // The other half is kept for controllers that are likely to answer.
 	}
-	if budget.fullAt > l.now+burst {
+	if budget.fullAt > l.now+burst && (!c.isUrgent || c.wasSilent) {
 		c.sendAt = max(budget.fullAt-burst, l.now+copyInterval)
 		return
 	}
@@ -255,6 +259,10 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	c.needsWitness = false
 	l.Counters["poll_sent"]++
 	l.noteAsked(sw)
+	// An answer that is late is usually in the collector's queue, which another poll would lengthen.
+	if c.pollCount++; c.pollCount > 1 && !c.wasSilent {
+		c.sendAt += c.sendAt - l.now
+	}
 }
 
 // noteAsked starts the silence timeout and sets the time of the next retry.

@@ -115,7 +115,7 @@ type Leader struct {
 	// competitors lists, for each source, dead areas that have a use for its capacity.
 	competitors      map[grid.SourceIndex][]grid.SegmentIndex
 	blockedSince     map[uint64]time.Duration // by plan
-	transferAfter    map[grid.SegmentIndex]time.Duration
+	transfers        map[grid.SegmentIndex]transferPace
 	reviewedAmps     []uint32 // by feeder
 	explanations     map[grid.SegmentIndex]explanation
 	conflictReported bool
@@ -135,7 +135,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 		reviewedAmps:      make([]uint32, len(model.Feeders)),
 		competitors:       map[grid.SourceIndex][]grid.SegmentIndex{},
 		blockedSince:      map[uint64]time.Duration{},
-		transferAfter:     map[grid.SegmentIndex]time.Duration{},
+		transfers:         map[grid.SegmentIndex]transferPace{},
 		explanations:      map[grid.SegmentIndex]explanation{},
 	}
 	for i := range l.contacts {

@@ -229,32 +229,45 @@ func (l *Leader) isStalled(active *statepb.Plan) bool {
 	})
 }
 
-// makeRoom starts the transfers of live load that would let more of a settled area
-// be picked up. The pickup is planned when they are done, so the interrupted
-// customers can always return to their own feeder.
+// transferPace limits how often live customers are interrupted for one dead segment.
+type transferPace struct {
+	count     int
+	notBefore time.Duration
+}
+
+// After maxTransfersPerOutage transfers, each further one waits for transferPause.
+const (
+	maxTransfersPerOutage = 4
+	transferPause         = time.Minute
+)
+
+// makeRoom starts the next transfer of live load that lets more of a settled area
+// be picked up. The pickup is planned when it is done, so the interrupted customers
+// can always return to their own feeder.
 func (l *Leader) makeRoom(view *planView) {
+	transferCount := 0
 	for _, segment := range view.area {
-		if l.now < l.transferAfter[segment] || slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
+		if l.now < l.transfers[segment].notBefore || slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
 			return !l.isStalled(l.draft.ActivePlan(id))
 		}) {
 			return
 		}
+		transferCount = max(transferCount, l.transfers[segment].count)
 	}
-	for _, segment := range view.area {
-		l.transferAfter[segment] = l.now + transferInterval
-	}
+	next := transferPace{notBefore: l.now + transferInterval}
 	steps := l.runPlanner(view, plan.Options{MoveLiveLoad: true}).Steps
-	var transfers []plan.Step
-	for i, step := range steps {
-		if step.UnderLoad && !step.Close {
-			transfers = append(transfers, step, steps[i+1])
+	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.UnderLoad && !step.Close })
+	if index >= 0 && l.checkTransfer(steps[index].Switch, steps[index+1].Switch) == nil {
+		l.startSequence(statepb.Purpose_PURPOSE_TRANSFER, steps[index:index+2], view.area)
+		// An earlier request for the normal configuration would undo the transfer before the pickup.
+		l.cancelReturn(steps[index].Switch)
+		l.cancelReturn(steps[index+1].Switch)
+		if next = (transferPace{count: transferCount + 1}); next.count >= maxTransfersPerOutage {
+			next.notBefore = l.now + transferPause
 		}
 	}
-	if len(transfers) > 0 && l.checkTransfer(transfers[0].Switch, transfers[1].Switch) == nil {
-		l.startSequence(statepb.Purpose_PURPOSE_TRANSFER, transfers, view.area)
-		// An earlier request for the normal configuration would undo the transfer before the pickup.
-		for _, transfer := range transfers {
-			l.cancelReturn(transfer.Switch)
-		}
+	next.count = max(next.count, transferCount)
+	for _, segment := range view.area {
+		l.transfers[segment] = next
 	}
 }

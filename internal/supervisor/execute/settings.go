@@ -26,8 +26,8 @@ const (
 	commandCopies = 3
 	copyInterval  = 25 * time.Millisecond
 	// A controller is silent once it has not answered for the longer of these.
-	minSilenceTimeout    = 300 * time.Millisecond
-	silenceRoundTrips    = 3
+	minSilenceTimeout    = 400 * time.Millisecond
+	silenceRoundTrips    = 4
 	minPollInterval      = 60 * time.Millisecond
 	silentPollInterval   = 200 * time.Millisecond
 	minHeartbeatInterval = 2 * time.Second

@@ -133,7 +133,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 	for _, sw := range l.model.Segments[segment].Switches {
 		l.wakeSwitch(sw)
 	}
-	delete(l.transferAfter, segment)
+	delete(l.transfers, segment)
 	if feeder := l.model.Segments[segment].Feeder; l.draft.Feeder(feeder).ReturnRequested {
 		l.feederTimers.schedule(feeder, l.now)
 	}
