@@ -26,6 +26,7 @@ Only the chosen design was built. The others were rejected on paper.
 | --- | --- | --- |
 | 100 faults in 40 s, `--min-passage 20`, a leader kill | f6586f1 | Ready in under 20 s. Clock error at most 3.9 ms, events at most 19 ms late. `restore_s` p50 0.754, p99 3.29. One violation: a repeated line test. |
 | 300 faults in 100 s; power cut on 1, on 3 and on all 5 replica machines, then a partition | f6586f1 | Every host rejoined, and `stranded_kw` was 0. Two repeated line tests, one report that was an auditor error, and the livelock below. |
+| the same storm and failures, with the field `packed` on 2 hosts | 0ebc95e | No violation, `stranded_kw` 0, `restore_s` p50 0.783 and p99 7.74 (27.1 before). Four elections, one for each loss of the leader or the majority. All 12,000 reported positions matched the plant at the end. |
 
 ## What real machines found
 
@@ -33,4 +34,8 @@ Neither problem had shown in the two one-machine storms that came before.
 
 **A repeated line test.** An open inside the zone finished while the close was in its mechanism, so the supervisor did not know which segments the test had reached. Fixed in d8ceaf7.
 
-**An election livelock.** When a majority came back from a power cut, the group went through terms 2 to 10 in 9 s and answered no query for 8 s. My first guess was that planning the backlog of outages blocked the replica's loop. A CPU profile showed otherwise: 56% of all replica time was in graph walks. After an election that needs an unproved replica, every tie is in doubt, so a walk over switches that may be closed spans the whole utility, once for each status. Each new leader stalled for about a second and was deposed. `simulate` cannot show this, since it charges nothing for CPU.
+**An election livelock.** When a majority came back from a power cut, the group went through terms 2 to 10 in 9 s and answered no query for 8 s. My first guess was that planning the backlog of outages blocked the replica's loop. A CPU profile showed otherwise: 56% of all replica time was in graph walks. After an election that needs an unproved replica, every tie is in doubt, so a walk over switches that may be closed spans the whole utility, once for each status. Each new leader stalled for about a second and was deposed. `simulate` cannot show this, since it charges nothing for CPU. Fixed in c61aa7d.
+
+## A late fault
+
+One lock guarded all field processes of a host, so a fault waited for the restart of 176 controller processes: it started 0.94 s late on 2 cores, which fails the run. With their own lock and queue for controller events, it started 0.13 s late.

@@ -61,5 +61,5 @@ func (c *demoCommand) Run(ctx context.Context, console *Console) error {
 	case err != nil:
 		return err
 	}
-	return (&auditCommand{Directory: c.Out}).Run(ctx, console)
+	return reportRun(ctx, console, c.Out, model)
 }

@@ -74,5 +74,5 @@ func (c *mergeCommand) Run(ctx context.Context, console *Console) error {
 	if err := bundle.Merge(c.Out, c.Hosts, c.External); err != nil {
 		return err
 	}
-	return (&auditCommand{Directory: c.Out}).Run(ctx, console)
+	return reportRun(ctx, console, c.Out, bundle.Model)
 }

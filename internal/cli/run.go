@@ -63,8 +63,13 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if err := launch.Run(ctx, workload, environment); err != nil {
 		return err
 	}
-	if err := writeRunReport(c.Out, workload.Model); err != nil {
+	return reportRun(ctx, console, c.Out, workload.Model)
+}
+
+// reportRun writes the storm report of a completed run, and audits it.
+func reportRun(ctx context.Context, console *Console, directory string, model *grid.Model) error {
+	if err := writeRunReport(directory, model); err != nil {
 		return err
 	}
-	return (&auditCommand{Directory: c.Out}).Run(ctx, console)
+	return (&auditCommand{Directory: directory}).Run(ctx, console)
 }
