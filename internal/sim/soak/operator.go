@@ -74,7 +74,7 @@ func (o *operator) createKey() string {
 
 // write sends request. Some first attempts get a timeout near the commit
 // latency, and some writes with an unknown outcome are never retried.
-func (o *operator) write(ctx context.Context, request Request) *Call {
+func (o *operator) write(ctx context.Context, request Request) {
 	timeout := attemptTimeout
 	if o.drawChance(0.2) {
 		timeout = scenario.Milliseconds(o.drawLogUniform(0.2, 5))
@@ -86,7 +86,6 @@ func (o *operator) write(ctx context.Context, request Request) *Call {
 	if call.Outcome == Accepted && !request.DryRun {
 		o.answered = append(o.answered, call)
 	}
-	return call
 }
 
 // listTags also finds own tags whose placement had an unknown outcome.
