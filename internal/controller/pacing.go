@@ -61,7 +61,7 @@ func DefaultPacing() Pacing {
 		BootJitter:       500 * time.Millisecond,
 		UrgentCopies:     3,
 		EvidenceCopies:   1,
-		CopyGap:          25 * time.Millisecond,
+		CopyGap:          10 * time.Millisecond,
 		LossJitter:       30 * time.Millisecond,
 		ReturnDelay:      100 * time.Millisecond,
 		ReturnJitter:     300 * time.Millisecond,

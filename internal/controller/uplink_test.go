@@ -42,8 +42,8 @@ func TestUrgentEventIsCopiedAndRetriedUntilAcknowledged(t *testing.T) {
 	f.moveSwitch(switchio.CauseProtection, switchio.Forward)
 	f.advanceTime(100 * ms)
 	f.expectReplicas(1, 0, 1)
-	if delay := f.statuses[2].at - start; delay != 50*ms {
-		t.Errorf("third copy left after %v, expected 50ms", delay)
+	if delay := f.statuses[2].at - start; delay != 20*ms {
+		t.Errorf("third copy left after %v, expected 20ms", delay)
 	}
 	f.sendDownlink(&fieldpb.Downlink{AcknowledgedReading: f.reading.Number - 1})
 	f.advanceTime(150 * ms)

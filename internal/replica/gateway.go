@@ -50,6 +50,8 @@ func (r *Replica) takeStatus(address uint32, payload []byte) (status fieldpb.Sta
 	// Only a status provably sampled after this boot can vouch for what was committed before it.
 	if r.supervisor.Links.Link(sw).SampledAfter >= r.bootedAt {
 		r.node.ObserveWitness(r.now, status.WitnessTerm, status.WitnessIndex)
+	} else {
+		r.node.CheckWitness(status.WitnessTerm, status.WitnessIndex)
 	}
 	if leader := r.supervisor.Leader; leader != nil {
 		leader.HandleStatus(sw)
@@ -63,6 +65,8 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	message.Clock, message.StampMs = g.supervisor.Links.Clocks.Local, uint64(g.now.Milliseconds())
 	message.ReachableReplicas = g.relay.getReachableMask()
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
+		// A grant always carries a poll, and a new key or model sends one to every controller.
+		datagram.IsUrgent = message.Command != nil || message.Poll && message.Grant == nil
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
 	}
 }

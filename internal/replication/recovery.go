@@ -173,6 +173,10 @@ func (n *Node) evaluateReports() {
 	}
 }
 
+// unprovedTermGap keeps an unproved group from reusing a term that it has forgotten.
+// A controller's witness of that term would then pass for one of the new history.
+const unprovedTermGap = 1000
+
 // joinGroup adopts the bounds that the reports and witnesses give.
 func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	r := &n.recovery
@@ -184,6 +188,9 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 			r.floor.advanceTo(position{report.LastTerm, report.LastIndex})
 			r.committed.advanceTo(position{report.CommitTerm, report.CommitIndex})
 		}
+	}
+	if provedFrom == never {
+		term = max(term, n.log.term) + unprovedTermGap
 	}
 	// The replica may have voted in any term up to this one. Recording a vote for
 	// itself prevents a second vote, and the term fences earlier leaders.

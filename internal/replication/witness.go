@@ -26,6 +26,12 @@ func (n *Node) ObserveWitness(now time.Duration, term, index uint64) {
 		r.hasWitness = true
 		r.committed.advanceTo(witness)
 	}
+	n.CheckWitness(term, index)
+}
+
+// CheckWitness only compares a controller's position with the log, which a status of any age allows.
+func (n *Node) CheckWitness(term, index uint64) {
+	witness := position{term, index}
 	// A leader's log holds every entry committed in its own or an earlier term.
 	isMissing := n.status.Leading && term < n.log.term && index > n.log.commit
 	if isMissing || n.log.contradictsCommitted(witness) {

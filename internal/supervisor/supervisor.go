@@ -126,7 +126,7 @@ func PrepareRestore(data []byte) ([]byte, error) {
 	if snapshot.Policy == nil {
 		snapshot.Policy = &statepb.Policy{}
 	}
-	snapshot.Policy.ClosingStopped = true
+	snapshot.Policy.ClosingStopped, snapshot.Policy.EntriesLost = true, true
 	snapshot.Policy.StopReason = "restored from a backup; check the tags before resuming"
 	snapshot.LastId += restoredIDGap
 	for _, plan := range snapshot.Plans {

@@ -61,8 +61,8 @@ func (s *Supervisor) Write(caller Caller, request WriteRequest) (*fenmarkv1.Writ
 		return nil, refuseInvalid("%v", err)
 	}
 	if earlier := s.Leader.Draft().FindReceipt(caller.Name, receipt.IdempotencyKey); earlier != nil && !options.GetDryRun() {
-		if earlier.Action != receipt.Action {
-			return nil, refuseInvalid("idempotency_key %q was already used for %s", receipt.IdempotencyKey, earlier.Action)
+		if earlier.Action != receipt.Action || earlier.Request != receipt.Request {
+			return nil, refuseInvalid("idempotency_key %q was already used for %s %s", receipt.IdempotencyKey, earlier.Action, earlier.Request)
 		}
 		return &fenmarkv1.WriteResponse{Version: earlier.Version, Id: earlier.Id}, nil
 	}

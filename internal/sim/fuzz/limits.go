@@ -2,15 +2,17 @@ package fuzz
 
 import (
 	"slices"
+	"strings"
 
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/trace"
 )
 
 // findExcusedSegments returns the stranded segments that the supervisor leaves
-// dead because of one of the two limits in docs/simulation.md. The stated cause
+// dead because of one of the limits in docs/simulation.md. The stated cause
 // must be that of the segment, of a dead one on its path, or of one joined to
 // those by closed switches, and the case must have the limit's precondition.
 func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.DeadSegment) map[string]bool {
@@ -25,7 +27,13 @@ func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.Dead
 			isClosed[model.SwitchByID[r.Switch]] = r.Position == trace.Closed
 		}
 	}
+	hasWrongIndicator := make([]bool, len(model.Switches))
 	for _, e := range c.Scenario.Events {
+		if e.Type == scenario.IndicatorFail {
+			for _, index := range e.ResolveSwitches(model) {
+				hasWrongIndicator[index] = true
+			}
+		}
 		if silencesControllers(&e) && e.ForS == 0 {
 			for _, index := range e.ResolveSwitches(model) {
 				isSilent[index] = true
@@ -36,6 +44,11 @@ func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.Dead
 		switch result.Outages[model.SegmentID(segment)].Cause {
 		case "unproved":
 			return lacksLineTest
+		case "faulted":
+			return slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return hasWrongIndicator[index] })
+		case "close_refused":
+			return result.Counters["replica.unproved_election"] > 0 && slices.Contains(isSilent, true) &&
+				strings.Contains(result.Outages[model.SegmentID(segment)].Detail, "in-doubt")
 		case "switch_in_doubt", "unheard", "fault_zone":
 			return result.Counters["replica.unproved_election"] > 0 &&
 				slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return isSilent[index] })

@@ -64,6 +64,7 @@ const (
 	causeStopped    = "closing_stopped"
 	causeFailedTest = "failed_line_test"
 	causeInDoubt    = "switch_in_doubt"
+	causeRefused    = "close_refused"
 	causeRestoring  = "restoring"
 	causeApproval   = "awaiting_approval"
 )
@@ -92,7 +93,7 @@ func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpo
 		return causeTagged
 	case !record.Dead:
 		return ""
-	case l.UnprovedElection && !l.isHeardInTerm(segment):
+	case !l.isTagLossExcluded(segment):
 		return causeUnheard
 	case purpose == statepb.Purpose_PURPOSE_PROBE && hasLineTest && !record.Probed:
 		return ""
@@ -113,12 +114,12 @@ func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpo
 	}
 }
 
-// isHeardInTerm reports that a boundary controller of segment, which would have
-// witnessed any tag confirmed on it, has reported to this leader.
-func (l *Leader) isHeardInTerm(segment grid.SegmentIndex) bool {
+// isTagLossExcluded reports that the witness of a boundary controller of segment,
+// which has seen any tag confirmed on it, has been checked against the log.
+func (l *Leader) isTagLossExcluded(segment grid.SegmentIndex) bool {
 	boundary := l.model.Segments[segment].Switches
-	return !slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return l.model.Switches[sw].Remote }) ||
-		slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return l.Links.Link(sw).SampledAfter > l.since })
+	return slices.ContainsFunc(boundary, l.isWitnessChecked) ||
+		!slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return l.model.Switches[sw].Remote })
 }
 
 // checkClose runs the admission check, and returns the segments that the close energizes.

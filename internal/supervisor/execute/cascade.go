@@ -19,9 +19,9 @@ import (
 
 const (
 	// cascadeGap separates the starts of consecutive closes.
-	cascadeGap = 15 * time.Millisecond
+	cascadeGap = 10 * time.Millisecond
 	// Within this share of a round trip, in percent, some copy of a command has almost always arrived.
-	arrivalPercent = 105
+	arrivalPercent = 85
 )
 
 // findEnergizingClose returns the released close that is about to energize a dead segment, or nil.

@@ -25,6 +25,8 @@ type contact struct {
 	// askedAt is when the oldest unanswered poll or command was sent, or state.Never.
 	askedAt time.Duration
 	heardAt time.Duration
+	// savedWitness is the highest log index that the controller has reported as on its disk.
+	savedWitness uint64
 	// reading is the reading number last taken in.
 	reading uint64
 	// epoch is the command being sent, and copyCount how often it has gone out.
@@ -34,6 +36,9 @@ type contact struct {
 	wasSilent bool
 	// avoidUntil keeps a switch that failed a command out of plans.
 	avoidUntil time.Duration
+	// refusal is why admission last refused a close of the switch.
+	refusal   error
+	refusedAt time.Duration
 }
 
 // pollBudget is a token bucket that keeps polls, and their replies, from crowding out reports.
@@ -122,6 +127,9 @@ func (l *Leader) noteAnswer(sw grid.SwitchIndex) bool {
 	wasSilent, wasRequested := l.isSilent(sw), c.requested
 	l.noteCollectorContact(sw, link.ContactAt)
 	c.heardAt = l.now
+	if link.Has(fieldpb.Flag_FLAG_WITNESS_SAVED) {
+		c.savedWitness = link.Status.WitnessIndex
+	}
 	// Stamps are truncated to milliseconds.
 	if c.askedAt == state.Never || link.ContactAt >= c.askedAt-time.Millisecond && l.now-link.ContactAt < maxAnswerDelay {
 		c.askedAt, c.requested, c.wasSilent, c.isUrgent, c.pollCount = state.Never, false, false, false, 0
@@ -180,14 +188,23 @@ func (l *Leader) answerStatus(sw grid.SwitchIndex) {
 }
 
 func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
-	// A witness from this term would overwrite the controller's proof of lost
-	// entries, so after an unproved election that proof is collected first.
-	if !l.UnprovedElection || l.Links.Link(sw).ReceivedAt >= l.since {
+	// A new witness would overwrite the controller's proof of lost entries. So that
+	// proof is read first, and any stop that it causes is committed.
+	if !l.isWitnessChecked(sw) || l.draft.Policy().EntriesLost && !l.Committed.Policy().EntriesLost {
+		message.Poll = true
+	} else {
 		message.WitnessTerm, message.WitnessIndex = l.Term, l.Committed.Version
 	}
 	// The tracked value pairs the fastest downlink with a typical uplink, so it understates a typical round trip.
 	message.RoundTripMs = uint32(l.Links.RoundTrip(sw).Milliseconds() * 3 / 2)
 	l.Field.Send(sw, message)
+}
+
+// isWitnessChecked reports that a leader has compared the controller's witness with
+// the log since the last unproved election.
+func (l *Leader) isWitnessChecked(sw grid.SwitchIndex) bool {
+	link := l.Links.Link(sw)
+	return link.Status.WitnessTerm >= l.draft.Policy().UnprovedTerm || link.SampledAfter >= l.since
 }
 
 // serviceSwitch sends what is due to one controller, and reacts to its silence.

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,9 +35,24 @@ func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason {
 		if cause := l.findCause(view, member, unrestored); cause != "" {
 			reason = plan.Reason{Segment: member, Cause: cause, Detail: causeDetails[cause]}
 		}
+		if refusal := l.findRefusal(member); refusal != "" && (unrestored || reason.Cause == causeRestoring) && !view.excluded[member] {
+			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal
+		}
 		l.explanations[member] = explanation{reason, l.now + transferInterval}
 	}
 	return l.explanations[segment].reason
+}
+
+// findRefusal describes a close into the dead section of segment that admission has just refused, or returns "".
+func (l *Leader) findRefusal(segment grid.SegmentIndex) string {
+	for _, member := range l.findDeadComponent(segment) {
+		for _, sw := range l.model.Segments[member].Switches {
+			if c := &l.contacts[sw]; c.refusal != nil && l.now-c.refusedAt < transferInterval {
+				return fmt.Sprintf("the close of %s was not admitted: %v", l.model.Switches[sw].ID, c.refusal)
+			}
+		}
+	}
+	return ""
 }
 
 // findCause returns the cause that takes precedence over the planner's, or "".

@@ -182,7 +182,7 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 
 // maxTestSections bounds the sections into which one failed test is cut. More
 // sections need fewer rounds, and more operations and radio traffic.
-const maxTestSections = 8
+const maxTestSections = 12
 
 // divideSegments opens, in view, the switches that cut members into sections of
 // similar size. It reports whether any operable switch divides them.

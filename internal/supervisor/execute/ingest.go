@@ -46,6 +46,8 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 			if closed != previous.Closed {
 				record.Held, record.Tripped = !closed && byPerson, !closed && link.Has(fieldpb.Flag_FLAG_TRIPPED)
 				record.OpenEpoch = previous.Pending.GetEpoch()
+				// A lost entry may have opened it, and another may be about to close it.
+				record.Unverified = record.Unverified || !closed && l.UnprovedElection && link.SampledAfter < l.since+l.getCloseDelay()
 			}
 			if resolved {
 				record.Pending = nil
@@ -57,6 +59,9 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 		}
 		if previous.Closed && (!closed || resolved) {
 			l.reviseFailedTests(sw)
+		}
+		if l.draft.Switch(sw).Unverified {
+			l.switchTimers.schedule(sw, l.now)
 		}
 		l.updateSupply(sw, previous.Closed)
 	}

@@ -174,7 +174,8 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	if progress.HistoryConflict && !l.conflictReported {
 		l.conflictReported = true
 		l.SetClosingStopped(true, "committed log entries were lost; check the tags before resuming")
-		l.Logger.Error("committed log entries were lost; automatic closing is stopped")
+		l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.EntriesLost = true })
+		l.Logger.Error("committed log entries were lost; all closing is stopped")
 	}
 	for _, sw := range l.received {
 		l.ingestStatus(sw)
@@ -211,6 +212,9 @@ func (l *Leader) NextDeadline() time.Duration {
 
 // resumeWork marks everything that the previous leader may have left unfinished.
 func (l *Leader) resumeWork() {
+	if l.UnprovedElection {
+		l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.UnprovedTerm = l.Term })
+	}
 	for i := range l.model.Switches {
 		sw := grid.SwitchIndex(i)
 		if l.UnprovedElection && !l.draft.IsClosed(sw) && l.model.Switches[sw].Remote {

@@ -75,7 +75,9 @@ func (l *Leader) SetMode(feeder grid.FeederIndex, substation grid.SubstationInde
 
 // SetClosingStopped stops or resumes automatic closing. Isolation continues either way.
 func (l *Leader) SetClosingStopped(stopped bool, reason string) {
-	l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.ClosingStopped, policy.StopReason = stopped, reason })
+	l.draft.UpdatePolicy(func(policy *statepb.Policy) {
+		policy.ClosingStopped, policy.StopReason, policy.EntriesLost = stopped, reason, policy.EntriesLost && stopped
+	})
 	l.wakeAllAreas()
 }
 

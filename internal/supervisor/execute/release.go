@@ -174,6 +174,9 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	}
 	if step.Close {
 		if err := l.admitClose(active, sw, command); err != nil {
+			if !slices.Contains(transientErrors, err) {
+				l.contacts[sw].refusal, l.contacts[sw].refusedAt = err, l.now
+			}
 			l.Logger.Debug("close not admitted", "switch", l.model.Switches[sw].ID, "reason", err)
 			return err
 		}
@@ -205,6 +208,8 @@ func (l *Leader) checkOperable(sw grid.SwitchIndex, closing bool, purpose statep
 		return errors.New("an earlier command to the switch is unresolved")
 	case l.isSilent(sw):
 		return errors.New("the controller is silent")
+	case closing && l.draft.Policy().EntriesLost:
+		return errors.New("log entries were lost, so tags may be missing; check them, then resume closing")
 	case automatic && l.draft.SwitchMode(sw) == state.Disabled:
 		return errors.New("the feeder is disabled")
 	case automatic && closing && l.draft.Policy().ClosingStopped:

@@ -24,7 +24,7 @@ type ColdLoad struct {
 const (
 	// A command is sent commandCopies times, copyInterval apart, and then once a round trip.
 	commandCopies = 3
-	copyInterval  = 25 * time.Millisecond
+	copyInterval  = 10 * time.Millisecond
 	// A controller is silent once it has not answered for the longer of these.
 	minSilenceTimeout    = 400 * time.Millisecond
 	silenceRoundTrips    = 4

@@ -60,10 +60,13 @@ func (l *Leader) isTagEffective(tag *statepb.Tag) bool {
 			l.requestStatus(sw, 0)
 			return false
 		}
-		return l.draft.Switch(sw).Pending == nil && !l.draft.IsInDoubt(sw)
+		if l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MOVING) || l.draft.Switch(sw).Pending != nil || l.draft.IsInDoubt(sw) {
+			return false
+		}
+		return l.progress.MinMatch >= tag.Version || l.isWitnessed([]grid.SwitchIndex{sw}, tag.Version)
 	}
 	segment := l.model.Buses[tag.Bus].Segment
-	return !l.mayBeEnergizedUnseen(segment) && (l.progress.MinMatch >= tag.Version || l.isWitnessed(segment, tag.Version))
+	return !l.mayBeEnergizedUnseen(segment) && (l.progress.MinMatch >= tag.Version || l.isWitnessed(l.model.Segments[segment].Switches, tag.Version))
 }
 
 // mayBeEnergizedUnseen reports whether an in-doubt close could energize segment.
@@ -79,14 +82,14 @@ func (l *Leader) mayBeEnergizedUnseen(segment grid.SegmentIndex) bool {
 	})
 }
 
-// isWitnessed reports whether every boundary controller of segment has seen the
+// isWitnessed reports whether every controller of switches has seen the
 // log reach version, and polls those that have not.
-func (l *Leader) isWitnessed(segment grid.SegmentIndex, version uint64) bool {
+func (l *Leader) isWitnessed(switches []grid.SwitchIndex, version uint64) bool {
 	witnessCount, missingCount := 0, 0
-	for _, sw := range l.model.Segments[segment].Switches {
-		switch link := l.Links.Link(sw); {
+	for _, sw := range switches {
+		switch {
 		case !l.model.Switches[sw].Remote:
-		case link.Status.WitnessIndex >= version && link.Has(fieldpb.Flag_FLAG_WITNESS_SAVED):
+		case l.contacts[sw].savedWitness >= version:
 			witnessCount++
 		default:
 			missingCount++

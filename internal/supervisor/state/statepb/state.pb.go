@@ -1146,6 +1146,10 @@ type Policy struct {
 	StopReason      string          `protobuf:"bytes,4,opt,name=stop_reason,json=stopReason,proto3" json:"stopReason,omitempty"`
 	GrantVersion    uint64          `protobuf:"varint,5,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
 	Forecast        []*ForecastStep `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
+	// The latest term whose election needed a replica that may have lost entries.
+	UnprovedTerm uint64 `protobuf:"varint,7,opt,name=unproved_term,json=unprovedTerm,proto3" json:"unprovedTerm,omitempty"`
+	// Entries are known to be lost, so the stop covers operators' closes too.
+	EntriesLost bool `protobuf:"varint,8,opt,name=entries_lost,json=entriesLost,proto3" json:"entriesLost,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -1194,6 +1198,20 @@ func (x *Policy) GetForecast() []*ForecastStep {
 		return x.Forecast
 	}
 	return nil
+}
+
+func (x *Policy) GetUnprovedTerm() uint64 {
+	if x != nil {
+		return x.UnprovedTerm
+	}
+	return 0
+}
+
+func (x *Policy) GetEntriesLost() bool {
+	if x != nil {
+		return x.EntriesLost
+	}
+	return false
 }
 
 // Receipt records one operator write, for the audit log and for idempotency.
@@ -1575,6 +1593,8 @@ func (m *Policy) CloneVT() *Policy {
 	r.ClosingStopped = m.ClosingStopped
 	r.StopReason = m.StopReason
 	r.GrantVersion = m.GrantVersion
+	r.UnprovedTerm = m.UnprovedTerm
+	r.EntriesLost = m.EntriesLost
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	if len(m.unknownFields) > 0 {
@@ -2594,6 +2614,16 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.EntriesLost {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.EntriesLost)
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.UnprovedTerm != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedTerm))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Forecast) > 0 {
 		for iNdEx := len(m.Forecast) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Forecast[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2973,6 +3003,8 @@ func (m *Policy) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedTerm)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4747,6 +4779,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovedTerm", wireType)
+			}
+			m.UnprovedTerm = 0
+			m.UnprovedTerm, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntriesLost", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.EntriesLost = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
