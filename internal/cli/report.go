@@ -13,7 +13,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/sim/runreport"
 	"fenmark.example/fenmark/internal/trace"
 )
 
@@ -90,5 +90,5 @@ func writeRunReport(directory string, model *grid.Model) error {
 	if err != nil {
 		return usageError("%s: %w", path, err)
 	}
-	return report.BuildFromTrace(model, records).WriteFiles(directory)
+	return runreport.WriteFiles(directory, model, records)
 }

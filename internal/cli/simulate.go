@@ -14,7 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/sim/runreport"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/trace"
@@ -92,7 +92,7 @@ func writeSimulation(directory string, model *grid.Model, played *scenario.Scena
 		os.WriteFile(filepath.Join(directory, audit.ScenarioFileName), played.Marshal(), 0o644),
 		os.WriteFile(filepath.Join(directory, countersFileName), append(counters, '\n'), 0o644),
 		trace.WriteFile(filepath.Join(directory, trace.FileName), result.Records),
-		report.BuildFromTrace(model, result.Records).WriteFiles(directory))
+		runreport.WriteFiles(directory, model, result.Records))
 }
 
 // parsePacing applies overrides, keyed by field name, to the default schedule.

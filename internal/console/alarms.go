@@ -50,10 +50,13 @@ type incident struct {
 	id      uint64
 	feeder  grid.FeederIndex
 	sinceMS int64
+	// deadFeeders holds the feeder of each dead segment.
+	deadFeeders []grid.FeederIndex
 	// Every dead segment is counted once: as faulted, tagged, held or waiting for supply.
 	faulted                              []string
 	taggedCount, heldCount, waitingCount int
 	customers, waitingCustomers          int
+	waitingKW                            float64
 	proposedPlan                         uint64
 	isIsolated                           bool
 }
@@ -79,12 +82,16 @@ func (s surveyor) surveyIncidents() {
 		alarm.Priority, alarm.Kind, alarm.Text = found.classifyNeed(s.takenAt)
 		s.addAlarm(found.feeder, alarm)
 		s.updateSummaries(found.feeder, func(summary *fenmarkv1.AreaSummary) { summary.IncidentCount++ })
+		for _, feeder := range found.deadFeeders { // An outage can reach across a closed tie.
+			s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { raisePriority(summary, alarm.Priority) })
+		}
 	}
 }
 
 func (s surveyor) addToIncident(found *incident, index grid.SegmentIndex) {
 	segment, record := &s.model.Segments[index], s.current.Segment(index)
 	found.customers += segment.Customers
+	found.deadFeeders = append(found.deadFeeders, segment.Feeder)
 	found.sinceMS = min(found.sinceMS, record.DeadSinceWallMs)
 	switch {
 	case record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_REPAIRED:
@@ -97,6 +104,7 @@ func (s surveyor) addToIncident(found *incident, index grid.SegmentIndex) {
 	default:
 		found.waitingCount++
 		found.waitingCustomers += segment.Customers
+		found.waitingKW += segment.KW
 	}
 	for _, id := range s.current.PlansServing(index) {
 		if s.current.ActivePlan(id).State == statepb.PlanState_PLAN_STATE_PROPOSED {
@@ -113,16 +121,23 @@ func (i *incident) classifyNeed(now time.Time) (priority fenmarkv1.Alarm_Priorit
 	case isRecent && (i.waitingCount > 0 || !i.isIsolated):
 		return low, "restoring", "Supply lost; automation is working on it"
 	case i.waitingCount > 0:
-		return high, "unrestored", fmt.Sprintf("%d customers on segments with no known fault are still out", i.waitingCustomers)
+		return high, "unrestored", fmt.Sprintf("Still out with no known fault: %d customers, %.0f kW", i.waitingCustomers, i.waitingKW)
 	case !i.isIsolated:
-		return high, "not_isolated", "The fault in " + i.faulted[0] + " is not fully isolated"
+		return high, "not_isolated", "Not fully isolated: " + i.describeFaults()
 	case i.heldCount > 0:
 		return medium, "held", "Held dead until an operator releases it"
 	case len(i.faulted) > 0:
-		return medium, "repair", "The fault in " + i.faulted[0] + " is isolated and needs a crew"
+		return medium, "repair", "Needs a crew: " + i.describeFaults()
 	default:
 		return low, "tagged", "Dead under a tag"
 	}
+}
+
+func (i *incident) describeFaults() string {
+	if len(i.faulted) == 1 {
+		return "fault in " + i.faulted[0]
+	}
+	return fmt.Sprintf("faults in %s and %d more", i.faulted[len(i.faulted)-1], len(i.faulted)-1)
 }
 
 // addRadioAlarms raises at most one alarm for each collector.

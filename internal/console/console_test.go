@@ -25,7 +25,7 @@ func expectMatch(t *testing.T, text, pattern string) {
 func (b *browser) searchFor(id string) {
 	b.Helper()
 	b.typeText("#search", id+"\r")
-	b.waitForElement(".diagram .selected", id)
+	b.waitForElement(".diagram-frame .selected", id)
 }
 
 func TestOperatorHandlesAStorm(t *testing.T) {
@@ -138,7 +138,7 @@ func TestMarkupAndFormulasStayText(t *testing.T) {
 	b.confirmControl("Stop all closing", markup)
 	expectText(`.alarm[data-kind="closing_stopped"]`)
 	b.clickElement(".alarm", "incident")
-	b.clickElement(fmt.Sprintf("[data-segment=%q] .target", bus), "")
+	b.clickElement(fmt.Sprintf(".diagram-frame [data-segment=%q] .target", bus), "")
 	b.confirmControl("Place tag", markup)
 	expectText(`[aria-label="Tags"]`)
 	expectText(`[aria-label^="Timeline"] q`)

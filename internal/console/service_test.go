@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/sim/generate"
 )
@@ -58,12 +62,14 @@ func TestService(t *testing.T) {
 		const path, body = "/fenmark.v1.SupervisorService/PlaceTag", `{"bus": "f1-b1", "options": {"reason": "forwarded"}}`
 		expectMatch(t, readResponse(t, follower.Do, follower.URL()+path, body), "^503.*not the leader")
 		expectMatch(t, readResponse(t, follower.Do, follower.URL()+"/leader"+path, body), "^200")
-		for stream.Receive() && len(stream.Msg().Events) == 0 {
+		for stream.Receive() {
+			if slices.ContainsFunc(stream.Msg().Events, func(event *fenmarkv1.Event) bool {
+				return event.Caller == "admin" && event.Reason == "forwarded" && event.Feeder == "f1"
+			}) {
+				return
+			}
 		}
-		check(t, stream.Err())
-		if event := stream.Msg().Events[0]; event.Caller != "admin" || event.Reason != "forwarded" || event.Feeder != "f1" {
-			t.Errorf("the first event is %v, expected the write of admin on f1", event)
-		}
+		t.Errorf("the stream ended with %v, expected the write of admin on f1", stream.Err())
 	})
 
 	t.Run("bad requests are refused", func(t *testing.T) {
@@ -100,5 +106,34 @@ func TestService(t *testing.T) {
 		if eventCount != len(whole.Events) || pageCount < 2 {
 			t.Errorf("%d pages hold %d events, expected several with %d", pageCount, eventCount, len(whole.Events))
 		}
+	})
+}
+
+func TestReplacedReplicaCopiesTheHistoryThatTheLogHasLost(t *testing.T) {
+	u := startSmallUtility(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*clustertest.Timeout)
+	defer cancel()
+	u.runCommand("closing", "stop", "--reason", "before the compaction")
+	getStatus := func(service fenmarkv1connect.SupervisorServiceClient) *fenmarkv1.GetStatusResponse {
+		status, _ := service.GetStatus(ctx, &fenmarkv1.GetStatusRequest{}) // nil while the replica is down
+		return status
+	}
+	// Long forecasts are the largest entries, so a few of them make the log compact.
+	forecast := &fenmarkv1.SetForecastRequest{}
+	for i := range 10_000 {
+		forecast.Profile = append(forecast.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: float64(i) / 3, Scale: 1.0 / 3})
+	}
+	index := (int(getStatus(u.client).GetLeader()) + 1) % u.client.ReplicaCount()
+	replaced := u.client.Replica(index)
+	for getStatus(replaced).GetCounters()["snapshot_saved"] == 0 {
+		_, err := u.client.SetForecast(ctx, forecast)
+		check(t, err)
+	}
+	check(t, os.Remove(filepath.Join(filepath.Dir(filepath.Dir(u.profile)), fmt.Sprint("replica-", index), "history.db")))
+	u.injectEvent(fmt.Sprintf(`{"at_s": 0, "type": "replica_kill", "replicas": [%d], "for_s": 0.5}`, index))
+	clustertest.WaitUntil(t, "the replica has the whole audit log again", func() bool {
+		isFilled := getStatus(replaced).GetCounters()["history_events_filled"] > 0
+		page, _ := replaced.ListEvents(ctx, &fenmarkv1.ListEventsRequest{WritesOnly: true})
+		return isFilled && len(page.GetGaps()) == 0 && strings.Contains(page.String(), "before the compaction")
 	})
 }

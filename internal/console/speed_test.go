@@ -24,9 +24,10 @@ import (
 var measuredFeederCount = flag.Int("feeders", 0, "measure the console's speed on a utility with this many feeders")
 
 const (
-	openIncidentCount = 100
-	consoleCount      = 50
-	sampleCount       = 20
+	// Neighbouring faults can share an incident, so faultCount exceeds the 100 incidents needed.
+	faultCount   = 108
+	consoleCount = 50
+	sampleCount  = 20
 )
 
 // TestMeasureSpeed prints the figures of docs/console.md. It asserts no speed.
@@ -35,7 +36,7 @@ func TestMeasureSpeed(t *testing.T) {
 		t.Skip("needs -feeders")
 	}
 	b := startBrowser(t)
-	network, err := generate.Network(generate.NetworkOptions{FeederCount: *measuredFeederCount, SwitchCount: 8 * *measuredFeederCount, Seed: rand.Uint64()})
+	network, err := generate.Network(generate.NetworkOptions{FeederCount: *measuredFeederCount, SwitchCount: 8 * *measuredFeederCount, Seed: rand.Uint64N(1_000_000)})
 	check(t, err)
 	model, err := network.Build()
 	check(t, err)
@@ -47,7 +48,7 @@ func TestMeasureSpeed(t *testing.T) {
 		return bus
 	}
 	var faulted []string
-	for _, index := range order[:openIncidentCount] {
+	for _, index := range order[:faultCount] {
 		injectFault(&model.Feeders[index])
 		faulted = append(faulted, model.Feeders[index].ID)
 		time.Sleep(50 * time.Millisecond)
@@ -86,22 +87,22 @@ func TestMeasureSpeed(t *testing.T) {
 		b.openPage("about:blank")
 		start := time.Now()
 		b.openPage(u.url + "/#token=" + u.token)
-		b.waitForPaint(".alarm", "")
-		b.waitForPaint(".tile.medium, .tile.high", "")
+		b.waitForPaint(".alarm")
+		b.waitForPaint(".tile.medium, .tile.high")
 		samples["first load to overview"] = append(samples["first load to overview"], time.Since(start))
 	}
 	b.saveScreenshot("overview-large")
-	for _, index := range order[openIncidentCount : openIncidentCount+sampleCount] {
+	for _, index := range order[faultCount : faultCount+sampleCount] {
 		feeder := &model.Feeders[index]
 		start := time.Now()
 		evaluateScript[string](b, `location.hash = "view=feeder&feeder=%s"`, feeder.ID)
-		b.waitForPaint(fmt.Sprintf("[data-switch=%q]", model.Switches[feeder.Breaker].ID), "")
+		b.waitForPaint(fmt.Sprintf("[data-switch=%q]", model.Switches[feeder.Breaker].ID))
 		samples["open a feeder"] = append(samples["open a feeder"], time.Since(start))
 		time.Sleep(rand.N(time.Second))
 		start = time.Now()
 		bus := injectFault(feeder)
-		b.waitForPaint(fmt.Sprintf(`[data-segment=%q]:is([data-state="dead"], [data-state="faulted"])`, bus), "")
-		b.waitForPaint(fmt.Sprintf(`.alarm[href*="feeder=%s&"]`, feeder.ID), "")
+		b.waitForPaint(fmt.Sprintf(`[data-segment=%q]:is([data-state="dead"], [data-state="faulted"])`, bus))
+		b.waitForPaint(fmt.Sprintf(`.alarm[href*="feeder=%s&"]`, feeder.ID))
 		samples["fault to diagram and alarm"] = append(samples["fault to diagram and alarm"], time.Since(start))
 		if len(feeder.Segments) > 10 {
 			time.Sleep(2 * time.Second)
@@ -115,9 +116,9 @@ func TestMeasureSpeed(t *testing.T) {
 }
 
 // waitForPaint also waits for the frame that shows the element.
-func (b *browser) waitForPaint(selector, text string) {
+func (b *browser) waitForPaint(selector string) {
 	b.Helper()
-	b.waitForElement(selector, text)
+	b.waitForElement(selector, "")
 	evaluateScript[bool](b, "new Promise((resolve) => requestAnimationFrame(() => setTimeout(() => resolve(true))))")
 }
 

@@ -48,7 +48,7 @@ func TestAlarmsAreRankedAndEachConditionRaisesOne(t *testing.T) {
 	entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(model.Feeders[4].Breaker), Closed: true, Stuck: true})
 	for id := range uint64(2) {
 		entry.Plans = append(entry.Plans, &statepb.Plan{
-			Id: 10 + id, Purpose: statepb.Purpose_PURPOSE_RELIEF, State: statepb.PlanState_PLAN_STATE_APPLIED, CreatedWallMs: now.UnixMilli(), Steps: []*statepb.Step{{}},
+			Id: 10 + id, Version: 1, Purpose: statepb.Purpose_PURPOSE_RELIEF, State: statepb.PlanState_PLAN_STATE_APPLIED, CreatedWallMs: now.UnixMilli(), Steps: []*statepb.Step{{}},
 		})
 	}
 	overview := buildSurvey(state.Restore(model, 0, 1, entry), &fenmarkv1.ClusterView{}, &linkSurvey{model: model}, now).overview

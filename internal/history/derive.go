@@ -15,6 +15,9 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
+// maxRequestBytes bounds the request in an event. Only a long forecast exceeds it.
+const maxRequestBytes = 2000
+
 // derivation turns one log entry into events. It reads only the entry and the
 // state before it, so every replica gets the same events, and so does a replay.
 type derivation struct {
@@ -136,6 +139,9 @@ func (d *derivation) compareReceipt(receipt *statepb.Receipt) {
 	}
 	event := d.addEvent(fenmarkv1.Event_KIND_WRITE, at, "%s called %s", receipt.Caller, receipt.Action)
 	event.Caller, event.Action, event.Request, event.Reason = receipt.Caller, receipt.Action, receipt.Request, receipt.Reason
+	if len(event.Request) > maxRequestBytes {
+		event.Request = strings.ToValidUTF8(event.Request[:maxRequestBytes], "") + "…"
+	}
 }
 
 func (d *derivation) compareSwitch(previous, record *statepb.Switch) {

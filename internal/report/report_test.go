@@ -8,11 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/report"
-	"fenmark.example/fenmark/internal/sim/demo"
-	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
 var check = clustertest.Check
@@ -82,17 +79,5 @@ func TestEmptyPeriodHasNoUndefinedFigure(t *testing.T) {
 	check(t, report.Build(report.Input{}).WriteHTML(&page))
 	if text := page.String(); strings.Contains(text, "NaN") || strings.Contains(text, "Inf") {
 		t.Errorf("the page has an undefined figure:\n%s", text)
-	}
-}
-
-func TestTraceReportAgreesWithTheAuditor(t *testing.T) {
-	model, played, err := demo.Build(time.Minute)
-	check(t, err)
-	result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1})
-	check(t, err)
-	r := report.BuildFromTrace(model, result.Records)
-	expectClose(t, "CustomerMinutes", r.CustomerMinutes, audit.Check(model, played, result.Records).CustomerMinutesInterrupted)
-	if r.AvoidedMinutes == 0 || r.MomentaryCustomers == 0 {
-		t.Errorf("AvoidedMinutes is %v and MomentaryCustomers %v, expected both above 0", r.AvoidedMinutes, r.MomentaryCustomers)
 	}
 }

@@ -1984,7 +1984,7 @@ type Event struct {
 	Feeder   string     `protobuf:"bytes,7,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	// The id of the switch or segment.
 	Element string `protobuf:"bytes,8,opt,name=element,proto3" json:"element,omitempty"`
-	// For a write: who called which method, with the request as JSON.
+	// For a write: who called which method, with the request as JSON, cut after 2,000 bytes.
 	Caller  string `protobuf:"bytes,9,opt,name=caller,proto3" json:"caller,omitempty"`
 	Action  string `protobuf:"bytes,10,opt,name=action,proto3" json:"action,omitempty"`
 	Request string `protobuf:"bytes,11,opt,name=request,proto3" json:"request,omitempty"`

@@ -7,9 +7,11 @@ import { layOutFeeder } from "./layout.js";
 /** @typedef {import("./layout.js").Cell} Cell */
 
 // Within a cell, the switch is centred at x = 0, and branches leave the conductor at branchX.
-const columnWidth = 156, rowHeight = 96, branchX = 116, switchRadius = 9, maxLabelLength = 13;
+const columnWidth = 156, rowHeight = 96, branchX = 116, switchRadius = 9, maxLabelLength = 13, maxFeederLength = 8;
 /** The source takes only the right part of its cell. */
 const leftEdge = 20;
+/** A wider diagram probably scrolls, so it also gets a miniature. */
+const maxUnscrolledWidth = 1220;
 
 /** @param {SegmentDetail} segment */
 export function holdsFault(segment) {
@@ -35,8 +37,8 @@ export function listSwitchNotes({ state, inDoubt, tripped, held, remote }) {
 }
 
 /** Keeps the end of a long id, which is where ids differ. @param {string} text */
-function shortenLabel(text) {
-  return text.length > maxLabelLength ? `…${text.slice(1 - maxLabelLength)}` : text;
+function shortenLabel(text, maxLength = maxLabelLength) {
+  return text.length > maxLength ? `…${text.slice(1 - maxLength)}` : text;
 }
 
 /** @param {number} x @param {number} y */
@@ -57,11 +59,11 @@ function renderSegment({ segment, parent, children, row, isTie }, route, feeder)
     node("rect.target", { x: 26, y: -36, width: 88, height: 76, rx: 3 }),
     node("path.conductor", { d: path }), node("path.core", { d: path }),
     !parent && [node("circle.winding", { cx: 52, r: 12 }), node("circle.winding", { cx: 69, r: 12 })],
-    isTie && [node("path.neighbour", { d: "M40 -10h58l10 10-10 10h-58z" }), node("text.name", { x: centre + 2, y: 4 }, shortenLabel(isForeign ? segment.feeder : "own feeder"))],
+    isTie && [node("path.neighbour", { d: "M40 -10h58l10 10-10 10h-58z" }), node("text.name", { x: centre + 2, y: 4 }, isForeign ? shortenLabel(segment.feeder, maxFeederLength) : "loop")],
     node("text", { class: !isTie && "name", x: parent ? centre : 60, y: parent && !isTie ? -23 : -17 }, shortenLabel(segment.id)),
-    parent && !isTie && node("text", { x: centre, y: -10 }, `${formatCount(segment.customers)} cust.`),
+    parent && !isTie && node("text", { x: centre, y: -10 }, segment.customers > 0 ? `${formatCount(segment.customers)} cust.` : `${formatCount(segment.kw)} kW`),
     stateClass === "faulted" && !isTie && node("path.bolt", { d: "M108 -17l-12 19h7l-3 15 13-20h-7l5-14z" }),
-    node("text.state", { x: centre, y: isTie ? 23 : 18 }, stateLabel),
+    node("text.state", { x: centre, y: isTie ? 23 : 18 }, stateClass === "backfed" ? `via ${shortenLabel(segment.supplier, maxFeederLength)}` : stateLabel),
     segment.tagged && renderTagSymbol(centre, stateLabel || isTie ? 32 : 16));
 }
 
@@ -88,9 +90,28 @@ export function renderDiagram(feeder, route) {
   const cells = layOutFeeder(feeder);
   const width = columnWidth * Math.max(...cells.map((cell) => cell.column)) + branchX + 16 - leftEdge;
   const height = rowHeight * (1 + Math.max(...cells.map((cell) => cell.row)));
-  return node("div.diagram-frame", null, node("svg.diagram", { width, height, viewBox: `${leftEdge} ${-rowHeight / 2} ${width} ${height}` },
-    cells.map((cell) => node("g", { transform: `translate(${cell.column * columnWidth} ${cell.row * rowHeight})` },
-      renderSegment(cell, route, feeder.feeder), cell.device && renderSwitch(cell, cell.device, route)))));
+  const viewBox = `${leftEdge} ${-rowHeight / 2} ${width} ${height}`;
+  const drawing = cells.map((cell) => node("g", { transform: `translate(${cell.column * columnWidth} ${cell.row * rowHeight})` },
+    renderSegment(cell, route, feeder.feeder), cell.device && renderSwitch(cell, cell.device, route)));
+  return [
+    width > maxUnscrolledWidth && node("svg.diagram.minimap", { viewBox, preserveAspectRatio: "xMinYMid", "aria-label": "The whole feeder" }, drawing),
+    node("div.diagram-frame", null, node("svg.diagram", { width, height, viewBox }, drawing)),
+  ];
+}
+
+/** Identifies the element that was last scrolled into view. */
+let focusKey = "";
+
+/** Brings a new selection, or else a new fault, into the diagram's frame. The user may scroll away afterwards. */
+export function scrollDiagram() {
+  const frame = document.querySelector(".diagram-frame"), focus = frame?.querySelector(".selected") ?? frame?.querySelector(".faulted");
+  const key = focus ? `${focus.getAttribute("data-segment")} ${focus.getAttribute("data-switch")}` : "";
+  if (frame && focus && key !== focusKey) {
+    const outer = frame.getBoundingClientRect(), inner = /** @type {Element} */ (focus.querySelector(".target")).getBoundingClientRect();
+    if (inner.left < outer.left || inner.right > outer.right) frame.scrollBy(inner.left - outer.left - outer.width / 2, 0);
+    if (inner.top < outer.top || inner.bottom > outer.bottom) frame.scrollBy(0, inner.top - outer.top - outer.height / 2);
+  }
+  focusKey = key;
 }
 
 export function renderLegend() {

@@ -10,9 +10,9 @@ import { renderChip, renderControl, renderEvents, renderFeederLink, renderModeSe
 /** The limit's position along a loading bar, in percent. */
 const limitPosition = 85;
 
-/** @param {FeederLoading} loading */
-function renderLoading({ feeder, presentKva, reservedKva, limitKva }) {
-  const fullScale = limitKva || Math.max(1, presentKva, reservedKva);
+/** Feeders with no limit share one scale. @param {FeederLoading} loading @param {number} _ @param {FeederLoading[]} loadings */
+function renderLoading({ feeder, presentKva, reservedKva, limitKva }, _, loadings) {
+  const fullScale = limitKva || Math.max(1, ...loadings.flatMap((other) => [other.presentKva, other.reservedKva]));
   const getWidth = (/** @type {number} */ kva) => `${Math.min(100, Math.max(0, kva) / fullScale * limitPosition)}%`;
   const formatMva = (/** @type {number} */ kva) => kva < 0 ? "?" : (kva / 1000).toFixed(1);
   const isOver = limitKva > 0 && Math.max(presentKva, reservedKva) > limitKva;
@@ -29,7 +29,7 @@ function renderLoading({ feeder, presentKva, reservedKva, limitKva }) {
 function renderOutages(context, feeder) {
   return renderTable(["Segment", "State", "Customers", "For", "Why it is dead"], feeder.segments.filter((segment) => segment.dead && segment.feeder === feeder.feeder).map((segment) => [
     node("a", { href: formatRoute({ ...context.route, segment: segment.id, switch: "" }) }, segment.id), renderSegmentChips(segment),
-    formatCount(segment.customers), formatDuration(Number(context.overview.unixMs) - Number(segment.deadSinceUnixMs)),
+    formatCount(segment.customers), node("time", null, formatDuration(Number(context.overview.unixMs) - Number(segment.deadSinceUnixMs))),
     [feeder.fromLeader ? segment.detail : "only the leader knows", segment.rejectedTies.map((tie) => node("small.line", null, tie))],
   ]), "Every segment has supply.");
 }

@@ -33,7 +33,7 @@ export function renderHeader(context, cluster, ageMs, isStale) {
     renderMajority(cluster),
     renderStatus("data-age", "Data age", age, isStale && "high"),
     renderStatus("mode", "System mode", hasData ? formatEnum(overview.mode) : "?", overview.mode !== "MODE_AUTOMATIC" && "notice"),
-    renderStatus("customers-out", "Customers out", hasData ? formatCount(overview.customersOut) : "?", overview.customersOut > 0 && "medium"),
+    renderStatus("customers-out", "Customers out", hasData ? formatCount(overview.customersOut) : "?", overview.incidentCount > 0 && "medium"),
     overview.closingStopped
       ? renderControl(context, "Closing stopped: resume", {
         title: "Resume automatic closing", method: "SetClosingStopped", request: { stopped: false },

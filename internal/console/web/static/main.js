@@ -2,6 +2,7 @@
 
 import { ApiError, callConsole, describeError, storeToken, waitFor, watchOverview } from "./api.js";
 import { updateConfirmation } from "./confirmation.js";
+import { scrollDiagram } from "./diagram.js";
 import { createNode as node, getElement, getValue, patchChildren } from "./dom.js";
 import { feederView } from "./feeder.js";
 import { formatClock, formatRoute } from "./format.js";
@@ -65,15 +66,13 @@ async function reloadPage() {
   loaded.isDue = true;
   if (loaded.isLoading) return;
   for (loaded.isLoading = true; loaded === page && loaded.isDue; await waitFor(loaded.startedAt + loaded.view.reloadMs - performance.now())) {
-    const isFirst = loaded.data === undefined;
     Object.assign(loaded, { isDue: false, startedAt: performance.now() });
     try {
       Object.assign(loaded, { data: await loaded.view.loadData(route), error: "", provedAt: loaded.startedAt });
     } catch (error) {
       loaded.error = describeError(error);
     }
-    if (loaded.view !== overviewView || isFirst) renderPage();
-    if (isFirst) document.querySelector(".diagram .selected, .diagram a.faulted")?.scrollIntoView({ block: "nearest", inline: "center" });
+    renderPage();
   }
   loaded.isLoading = false;
 }
@@ -102,12 +101,15 @@ function renderPage() {
   const isReady = page.data !== undefined && (hasOverview || page.view !== overviewView);
   patchChildren(getElement("alarms"), hasOverview && renderAlarms(overview));
   patchChildren(getElement("view"), isReady ? page.view.renderContent(page.data, context) : node("p.empty", null, page.error || "Waiting for data…"));
+  scrollDiagram();
 }
 
 /** Follows one stream until it breaks, lags or stays stale, since a proxy may then offer a better replica. */
 async function followStream() {
   const controller = new AbortController(), connectedAt = performance.now();
   let watchdog = setTimeout(() => controller.abort(), streamTimeoutMs), leastOffsetMs = Infinity;
+  // Over HTTP/1.1 a browser allows six connections to a server, so a hidden page must not keep one.
+  document.addEventListener("visibilitychange", () => controller.abort(), { signal: controller.signal });
   try {
     for await (const received of watchOverview(controller.signal)) {
       clearTimeout(watchdog);
@@ -145,6 +147,7 @@ function requestToken() {
 
 async function runConnection() {
   for (; ; await waitFor(reconnectDelayMs)) {
+    if (document.hidden) continue;
     try {
       const previousCaller = session?.caller;
       session = await callConsole("GetSession");

@@ -95,7 +95,7 @@ export function renderEvents(page, hasLinks) {
       event.incident !== "0" && node("a", { href: formatRoute({ view: "feeder", feeder: event.feeder, incident: event.incident }) }, event.incident),
       renderFeederLink(event.feeder),
     ] : []),
-    [event.text, event.request && [" ", node("code", null, event.request)], event.reason && [" ", node("q", null, event.reason)]],
+    node("span.text", null, event.text, event.request && [" ", node("code", null, event.request)], event.reason && [" ", node("q", null, event.reason)]),
   ]), "No events.")];
 }
 
@@ -104,7 +104,7 @@ export function renderTags(context, tags) {
   return renderTable(["Tag", "On", "Holder", "Reason", "Placed", "State", ""], tags.map((tag) => {
     const target = tag.bus ? `bus ${tag.bus}` : `switch ${tag.switch}`, isOwn = tag.holder === context.session.caller;
     return [
-      tag.id, target, tag.holder, tag.reason, node("time", null, formatInstant(tag.placedUnixMs)),
+      tag.id, target, tag.holder, node("span.text", null, tag.reason), node("time", null, formatInstant(tag.placedUnixMs)),
       tag.confirmed ? renderChip("tagged", "Confirmed") : renderChip("medium", "Not confirmed"),
       (isOwn || context.session.role === "ROLE_ADMINISTRATOR") && renderControl(context, isOwn ? "Release" : "Override", {
         title: `Release tag ${tag.id} of ${tag.holder} on ${target}`, method: "ReleaseTag", request: { id: tag.id, override: !isOwn }, needsReason: !isOwn,

@@ -1,4 +1,5 @@
-package report
+// Package runreport builds the storm report of a run from its trace.
+package runreport
 
 import (
 	"bytes"
@@ -8,29 +9,31 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 	"fenmark.example/fenmark/internal/trace"
 )
 
 // The names of the report in a run's output directory.
 const (
-	HTMLFileName = "report.html"
-	CSVFileName  = "report.csv"
+	htmlFileName = "report.html"
+	csvFileName  = "report.csv"
 )
 
 // WriteFiles writes both forms of the report into directory.
-func (r *Report) WriteFiles(directory string) error {
+func WriteFiles(directory string, model *grid.Model, records []trace.Record) error {
+	r := Build(model, records)
 	var html, csv bytes.Buffer
 	if err := errors.Join(r.WriteHTML(&html), r.WriteCSV(&csv)); err != nil {
 		return err
 	}
-	return errors.Join(os.WriteFile(filepath.Join(directory, HTMLFileName), html.Bytes(), 0o644),
-		os.WriteFile(filepath.Join(directory, CSVFileName), csv.Bytes(), 0o644))
+	return errors.Join(os.WriteFile(filepath.Join(directory, htmlFileName), html.Bytes(), 0o644),
+		os.WriteFile(filepath.Join(directory, csvFileName), csv.Bytes(), 0o644))
 }
 
 // traceReplay follows the supply of every segment through a trace.
 type traceReplay struct {
-	Input
+	report.Input
 	model  *grid.Model
 	walker *topology.Walker
 	closed []bool
@@ -40,11 +43,11 @@ type traceReplay struct {
 	incidentCount uint64
 }
 
-// BuildFromTrace returns the report of a run. Each open that de-energizes
+// Build returns the report of a run. Each open that de-energizes
 // segments is one incident. Records that name no element of model are ignored.
-func BuildFromTrace(model *grid.Model, records []trace.Record) *Report {
+func Build(model *grid.Model, records []trace.Record) *report.Report {
 	r := &traceReplay{
-		Input: Input{Network: model.Name, CustomerCount: CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
+		Input: report.Input{Network: model.Name, CustomerCount: report.CountCustomers(model)}, model: model, walker: topology.NewWalker(model),
 		closed: make([]bool, len(model.Switches)), open: map[grid.SegmentIndex]int{}, faultCounts: map[grid.SegmentIndex]int{},
 	}
 	for i := range r.closed {
@@ -69,7 +72,7 @@ func BuildFromTrace(model *grid.Model, records []trace.Record) *Report {
 			r.faultCounts[segment]--
 		}
 	}
-	return Build(r.Input)
+	return report.Build(r.Input)
 }
 
 func (r *traceReplay) moveSwitch(now time.Duration, sw grid.SwitchIndex, closed bool) {
@@ -85,7 +88,7 @@ func (r *traceReplay) moveSwitch(now time.Duration, sw grid.SwitchIndex, closed 
 			case !wasDead && !component.IsSupplied():
 				segment := &r.model.Segments[member]
 				r.open[member], r.incidentCount = len(r.Interruptions), incident
-				r.Interruptions = append(r.Interruptions, Interruption{
+				r.Interruptions = append(r.Interruptions, report.Interruption{
 					Incident: incident, Feeder: r.model.Feeders[segment.Feeder].ID, Segment: r.model.SegmentID(member),
 					Customers: segment.Customers, KW: segment.KW, Start: now, IsOpen: true, HeldFault: r.faultCounts[member] > 0,
 				})

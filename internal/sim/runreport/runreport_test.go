@@ -1,0 +1,27 @@
+package runreport_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/sim/demo"
+	"fenmark.example/fenmark/internal/sim/runreport"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+func TestReportAgreesWithTheAuditor(t *testing.T) {
+	model, played, err := demo.Build(time.Minute)
+	clustertest.Check(t, err)
+	result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1})
+	clustertest.Check(t, err)
+	r, expected := runreport.Build(model, result.Records), audit.Check(model, played, result.Records).CustomerMinutesInterrupted
+	if math.Abs(r.CustomerMinutes-expected) > 0.01 {
+		t.Errorf("CustomerMinutes is %v, expected %v", r.CustomerMinutes, expected)
+	}
+	if r.AvoidedMinutes == 0 || r.MomentaryCustomers == 0 {
+		t.Errorf("AvoidedMinutes is %v and MomentaryCustomers %v, expected both above 0", r.AvoidedMinutes, r.MomentaryCustomers)
+	}
+}
