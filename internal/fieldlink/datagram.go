@@ -94,6 +94,8 @@ func (a Address) String() string {
 type Datagram struct {
 	To   Address
 	Data []byte
+	// IsUrgent asks a sender with a backlog to transmit it ahead of the others.
+	IsUrgent bool
 }
 
 // ParseHeader returns the unauthenticated addresses of a datagram, for routing.

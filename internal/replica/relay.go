@@ -14,7 +14,7 @@ const (
 	// relayInterval batches heartbeats. Events and replies are relayed at once.
 	relayInterval = 200 * time.Millisecond
 	// maxRelayBatch bounds the time that a receiver spends on one message.
-	maxRelayBatch    = 2000
+	maxRelayBatch    = 256
 	reachableTimeout = 3 * relayInterval
 )
 
@@ -29,9 +29,10 @@ type peerClock struct {
 // asking the controllers again.
 type relay struct {
 	*Replica
-	peers   []peerClock
-	batch   relaypb.Relay
-	flushAt time.Duration
+	peers []peerClock
+	// urgent holds events and replies, and routine the other statuses, which are due at flushAt.
+	urgent, routine relaypb.Relay
+	flushAt         time.Duration
 }
 
 func newRelay(replica *Replica) *relay {
@@ -42,36 +43,53 @@ func newRelay(replica *Replica) *relay {
 	return r
 }
 
-func (r *relay) add(index uint32, payload []byte, urgent bool) {
-	r.batch.Switches = append(r.batch.Switches, index)
-	r.batch.Statuses = append(r.batch.Statuses, bytes.Clone(payload))
-	// A follower cannot acknowledge, so the controller waits for the leader to get it.
-	if urgent || !r.status.Leading || len(r.batch.Switches) >= maxRelayBatch {
-		r.flushAt = r.now
+func (r *relay) add(index uint32, payload []byte, isUrgent bool) {
+	batch, kind := &r.routine, kindRoutineRelay
+	if isUrgent {
+		batch, kind = &r.urgent, kindUrgentRelay
+	} else if !r.status.Leading {
+		r.flushAt = r.now // A follower cannot acknowledge, so the controller waits for the leader to get it.
+	}
+	batch.Switches, batch.Statuses = append(batch.Switches, index), append(batch.Statuses, bytes.Clone(payload))
+	if len(batch.Switches) == maxRelayBatch {
+		r.sendBatch(batch, kind)
 	}
 }
 
-func (r *relay) flush() {
-	if r.now < r.flushAt {
-		return
+func (r *relay) getDeadline() time.Duration {
+	if len(r.urgent.Switches)+len(r.output.Messages) > 0 {
+		return r.now
 	}
-	r.flushAt = r.now + relayInterval
-	r.batch.Clock, r.batch.StampMs = r.supervisor.Links.Clocks.Local, uint64(r.now.Milliseconds())
+	return r.flushAt
+}
+
+func (r *relay) flush() {
+	if len(r.urgent.Switches) > 0 {
+		r.sendBatch(&r.urgent, kindUrgentRelay)
+	}
+	if r.now >= r.flushAt {
+		r.flushAt = r.now + relayInterval
+		r.sendBatch(&r.routine, kindRoutineRelay)
+	}
+}
+
+func (r *relay) sendBatch(batch *relaypb.Relay, kind byte) {
+	batch.Clock, batch.StampMs = r.supervisor.Links.Clocks.Local, uint64(r.now.Milliseconds())
 	for to, peer := range r.peers {
 		if to == r.config.Index {
 			continue
 		}
-		r.batch.EchoClock, r.batch.EchoMs = peer.clock, 0
+		batch.EchoClock, batch.EchoMs = peer.clock, 0
 		if peer.clock != 0 {
-			r.batch.EchoMs = uint64((peer.stamp + telemetry.Shorten(r.now.Truncate(time.Millisecond)-peer.receivedAt)).Milliseconds())
+			batch.EchoMs = uint64((peer.stamp + telemetry.Shorten(r.now.Truncate(time.Millisecond)-peer.receivedAt)).Milliseconds())
 		}
-		data := make([]byte, r.batch.SizeVT()+1)
-		if _, err := r.batch.MarshalToSizedBufferVT(data[:len(data)-1]); err == nil {
-			data[len(data)-1] = kindRelay
+		data := make([]byte, batch.SizeVT()+1)
+		if _, err := batch.MarshalToSizedBufferVT(data[:len(data)-1]); err == nil {
+			data[len(data)-1] = kind
 			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
 		}
 	}
-	r.batch.Switches, r.batch.Statuses = r.batch.Switches[:0], r.batch.Statuses[:0]
+	batch.Switches, batch.Statuses = batch.Switches[:0], batch.Statuses[:0]
 }
 
 func (r *relay) handleMessage(from int, data []byte) {

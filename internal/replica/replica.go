@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"log/slog"
 	"maps"
@@ -118,8 +119,21 @@ func (m machine) Restore(index uint64, data []byte) error {
 // The last byte of a message between replicas tells its kind.
 const (
 	kindRaft byte = iota + 1
-	kindRelay
+	kindRoutineRelay
+	kindUrgentRelay
+	kindBusy
 )
+
+// ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
+// may delay or drop under overload, and whether those are events and replies.
+func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
+	isUrgent = bytes.HasSuffix(data, []byte{kindUrgentRelay})
+	return isUrgent || bytes.HasSuffix(data, []byte{kindRoutineRelay}), isUrgent
+}
+
+// EncodeBusyNotice returns the message that a runtime may send to the other replicas
+// while a call on its Replica takes long. See replication.Node.ObserveBusy.
+func EncodeBusyNotice() []byte { return []byte{kindBusy} }
 
 // HandlePeer takes a message from the replica with index from.
 func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
@@ -129,8 +143,10 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.supervisor.Counters["peer_message_malformed"]++
 	case data[last] == kindRaft:
 		r.node.HandleMessage(now, from, data[:last])
-	case data[last] == kindRelay:
+	case data[last] == kindRoutineRelay || data[last] == kindUrgentRelay:
 		r.relay.handleMessage(from, data[:last])
+	case data[last] == kindBusy:
+		r.node.ObserveBusy(now, from)
 	default:
 		r.supervisor.Counters["peer_message_unknown_kind"]++
 	}
@@ -201,7 +217,7 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.inputsPending || r.keysChanged {
 		return r.now
 	}
-	deadline := min(r.node.NextDeadline(), r.relay.flushAt)
+	deadline := min(r.node.NextDeadline(), r.relay.getDeadline())
 	if r.status.NeedsWitnesses {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}

@@ -107,6 +107,18 @@ func (n *Node) observeLeaderMessage(from int) {
 	n.resetElectionTimer()
 }
 
+// ObserveBusy notes that the replica with index from is alive, but too busy to send
+// Raft's messages. It postpones a campaign against that replica, or a step-down for
+// want of its answers. The sender must bound the time for which it reports so.
+func (n *Node) ObserveBusy(now time.Duration, from int) {
+	n.now = now
+	if n.election.role == raft.StateLeader {
+		n.peers[from].follower.missedHeartbeats = 0
+	} else if from == n.status.Leader {
+		n.observeLeaderMessage(from)
+	}
+}
+
 // hasLiveLeader reports whether this replica leads, or has just heard from a leader.
 func (n *Node) hasLiveLeader() bool {
 	return n.election.role == raft.StateLeader || n.now-n.election.leaderHeardAt < leaderLease*n.getTimeoutScale()

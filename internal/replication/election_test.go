@@ -104,6 +104,31 @@ func TestStallsCauseNoElection(t *testing.T) {
 	})
 }
 
+func TestBusyNoticesPostponeFailoverOnlyWhileTheyArrive(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		leader, term := order[0], c.getStatus(order[0]).Term
+		stall := func(busy, listeners []int, duration time.Duration) {
+			for _, index := range busy {
+				c.replicas[index].pausedUntil = c.now + duration
+			}
+			for end := c.now + time.Second; c.now < end; c.runFor(40 * millisecond) {
+				for _, index := range listeners {
+					c.replicas[index].node.ObserveBusy(c.now-c.replicas[index].bootedAt, busy[0])
+				}
+			}
+		}
+		stall(order[:1], order[1:], time.Second)
+		c.runFor(time.Second)
+		stall(order[1:], order[:1], time.Second)
+		c.runFor(time.Second)
+		if status := c.getStatus(leader); !status.Leading || status.Term != term {
+			failf("leader has status %+v, expected it to lead term %d", status, term)
+		}
+		stall(order[:1], order[1:], time.Hour)
+		c.waitUntil("a new leader", 250*millisecond, func() bool { return c.findLeader() >= 0 && c.findLeader() != leader })
+	})
+}
+
 func TestSlowDisksStillCommit(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		c.saveTime = 500 * millisecond

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/server/peernet"
 )
 
@@ -13,9 +14,14 @@ const (
 	// Each turn of the loop takes at most this much from each queue, so that no
 	// queue starves another and timers stay on time.
 	peerBatchSize     = 1024
-	datagramBatchSize = 512
+	datagramBatchSize = 256
+	relayBatchBytes   = 16 << 10
 	writeBatchSize    = 64
 	readBatchSize     = 8
+
+	// A queue of relayed statuses holds baseRelayQueueBytes, and about half a status for each switch.
+	baseRelayQueueBytes      = 256 << 10
+	relayQueueBytesPerSwitch = 32
 
 	// routineInterval is the longest time for which heartbeats are held. Batching them
 	// saves a Flush, and a relay message to each peer, for every heartbeat.
@@ -28,6 +34,8 @@ const (
 func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	s.urgentRelays.maxByteCount = baseRelayQueueBytes + relayQueueBytesPerSwitch*len(s.core.Model().Switches)
+	s.routineRelays.maxByteCount = s.urgentRelays.maxByteCount
 	var routineDue time.Duration // 0 while no heartbeat is held
 	for {
 		routine := s.field.Routine
@@ -51,9 +59,11 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 			routineDue = s.readClock() + routineInterval
 		}
 		turnStart := s.readClock()
+		s.stalls.turnStart.Store(int64(turnStart))
 		manifest = s.applyManifest(manifest)
 		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
 		drainQueue(s.field.Urgent, datagramBatchSize, s.handleDatagram)
+		s.urgentRelays.drain(relayBatchBytes, s.handleCoreMessage)
 		drainQueue(s.writes, writeBatchSize, s.runTask)
 		if routineDue > 0 && turnStart >= routineDue {
 			switch drainQueue(s.field.Routine, datagramBatchSize, s.handleDatagram) {
@@ -64,15 +74,19 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 				routineDue = turnStart + routineInterval
 			}
 		}
+		s.routineRelays.drain(relayBatchBytes, s.handleCoreMessage)
 		drainQueue(s.reads, readBatchSize, s.runTask)
+		flushStart := s.readClock()
 		if err := s.flush(); err != nil {
 			return err
 		}
-		now := s.readClock()
-		s.metrics.turnSeconds.Observe((now - turnStart).Seconds())
+		now := s.endTurn(flushStart)
 		deadline := min(s.core.NextDeadline(), now+maxIdleTime)
 		if routineDue > 0 {
 			deadline = min(deadline, routineDue)
+		}
+		if s.urgentRelays.byteCount+s.routineRelays.byteCount > 0 {
+			deadline = now
 		}
 		timer.Reset(deadline - now)
 	}
@@ -90,9 +104,25 @@ func drainQueue[T any](queue chan T, limit int, handle func(T)) int {
 // that the input had arrived by then.
 
 func (s *Server) handlePeerMessage(message peernet.Message) {
-	if !s.takeHistoryMessage(message) {
-		s.core.HandlePeer(s.readClock(), message.From, message.Data)
+	if s.takeHistoryMessage(message) {
+		return
 	}
+	isRelay, isUrgent := replica.ClassifyPeerMessage(message.Data)
+	if !isRelay {
+		s.handleCoreMessage(message)
+		return
+	}
+	queue := &s.routineRelays
+	if isUrgent {
+		queue = &s.urgentRelays
+	}
+	if droppedCount := queue.add(message); droppedCount > 0 {
+		s.counters.Add("relay_messages_dropped_queue_full", int64(droppedCount))
+	}
+}
+
+func (s *Server) handleCoreMessage(message peernet.Message) {
+	s.core.HandlePeer(s.readClock(), message.From, message.Data)
 }
 
 func (s *Server) handleDatagram(data []byte) { s.core.HandleDatagram(s.readClock(), data) }

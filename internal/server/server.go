@@ -34,9 +34,13 @@ type Server struct {
 	counters  expvar.Map
 	metrics   *metrics
 
-	core  *replica.Replica
-	peers *peernet.Transport
-	field *fieldnet.Socket
+	store  timedStore
+	core   *replica.Replica
+	peers  *peernet.Transport
+	field  *fieldnet.Socket
+	stalls stallWatch
+	// urgentRelays and routineRelays belong to the event loop.
+	urgentRelays, routineRelays relayQueue
 	// routedModel is the model that field was last given.
 	routedModel *grid.Model
 
@@ -53,7 +57,7 @@ type Server struct {
 // must call Run, and close store afterwards.
 func New(directory *cluster.Replica, store replication.Store, logger *slog.Logger) (*Server, error) {
 	s := &Server{
-		directory: directory, logger: logger, start: time.Now(), mux: http.NewServeMux(),
+		directory: directory, logger: logger, store: timedStore{Store: store}, start: time.Now(), mux: http.NewServeMux(),
 		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity),
 	}
 	s.metrics = newMetrics(s)
@@ -66,7 +70,7 @@ func New(directory *cluster.Replica, store replication.Store, logger *slog.Logge
 		Count:    len(directory.Manifest().Replicas),
 		Model:    directory.Model,
 		Keys:     directory.Manifest().FieldKeys,
-		Store:    store,
+		Store:    &s.store,
 		Seed:     rand.Uint64(),
 		Settings: convertSettings(directory.Config.Settings),
 		Logger:   logger,
@@ -107,6 +111,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.peers.Run(ctx) })
 	group.Go(func() { s.field.Run(ctx) })
+	group.Go(func() { s.sendBusyNotices(ctx) })
 	group.Go(func() { s.runHistory(ctx) })
 	var apiErr error
 	group.Go(func() {

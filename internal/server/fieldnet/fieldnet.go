@@ -6,15 +6,11 @@ package fieldnet
 import (
 	"bytes"
 	"context"
-	"errors"
 	"expvar"
-	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
-	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
 
 	"fenmark.example/fenmark/internal/cluster"
@@ -22,11 +18,14 @@ import (
 )
 
 const (
-	batchSize = 128
-	// socketBufferBytes is a request. The kernel caps it at net.core.rmem_max.
-	socketBufferBytes = 4 << 20
 	// Each queue holds this many datagrams, and one more for each switch.
 	baseQueueCapacity = 4096
+	// The queue of acknowledgements holds only this share of that increment, about a
+	// quarter of a second of them, since a late one proves little to its controller.
+	acknowledgementQueueDivisor = 8
+	// A read that empties the socket is followed by a pause of readInterval, so that
+	// one wake-up serves many datagrams. It delays a report by half of that on average.
+	readInterval = time.Millisecond
 )
 
 // Socket is a replica's field endpoint.
@@ -35,60 +34,46 @@ type Socket struct {
 	// A datagram that finds its queue full is dropped and counted.
 	Urgent, Routine chan []byte
 
-	replica    *cluster.Replica
-	connection *ipv4.PacketConn
-	outbound   chan fieldlink.Datagram
-	filter     *filter
-	counters   *expvar.Map
+	replica *cluster.Replica
+	udp     *udpSocket
+	// urgentOutbound holds commands and polls, and routineOutbound acknowledgements and grants.
+	urgentOutbound, routineOutbound chan fieldlink.Datagram
+	filter                          *filter
+	counters                        *expvar.Map
 	// routes holds each controller's gateway, by address.
-	routes           atomic.Pointer[[]*net.UDPAddr]
-	resolvedGateways sync.Map // HOST:PORT to *net.UDPAddr
+	routes           atomic.Pointer[[]*gateway]
+	resolvedGateways sync.Map // HOST:PORT to *gateway
 }
 
-// Listen binds the replica's field address and resolves its gateways.
+// Listen binds the replica's field address and resolves its gateways. The caller must call Run.
 func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
-	capacity := baseQueueCapacity + len(replica.Model.Switches)
+	switchCount := len(replica.Model.Switches)
+	capacity := baseQueueCapacity + switchCount
 	s := &Socket{
-		Urgent: make(chan []byte, capacity), Routine: make(chan []byte, capacity), outbound: make(chan fieldlink.Datagram, capacity),
-		replica: replica, counters: counters,
-		filter: newFilter(replica.Config.Index, replica.Manifest().FieldKeys, len(replica.Model.Switches)),
+		Urgent: make(chan []byte, capacity), Routine: make(chan []byte, capacity),
+		urgentOutbound:  make(chan fieldlink.Datagram, capacity),
+		routineOutbound: make(chan fieldlink.Datagram, baseQueueCapacity+switchCount/acknowledgementQueueDivisor),
+		replica:         replica, counters: counters,
+		filter: newFilter(replica.Config.Index, replica.Manifest().FieldKeys, switchCount),
 	}
-	if err := s.SetModel(replica.Model, nil); err != nil {
-		return nil, err
+	err := s.SetModel(replica.Model, nil)
+	if err == nil {
+		s.udp, err = listenUDP(replica.GetListenEndpoints().Field)
 	}
-	config := net.ListenConfig{Control: setSocketOptions}
-	connection, err := config.ListenPacket(context.Background(), "udp", replica.GetListenEndpoints().Field)
 	if err != nil {
 		return nil, err
 	}
-	// The batch calls of package ipv4 serve both address families.
-	s.connection = ipv4.NewPacketConn(connection)
 	return s, nil
-}
-
-// setSocketOptions sets SO_REUSEADDR to share the port with a cluster.Reservation.
-func setSocketOptions(_, _ string, raw syscall.RawConn) error {
-	var optionErr error
-	err := raw.Control(func(descriptor uintptr) {
-		optionErr = errors.Join(
-			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes),
-			unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferBytes))
-	})
-	return errors.Join(err, optionErr)
 }
 
 // Run receives and sends until ctx ends, then closes the socket.
 func (s *Socket) Run(ctx context.Context) {
-	context.AfterFunc(ctx, s.Close)
+	defer s.udp.close()
 	var group sync.WaitGroup
 	group.Go(func() { s.sendDatagrams(ctx) })
 	s.receiveDatagrams(ctx)
 	group.Wait()
 }
-
-// Close releases the field address.
-func (s *Socket) Close() { _ = s.connection.Close() }
 
 // Send queues a datagram for a controller, and retains its data. It never
 // blocks: it drops and counts the datagram if the queue is full.
@@ -100,10 +85,14 @@ func (s *Socket) Send(datagram fieldlink.Datagram) {
 		s.counters.Add("datagrams_dropped_no_gateway", 1)
 		return
 	}
+	queue, dropCounter := s.routineOutbound, "datagrams_dropped_routine_outbound_queue_full"
+	if datagram.IsUrgent {
+		queue, dropCounter = s.urgentOutbound, "datagrams_dropped_urgent_outbound_queue_full"
+	}
 	select {
-	case s.outbound <- datagram:
+	case queue <- datagram:
 	default:
-		s.counters.Add("datagrams_dropped_outbound_queue_full", 1)
+		s.counters.Add(dropCounter, 1)
 	}
 }
 
@@ -118,26 +107,21 @@ func (s *Socket) ListKeyGenerations() []uint32 {
 	return generations
 }
 
-func newBatch() []ipv4.Message {
-	batch := make([]ipv4.Message, batchSize)
-	for i := range batch {
-		batch[i].Buffers = make([][]byte, 1)
-	}
-	return batch
-}
-
 func (s *Socket) receiveDatagrams(ctx context.Context) {
-	batch := newBatch()
-	for i := range batch {
+	messages := new(batch)
+	for i := range batchSize {
 		// The extra byte reveals an oversized datagram, which the kernel truncates.
-		batch[i].Buffers[0] = make([]byte, fieldlink.MaxDatagramBytes+1)
+		messages.setBuffer(i, make([]byte, fieldlink.MaxDatagramBytes+1))
 	}
 	var keys *fieldlink.Keyring
 	start := time.Now()
 	for ctx.Err() == nil {
-		count, err := s.connection.ReadBatch(batch, 0)
+		count, err := s.udp.transfer(unix.SYS_RECVMMSG, messages.headers[:])
 		if err != nil {
 			s.counters.Add("datagram_receive_errors", 1)
+		}
+		if count == 0 {
+			s.udp.waitFor(unix.POLLIN)
 			continue
 		}
 		if current := s.replica.Manifest().FieldKeys; current != keys {
@@ -147,7 +131,10 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 		s.counters.Add("datagrams_received", int64(count))
 		now := time.Since(start)
 		for i := range count {
-			s.enqueueDatagram(now, batch[i].Buffers[0][:batch[i].N])
+			s.enqueueDatagram(now, messages.getReceived(i))
+		}
+		if count < batchSize {
+			time.Sleep(readInterval)
 		}
 	}
 }
@@ -168,34 +155,48 @@ func (s *Socket) enqueueDatagram(now time.Duration, data []byte) {
 	s.counters.Add("datagrams_dropped_"+dropReason, 1)
 }
 
+// sendDatagrams fills each batch from the urgent queue first, so that a command
+// waits for at most one batch of acknowledgements.
 func (s *Socket) sendDatagrams(ctx context.Context) {
-	batch := newBatch()
-	for {
-		select {
-		case datagram := <-s.outbound:
-			s.setMessage(&batch[0], datagram)
-		case <-ctx.Done():
-			return
-		}
-		count := 1 + min(len(s.outbound), batchSize-1)
-		for i := 1; i < count; i++ {
-			s.setMessage(&batch[i], <-s.outbound)
-		}
-		for pending := batch[:count]; len(pending) > 0; {
-			sentCount, err := s.connection.WriteBatch(pending, 0)
-			if err != nil {
-				// One unreachable gateway must not cost the rest of the batch.
-				s.counters.Add("datagrams_dropped_send_error", 1)
-				pending = pending[1:]
-				continue
+	messages, count := new(batch), 0
+	add := func(datagram fieldlink.Datagram) {
+		messages.setBuffer(count, datagram.Data)
+		messages.setDestination(count, s.getRoute(datagram.To.Index()))
+		count++
+	}
+	for ctx.Err() == nil {
+		if len(s.urgentOutbound)+len(s.routineOutbound) == 0 {
+			select {
+			case datagram := <-s.urgentOutbound:
+				add(datagram)
+			case datagram := <-s.routineOutbound:
+				add(datagram)
+			case <-ctx.Done():
+				return
 			}
+		}
+		for _, queue := range []chan fieldlink.Datagram{s.urgentOutbound, s.routineOutbound} {
+			for range min(len(queue), batchSize-count) {
+				add(<-queue)
+			}
+		}
+		s.sendBatch(ctx, messages.headers[:count])
+		count = 0
+	}
+}
+
+func (s *Socket) sendBatch(ctx context.Context, pending []messageHeader) {
+	for len(pending) > 0 && ctx.Err() == nil {
+		switch sentCount, err := s.udp.transfer(unix.SYS_SENDMMSG, pending); {
+		case err != nil:
+			// One unreachable gateway must not cost the rest of the batch.
+			s.counters.Add("datagrams_dropped_send_error", 1)
+			pending = pending[1:]
+		case sentCount == 0:
+			s.udp.waitFor(unix.POLLOUT)
+		default:
 			s.counters.Add("datagrams_sent", int64(sentCount))
 			pending = pending[sentCount:]
 		}
 	}
-}
-
-func (s *Socket) setMessage(message *ipv4.Message, datagram fieldlink.Datagram) {
-	message.Buffers[0] = datagram.Data
-	message.Addr = s.getRoute(datagram.To.Index())
 }

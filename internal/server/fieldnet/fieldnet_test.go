@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/ipv4"
+	"golang.org/x/sys/unix"
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -26,17 +26,36 @@ func sealStatus(t testing.TB, keys *fieldlink.Keyring, index int, status *fieldp
 	return endpoint.SealStatus(fieldlink.ReplicaAddress(0), status).Data
 }
 
-// startSocket returns a running socket, and its gateway's end of the link.
-func startSocket(t testing.TB) (*Socket, *net.UDPConn, net.Addr) {
+// openSocket returns a socket that is not yet running, and its gateway's end of the link.
+func openSocket(t testing.TB) (*Socket, *net.UDPConn) {
 	gateway, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	check(t, err)
+	t.Cleanup(func() { _ = gateway.Close() })
 	socket, err := Listen(clustertest.Load(t, clustertest.Initialize(t, 1, gateway.LocalAddr().String()), 0), new(expvar.Map))
 	check(t, err)
+	return socket, gateway
+}
+
+func runSocket(t testing.TB, socket *Socket) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
 	go func() { socket.Run(ctx); close(done) }()
-	t.Cleanup(func() { cancel(); <-done; _ = gateway.Close() })
-	return socket, gateway, socket.connection.LocalAddr()
+	t.Cleanup(func() { cancel(); <-done })
+}
+
+func startSocket(t testing.TB) (*Socket, *net.UDPConn, net.Addr) {
+	socket, gateway := openSocket(t)
+	runSocket(t, socket)
+	return socket, gateway, socket.udp.address
+}
+
+func readDatagram(t *testing.T, connection *net.UDPConn) string {
+	t.Helper()
+	check(t, connection.SetReadDeadline(time.Now().Add(clustertest.Timeout)))
+	buffer := make([]byte, 100)
+	size, err := connection.Read(buffer)
+	check(t, err)
+	return string(buffer[:size])
 }
 
 func TestDatagramsAreSortedOrDroppedAndCounted(t *testing.T) {
@@ -63,14 +82,44 @@ func TestDatagramsAreSortedOrDroppedAndCounted(t *testing.T) {
 	}
 }
 
-func TestDatagramGoesToTheGateway(t *testing.T) {
-	socket, gateway, _ := startSocket(t)
-	socket.Send(fieldlink.Datagram{To: fieldlink.ControllerAddress(31), Data: []byte("command")})
-	check(t, gateway.SetReadDeadline(time.Now().Add(clustertest.Timeout)))
-	buffer := make([]byte, 100)
-	size, err := gateway.Read(buffer)
-	if err != nil || string(buffer[:size]) != "command" {
-		t.Errorf("the gateway read %q, %v", buffer[:size], err)
+func TestCommandOvertakesFullQueueOfAcknowledgements(t *testing.T) {
+	socket, gateway := openSocket(t)
+	to := fieldlink.ControllerAddress(31)
+	for range cap(socket.routineOutbound) + 1 {
+		socket.Send(fieldlink.Datagram{To: to, Data: []byte("acknowledgement")})
+	}
+	socket.Send(fieldlink.Datagram{To: to, Data: []byte("command"), IsUrgent: true})
+	runSocket(t, socket)
+	for _, expected := range []string{"command", "acknowledgement"} {
+		if received := readDatagram(t, gateway); received != expected {
+			t.Errorf("the gateway read %q, expected %q", received, expected)
+		}
+	}
+	if counter := socket.counters.Get("datagrams_dropped_routine_outbound_queue_full"); counter == nil || counter.String() != "1" {
+		t.Errorf("expected one dropped acknowledgement: %v", socket.counters)
+	}
+}
+
+func TestDestinationIsEncodedForEitherAddressFamily(t *testing.T) {
+	for _, ip := range []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback} {
+		t.Run(ip.String(), func(t *testing.T) {
+			receiver, err := net.ListenUDP("udp", &net.UDPAddr{IP: ip})
+			if err != nil {
+				t.Skipf("this machine has no such loopback address: %v", err)
+			}
+			defer receiver.Close()
+			sender, err := listenUDP(net.JoinHostPort(ip.String(), "0"))
+			check(t, err)
+			defer sender.close()
+			messages := new(batch)
+			messages.setBuffer(0, []byte("poll"))
+			messages.setDestination(0, newGateway(receiver.LocalAddr().(*net.UDPAddr)))
+			_, err = sender.transfer(unix.SYS_SENDMMSG, messages.headers[:1])
+			check(t, err)
+			if received := readDatagram(t, receiver); received != "poll" {
+				t.Errorf("received %q, expected %q", received, "poll")
+			}
+		})
 	}
 }
 
@@ -103,15 +152,19 @@ func TestFloodLimitsOnlyItsSource(t *testing.T) {
 // BenchmarkReceive includes the kernel's loopback path and authentication. The
 // rate limit drops most of these datagrams, after their cost has been paid.
 func BenchmarkReceive(b *testing.B) {
-	socket, gateway, address := startSocket(b)
-	batch, sender := newBatch(), ipv4.NewPacketConn(gateway)
-	for i := range batch {
-		batch[i].Buffers[0], batch[i].Addr = sealStatus(b, socket.replica.Manifest().FieldKeys, i%32, &fieldpb.Status{Boot: 1, TimeMs: 1e6}), address
+	socket, _, address := startSocket(b)
+	sender, err := listenUDP("127.0.0.1:0")
+	check(b, err)
+	defer sender.close()
+	messages := new(batch)
+	for i := range batchSize {
+		messages.setBuffer(i, sealStatus(b, socket.replica.Manifest().FieldKeys, i%32, &fieldpb.Status{Boot: 1, TimeMs: 1e6}))
+		messages.setDestination(i, newGateway(address.(*net.UDPAddr)))
 	}
 	socket.counters.Add("datagrams_received", 0)
 	received := socket.counters.Get("datagrams_received").(*expvar.Int)
 	for b.Loop() {
-		_, err := sender.WriteBatch(batch, 0)
+		_, err := sender.transfer(unix.SYS_SENDMMSG, messages.headers[:])
 		check(b, err)
 	}
 	b.ReportMetric(float64(received.Value())/b.Elapsed().Seconds(), "datagrams/s")
@@ -121,7 +174,7 @@ func BenchmarkSend(b *testing.B) {
 	socket, _, _ := startSocket(b)
 	datagram := fieldlink.Datagram{To: fieldlink.ControllerAddress(0), Data: make([]byte, 40)}
 	for b.Loop() {
-		socket.outbound <- datagram
+		socket.routineOutbound <- datagram
 	}
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "datagrams/s")
 }

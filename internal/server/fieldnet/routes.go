@@ -13,17 +13,17 @@ import (
 // resolveGateways returns the gateway of each substation, or nil for those in the
 // error. The config's entry for a substation comes first, then logged, then the
 // config's default. Each name is resolved once in the life of the socket.
-func (s *Socket) resolveGateways(model *grid.Model, logged map[string]string) (gateways []*net.UDPAddr, problems error) {
-	gateways = make([]*net.UDPAddr, len(model.Substations))
+func (s *Socket) resolveGateways(model *grid.Model, logged map[string]string) (gateways []*gateway, problems error) {
+	gateways = make([]*gateway, len(model.Substations))
 	for index, substation := range model.Substations {
 		name := cmp.Or(s.replica.Config.Gateways[substation.ID], logged[substation.ID], s.replica.Config.Gateway)
 		if resolved, exists := s.resolvedGateways.Load(name); exists {
-			gateways[index] = resolved.(*net.UDPAddr)
-		} else if gateway, err := net.ResolveUDPAddr("udp", name); err != nil || gateway.Port == 0 {
+			gateways[index] = resolved.(*gateway)
+		} else if address, err := net.ResolveUDPAddr("udp", name); err != nil || address.Port == 0 {
 			problems = errors.Join(problems, fmt.Errorf("gateway of substation %q is %q: %w", substation.ID, name, cmp.Or(err, errors.New("expected HOST:PORT"))))
 		} else {
-			gateways[index] = gateway
-			s.resolvedGateways.Store(name, gateway)
+			gateways[index] = newGateway(address)
+			s.resolvedGateways.Store(name, gateways[index])
 		}
 	}
 	return gateways, problems
@@ -41,11 +41,11 @@ func (s *Socket) CheckGateways(model *grid.Model, logged map[string]string) erro
 func (s *Socket) SetModel(model *grid.Model, logged map[string]string) error {
 	gateways, err := s.resolveGateways(model, logged)
 	// A removed controller keeps its route, since a datagram for it may still be queued.
-	var routes []*net.UDPAddr
+	var routes []*gateway
 	if earlier := s.routes.Load(); earlier != nil {
 		routes = slices.Clone(*earlier)
 	}
-	routes = append(routes, make([]*net.UDPAddr, max(0, model.GetAddressCount()-len(routes)))...)
+	routes = append(routes, make([]*gateway, max(0, model.GetAddressCount()-len(routes)))...)
 	for sw := range model.Switches {
 		address := model.GetAddress(grid.SwitchIndex(sw))
 		routes[address] = cmp.Or(gateways[model.Switches[sw].Substation], routes[address])
@@ -56,7 +56,7 @@ func (s *Socket) SetModel(model *grid.Model, logged map[string]string) error {
 }
 
 // getRoute returns the gateway of the controller with that address, or nil.
-func (s *Socket) getRoute(address int) *net.UDPAddr {
+func (s *Socket) getRoute(address int) *gateway {
 	if routes := *s.routes.Load(); address < len(routes) {
 		return routes[address]
 	}

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/server/peernet"
+)
+
+func TestRelayQueueDropsOldestAndDrainsInOrder(t *testing.T) {
+	queue, droppedCount := relayQueue{maxByteCount: 35}, 0
+	for from := range 5 {
+		droppedCount += queue.add(peernet.Message{From: from, Data: make([]byte, 10)})
+	}
+	var senders []int
+	queue.drain(11, func(message peernet.Message) { senders = append(senders, message.From) })
+	if droppedCount != 2 || !slices.Equal(senders, []int{2, 3}) || queue.byteCount != 10 {
+		t.Errorf("dropped %d, drained %v and kept %d bytes, expected 2, [2 3] and 10", droppedCount, senders, queue.byteCount)
+	}
+}
+
+func TestBusyNoticesStopWhenTheirBudgetIsSpent(t *testing.T) {
+	var watch stallWatch
+	now := time.Minute
+	measureCoveredTime := func() (covered time.Duration) {
+		watch.turnStart.Store(int64(now))
+		if watch.takeNotice(now + slowTurnTime/2) {
+			t.Error("a short turn gave a notice")
+		}
+		for now += slowTurnTime; watch.takeNotice(now); now += slowTurnTime {
+			covered += slowTurnTime
+		}
+		return covered
+	}
+	if watch.takeNotice(now) {
+		t.Error("an idle loop gave a notice")
+	}
+	for range 2 {
+		if covered := measureCoveredTime(); covered < maxBusyTime || covered > maxBusyTime*6/5 {
+			t.Errorf("notices covered %v of a hung turn, expected about %v", covered, maxBusyTime)
+		}
+		if covered := measureCoveredTime(); covered > slowTurnTime {
+			t.Errorf("notices covered %v with the budget spent, expected at most %v", covered, slowTurnTime)
+		}
+		now += maxBusyTime * busyRefillDivisor
+	}
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/replication"
+)
+
+const (
+	// A turn of the event loop longer than slowTurnTime is logged, and the peers get
+	// a busy notice at that interval until it ends.
+	slowTurnTime = 40 * time.Millisecond
+	// slowTurnLogInterval bounds the rate of those log records.
+	slowTurnLogInterval = 250 * time.Millisecond
+	// Busy notices cover at most maxBusyTime at once, and 1/busyRefillDivisor of the time
+	// after that. So a leader that hangs, or whose disk stays slow, is still replaced.
+	maxBusyTime       = time.Second
+	busyRefillDivisor = 10
+)
+
+// stallWatch tells a replica that is working through a long turn, such as a snapshot
+// or a slow disk write, from one that is dead or paused.
+type stallWatch struct {
+	// turnStart is when the present turn began, or 0 between turns.
+	turnStart atomic.Int64
+	// budgetFullAt is a token bucket, stored as the time at which it is full again.
+	budgetFullAt time.Duration
+	nextLogAt    time.Duration
+}
+
+// takeNotice reports whether a busy notice is due and within the budget.
+func (w *stallWatch) takeNotice(now time.Duration) bool {
+	turnStart := time.Duration(w.turnStart.Load())
+	fullAt := max(w.budgetFullAt, now) + slowTurnTime*busyRefillDivisor
+	if turnStart == 0 || now-turnStart < slowTurnTime || fullAt-now > maxBusyTime*busyRefillDivisor {
+		return false
+	}
+	w.budgetFullAt = fullAt
+	return true
+}
+
+func (s *Server) sendBusyNotices(ctx context.Context) {
+	ticker := time.NewTicker(slowTurnTime)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if !s.stalls.takeNotice(s.readClock()) {
+			continue
+		}
+		s.counters.Add("busy_notices_sent", 1)
+		for to := range s.directory.Manifest().Replicas {
+			if to != s.directory.Config.Index {
+				s.peers.Send(to, replica.EncodeBusyNotice())
+			}
+		}
+	}
+}
+
+// timedStore adds up the time that the event loop waits for its disk.
+type timedStore struct {
+	replication.Store
+	busyTime time.Duration
+}
+
+func (s *timedStore) Save(update replication.Update) error {
+	start := time.Now()
+	defer func() { s.busyTime += time.Since(start) }()
+	return s.Store.Save(update)
+}
+
+// endTurn records the duration of the turn whose Flush began at flushStart, and returns the time.
+func (s *Server) endTurn(flushStart time.Duration) time.Duration {
+	now, turnStart := s.readClock(), time.Duration(s.stalls.turnStart.Swap(0))
+	s.metrics.turnSeconds.Observe((now - turnStart).Seconds())
+	if now-turnStart > slowTurnTime && now >= s.stalls.nextLogAt {
+		s.stalls.nextLogAt = now + slowTurnLogInterval
+		s.logger.Warn("slow turn of the event loop", "inputs_ms", (flushStart - turnStart).Milliseconds(),
+			"flush_ms", (now - flushStart).Milliseconds(), "disk_ms", s.store.busyTime.Milliseconds())
+	}
+	s.store.busyTime = 0
+	return now
+}
