@@ -105,9 +105,12 @@ func (s *Service) getFreshSurvey() (*survey, error) {
 
 // GetSession implements the RPC.
 func (s *Service) GetSession(ctx context.Context, _ *fenmarkv1.GetSessionRequest) (*fenmarkv1.GetSessionResponse, error) {
-	caller, model := s.host.GetCaller(ctx), s.getModel()
+	var model *grid.Model
+	var digest uint64
+	s.recorder.ReadState(func(current *state.State) { model, digest = current.Model, current.ModelDigest() })
+	caller := s.host.GetCaller(ctx)
 	response := &fenmarkv1.GetSessionResponse{
-		Caller: caller.Name, Role: caller.Role, Network: model.Name,
+		Caller: caller.Name, Role: caller.Role, Network: model.Name, ModelDigest: digest,
 		FeederCount: int32(len(model.Feeders)), SwitchCount: int32(len(model.Switches)), CustomerCount: int64(report.CountCustomers(model)),
 	}
 	for i := range model.Substations {

@@ -50,7 +50,10 @@ func TestOperatorHandlesAStorm(t *testing.T) {
 	b.waitForElement(`.plan[data-state="applied"]`, "close")
 	b.clickElement(".alarm", buses[0])
 	b.waitForElement(`[aria-label^="Timeline"]`, "applied")
-	expectMatch(t, evaluateScript[string](b, `document.querySelector('[aria-label^="Timeline"]').innerText`), "has supply again.*lost supply.*tripped")
+	// The newest event is first. The reports of the trip and of the loss arrive in either order.
+	timeline := evaluateScript[string](b, `document.querySelector('[aria-label^="Timeline"]').innerText`)
+	expectMatch(t, timeline, "has supply again.*locate a fault.*lost supply")
+	expectMatch(t, timeline, "has supply again.*tripped")
 	b.saveScreenshot("restored")
 
 	t.Log("An advisory plan waits until it is approved.")

@@ -72,7 +72,7 @@ func buildSurvey(current *state.State, cluster *fenmarkv1.ClusterView, links *li
 		model: model, takenAt: takenAt,
 		substations: map[grid.SubstationIndex]*fenmarkv1.AreaSummary{}, feeders: map[grid.FeederIndex]*fenmarkv1.AreaSummary{},
 		overview: &fenmarkv1.Overview{
-			Cluster: cluster, Version: current.Version, UnixMs: takenAt.UnixMilli(), SwitchCount: int32(len(model.Switches)),
+			Cluster: cluster, Version: current.Version, UnixMs: takenAt.UnixMilli(), ModelDigest: current.ModelDigest(),
 			Mode: fenmarkv1.Mode(current.SystemMode()), ClosingStopped: current.Policy().ClosingStopped, TagCount: int32(current.TagCount()),
 		},
 		health: &fenmarkv1.GetHealthResponse{

@@ -4,14 +4,14 @@ type Mode = "MODE_AUTOMATIC" | "MODE_ADVISORY" | "MODE_SUPPLY_ONLY" | "MODE_DISA
 type Position = "POSITION_UNKNOWN" | "POSITION_OPEN" | "POSITION_CLOSED";
 type Priority = "PRIORITY_UNSPECIFIED" | "PRIORITY_HIGH" | "PRIORITY_MEDIUM" | "PRIORITY_LOW";
 
-interface Session { caller: string; role: string; network: string; substations: string[]; feederCount: number; switchCount: number; customerCount: string }
+interface Session { caller: string; role: string; network: string; substations: string[]; feederCount: number; switchCount: number; customerCount: string; modelDigest: string }
 interface ClusterView {
   replica: number; replicaCount: number; leader: number; term: string; serving: boolean; viewAgeMs: number;
   reachableReplicas: number[]; recovering: boolean; diskFull: boolean;
 }
 interface Overview {
   cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;
-  incidentCount: number; tagCount: number; switchCount: number; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trend: Trend;
+  incidentCount: number; tagCount: number; modelDigest: string; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trend: Trend;
 }
 interface AreaSummary {
   id: string; customersOut: number; incidentCount: number; tagCount: number; offNormalCount: number; silentCount: number;

@@ -22,7 +22,10 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-var check = clustertest.Check
+var (
+	check  = clustertest.Check
+	logger = slog.New(slog.DiscardHandler)
+)
 
 // Segments 1 to 3 are a, b and c, in a line behind switches 0 to 2.
 const networkText = `{"format": "fenmark-network/1",
@@ -67,10 +70,10 @@ type fixture struct {
 func openRecorder(t *testing.T, path string, index int) fixture {
 	model, err := grid.Parse("network", []byte(networkText))
 	check(t, err)
-	store, err := OpenStore(path)
+	store, err := OpenStore(path, logger)
 	check(t, err)
 	t.Cleanup(func() { check(t, store.Close()) })
-	return fixture{t, NewRecorder(Config{Store: store, Model: model, Index: index, Count: 3, Counters: new(expvar.Map), Logger: slog.New(slog.DiscardHandler)})}
+	return fixture{t, NewRecorder(Config{Store: store, Model: model, Index: index, Count: 3, Counters: new(expvar.Map), Logger: logger})}
 }
 
 func createRecorder(t *testing.T, index int) fixture {
@@ -221,7 +224,29 @@ func TestDamageAndUnknownFormatAreReported(t *testing.T) {
 	}
 	check(t, f.Store.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(metaBucket).Put(formatKey, []byte("fenmark-history/2")) }))
 	check(t, f.Store.Close())
-	if _, err := OpenStore(path); err == nil || !strings.Contains(err.Error(), "fenmark-history/2") {
+	if _, err := OpenStore(path, logger); err == nil || !strings.Contains(err.Error(), "fenmark-history/2") {
 		t.Errorf("OpenStore returned %v, expected an error that names the format", err)
+	}
+}
+
+func TestDamagedFileIsSetAsideAndBecomesAGap(t *testing.T) {
+	log := buildStories(20)
+	// The first two pages are bbolt's own metadata.
+	for _, intactBytes := range []int{0, 2 * os.Getpagesize()} {
+		path := filepath.Join(t.TempDir(), "history.db")
+		f := openRecorder(t, path, 0)
+		f.applyEntries(log, 0)
+		check(t, f.Store.Close())
+		data, err := os.ReadFile(path)
+		check(t, err)
+		clear(data[intactBytes:])
+		check(t, os.WriteFile(path, data, 0o600))
+		f = openRecorder(t, path, 0)
+		f.installSnapshot(log[:40])
+		f.applyEntries(log, 40)
+		kept, _ := filepath.Glob(path + ".damaged-*")
+		if gaps := f.Store.ListGaps(); len(kept) != 1 || len(gaps) != 1 || gaps[0].LastVersion != 40 {
+			t.Errorf("with %d intact bytes, the kept files are %v and the gaps %v, expected one file and versions 1 to 40", intactBytes, kept, gaps)
+		}
 	}
 }

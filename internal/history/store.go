@@ -6,11 +6,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/bbolt"
 	"google.golang.org/protobuf/proto"
@@ -28,10 +26,7 @@ var (
 	formatKey, coverageKey                 = []byte("format"), []byte("coverage")
 )
 
-const (
-	keyBytes    = 12
-	lockTimeout = 5 * time.Second
-)
+const keyBytes = 12
 
 // Topic selects events. The zero value selects all of them.
 type Topic string
@@ -82,38 +77,6 @@ type Store struct {
 	coverage atomic.Pointer[coverage]
 }
 
-// OpenStore opens or creates the history file at path.
-func OpenStore(path string) (*Store, error) {
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
-	if err == nil {
-		s := &Store{database: database}
-		if err = database.Update(s.loadMetadata); err == nil {
-			return s, nil
-		}
-		err = errors.Join(err, database.Close())
-	}
-	return nil, fmt.Errorf("%s: %w; if the file is moved away, the replica copies the history from its peers", path, err)
-}
-
-func (s *Store) loadMetadata(tx *bbolt.Tx) error {
-	for _, name := range [][]byte{metaBucket, eventsBucket, topicsBucket} {
-		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
-			return err
-		}
-	}
-	meta, covered := tx.Bucket(metaBucket), coverage{}
-	if format := meta.Get(formatKey); format != nil && string(format) != Format {
-		return fmt.Errorf("the format is %q; this release reads %q", format, Format)
-	}
-	if data := meta.Get(coverageKey); data != nil {
-		if err := json.Unmarshal(data, &covered); err != nil {
-			return err
-		}
-	}
-	s.coverage.Store(&covered)
-	return meta.Put(formatKey, []byte(Format))
-}
-
 // Close closes the file.
 func (s *Store) Close() error { return s.database.Close() }
 
@@ -127,7 +90,7 @@ func (s *Store) ListGaps() []*fenmarkv1.HistoryGap { return s.coverage.Load().li
 // changes nothing. Only one goroutine may call it.
 func (s *Store) appendBatches(batches ...Batch) error {
 	covered := *s.coverage.Load()
-	err := s.database.Update(func(tx *bbolt.Tx) error {
+	err := runTransaction(s.database.Update, func(tx *bbolt.Tx) error {
 		tx.Bucket(eventsBucket).FillPercent = 0.95 // Keys mostly ascend.
 		for _, batch := range batches {
 			for _, event := range batch.Events {
@@ -181,7 +144,7 @@ func decodeEvent(data []byte) (*fenmarkv1.Event, error) {
 // ScanBackward visits the events of topic with a version below before, newest
 // first, until visit returns false.
 func (s *Store) ScanBackward(topic Topic, before uint64, visit func(*fenmarkv1.Event) bool) error {
-	return s.database.View(func(tx *bbolt.Tx) error {
+	return runTransaction(s.database.View, func(tx *bbolt.Tx) error {
 		events := tx.Bucket(eventsBucket)
 		cursor, prefix := events.Cursor(), []byte(nil)
 		if topic != "" {
@@ -218,7 +181,7 @@ func (s *Store) ReadBatch(after, through uint64, eventLimit int) (batch Batch, o
 	if through < covered.Through {
 		batch.Through, batch.ThroughMS = through, 0
 	}
-	err = s.database.View(func(tx *bbolt.Tx) error {
+	err = runTransaction(s.database.View, func(tx *bbolt.Tx) error {
 		cursor := tx.Bucket(eventsBucket).Cursor()
 		for key, data := cursor.Seek(appendKey(nil, batch.After+1, 0)); key != nil; key, data = cursor.Next() {
 			event, err := decodeEvent(data)

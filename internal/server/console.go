@@ -37,7 +37,7 @@ const (
 
 // openHistory creates the recorder, which must exist before the core applies an entry.
 func (s *Server) openHistory() error {
-	store, err := history.OpenStore(filepath.Join(s.directory.Path, historyFileName))
+	store, err := history.OpenStore(filepath.Join(s.directory.Path, historyFileName), s.logger)
 	if err != nil {
 		return err
 	}

@@ -240,6 +240,7 @@ type GetSessionResponse struct {
 	FeederCount   int32    `protobuf:"varint,5,opt,name=feeder_count,json=feederCount,proto3" json:"feeder_count,omitempty"`
 	SwitchCount   int32    `protobuf:"varint,6,opt,name=switch_count,json=switchCount,proto3" json:"switch_count,omitempty"`
 	CustomerCount int64    `protobuf:"varint,7,opt,name=customer_count,json=customerCount,proto3" json:"customer_count,omitempty"`
+	ModelDigest   uint64   `protobuf:"fixed64,8,opt,name=model_digest,json=modelDigest,proto3" json:"model_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +320,13 @@ func (x *GetSessionResponse) GetSwitchCount() int32 {
 func (x *GetSessionResponse) GetCustomerCount() int64 {
 	if x != nil {
 		return x.CustomerCount
+	}
+	return 0
+}
+
+func (x *GetSessionResponse) GetModelDigest() uint64 {
+	if x != nil {
+		return x.ModelDigest
 	}
 	return 0
 }
@@ -483,7 +491,8 @@ type Overview struct {
 	KwOut          float64 `protobuf:"fixed64,7,opt,name=kw_out,json=kwOut,proto3" json:"kw_out,omitempty"`
 	IncidentCount  int32   `protobuf:"varint,8,opt,name=incident_count,json=incidentCount,proto3" json:"incident_count,omitempty"`
 	TagCount       int32   `protobuf:"varint,9,opt,name=tag_count,json=tagCount,proto3" json:"tag_count,omitempty"`
-	SwitchCount    int32   `protobuf:"varint,10,opt,name=switch_count,json=switchCount,proto3" json:"switch_count,omitempty"`
+	// Differs from that of GetSessionResponse once the network model has changed.
+	ModelDigest uint64 `protobuf:"fixed64,10,opt,name=model_digest,json=modelDigest,proto3" json:"model_digest,omitempty"`
 	// Only the substations that are not in their normal state.
 	Substations []*AreaSummary `protobuf:"bytes,11,rep,name=substations,proto3" json:"substations,omitempty"`
 	// The most urgent first; at most 200 of alarm_count.
@@ -587,9 +596,9 @@ func (x *Overview) GetTagCount() int32 {
 	return 0
 }
 
-func (x *Overview) GetSwitchCount() int32 {
+func (x *Overview) GetModelDigest() uint64 {
 	if x != nil {
-		return x.SwitchCount
+		return x.ModelDigest
 	}
 	return 0
 }
@@ -2738,7 +2747,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\n" +
 	"\x18fenmark/v1/console.proto\x12\n" +
 	"fenmark.v1\x1a\x16fenmark/v1/types.proto\"\x13\n" +
-	"\x11GetSessionRequest\"\xfb\x01\n" +
+	"\x11GetSessionRequest\"\x9e\x02\n" +
 	"\x12GetSessionResponse\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\tR\x06caller\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.fenmark.v1.RoleR\x04role\x12\x18\n" +
@@ -2746,7 +2755,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vsubstations\x18\x04 \x03(\tR\vsubstations\x12!\n" +
 	"\ffeeder_count\x18\x05 \x01(\x05R\vfeederCount\x12!\n" +
 	"\fswitch_count\x18\x06 \x01(\x05R\vswitchCount\x12%\n" +
-	"\x0ecustomer_count\x18\a \x01(\x03R\rcustomerCount\"\x9e\x02\n" +
+	"\x0ecustomer_count\x18\a \x01(\x03R\rcustomerCount\x12!\n" +
+	"\fmodel_digest\x18\b \x01(\x06R\vmodelDigest\"\x9e\x02\n" +
 	"\vClusterView\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\x05R\freplicaCount\x12\x16\n" +
@@ -2770,8 +2780,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x06kw_out\x18\a \x01(\x01R\x05kwOut\x12%\n" +
 	"\x0eincident_count\x18\b \x01(\x05R\rincidentCount\x12\x1b\n" +
 	"\ttag_count\x18\t \x01(\x05R\btagCount\x12!\n" +
-	"\fswitch_count\x18\n" +
-	" \x01(\x05R\vswitchCount\x129\n" +
+	"\fmodel_digest\x18\n" +
+	" \x01(\x06R\vmodelDigest\x129\n" +
 	"\vsubstations\x18\v \x03(\v2\x17.fenmark.v1.AreaSummaryR\vsubstations\x12)\n" +
 	"\x06alarms\x18\f \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\x12\x1f\n" +
 	"\valarm_count\x18\r \x01(\x05R\n" +

@@ -12,15 +12,3 @@ func (s *State) ModelDigest() uint64 {
 	}
 	return s.Model.GetDigest()
 }
-
-// ExtractReceipt reduces an entry that changes the model to one that only records who changed it.
-func ExtractReceipt(data []byte) ([]byte, error) {
-	entry, err := Decode(data)
-	if err != nil {
-		return nil, err
-	}
-	return (&statepb.Entry{
-		Format: Format, LogTimeMs: entry.LogTimeMs, WallMs: entry.WallMs, LastId: entry.LastId,
-		Receipts: entry.Receipts[max(0, len(entry.Receipts)-1):],
-	}).MarshalVT()
-}

@@ -27,7 +27,7 @@ let cluster = null;
 /** The newest proved overview. @type {Overview} */
 let overview = {
   cluster: /** @type {ClusterView} */ ({}), version: "0", unixMs: "0", mode: "MODE_AUTOMATIC", closingStopped: false, customersOut: 0, kwOut: 0, incidentCount: 0,
-  tagCount: 0, switchCount: 0, substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
+  tagCount: 0, modelDigest: "0", substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
 };
 /** When that overview was true, by performance.now(). */
 let provedAt = -Infinity;
@@ -125,7 +125,7 @@ async function followStream() {
       }
       renderPage();
       reloadPage();
-      if (cluster.serving ? session && received.switchCount !== session.switchCount : now - connectedAt > streamTimeoutMs) return;
+      if (cluster.serving ? received.modelDigest !== session?.modelDigest : now - connectedAt > streamTimeoutMs) return;
     }
   } finally {
     clearTimeout(watchdog);

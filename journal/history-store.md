@@ -1,0 +1,38 @@
+# Keeping history beyond the log
+
+## Problem
+
+The log is compacted, and the snapshot keeps only the last 10,000 plans and keyed receipts. Timelines, the audit log and the storm report must last, agree between
+replicas, and never delay or stop a restoration.
+
+## Options
+
+None of the alternatives was built, so they have no measurements.
+
+| option | verdict |
+| --- | --- |
+| Keep history in the replicated state | The snapshot would grow without bound, and it is encoded on the event loop. |
+| Have the leader log ready-made events | Every entry would grow, with text that the records already imply. |
+| Derive events from each entry and the state before it, on every replica | Chosen. The result is deterministic, so (index, sequence) is a key, a replay overwrites equal values, and any peer can supply a missing range. |
+
+The store records which ranges of the log it covers, in the same transaction as their events. A gap is therefore a fact, whatever caused it: a snapshot, a lost
+file, or writes dropped on a full disk. One mechanism reports and fills all three. It uses the replicas' existing TLS connections, since a replica holds no API token.
+
+The file is bbolt and not a second Pebble: it is one file that can be copied or moved away, and a failed write is an ordinary error. bbolt has no
+checksum on data pages, so each event has one, and it panics on a damaged page, so each transaction recovers from that. It syncs twice for each transaction,
+so writes are batched to five a second.
+
+## What failed
+
+- The first version refused to start on a damaged file. That made a copy of data that two peers hold able to take a replica down. It is now set aside and filled again.
+- The first hook treated a change of the model as a snapshot, which dropped that change's own audit event. The recorder now reads the receipt from the entry.
+- A forecast of 10,000 steps made an event of hundreds of kilobytes, which broke the size estimate for a reply of 1,000 events. An event now keeps 2,000 bytes of a request.
+- The first test on real processes timed out: it killed the follower once any replica had compacted. It passes since it waits for that follower's own snapshot, without which
+  a replay of the log leaves no gap to fill.
+
+## Minutes avoided
+
+It needs a baseline that no record holds. "Everyone waits for the repair" flatters the system, since crews switch by hand long before a repair. The report assumes
+the earlier of the repair and 60 minutes, which is an assumption with no source, cuts that at the end of the period, and says so beside the figure.
+
+The run's report replays the trace without the auditor's code. On a simulated storm of 60 faults, both gave 100,472 customer-minutes, and a test compares them on the demo's scenario.
