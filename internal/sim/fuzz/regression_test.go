@@ -1,6 +1,9 @@
 package fuzz
 
 import (
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -33,15 +36,32 @@ func TestRegressions(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for seed := uint64(1); seed <= regressionSeedCount; seed++ {
-				outcome, err := (&Case{model, played, virtual.Options{Seed: seed}}).Run(t.Context())
+			for _, options := range listRegressionOptions(t, entry.Name()) {
+				outcome, err := (&Case{model, played, options}).Run(t.Context())
 				if err != nil {
 					t.Fatal(err)
 				}
 				if outcome.Failure != nil {
-					t.Errorf("seed %d: %s: %s", seed, outcome.Failure.Kind, outcome.Failure.Message)
+					t.Errorf("seed %d: %s: %s", options.Seed, outcome.Failure.Kind, outcome.Failure.Message)
 				}
 			}
 		})
 	}
+}
+
+// listRegressionOptions returns the fixed seeds, and the options with which the case
+// first failed if it has an options.json, such as {"seed": 278, "perturb": true}.
+func listRegressionOptions(t *testing.T, name string) (list []virtual.Options) {
+	for seed := uint64(1); seed <= regressionSeedCount; seed++ {
+		list = append(list, virtual.Options{Seed: seed})
+	}
+	data, err := os.ReadFile(filepath.Join(regressionDirectory, name, "options.json"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return list
+	}
+	var original virtual.Options
+	if err := errors.Join(err, json.Unmarshal(data, &original)); err != nil {
+		t.Fatalf("options.json: %v", err)
+	}
+	return append(list, original)
 }
