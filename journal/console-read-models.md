@@ -31,9 +31,9 @@ A stream of differences needs a queue for each client and a resynchronization pa
 
 ## What failed
 
-- **Page loads of up to 18 s.** The first measurement gave a median of 631 ms and a maximum of 18,032 ms. The first guess was the chain of ES module
-  imports. The cause that fitted was that pages left behind kept their streams open, and the loopback proxy of `up` speaks HTTP/1.1, with six connections for each
-  server. Closing the stream when the page is hidden was the only change to loading, and gave medians of 229 to 359 ms and a maximum of 438 ms. No bundling or preloading was needed.
+- **Page loads of up to 18 s.** The first measurement gave a median of 631 ms and a maximum of 18,032 ms. The chain of ES module
+  imports was one suspect. The cause that fitted the maximum was that pages left behind kept their streams open, and the loopback proxy of `up` speaks HTTP/1.1, with six connections for each
+  server. Closing the stream when the page is hidden was the only change to loading, and gave medians of 229 to 359 ms and a maximum of 438 ms. The machine's load differed between the runs, so not all of the median's gain need be due to it. No bundling or preloading was needed.
 - **A grey tile with customers out.** Two faults joined by a closed tie form one incident, whose alarm named one feeder. The priority now marks every feeder that has a dead segment.
 - **A fault off the screen.** On a feeder with 30 switches the fault lay beyond the right edge, and the visible part looked normal. Scaling to fit makes the
   labels unreadable, so a long feeder has a miniature above it, and scrolls to a new fault or selection.
