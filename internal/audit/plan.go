@@ -97,16 +97,17 @@ func (p *planEvidence) checkStepsReached(d *runData, sighting *trace.Record) {
 	}
 }
 
-// wasUndoneUnseen excuses a plan that moved nothing itself, if a later plan or a
-// crew may have undone the step between the plan's end and its first sighting.
+// wasUndoneUnseen excuses a step that may have been reached and undone before the
+// plan's first sighting: by a crew, or, if the plan moved nothing itself, by a later plan.
 func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, seenAt time.Duration) bool {
 	index := d.model.SwitchByID[step.Switch]
 	period := d.history.findPeriod(index, p.start)
-	if period == 0 || (len(p.moves) > 0 && p.moves[0].T <= seenAt) {
+	if period == 0 {
 		return false
 	}
 	last := d.history.moves[index][period-1]
-	return (last.Cause == trace.CauseCommand || last.Cause == trace.CauseManual) &&
+	hasMoved := len(p.moves) > 0 && p.moves[0].T <= seenAt
+	return (last.Cause == trace.CauseCommand && !hasMoved || last.Cause == trace.CauseManual) &&
 		d.timeline.majority.unreachable.findGapEnd(last.T, appliedLimit) >= p.start
 }
 

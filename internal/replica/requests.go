@@ -118,7 +118,7 @@ func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {
 		Version: r.status.Applied, Serving: r.isServing(), Recovering: r.status.Recovering, Counters: r.Counters(),
 	}
 	status.ReachableReplicas = r.DescribeCluster(r.now).ReachableReplicas
-	r.supervisor.FillStatus(status)
+	r.supervisor.FillStatus(r.now, status)
 	return status
 }
 

@@ -173,9 +173,9 @@ func (n *Node) evaluateReports() {
 	}
 }
 
-// unprovedTermGap keeps an unproved group from reusing a term that it has forgotten.
+// A random gap of up to maxUnprovedTermGap keeps an unproved group from reusing a term that it has forgotten.
 // A controller's witness of that term would then pass for one of the new history.
-const unprovedTermGap = 1000
+const maxUnprovedTermGap = 1 << 20
 
 // joinGroup adopts the bounds that the reports and witnesses give.
 func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
@@ -190,7 +190,7 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 		}
 	}
 	if provedFrom == never {
-		term = max(term, n.log.term) + unprovedTermGap
+		term = max(term, n.log.term) + 1 + n.random.Uint64N(maxUnprovedTermGap)
 	}
 	// The replica may have voted in any term up to this one. Recording a vote for
 	// itself prevents a second vote, and the term fences earlier leaders.

@@ -136,16 +136,29 @@ func (s *Supervisor) ListOutages() *fenmarkv1.ListOutagesResponse {
 	return response
 }
 
+// grantCount caches a scan of every switch, which takes about 35 ns for each.
+type grantCount struct {
+	controllers, granted int32
+	expiresAt            time.Duration
+}
+
+// grantCountLifetimePerSwitch keeps those scans under 1% of the time, at any rate of requests.
+const grantCountLifetimePerSwitch = 4 * time.Microsecond
+
 // FillStatus sets the fields of status that describe the controllers and the policy.
-func (s *Supervisor) FillStatus(status *fenmarkv1.GetStatusResponse) {
-	for i := range s.Committed.Model.Switches {
-		if sw := grid.SwitchIndex(i); s.Committed.Model.Switches[sw].Remote {
-			status.ControllerCount++
-			if s.Links.Link(sw).Status.GrantVersion >= execute.GetGrantVersion(s.Committed, sw) {
-				status.ControllersGranted++
+func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusResponse) {
+	if switches := s.Committed.Model.Switches; now >= s.grants.expiresAt {
+		s.grants = grantCount{expiresAt: now + time.Duration(len(switches))*grantCountLifetimePerSwitch}
+		for i := range switches {
+			if sw := grid.SwitchIndex(i); switches[sw].Remote {
+				s.grants.controllers++
+				if s.Links.Link(sw).Status.GrantVersion >= execute.GetGrantVersion(s.Committed, sw) {
+					s.grants.granted++
+				}
 			}
 		}
 	}
+	status.ControllerCount, status.ControllersGranted = s.grants.controllers, s.grants.granted
 	status.ControllersHeard = int32(s.Links.HeardCount())
 	status.Ready = s.Leader != nil && status.ControllersGranted == status.ControllerCount
 	status.Mode, status.ClosingStopped = fenmarkv1.Mode(s.Committed.SystemMode()), s.Committed.Policy().ClosingStopped

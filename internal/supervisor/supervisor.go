@@ -44,6 +44,7 @@ type Config struct {
 type Supervisor struct {
 	config Config
 	tools  *execute.Tools
+	grants grantCount
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel migrate.Version
 	// Committed is replaced when a snapshot is installed, and Links too when the model changes.

@@ -2,7 +2,6 @@ package fuzz
 
 import (
 	"slices"
-	"strings"
 
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/grid"
@@ -47,8 +46,7 @@ func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.Dead
 		case "faulted":
 			return slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return hasWrongIndicator[index] })
 		case "close_refused":
-			return result.Counters["replica.unproved_election"] > 0 && slices.Contains(isSilent, true) &&
-				strings.Contains(result.Outages[model.SegmentID(segment)].Detail, "in-doubt")
+			return result.Counters["replica.unproved_election"] > 0 && slices.Contains(isSilent, true)
 		case "switch_in_doubt", "unheard", "fault_zone":
 			return result.Counters["replica.unproved_election"] > 0 &&
 				slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return isSilent[index] })

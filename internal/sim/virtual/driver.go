@@ -129,7 +129,8 @@ func (s *simulation) collectOutages() {
 	for _, response := range output.Responses {
 		listed, _ := response.Message.(*fenmarkv1.ListOutagesResponse)
 		for _, segment := range listed.GetSegments() {
-			s.outages[segment.Id] = Outage{segment.Cause, segment.Detail}
+			// A model change may have given the segment another first bus.
+			s.outages[s.model.SegmentID(s.model.Buses[s.model.BusByID[segment.Id]].Segment)] = Outage{segment.Cause, segment.Detail}
 		}
 	}
 }

@@ -204,7 +204,7 @@ func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 // the log since the last unproved election.
 func (l *Leader) isWitnessChecked(sw grid.SwitchIndex) bool {
 	link := l.Links.Link(sw)
-	return link.Status.WitnessTerm >= l.draft.Policy().UnprovedTerm || link.SampledAfter >= l.since
+	return link.Status.WitnessTerm <= l.Term && (link.Status.WitnessTerm >= l.draft.Policy().UnprovedTerm || link.SampledAfter >= l.since)
 }
 
 // serviceSwitch sends what is due to one controller, and reacts to its silence.
@@ -302,5 +302,5 @@ func (l *Leader) isNeededWhileSilent(sw grid.SwitchIndex) bool {
 			return true
 		}
 	}
-	return l.draft.Switch(sw).Unverified
+	return l.draft.Switch(sw).Unverified || l.draft.IsReserved(sw)
 }

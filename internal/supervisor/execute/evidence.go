@@ -15,6 +15,8 @@ type evidence struct{ *Leader }
 func (e evidence) IsDead(segment grid.SegmentIndex) bool { return e.draft.IsDead(segment) }
 func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClosed(sw) }
 
+func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt(sw) }
+
 func (e evidence) WasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment)
 }
@@ -43,10 +45,12 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 // outage, if a status proves that the outage began first.
 func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	record := e.draft.Segment(segment)
-	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 {
+	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 ||
+		record.RepairedWallMs > e.draft.WallMS() || record.RepairedVersion < e.draft.Policy().UnprovedVersion {
 		return record.Condition == statepb.Condition_CONDITION_REPAIRED
 	}
-	// Log time can stop and a wall clock can jump, so both must agree.
+	// Log time can stop and a wall clock can jump, so both must agree. An unproved
+	// election follows the restarts that can upset both.
 	sinceRepair := max(e.draft.LogTime(e.now)-telemetry.FromMilliseconds(record.RepairedMs),
 		time.Duration(e.draft.WallMS()-record.RepairedWallMs)*time.Millisecond)
 	for _, sw := range e.model.Segments[segment].Switches {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -72,7 +73,7 @@ func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored
 		return causeInDoubt
 	case view.excluded[segment] && len(l.draft.FailedTestsOf(segment)) > 0:
 		return causeFailedTest
-	case view.excluded[segment] && !l.verdicts[segment].IsHealthy():
+	case view.excluded[segment] && (l.verdicts[segment] == locate.Pending || l.verdicts[segment] == locate.Provisional):
 		return causeLocating
 	case view.excluded[segment]:
 		return causeZone

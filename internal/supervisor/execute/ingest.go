@@ -51,6 +51,9 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 			}
 			if resolved {
 				record.Pending = nil
+				if !closed && previous.Pending.Close && (result == fieldpb.Result_RESULT_DONE || result == fieldpb.Result_RESULT_UNKNOWN) {
+					record.OpenEpoch = previous.Pending.Epoch
+				}
 				record.Stuck = result == fieldpb.Result_RESULT_NO_MOTION || record.Stuck && result != fieldpb.Result_RESULT_DONE
 			}
 		})

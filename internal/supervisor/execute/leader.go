@@ -213,7 +213,7 @@ func (l *Leader) NextDeadline() time.Duration {
 // resumeWork marks everything that the previous leader may have left unfinished.
 func (l *Leader) resumeWork() {
 	if l.UnprovedElection {
-		l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.UnprovedTerm = l.Term })
+		l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.UnprovedTerm, policy.UnprovedVersion = l.Term, l.draft.Version })
 	}
 	for i := range l.model.Switches {
 		sw := grid.SwitchIndex(i)

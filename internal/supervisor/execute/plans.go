@@ -30,6 +30,12 @@ func (l *Leader) newPlan(purpose statepb.Purpose) *statepb.Plan {
 // amendPlans makes the waiting steps of the area's plans equal the view's. A plan
 // keeps its id and its released steps as the evidence changes, until a step fails.
 func (l *Leader) amendPlans(view *planView) {
+	if slices.ContainsFunc(view.ownPlans, l.isAwaitingApprovedStep) {
+		for _, id := range view.ownPlans {
+			l.planTimers.schedule(id, l.now)
+		}
+		return
+	}
 	missing := slices.Clone(view.steps)
 	var carrier *statepb.Plan
 	for _, id := range view.ownPlans {
@@ -69,6 +75,15 @@ func (l *Leader) amendPlans(view *planView) {
 	}
 	carrier.Segments = state.ConvertIndexes[int32](view.area)
 	l.putPlan(carrier)
+}
+
+// isAwaitingApprovedStep reports that the controller of an approved step has only
+// just gone silent. Planning around it would discard the approval.
+func (l *Leader) isAwaitingApprovedStep(id uint64) bool {
+	return slices.ContainsFunc(l.draft.ActivePlan(id).Steps, func(step *statepb.Step) bool {
+		sw := grid.SwitchIndex(step.Switch)
+		return step.Approved && state.IsUnfinished(step) && l.isSilent(sw) && l.now-l.contacts[sw].askedAt < blockedTimeout
+	})
 }
 
 // startSequence logs a plan whose steps run strictly in order and are never amended.

@@ -117,7 +117,8 @@ func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
 		return v.draft.IsClosed(sw) && !v.isUnexplained(sw)
 	}
 	// An unverified tie between two live feeders is planned as open; admission waits for the proof.
-	return (v.draft.IsClosed(sw) || v.draft.Switch(sw).Pending.GetClose()) && !v.isUnexplained(sw)
+	isBetweenDead := !slices.ContainsFunc(v.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool { return !v.draft.IsDead(segment) })
+	return (v.draft.IsClosed(sw) || v.draft.Switch(sw).Pending.GetClose() || v.draft.IsInDoubt(sw) && isBetweenDead && v.isSilent(sw)) && !v.isUnexplained(sw)
 }
 
 func (v *planView) isAvailable(sw grid.SwitchIndex) bool {
@@ -128,6 +129,9 @@ func (v *planView) isAvailable(sw grid.SwitchIndex) bool {
 func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 	segments := v.model.Switches[sw].Segments
 	_, decided := v.positions[sw]
+	if v.draft.SwitchMode(sw) == state.Advisory && (v.draft.Segment(segments[grid.From]).Held || v.draft.Segment(segments[grid.To]).Held) {
+		return false // An operator rejected the plan, its opens included.
+	}
 	return !decided && v.draft.IsDead(segments[grid.From]) && v.draft.IsDead(segments[grid.To]) &&
 		v.isAvailable(sw) && v.draft.SwitchMode(sw) <= state.Advisory
 }

@@ -90,7 +90,7 @@ func (l *Leader) advanceSequence(active *statepb.Plan) {
 		next = active.Steps[index+1]
 	}
 	switch {
-	case isFailedStep(step) || active.Cancelled || l.isStalled(active):
+	case isFailedStep(step) || active.Cancelled || len(active.Steps) > 1 && l.isStalled(active):
 		l.cancelSequence(active, "an earlier step failed, or a controller is silent")
 	case !isWaitingStep(step):
 		if next != nil {

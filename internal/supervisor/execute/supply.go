@@ -17,6 +17,10 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 	for side, segment := range l.model.Switches[sw].Segments {
 		live, times := link.Terminal(grid.Side(side)).Live, l.draft.SegmentTimes(segment)
 		switch {
+		case !live && l.draft.IsDead(segment) && !l.holdsFault(segment) && l.Links.LostAfter(segment) > times.DiedBefore:
+			// It was energized and lost supply again, unseen, so nothing concluded about it holds.
+			l.markLive(segment)
+			l.markDead(segment)
 		case live != l.draft.IsDead(segment) || l.model.Segments[segment].Source != grid.None:
 		case live && link.SampledAfter > times.DiedBefore:
 			l.markLive(segment)
@@ -124,6 +128,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
 		record.ColdLoads, record.AdmittedColdFactor = coldLoads, 0
+		record.RepairedMs, record.RepairedWallMs = 0, 0
 		record.Generation++
 	})
 	l.recordPassedTest(segment)
@@ -170,10 +175,20 @@ func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Comman
 	}
 }
 
-// resolveSilentSwitch logs a switch that cannot report as open, once other switches prove that.
+// resolveSilentSwitch logs the position of a switch that cannot report, once other switches prove it.
 func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	previous := *l.draft.Switch(sw)
 	if (previous.Pending != nil || previous.Unverified) && l.now < l.getSettledTime(sw) {
+		return
+	}
+	if previous.Pending.GetClose() && l.isProvedClosed(sw, previous.Pending) {
+		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+			record.Closed, record.Pending, record.Unverified, record.Tripped, record.Held = true, nil, false, false, false
+			record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
+		})
+		l.noteDoubtResolved(previous.Pending)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+		l.contacts[sw].requested = true
 		return
 	}
 	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) {
@@ -183,7 +198,9 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Pending, record.Unverified = false, nil, false
 		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
-		record.OpenEpoch = previous.Pending.GetEpoch()
+		if previous.Closed || l.mayHaveReopened(sw) {
+			record.OpenEpoch = previous.Pending.GetEpoch()
+		}
 		record.Tripped = previous.Closed && l.model.Switches[sw].IsProtective()
 	})
 	if previous.Pending.GetClose() {
@@ -220,6 +237,20 @@ func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
 		return false
 	}
 	return l.model.Segments[live].Source != grid.None || l.findSample(live, sw, true, deadSample.ReceivedAt) != nil
+}
+
+// mayHaveReopened reports that an in-doubt switch, now open, may have closed and
+// then tripped, or opened under its grant in an outage of its supply side.
+func (l *Leader) mayHaveReopened(sw grid.SwitchIndex) bool {
+	return l.model.Switches[sw].IsProtective() || slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
+		return l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
+	})
+}
+
+// isProvedClosed reports that the side which command energizes is measured live, and has no other supply.
+func (l *Leader) isProvedClosed(sw grid.SwitchIndex, command *statepb.Command) bool {
+	segment := grid.SegmentIndex(command.Energizes[0])
+	return !l.draft.IsDead(segment) && slices.Contains(l.findInterrupted(sw), segment) && l.findSample(segment, sw, true, l.getSettledTime(sw)) != nil
 }
 
 // isProvedOpenByRadiality reports that an unverified switch would close a loop with

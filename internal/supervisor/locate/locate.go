@@ -30,6 +30,7 @@ type Evidence interface {
 	GetPassage(grid.SwitchIndex, grid.SegmentIndex) Passage
 	IsDead(grid.SegmentIndex) bool
 	IsClosed(grid.SwitchIndex) bool
+	IsInDoubt(grid.SwitchIndex) bool
 	// WasOpen reports that the switch was open before the segment lost supply.
 	WasOpen(grid.SwitchIndex, grid.SegmentIndex) bool
 	// IsRepaired reports that a crew has cleared the segment since it lost supply.
@@ -52,8 +53,8 @@ const (
 	// Provisional: its own indications are awaited, but those around it show that
 	// no fault current entered. Only a switch with a line test may energize it.
 	Provisional
-	// Unproved: no indication places a fault here, but a silent recloser may have
-	// tripped for one, or a crew repaired another part of the zone. Only a switch
+	// Unproved: no indication places a fault here, but a silent switch may
+	// hide one, or a crew repaired another part of the zone. Only a switch
 	// with a line test may energize it.
 	Unproved
 	// Faulted: its own boundary indications place a fault here.
@@ -85,8 +86,12 @@ type tally struct {
 	unseenEntries int
 	// zoneEntries and zoneExits count the passages that cross the edge of the zone.
 	zoneEntries, zoneExits int
-	silentReclosers        int
-	repaired               bool
+	silentControllers      int
+	// unreportedCloses counts silent switches that may have energized the segment since its repair.
+	unreportedCloses int
+	// blindSpots counts silent switches that may have moved, and so may hide a fault that tripped by itself.
+	blindSpots int
+	repaired   bool
 }
 
 func (t *tally) add(other tally) {
@@ -94,7 +99,7 @@ func (t *tally) add(other tally) {
 	t.awaited, t.unavailable = t.awaited+other.awaited, t.unavailable+other.unavailable
 	t.unseenEntries += other.unseenEntries
 	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
-	t.silentReclosers += other.silentReclosers
+	t.blindSpots, t.silentControllers = t.blindSpots+other.blindSpots, t.silentControllers+other.silentControllers
 	t.repaired = t.repaired || other.repaired
 }
 
@@ -149,19 +154,44 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 			counts.awaited++
 		case Unavailable:
 			counts.unavailable++
+			if l.model.Switches[sw].Remote {
+				counts.silentControllers++
+			}
 		}
 		if passage > Unavailable {
 			continue
 		}
-		// An awaited recloser may have tripped for a fault of its own just before this loss.
+		if passage == Unavailable && evidence.IsInDoubt(sw) {
+			counts.unreportedCloses++
+		}
 		device := &l.model.Switches[sw]
-		if !evidence.IsDead(device.Across(segment)) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective() {
+		switch far := device.Across(segment); {
+		case passage == Unavailable && evidence.IsDead(far) && evidence.IsInDoubt(sw) && !l.mayHaveFed(evidence, far, sw):
+			counts.blindSpots++
+		// An awaited recloser may have tripped for a fault of its own just before this loss.
+		case !evidence.IsDead(far) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective():
 			counts.unseenEntries++
-		} else if device.IsProtective() {
-			counts.silentReclosers++
+		case device.IsProtective():
+			counts.blindSpots++
 		}
 	}
 	return counts
+}
+
+// mayHaveFed reports whether the other switches of a dead segment leave it possible
+// that fault current entered it and left only through the switch except.
+func (l *Locator) mayHaveFed(evidence Evidence, segment grid.SegmentIndex, except grid.SwitchIndex) bool {
+	entered := false
+	for _, sw := range l.model.Segments[segment].Switches {
+		switch passage := evidence.GetPassage(sw, segment); {
+		case sw == except:
+		case passage == Out:
+			return false
+		case passage != NoPassage:
+			entered = true
+		}
+	}
+	return entered
 }
 
 // findZone returns the dead segments that missing indications join to segment.
@@ -178,6 +208,8 @@ func judgeSegment(own, zone tally) Verdict {
 	entered := zone.in+zone.unseenEntries+zone.out-zone.zoneExits > 0
 	isFaultZone := entered && zone.zoneExits < max(1, zone.zoneEntries)
 	switch {
+	case own.repaired && own.unreportedCloses > 0:
+		return Unproved
 	case own.out > 0:
 		return Traversed
 	case own.repaired || own.isComplete() && own.in == 0:
@@ -190,7 +222,8 @@ func judgeSegment(own, zone tally) Verdict {
 		return Provisional
 	case isFaultZone && !zone.repaired:
 		return InZone
-	case isFaultZone || zone.silentReclosers > 0:
+	// A second fault of the same trip may lie on a branch behind a silent controller.
+	case isFaultZone || zone.blindSpots > 0 || entered && own.in == 0 && zone.silentControllers > 0:
 		return Unproved
 	default:
 		return Healthy

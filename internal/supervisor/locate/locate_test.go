@@ -40,6 +40,7 @@ func newTrip(t *testing.T, parents []int, recloser int) *trip {
 
 func (e *trip) IsDead(segment grid.SegmentIndex) bool            { return segment != 0 }
 func (e *trip) IsClosed(sw grid.SwitchIndex) bool                { return sw != 0 }
+func (e *trip) IsInDoubt(grid.SwitchIndex) bool                  { return false }
 func (e *trip) WasOpen(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsRepaired(segment grid.SegmentIndex) bool        { return segment == e.repaired }
 func (e *trip) LostTogether(_, _ grid.SegmentIndex) bool         { return true }

@@ -102,7 +102,7 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 
 func (s *State) putSwitch(now time.Duration, record *statepb.Switch) {
 	previous, times := &s.switches[record.Index], &s.switchTimes[record.Index]
-	if (previous.Closed || previous.Pending.GetClose()) && !record.Closed {
+	if !record.Closed && (previous.Closed || record.OpenEpoch != previous.OpenEpoch) {
 		times.OpenedBefore = now
 	}
 	if record.Pending.GetEpoch() > previous.Pending.GetEpoch() || record.Unverified {

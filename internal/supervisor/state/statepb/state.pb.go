@@ -427,6 +427,7 @@ type Switch struct {
 	// The last move was a protection trip.
 	Tripped bool `protobuf:"varint,10,opt,name=tripped,proto3" json:"tripped,omitempty"`
 	// The epoch of the command that was pending when the switch last opened, or 0.
+	// It also changes when a close may have been carried out and undone unseen.
 	OpenEpoch uint64 `protobuf:"varint,11,opt,name=open_epoch,json=openEpoch,proto3" json:"openEpoch,omitempty"`
 }
 
@@ -1150,6 +1151,8 @@ type Policy struct {
 	UnprovedTerm uint64 `protobuf:"varint,7,opt,name=unproved_term,json=unprovedTerm,proto3" json:"unprovedTerm,omitempty"`
 	// Entries are known to be lost, so the stop covers operators' closes too.
 	EntriesLost bool `protobuf:"varint,8,opt,name=entries_lost,json=entriesLost,proto3" json:"entriesLost,omitempty"`
+	// The index of the first entry of unproved_term's leader.
+	UnprovedVersion uint64 `protobuf:"varint,9,opt,name=unproved_version,json=unprovedVersion,proto3" json:"unprovedVersion,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -1212,6 +1215,13 @@ func (x *Policy) GetEntriesLost() bool {
 		return x.EntriesLost
 	}
 	return false
+}
+
+func (x *Policy) GetUnprovedVersion() uint64 {
+	if x != nil {
+		return x.UnprovedVersion
+	}
+	return 0
 }
 
 // Receipt records one operator write, for the audit log and for idempotency.
@@ -1595,6 +1605,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.GrantVersion = m.GrantVersion
 	r.UnprovedTerm = m.UnprovedTerm
 	r.EntriesLost = m.EntriesLost
+	r.UnprovedVersion = m.UnprovedVersion
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	if len(m.unknownFields) > 0 {
@@ -2614,6 +2625,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.UnprovedVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.EntriesLost {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.EntriesLost)
 		i--
@@ -3005,6 +3021,7 @@ func (m *Policy) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedTerm)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4798,6 +4815,15 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.EntriesLost = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovedVersion", wireType)
+			}
+			m.UnprovedVersion = 0
+			m.UnprovedVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
