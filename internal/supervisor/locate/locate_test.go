@@ -93,20 +93,32 @@ func TestVerdictsOnAChainOfFourSegments(t *testing.T) {
 	}
 }
 
-// Whichever correct indications are missing, the faulted segment is never cleared and
-// no other is marked as faulted. Once none is awaited, only its own zone stays dead.
-func TestMissingIndicationsNeverMislocateAFault(t *testing.T) {
-	const segmentCount = 6
-	for seed := range uint64(30) {
-		random := rand.New(rand.NewPCG(seed, 1))
-		parents := []int{0}
-		for len(parents) < segmentCount {
-			parents = append(parents, 1+random.IntN(len(parents)))
-		}
-		evidence, faulted := newTrip(t, parents, 0), grid.SegmentIndex(1+random.IntN(segmentCount))
-		for segment := int(faulted); segment != 0; segment = parents[segment-1] {
+// drawTrip returns a tree with complete, correct indications of faultCount faults in one
+// trip, and the faulted segments that the path of another fault does not mask.
+func drawTrip(t *testing.T, random *rand.Rand, faultCount int) (evidence *trip, parents, shown []int) {
+	parents = []int{0}
+	for len(parents) < segmentCount {
+		parents = append(parents, 1+random.IntN(len(parents)))
+	}
+	evidence = newTrip(t, parents, 0)
+	for _, index := range slices.Sorted(slices.Values(random.Perm(segmentCount)[:faultCount])) {
+		for segment := index + 1; segment != 0; segment = parents[segment-1] {
 			evidence.indications[segment-1] = 'p'
+			shown = slices.DeleteFunc(shown, func(faulted int) bool { return faulted == segment })
 		}
+		shown = append(shown, index+1)
+	}
+	return evidence, parents, shown
+}
+
+const segmentCount = 6
+
+// Whichever indications are missing, a segment with a shown fault is never cleared,
+// and no other is marked as faulted. Once none is awaited, only the zones of the faults
+// stay dead, and only a branch at a silent switch needs a line test.
+func TestMissingIndicationsNeverMislocateAFault(t *testing.T) {
+	for seed := range uint64(60) {
+		evidence, parents, shown := drawTrip(t, rand.New(rand.NewPCG(seed, 1)), 1+int(seed%2))
 		truth := slices.Clone(evidence.indications)
 		for combination := range 3 * 3 * 3 * 3 * 3 * 3 {
 			zoneOf := []int{0} // A zone is named by its segment nearest to the source.
@@ -116,21 +128,17 @@ func TestMissingIndicationsNeverMislocateAFault(t *testing.T) {
 					zoneOf[sw+1] = zoneOf[parents[sw]]
 				}
 			}
+			isAwaited := slices.Contains(evidence.indications, 'a')
 			for segment, verdict := range evidence.locateFaults() {
-				allowed := []Verdict{Healthy, Traversed}
-				switch {
-				case segment == faulted:
-					allowed = []Verdict{Faulted, InZone}
-				case zoneOf[segment] == zoneOf[faulted]:
-					allowed = append(allowed, InZone)
+				isFaulted := slices.Contains(shown, int(segment))
+				isAllowed := map[Verdict]bool{
+					Healthy: !isFaulted, Traversed: !isFaulted, Faulted: isFaulted, Pending: isAwaited, Provisional: isAwaited && !isFaulted,
+					InZone: slices.ContainsFunc(shown, func(faulted int) bool { return zoneOf[faulted] == zoneOf[segment] }),
+					// A single fault always leaves evidence of its zone.
+					Unproved: evidence.indications[segment-1] == 'u' && (!isFaulted || len(shown) > 1),
 				}
-				if isAwaited := slices.Contains(evidence.indications, 'a'); isAwaited && segment == faulted {
-					allowed = append(allowed, Pending)
-				} else if isAwaited {
-					allowed = append(allowed, Pending, Provisional)
-				}
-				if !slices.Contains(allowed, verdict) {
-					t.Fatalf("parents %v, fault in %d, indications %s: segment %d is %s", parents, faulted, evidence.indications, segment, verdictNames[verdict])
+				if !isAllowed[verdict] {
+					t.Fatalf("parents %v, faults in %v, indications %s: segment %d is %s", parents, shown, evidence.indications, segment, verdictNames[verdict])
 				}
 			}
 		}
