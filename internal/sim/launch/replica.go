@@ -95,8 +95,9 @@ func (r *replicaProcess) startProcess() error {
 	defer log.Close()
 	command := exec.Command(r.arguments[0], r.arguments[1:]...)
 	command.Stdout, command.Stderr = log, log
-	// Its own process group keeps the terminal's interrupt from the replica.
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	// Its own session keeps the terminal's interrupt from the replica. Under Linux's autogroup
+	// scheduling it also gives the replica a CPU share apart from the simulated devices.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
 	started := make(chan error)
 	go func() {
 		// The kernel sends Pdeathsig when the starting thread exits, so that thread must outlive the child.
