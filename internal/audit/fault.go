@@ -9,7 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/trace"
 )
 
-// reportTime is how long after the trip a fault's boundary switches must stay
+// reportTime is how long after the trip, with a majority to hear them, a fault's boundary switches must stay
 // operable for it to be located, unless isolating it takes longer.
 const reportTime = time.Second
 
@@ -39,7 +39,7 @@ func (r *replay) isLocated(f *fault) bool {
 	if !f.isShown() || !f.indicatorsCorrect {
 		return false
 	}
-	first, last := f.shownAt, f.shownAt+reportTime
+	first, last := f.shownAt, r.timeline.majority.unreachable.findGapEnd(f.shownAt, reportTime)
 	if f.onLiveBus && f.shownAt == f.trippedAt {
 		first = f.start
 	}

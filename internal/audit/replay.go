@@ -147,6 +147,8 @@ func (r *replay) handleRecord(record *trace.Record) {
 		r.countTag(record.Bus, +1)
 	case trace.TypeTagReleased:
 		r.countTag(record.Bus, -1)
+	case trace.TypeRepairReported:
+		r.forgetFailedTests(r.getSegmentOfBus(record.Bus))
 	case trace.TypeTagLost:
 		r.summary.addViolation(CloseOntoFault, record.T, []string{record.Bus}, "the confirmed tag on bus %q was lost", record.Bus)
 	case trace.TypeQuery:

@@ -31,7 +31,9 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 		Id: device.ID, LastKnownPosition: toPosition(record.Closed), NormalPosition: toPosition(!device.NormallyOpen),
 		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw),
 	}
-	if now-link.SampledAfter < maxPositionAge && link.Has(fieldpb.Flag_FLAG_CLOSED) == record.Closed || planted.IsActive(planted.StaleRead) {
+	// A switch that has moved and moved back agrees with a lagging log by chance, under a version that predates both moves.
+	isLogged := link.Has(fieldpb.Flag_FLAG_CLOSED) == record.Closed && (link.MovedReading <= record.Reading || now-link.MovedAt > maxPositionAge)
+	if now-link.SampledAfter < maxPositionAge && isLogged || planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}
 	if record.Pending != nil {

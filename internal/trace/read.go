@@ -165,7 +165,7 @@ func (w *wireRecord) validate() error {
 		return err
 	}
 	switch w.Type {
-	case TypeFault, TypeFaultCleared, TypeTagConfirmed, TypeTagReleased, TypeTagLost:
+	case TypeFault, TypeFaultCleared, TypeTagConfirmed, TypeTagReleased, TypeTagLost, TypeRepairReported:
 		return requireField("bus", w.Bus != "")
 	case TypeSwitch:
 		return cmp.Or(requireField("switch", w.Switch != ""),

@@ -55,7 +55,7 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 	e := encoder(appendSeconds(append(buffer, `{"t":`...), r.T))
 	e.putString("type", string(r.Type))
 	switch r.Type {
-	case TypeFault, TypeFaultCleared, TypeTagConfirmed, TypeTagReleased, TypeTagLost:
+	case TypeFault, TypeFaultCleared, TypeTagConfirmed, TypeTagReleased, TypeTagLost, TypeRepairReported:
 		e.putString("bus", r.Bus)
 	case TypeSwitch:
 		e.putString("switch", r.Switch)

@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/trace"
 )
 
 type repairs struct {
@@ -39,7 +40,11 @@ func (d *Driver) reportRepair(request *fenmarkv1.ReportRepairRequest) {
 			return nil
 		}
 		return request
-	}, func(result) {})
+	}, func(answer result) {
+		if answer.message != nil {
+			d.writeRecord(trace.Record{Type: trace.TypeRepairReported, Bus: request.Bus})
+		}
+	})
 }
 
 // holdsFault reports whether the segment of bus holds a fault.

@@ -17,14 +17,19 @@ func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClos
 
 func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt(sw) }
 
-func (e evidence) WasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+// IsBarrier includes a tripped switch, whose passage is no indicator's error.
+func (e evidence) IsBarrier(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	return e.wasOpen(sw, segment) || e.draft.Switch(sw).Tripped
+}
+
+func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment)
 }
 
 func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) locate.Passage {
 	terminal, ok := e.getDeadTerminal(sw, segment)
 	// A switch logged as open shows passage if a crew closed it unseen.
-	if flagged := ok && (terminal.PassageIn || terminal.PassageOut); !flagged && !e.draft.IsInDoubt(sw) && e.WasOpen(sw, segment) {
+	if flagged := ok && (terminal.PassageIn || terminal.PassageOut); !flagged && !e.draft.IsInDoubt(sw) && e.wasOpen(sw, segment) {
 		return locate.NoPassage
 	}
 	switch {
@@ -97,6 +102,11 @@ func (l *Leader) holdsFault(segment grid.SegmentIndex) bool {
 	return condition != statepb.Condition_CONDITION_NONE && condition != statepb.Condition_CONDITION_REPAIRED
 }
 
+// holdsKnownFault is holdsFault without the doubtful segments, which a line test may clear.
+func (l *Leader) holdsKnownFault(segment grid.SegmentIndex) bool {
+	return l.holdsFault(segment) && l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_DOUBTFUL
+}
+
 // locateFaults judges the segments of a dead area, logs those that are faulted,
 // and polls for the indications that are missing.
 func (l *Leader) locateFaults(area []grid.SegmentIndex) {
@@ -116,7 +126,10 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
-		case verdict == locate.Traversed && condition == statepb.Condition_CONDITION_SUSPECT:
+		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
+			l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)
+		// Current that passed through in a later outage would only have masked the fault.
+		case verdict == locate.Traversed && condition == statepb.Condition_CONDITION_SUSPECT && !l.hasLostSupplyAgain(segment):
 			l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 		}
 		for _, sw := range l.model.Segments[segment].Switches {

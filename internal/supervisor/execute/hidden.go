@@ -20,7 +20,9 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	// No open is released into a close that may still be under way. So a switch that
 	// is open by now was open during the test, unless a later command opened it.
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return slices.Contains(energizes, far) && (l.draft.IsClosed(other) || l.draft.Switch(other).OpenEpoch > command.Epoch)
+		record := l.draft.Switch(other)
+		wasInDoubt := record.Unverified || record.Pending.GetClose() && record.Pending.Epoch < command.Epoch
+		return slices.Contains(energizes, far) && (record.Closed || wasInDoubt || record.OpenEpoch > command.Epoch)
 	}, energizes[0])
 	joins := state.ConvertIndexes[int32](tested.Parents[1:])
 	certain := l.findCertain(energizes[0], joins, command.Epoch)
@@ -64,11 +66,14 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 }
 
 // findCertain returns the segments that the close with that epoch certainly tested.
-// A switch that has not answered an earlier open may have carried it out.
+// A switch that has not answered an earlier open may have carried it out, and a
+// recloser that has not reported this outage may have tripped.
 func (l *Leader) findCertain(first grid.SegmentIndex, joins []int32, epoch uint64) []grid.SegmentIndex {
 	return l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
-		pending := l.draft.Switch(sw).Pending
-		return slices.Contains(joins, int32(sw)) && (pending == nil || pending.Epoch > epoch)
+		record, device := l.draft.Switch(sw), &l.model.Switches[sw]
+		_, hasReported := l.getDeadTerminal(sw, device.Segments[grid.From])
+		return slices.Contains(joins, int32(sw)) && !record.Unverified && (record.Pending == nil || record.Pending.Epoch > epoch) &&
+			(hasReported || !device.IsProtective())
 	}, first).Segments
 }
 
@@ -77,7 +82,7 @@ func (l *Leader) findCertain(first grid.SegmentIndex, joins []int32, epoch uint6
 func (l *Leader) reviseFailedTests(sw grid.SwitchIndex) {
 	record := l.draft.Switch(sw)
 	for _, test := range l.draft.FailedTestsOf(l.model.Switches[sw].Segments[grid.From]) {
-		if len(test.Certain) == 0 || !slices.Contains(test.Joins, int32(sw)) || !record.Closed && record.OpenEpoch > test.Epoch {
+		if len(test.Certain) == 0 || !slices.Contains(test.Joins, int32(sw)) || !record.Closed && (record.OpenEpoch > test.Epoch || l.draft.IsInDoubt(sw)) {
 			continue
 		}
 		revised, first := test.CloneVT(), grid.SegmentIndex(test.Certain[0])
@@ -87,10 +92,19 @@ func (l *Leader) reviseFailedTests(sw grid.SwitchIndex) {
 		reached := l.walker.WalkClosed(func(other grid.SwitchIndex) bool { return slices.Contains(revised.Joins, int32(other)) }, first).Segments
 		revised.Segments = slices.DeleteFunc(revised.Segments, func(segment int32) bool { return !slices.Contains(reached, grid.SegmentIndex(segment)) })
 		revised.Certain = state.ConvertIndexes[int32](l.findCertain(first, revised.Joins, test.Epoch))
+		if slices.ContainsFunc(revised.Certain, func(segment int32) bool {
+			return !slices.Contains(test.Certain, segment) && l.explainsFailure(grid.SegmentIndex(segment), test)
+		}) {
+			l.draft.Remove(test.Id)
+			l.wakeSegment(first)
+			continue
+		}
 		if !isSubset(revised.Certain, revised.Segments) {
 			revised.Certain = nil // One of them has passed since.
 		}
-		l.putFailedTest(revised)
+		if len(revised.Joins) != len(test.Joins) || len(revised.Certain) != len(test.Certain) {
+			l.putFailedTest(revised)
+		}
 	}
 }
 
@@ -132,10 +146,18 @@ func (l *Leader) recordPassedTest(segment grid.SegmentIndex) {
 	}
 }
 
-// removeFailedTests drops the failed tests that a known fault in segment explains.
+// explainsFailure reports that segment has been found faulted, or repaired, since test failed.
+func (l *Leader) explainsFailure(segment grid.SegmentIndex, test *statepb.FailedTest) bool {
+	return l.draft.Segment(segment).RepairedVersion > test.Epoch || l.holdsKnownFault(segment)
+}
+
+// removeFailedTests drops the failed tests that a fault in segment explains. One
+// that may not have reached segment stays until the switch between reports.
 func (l *Leader) removeFailedTests(segment grid.SegmentIndex) {
 	for _, test := range l.draft.FailedTestsOf(segment) {
-		l.draft.Remove(test.Id)
+		if len(test.Certain) == 0 || slices.Contains(test.Certain, int32(segment)) {
+			l.draft.Remove(test.Id)
+		}
 	}
 }
 

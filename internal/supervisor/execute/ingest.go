@@ -60,15 +60,15 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 		if resolved {
 			l.finishCommand(sw, previous.Pending, result, link)
 		}
-		if previous.Closed && (!closed || resolved) {
-			l.reviseFailedTests(sw)
-		}
 		if l.draft.Switch(sw).Unverified {
 			l.switchTimers.schedule(sw, l.now)
 		}
 		l.updateSupply(sw, previous.Closed)
 	}
 	l.recordVoltages(sw, link)
+	if l.draft.IsDead(l.model.Switches[sw].Segments[grid.From]) {
+		l.reviseFailedTests(sw)
+	}
 	l.checkAssumedFailures(sw, link)
 }
 
@@ -81,7 +81,8 @@ func getResult(command *statepb.Command, link *telemetry.Link) (result fieldpb.R
 		return fieldpb.Result_RESULT_UNKNOWN, false
 	case status.Boot != command.Boot:
 		// A later boot refuses the command, and every boot raises the reading number.
-		if command.Close && hasFailedLineTest(status, command.Epoch) {
+		// A test takes two readings and the boot one, so with fewer the failure is an older one.
+		if command.Close && hasFailedLineTest(status, command.Epoch) && status.Reading >= command.Reading+3 {
 			result = fieldpb.Result_RESULT_LINE_TEST_FAILED
 		}
 		return result, status.Reading > command.Reading

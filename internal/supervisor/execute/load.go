@@ -108,7 +108,7 @@ func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 	// The admitted factor allowed for a close as late as its expiry. The measured
 	// outage is usually shorter, unless a later loss of voltage has replaced its start.
 	factor, admitted := l.getColdFactor(l.getDeadTime(segment)), l.draft.Segment(segment).AdmittedColdFactor
-	if admitted > 0 && (admitted < factor || l.Links.LostAfter(segment) > l.draft.SegmentTimes(segment).DiedBefore) {
+	if admitted > 0 && (admitted < factor || l.hasLostSupplyAgain(segment)) {
 		factor = admitted
 	}
 	added := &statepb.ColdLoad{Factor: factor, UntilMs: uint64(until.Milliseconds())}

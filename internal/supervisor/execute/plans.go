@@ -117,8 +117,9 @@ func (l *Leader) needsApproval(active *statepb.Plan, step *statepb.Step) bool {
 		return false
 	}
 	isAdvisory := func(segment grid.SegmentIndex) bool { return l.draft.SegmentMode(segment) == state.Advisory }
-	return slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], isAdvisory) ||
-		step.Close && slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), isAdvisory)
+	return slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], func(side grid.SegmentIndex) bool {
+		return isAdvisory(side) || step.Close && slices.ContainsFunc(l.findDeadComponent(side), isAdvisory)
+	})
 }
 
 // updateStep changes the unfinished step that moves sw.

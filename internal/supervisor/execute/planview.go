@@ -24,6 +24,8 @@ type planView struct {
 	excluded  map[grid.SegmentIndex]bool
 	// testZone, when set, is the only set that may be energized, and only through a line test.
 	testZone []grid.SegmentIndex
+	// allowsApproval admits closes that touch a feeder in advisory mode.
+	allowsApproval bool
 	// hasLineTests means that every switch around the area has a line test.
 	hasLineTests bool
 }
@@ -145,6 +147,7 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.draft.Switch(sw)
 	return v.isAvailable(sw) && !record.Held && v.draft.SwitchMode(sw) != state.Disabled &&
+		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
 		(v.testZone == nil || v.model.Switches[sw].LineTest)
 }
 

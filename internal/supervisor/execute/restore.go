@@ -19,6 +19,8 @@ type areaReview struct {
 	isDue bool
 	// notBefore keeps a large area, whose reports arrive one by one, from taking all of the leader's time.
 	notBefore time.Duration
+	// liveAt is when a status first showed the segment live in spite of a known fault.
+	liveAt time.Duration
 }
 
 // The pause after planning an area is a few times the typical cost of doing so.
@@ -54,7 +56,8 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	}
 	for _, segment := range view.area {
 		l.segmentTimers.cancel(segment)
-		l.reviews[segment] = areaReview{notBefore: l.now + time.Duration(len(view.area))*pausePerSegment + time.Duration(result.Work)*pausePerWorkUnit}
+		l.reviews[segment].isDue = false
+		l.reviews[segment].notBefore = l.now + time.Duration(len(view.area))*pausePerSegment + time.Duration(result.Work)*pausePerWorkUnit
 		delete(l.explanations, segment)
 	}
 	if slices.ContainsFunc(view.area, func(segment grid.SegmentIndex) bool { return !l.isIsolatedFault(segment) }) {
@@ -80,7 +83,7 @@ func (l *Leader) getReviewTime(area []grid.SegmentIndex) time.Duration {
 }
 
 func (l *Leader) isIsolatedFault(segment grid.SegmentIndex) bool {
-	return l.holdsFault(segment) && l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_DOUBTFUL &&
+	return l.holdsKnownFault(segment) &&
 		!slices.ContainsFunc(l.model.Segments[segment].Switches, l.draft.MayBeClosed)
 }
 
@@ -121,6 +124,11 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 	testZones := l.divideFailedTests(view)
 	result := l.runPlanner(view, plan.Options{})
 	view.addSteps(result.Steps...)
+	// What can be restored without an approval does not wait for one.
+	view.allowsApproval = true
+	if slices.ContainsFunc(area, l.bordersAdvisoryFeeder) {
+		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
+	}
 	if !view.hasLineTests && slices.ContainsFunc(area, func(segment grid.SegmentIndex) bool { return l.verdicts[segment] == locate.Unproved }) {
 		testZones = append(testZones, slices.DeleteFunc(slices.Clone(area), func(segment grid.SegmentIndex) bool {
 			return view.excluded[segment] || l.holdsFault(segment)
@@ -132,6 +140,10 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 	}
 	view.testZone = nil
 	return view, result
+}
+
+func (l *Leader) bordersAdvisoryFeeder(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.draft.SwitchMode(sw) == state.Advisory })
 }
 
 func (l *Leader) runPlanner(view *planView, options plan.Options) plan.Result {
@@ -254,6 +266,7 @@ func (l *Leader) makeRoom(view *planView) {
 		}
 		transferCount = max(transferCount, l.transfers[segment].count)
 	}
+	view.allowsApproval = false
 	next := transferPace{notBefore: l.now + transferInterval}
 	steps := l.runPlanner(view, plan.Options{MoveLiveLoad: true}).Steps
 	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.UnderLoad && !step.Close })

@@ -17,12 +17,15 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 	for side, segment := range l.model.Switches[sw].Segments {
 		live, times := link.Terminal(grid.Side(side)).Live, l.draft.SegmentTimes(segment)
 		switch {
-		case !live && l.draft.IsDead(segment) && !l.holdsFault(segment) && l.Links.LostAfter(segment) > times.DiedBefore:
+		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && l.hasLostSupplyAgain(segment):
 			// It was energized and lost supply again, unseen, so nothing concluded about it holds.
 			l.markLive(segment)
 			l.markDead(segment)
 		case live != l.draft.IsDead(segment) || l.model.Segments[segment].Source != grid.None:
 		case live && link.SampledAfter > times.DiedBefore:
+			if l.holdsKnownFault(segment) && !l.hasStayedLive(segment, sw) {
+				continue
+			}
 			l.markLive(segment)
 			l.spreadSupply(segment, link.SampledAfter)
 		case !live && link.SampledAfter > times.EnergizedBefore:
@@ -36,6 +39,25 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 			l.requestStatus(sw, 0) // A recent loss that cannot be ordered against the energization.
 		}
 	}
+}
+
+// hasLostSupplyAgain reports that a dead segment has lost voltage since it was logged as dead.
+func (l *Leader) hasLostSupplyAgain(segment grid.SegmentIndex) bool {
+	return l.Links.LostAfter(segment) > l.draft.SegmentTimes(segment).DiedBefore
+}
+
+// hasStayedLive reports that a segment with a known fault, which the status of sw
+// shows as live, has been so for longer than protection takes to trip.
+func (l *Leader) hasStayedLive(segment grid.SegmentIndex, sw grid.SwitchIndex) bool {
+	review := &l.reviews[segment]
+	if review.liveAt <= max(l.draft.SegmentTimes(segment).DiedBefore, l.Links.LostAfter(segment)+l.Links.RoundTrip(sw)) {
+		review.liveAt = l.now
+	}
+	if l.Links.Link(sw).SampledAfter > review.liveAt+maxTripTime {
+		return true
+	}
+	l.requestStatus(sw, maxTripTime+l.Links.RoundTrip(sw))
+	return false
 }
 
 // updateSupply follows a change to the record of sw.
@@ -160,7 +182,7 @@ func (l *Leader) spreadSupply(live grid.SegmentIndex, liveAfter time.Duration) {
 func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Command, link *telemetry.Link) {
 	segment := grid.SegmentIndex(command.Energizes[0])
 	terminal := link.Terminal(l.model.Switches[sw].SideOf(segment))
-	if !l.draft.IsDead(segment) || l.holdsFault(segment) && !command.Probe || !terminal.Live && terminal.LossNumber <= command.Reading {
+	if !l.draft.IsDead(segment) || l.holdsKnownFault(segment) && !command.Probe || !terminal.Live && terminal.LossNumber <= command.Reading {
 		return
 	}
 	// The segment's own outage may be a later one than the outage that the close ended.

@@ -31,8 +31,9 @@ type Evidence interface {
 	IsDead(grid.SegmentIndex) bool
 	IsClosed(grid.SwitchIndex) bool
 	IsInDoubt(grid.SwitchIndex) bool
-	// WasOpen reports that the switch was open before the segment lost supply.
-	WasOpen(grid.SwitchIndex, grid.SegmentIndex) bool
+	// IsBarrier reports that no wrong indication can have crossed the switch: it was
+	// open before the segment lost supply, or it tripped.
+	IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool
 	// IsRepaired reports that a crew has cleared the segment since it lost supply.
 	IsRepaired(grid.SegmentIndex) bool
 	// LostTogether reports that two segments may have lost supply in the same trip.
@@ -235,12 +236,12 @@ func judgeSegment(own, zone tally) Verdict {
 // Each error fakes a fault at the nearest segment that shows current entering.
 func (l *Locator) markDoubtful(evidence Evidence, origin grid.SegmentIndex, tallies map[grid.SegmentIndex]tally, verdicts map[grid.SegmentIndex]Verdict) {
 	unflagged := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return evidence.IsDead(far) && !evidence.WasOpen(sw, far) && evidence.LostTogether(origin, far) && tallies[far].in+tallies[far].out == 0
+		return evidence.IsDead(far) && !evidence.IsBarrier(sw, far) && evidence.LostTogether(origin, far) && tallies[far].in+tallies[far].out == 0
 	}, origin).Segments
 	for segment, verdict := range verdicts {
 		if verdict == Faulted && evidence.LostTogether(origin, segment) &&
 			slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-				return !evidence.WasOpen(sw, segment) && slices.Contains(unflagged, l.model.Switches[sw].Across(segment))
+				return !evidence.IsBarrier(sw, segment) && slices.Contains(unflagged, l.model.Switches[sw].Across(segment))
 			}) {
 			verdicts[segment] = Doubtful
 		}

@@ -27,6 +27,9 @@ type Link struct {
 	SampledAfter, ReceivedAt time.Duration
 	// ContactAt is when the newest message that the controller has received was sent.
 	ContactAt time.Duration
+	// The status with reading number MovedReading, received at MovedAt, was the last to show a new position.
+	MovedReading uint64
+	MovedAt      time.Duration
 }
 
 // IsHeard reports whether any status has arrived.
@@ -113,6 +116,9 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.S
 	} else if previous := &link.Status; status.Reading < previous.Reading ||
 		status.Reading == previous.Reading && (status.Boot != previous.Boot || status.TimeMs <= previous.TimeMs) {
 		return false
+	}
+	if link.IsHeard() && (link.Status.Flags^status.Flags)&uint32(fieldpb.Flag_FLAG_CLOSED) != 0 {
+		link.MovedReading, link.MovedAt = status.Reading, now
 	}
 	link.Status, link.ReceivedAt = *status, now
 	// A bound for an older status holds for this one too. An echo from the future proves nothing.
