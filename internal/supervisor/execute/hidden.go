@@ -25,12 +25,12 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 		return slices.Contains(energizes, far) && (record.Closed || wasInDoubt || record.OpenEpoch > command.Epoch)
 	}, energizes[0])
 	joins := state.ConvertIndexes[int32](tested.Parents[1:])
-	certain := l.findCertain(energizes[0], joins, command.Epoch)
+	certain := l.findCertain(command.Energizes[:1], joins, command.Epoch)
 	// A segment that has been live since the close was released does not hold this fault.
 	hasPassed := func(segment grid.SegmentIndex) bool {
 		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
 	}
-	if len(tested.Segments) == 1 && l.draft.Segment(energizes[0]).RepairedVersion > command.Epoch {
+	if len(tested.Segments) == 1 && l.mayHaveRepairedSince(sw, command) {
 		return // The report of the repair overtook that of the test.
 	}
 	if slices.ContainsFunc(certain, hasPassed) {
@@ -65,16 +65,24 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 	l.draft.PutFailedTest(test)
 }
 
-// findCertain returns the segments that the close with that epoch certainly tested.
-// A switch that has not answered an earlier open may have carried it out, and a
-// recloser that has not reported this outage may have tripped.
-func (l *Leader) findCertain(first grid.SegmentIndex, joins []int32, epoch uint64) []grid.SegmentIndex {
-	return l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+// mayHaveRepairedSince reports a repair of the first segment of a close, logged
+// late enough to have followed the line test.
+func (l *Leader) mayHaveRepairedSince(sw grid.SwitchIndex, command *statepb.Command) bool {
+	record := l.draft.Segment(grid.SegmentIndex(command.Energizes[0]))
+	sinceRepair := l.draft.LogTime(l.now) - telemetry.FromMilliseconds(record.RepairedMs)
+	return record.RepairedVersion > command.Epoch && l.now-sinceRepair > l.draft.SwitchTimes(sw).DoubtedBefore+l.Settings.CloseTime
+}
+
+// findCertain extends known to all the segments that the close with that epoch
+// certainly tested. A switch that has not answered an earlier open may have carried
+// it out, and a recloser that has not reported this outage may have tripped.
+func (l *Leader) findCertain(known []int32, joins []int32, epoch uint64) []grid.SegmentIndex {
+	return l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record, device := l.draft.Switch(sw), &l.model.Switches[sw]
-		_, hasReported := l.getDeadTerminal(sw, device.Segments[grid.From])
-		return slices.Contains(joins, int32(sw)) && !record.Unverified && (record.Pending == nil || record.Pending.Epoch > epoch) &&
-			(hasReported || !device.IsProtective())
-	}, first).Segments
+		_, hasReported := l.getDeadTerminal(sw, far)
+		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > epoch) && (hasReported || !device.IsProtective())
+		return slices.Contains(joins, int32(sw)) && (slices.Contains(known, int32(far)) || wasClosed || !record.Closed && record.OpenEpoch > epoch)
+	}, grid.SegmentIndex(known[0])).Segments
 }
 
 // reviseFailedTests follows a late report of where sw stood during a failed test.
@@ -91,7 +99,7 @@ func (l *Leader) reviseFailedTests(sw grid.SwitchIndex) {
 		}
 		reached := l.walker.WalkClosed(func(other grid.SwitchIndex) bool { return slices.Contains(revised.Joins, int32(other)) }, first).Segments
 		revised.Segments = slices.DeleteFunc(revised.Segments, func(segment int32) bool { return !slices.Contains(reached, grid.SegmentIndex(segment)) })
-		revised.Certain = state.ConvertIndexes[int32](l.findCertain(first, revised.Joins, test.Epoch))
+		revised.Certain = state.ConvertIndexes[int32](l.findCertain(test.Certain, revised.Joins, test.Epoch))
 		if slices.ContainsFunc(revised.Certain, func(segment int32) bool {
 			return !slices.Contains(test.Certain, segment) && l.explainsFailure(grid.SegmentIndex(segment), test)
 		}) {

@@ -150,7 +150,6 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
 		record.ColdLoads, record.AdmittedColdFactor = coldLoads, 0
-		record.RepairedMs, record.RepairedWallMs = 0, 0
 		record.Generation++
 	})
 	l.recordPassedTest(segment)
@@ -227,8 +226,10 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	})
 	if previous.Pending.GetClose() {
 		l.noteDoubtResolved(previous.Pending)
+		// Load that a transfer interrupted was healthy moments ago, and must be able to return.
+		isTransfer := slices.ContainsFunc(l.draft.ActivePlan(previous.Pending.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch stayed open")
-		if l.model.Switches[sw].LineTest {
+		if l.model.Switches[sw].LineTest && !isTransfer {
 			l.recordFailedTest(sw, previous.Pending, true)
 		}
 	} else if previous.Pending != nil {
