@@ -42,6 +42,7 @@ type benchCommand struct {
 	Feeders  int               `placeholder:"N" xor:"network" help:"Override the number of feeders."`
 	Faults   *int              `placeholder:"N" help:"Override the number of faults."`
 	Duration time.Duration     `help:"Override the time in which the faults begin."`
+	Tail     time.Duration     `help:"Override the quiet time after the storm."`
 	Pacing   map[string]string `placeholder:"NAME=VALUE" help:"With --mode simulate, override a field of the controllers' transmission schedule."`
 	Out      string            `placeholder:"DIR" help:"Keep each run's files in DIR/WORKLOAD-SEED (default: only after a violation or a failure)."`
 	JSON     bool              `help:"Print one JSON object for each workload."`
@@ -90,6 +91,7 @@ func (c *benchCommand) selectWorkloads() (selected []bench.Workload, err error) 
 		}
 		workload := known[index]
 		workload.FeederCount, workload.Storm.Duration = cmp.Or(c.Feeders, workload.FeederCount), cmp.Or(c.Duration, workload.Storm.Duration)
+		workload.Storm.Tail = cmp.Or(c.Tail, workload.Storm.Tail)
 		if c.Faults != nil {
 			workload.Storm.FaultCount = *c.Faults
 		}
