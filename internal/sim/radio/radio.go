@@ -49,6 +49,10 @@ func NewConfig(model *grid.Model, s *scenario.Scenario, seed uint64) Config {
 // Counters counts the datagrams that entered the radio, and those dropped by cause.
 type Counters struct {
 	Sent, Malformed, Outage, ControllerOverflow, CollectorOverflow, Lost int
+	// CollectorBytes counts the bytes offered to collectors: up, then down.
+	CollectorBytes [2]int
+	// QueuedCount counts the datagrams that waited over 100 ms in a collector: up, then down.
+	QueuedCount [2]int
 }
 
 // Add adds other to c.
@@ -168,6 +172,10 @@ func (r *Radio) transmitPacket(now time.Duration, p packet) {
 			end, direction = p.to, 1
 		}
 		var ok bool
+		r.counters.CollectorBytes[direction] += len(p.data) + overheadBytes
+		if r.collectors[r.config.Substations[end.Index()]][direction].idleAt > now+100*time.Millisecond {
+			r.counters.QueuedCount[direction]++
+		}
 		if now, ok = r.collectors[r.config.Substations[end.Index()]][direction].enqueuePacket(now, &p, settings.CollectorKbitS); !ok {
 			r.counters.CollectorOverflow++
 			return

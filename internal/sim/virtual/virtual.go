@@ -225,6 +225,8 @@ func (s *simulation) collectCounters() {
 	}
 	counts := s.radio.GetCounters()
 	s.addCounters("radio.", map[string]uint64{
+		"bytes_up": uint64(counts.CollectorBytes[0]), "bytes_down": uint64(counts.CollectorBytes[1]),
+		"queued_up": uint64(counts.QueuedCount[0]), "queued_down": uint64(counts.QueuedCount[1]),
 		"sent": uint64(counts.Sent), "lost": uint64(counts.Lost), "dropped_in_outage": uint64(counts.Outage),
 		"controller_overflow": uint64(counts.ControllerOverflow), "collector_overflow": uint64(counts.CollectorOverflow),
 	})

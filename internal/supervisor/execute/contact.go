@@ -272,6 +272,9 @@ func (l *Leader) noteAsked(sw grid.SwitchIndex) {
 		c.askedAt = l.now
 	}
 	c.sendAt = l.now + max(minPollInterval, l.Links.RoundTrip(sw)*3/4)
+	if commandRetry != 0 {
+		c.sendAt = l.now + commandRetry
+	}
 	if c.wasSilent {
 		c.sendAt = max(c.sendAt, l.now+silentPollInterval)
 	}

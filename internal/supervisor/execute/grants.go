@@ -44,7 +44,7 @@ func (l *Leader) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.Gr
 	}
 	grant := &fieldpb.GrantSide{
 		Segment: l.getGrantSegment(segment),
-		Isolate: l.Committed.SwitchMode(sw) == state.Automatic && !l.Committed.IsSwitchTagged(sw),
+		Isolate: grantsIsolate && l.Committed.SwitchMode(sw) == state.Automatic && !l.Committed.IsSwitchTagged(sw),
 	}
 	for _, peer := range boundary {
 		device := &l.model.Switches[peer]

@@ -23,18 +23,12 @@ type ColdLoad struct {
 // Timing of the exchanges with controllers. journal/radio-pacing.md has the measurements.
 const (
 	// A command is sent commandCopies times, copyInterval apart, and then once a round trip.
-	commandCopies = 3
-	copyInterval  = 25 * time.Millisecond
+	copyInterval = 25 * time.Millisecond
 	// A controller is silent once it has not answered for the longer of these.
-	minSilenceTimeout    = 400 * time.Millisecond
-	silenceRoundTrips    = 4
-	minPollInterval      = 60 * time.Millisecond
-	silentPollInterval   = 200 * time.Millisecond
-	minHeartbeatInterval = 2 * time.Second
+	minPollInterval    = 60 * time.Millisecond
+	silentPollInterval = 200 * time.Millisecond
 	// maxStampAge leaves a command time for retries before it expires.
-	maxStampAge = 1200 * time.Millisecond
 	// maxAnswerDelay is the slowest answer that shows a usable link.
-	maxAnswerDelay = 1500 * time.Millisecond
 	// stallTime without a Step means that the leader was paused, and not that the controllers were silent.
 	stallTime = time.Second
 	// expiryMargin covers clock drift and the delay of voltage sensing.
