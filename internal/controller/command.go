@@ -53,9 +53,11 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldpb.Command) 
 		return
 	case command.Epoch == c.durable.epoch:
 		c.counters.add(commandsDuplicated)
+		c.updateNotices(command, false)
 		return
 	}
 	c.counters.add(commandsAccepted)
+	c.updateNotices(command, true)
 	c.logger.Debug("command accepted", "epoch", command.Epoch, "close", command.Close, "plan", command.Plan)
 	c.durable.epoch, c.durable.commandReading = command.Epoch, c.sensor.Number
 	c.actuator.queued, c.actuator.result = nil, fieldpb.Result_RESULT_RUNNING
@@ -111,7 +113,7 @@ func (c *Controller) advanceCommand(now time.Duration) {
 		c.endCommand(now, fieldpb.Result_RESULT_DONE)
 	case now > request.Deadline:
 		c.endCommand(now, fieldpb.Result_RESULT_EXPIRED)
-	case !isIdle || a.startAt != 0:
+	case !isIdle || a.startAt != 0 || len(c.notices.awaits) > 0:
 	case s.Local:
 		c.endCommand(now, fieldpb.Result_RESULT_LOCAL)
 	case request.Close && !s.Closed && s.Terminals[fromSide].Live && s.Terminals[toSide].Live,

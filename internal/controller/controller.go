@@ -68,6 +68,7 @@ type Controller struct {
 	storage   storage
 	actuator  actuator
 	isolation isolation
+	notices   notices
 
 	pacing   *Pacing
 	counters counters
@@ -136,7 +137,9 @@ func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 	case err != nil:
 	case !from.IsReplica():
 		var report fieldpb.PeerReport
-		if err = report.UnmarshalVT(payload); err == nil {
+		if err = report.UnmarshalVT(payload); err == nil && report.OpenedEpoch != 0 {
+			c.handleNotice(from, report.OpenedEpoch)
+		} else if err == nil {
 			c.handlePeerReport(now, from, &report)
 		}
 	case from.Index() >= c.replicaCount:
@@ -165,6 +168,7 @@ func (c *Controller) Flush(now time.Duration) *Output {
 	}
 	// Peer evidence is on the critical path of a restoration, and a report of a
 	// loss of voltage is not. A finished move is, and no evidence is due then.
+	c.sendNotices(now)
 	c.sendPeerReports(now)
 	c.sendStatuses(now)
 	return &c.output
@@ -175,7 +179,7 @@ func (c *Controller) NextDeadline() time.Duration {
 	if !c.sensor.isAttached {
 		return Never
 	}
-	return min(c.getUplinkDeadline(), c.isolation.deadline, c.actuator.getDeadline(), c.storage.saveAt)
+	return min(c.getUplinkDeadline(), c.getNoticeDeadline(), c.isolation.deadline, c.actuator.getDeadline(), c.storage.saveAt)
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.Downlink) {

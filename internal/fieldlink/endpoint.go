@@ -157,3 +157,16 @@ func (e *ControllerEndpoint) SealPeerReport(to Address, m *fieldpb.PeerReport) (
 	}
 	return key.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT), true
 }
+
+// AddPeer adds a link that a command names. It lasts until the next grant.
+func (e *ControllerEndpoint) AddPeer(peer *fieldpb.Peer) error {
+	key, err := e.key.unwrapPeerKey(Address(peer.GetAddress()), peer.GetWrappedKey())
+	if err != nil {
+		return err
+	}
+	if e.peers == nil {
+		e.peers = map[Address]linkKey{}
+	}
+	e.peers[Address(peer.Address)] = key
+	return nil
+}

@@ -349,6 +349,11 @@ type Command struct {
 	// The mechanism starts no earlier than this long after time_ms. Staggered starts
 	// let a chain of closes overlap and still finish in order.
 	DelayMs uint32 `protobuf:"varint,8,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
+	// For a close: the opens that must be proved before the mechanism starts. A later
+	// copy omits those that the leader has read back.
+	Awaits []*Prerequisite `protobuf:"bytes,9,rep,name=awaits,proto3" json:"awaits,omitempty"`
+	// For an open: the controllers that get a notice once the switch is open.
+	Notify []*Peer `protobuf:"bytes,10,rep,name=notify,proto3" json:"notify,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -409,6 +414,47 @@ func (x *Command) GetProbe() bool {
 func (x *Command) GetDelayMs() uint32 {
 	if x != nil {
 		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Command) GetAwaits() []*Prerequisite {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
+func (x *Command) GetNotify() []*Peer {
+	if x != nil {
+		return x.Notify
+	}
+	return nil
+}
+
+// Prerequisite names an open command of another controller.
+type Prerequisite struct {
+	unknownFields []byte
+	Peer          *Peer  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+}
+
+func (x *Prerequisite) Reset() {
+	*x = Prerequisite{}
+}
+
+func (*Prerequisite) ProtoMessage() {}
+
+func (x *Prerequisite) GetPeer() *Peer {
+	if x != nil {
+		return x.Peer
+	}
+	return nil
+}
+
+func (x *Prerequisite) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -648,6 +694,8 @@ type PeerReport struct {
 	// prove that the report was sampled after the receiver sent that reading.
 	EchoBoot    uint32 `protobuf:"fixed32,9,opt,name=echo_boot,json=echoBoot,proto3" json:"echoBoot,omitempty"`
 	EchoReading uint64 `protobuf:"varint,10,opt,name=echo_reading,json=echoReading,proto3" json:"echoReading,omitempty"`
+	// Alone in a notice: the sender's switch was open and idle after it accepted this epoch.
+	OpenedEpoch uint64 `protobuf:"varint,11,opt,name=opened_epoch,json=openedEpoch,proto3" json:"openedEpoch,omitempty"`
 }
 
 func (x *PeerReport) Reset() {
@@ -726,6 +774,13 @@ func (x *PeerReport) GetEchoReading() uint64 {
 	return 0
 }
 
+func (x *PeerReport) GetOpenedEpoch() uint64 {
+	if x != nil {
+		return x.OpenedEpoch
+	}
+	return 0
+}
+
 func (m *Status) CloneVT() *Status {
 	if m == nil {
 		return (*Status)(nil)
@@ -772,6 +827,8 @@ func (m *Command) CloneVT() *Command {
 	r.Plan = m.Plan
 	r.Probe = m.Probe
 	r.DelayMs = m.DelayMs
+	r.Awaits = protobuf_go_lite.CloneVTSlice(m.Awaits)
+	r.Notify = protobuf_go_lite.CloneVTSlice(m.Notify)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -779,6 +836,23 @@ func (m *Command) CloneVT() *Command {
 }
 
 func (m *Command) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Prerequisite) CloneVT() *Prerequisite {
+	if m == nil {
+		return (*Prerequisite)(nil)
+	}
+	r := new(Prerequisite)
+	r.Epoch = m.Epoch
+	r.Peer = protobuf_go_lite.CloneVTValue(m.Peer)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Prerequisite) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -877,6 +951,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.ReplyRequested = m.ReplyRequested
 	r.EchoBoot = m.EchoBoot
 	r.EchoReading = m.EchoReading
+	r.OpenedEpoch = m.OpenedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1044,6 +1119,30 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Notify) > 0 {
+		for iNdEx := len(m.Notify) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Notify[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if len(m.Awaits) > 0 {
+		for iNdEx := len(m.Awaits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Awaits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
+	}
 	if m.DelayMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DelayMs))
 		i--
@@ -1083,6 +1182,53 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Prerequisite) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Prerequisite) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Prerequisite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Epoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Peer != nil {
+		size, err := m.Peer.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1371,6 +1517,11 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.OpenedEpoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenedEpoch))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.EchoReading != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoReading))
 		i--
@@ -1466,6 +1617,29 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Plan)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probe)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
+	for _, e := range m.Awaits {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Notify {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Prerequisite) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Peer != nil {
+		l = m.Peer.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1561,6 +1735,7 @@ func (m *PeerReport) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoBoot)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoReading)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenedEpoch)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1870,6 +2045,98 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DelayMs = 0
 			m.DelayMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Awaits", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Awaits = append(m.Awaits, &Prerequisite{})
+			if err := m.Awaits[len(m.Awaits)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Notify", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Notify = append(m.Notify, &Peer{})
+			if err := m.Notify[len(m.Notify)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Prerequisite) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Prerequisite: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Prerequisite: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Peer", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Peer == nil {
+				m.Peer = &Peer{}
+			}
+			if err := m.Peer.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			m.Epoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -2390,6 +2657,15 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EchoReading = 0
 			m.EchoReading, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedEpoch", wireType)
+			}
+			m.OpenedEpoch = 0
+			m.OpenedEpoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

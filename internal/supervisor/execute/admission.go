@@ -19,13 +19,15 @@ type admissionView struct {
 	// opened and interrupted describe an open under load that is yet to happen.
 	opened      grid.SwitchIndex
 	interrupted []grid.SegmentIndex
+	// awaited lists the opens that the close waits for at its controller.
+	awaited []grid.SwitchIndex
 }
 
 func (v admissionView) IsClosed(sw grid.SwitchIndex) bool {
 	if planted.IsActive(planted.NoReservation) || planted.IsActive(planted.InDoubtAsOpen) && v.isSilent(sw) {
 		return sw != v.opened && v.draft.IsClosed(sw)
 	}
-	return sw != v.opened && v.draft.MayBeClosed(sw)
+	return sw != v.opened && v.draft.MayBeClosed(sw) && !slices.Contains(v.awaited, sw)
 }
 
 func (v admissionView) IsDead(segment grid.SegmentIndex) bool {
@@ -122,8 +124,8 @@ func (l *Leader) isHeardInTerm(segment grid.SegmentIndex) bool {
 }
 
 // checkClose runs the admission check, and returns the segments that the close energizes.
-func (l *Leader) checkClose(sw grid.SwitchIndex, purpose statepb.Purpose) ([]grid.SegmentIndex, error) {
-	view := admissionView{loadView: l.newLoadView(), purpose: purpose, opened: grid.None}
+func (l *Leader) checkClose(sw grid.SwitchIndex, purpose statepb.Purpose, awaited ...grid.SwitchIndex) ([]grid.SegmentIndex, error) {
+	view := admissionView{loadView: l.newLoadView(), purpose: purpose, opened: grid.None, awaited: awaited}
 	energized, err := l.admission.CheckClose(view, sw, view.peakScale)
 	if err != nil {
 		return nil, err

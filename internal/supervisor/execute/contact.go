@@ -237,6 +237,7 @@ func (l *Leader) sendCommand(sw grid.SwitchIndex, command *statepb.Command) {
 	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Command: &fieldpb.Command{
 		Epoch: command.Epoch, Boot: command.Boot, TimeMs: command.TimeMs,
 		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe, DelayMs: command.DelayMs,
+		Awaits: l.listPrerequisites(sw, command), Notify: l.listRecipients(sw, command),
 	}})
 	l.noteAsked(sw)
 	if c.copyCount++; c.copyCount < commandCopies {

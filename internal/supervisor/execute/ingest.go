@@ -53,6 +53,9 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 			}
 		})
 		if resolved {
+			for _, dependent := range l.findDependents(sw, previous.Pending) {
+				l.restartCopies(dependent)
+			}
 			l.finishCommand(sw, previous.Pending, result, link)
 		}
 		if previous.Closed && (!closed || resolved) {

@@ -221,16 +221,24 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 		l.requestStatus(sw, l.Links.RoundTrip(sw))
 		return errAwaitingStatus
 	}
-	if l.isAwaitingOpen(active, sw) {
+	awaited, allOpens, isBlocked := l.findAwaitedOpens(active, sw)
+	if isBlocked || len(allOpens) > 0 && active.Purpose != statepb.Purpose_PURPOSE_RESTORATION {
 		return errAwaitingOpen
 	}
-	energized, err := l.checkClose(sw, active.Purpose)
-	if err != nil {
+	energized, err := l.checkClose(sw, active.Purpose, awaited...)
+	if err != nil && len(allOpens) > len(awaited) {
+		awaited = allOpens
+		energized, err = l.checkClose(sw, active.Purpose, awaited...)
+	}
+	if err != nil && len(allOpens) > 0 {
+		return errAwaitingOpen
+	} else if err != nil {
 		return err
 	}
 	if slices.ContainsFunc(energized, l.isAwaitingReconcile) || !l.scheduleClose(sw, energized[0], command) {
 		return errAwaitingStatus
 	}
+	l.recordAwaitedOpens(command, awaited)
 	command.Energizes = state.ConvertIndexes[int32](energized)
 	for _, segment := range energized {
 		factor := l.getPickupFactor(segment)
@@ -245,18 +253,13 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 // An open and a close never overlap in one dead section. Otherwise nobody could
 // tell which segments a failed line test had reached.
 
-// isAwaitingOpen reports that an open may still divide a dead side of sw.
-func (l *Leader) isAwaitingOpen(active *statepb.Plan, sw grid.SwitchIndex) bool {
-	return slices.ContainsFunc(l.findDeadBoundary(sw), func(boundary grid.SwitchIndex) bool {
-		if !l.draft.IsClosed(boundary) {
-			return false
-		}
-		if l.isUnderWay(boundary) {
-			return true
-		}
-		owner, step := l.draft.FindStep(boundary)
-		return step != nil && !step.Close && !step.UnderLoad && !l.isSilent(boundary) && (owner.Id == active.Id || !l.needsApproval(owner, step))
-	})
+// isOpenExpected reports that sw is closed, and that a command or a waiting step may still open it.
+func (l *Leader) isOpenExpected(active *statepb.Plan, sw grid.SwitchIndex) bool {
+	if !l.draft.IsClosed(sw) {
+		return false
+	}
+	owner, step := l.draft.FindStep(sw)
+	return l.isUnderWay(sw) || step != nil && !step.Close && !step.UnderLoad && !l.isSilent(sw) && (owner.Id == active.Id || !l.needsApproval(owner, step))
 }
 
 // isUnderTest reports that a close may still test the line through sw.

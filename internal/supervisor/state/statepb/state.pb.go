@@ -531,6 +531,9 @@ type Command struct {
 	// For a close: when its mechanism will probably have started, counted from the
 	// loss of voltage on the side that it energizes; 0 if that loss is not known.
 	StartAfterLossMs uint64 `protobuf:"varint,11,opt,name=start_after_loss_ms,json=startAfterLossMs,proto3" json:"startAfterLossMs,omitempty"`
+	// For a close: the switches that admission took as open, and the epochs of their opens.
+	AwaitedSwitches []int32  `protobuf:"varint,12,rep,packed,name=awaited_switches,json=awaitedSwitches,proto3" json:"awaitedSwitches,omitempty"`
+	AwaitedEpochs   []uint64 `protobuf:"varint,13,rep,packed,name=awaited_epochs,json=awaitedEpochs,proto3" json:"awaitedEpochs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -614,6 +617,20 @@ func (x *Command) GetStartAfterLossMs() uint64 {
 		return x.StartAfterLossMs
 	}
 	return 0
+}
+
+func (x *Command) GetAwaitedSwitches() []int32 {
+	if x != nil {
+		return x.AwaitedSwitches
+	}
+	return nil
+}
+
+func (x *Command) GetAwaitedEpochs() []uint64 {
+	if x != nil {
+		return x.AwaitedEpochs
+	}
+	return nil
 }
 
 // ColdLoad is a load multiplier that holds until a log time.
@@ -1384,6 +1401,8 @@ func (m *Command) CloneVT() *Command {
 	r.DelayMs = m.DelayMs
 	r.StartAfterLossMs = m.StartAfterLossMs
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
+	r.AwaitedSwitches = protobuf_go_lite.CloneSlice(m.AwaitedSwitches)
+	r.AwaitedEpochs = protobuf_go_lite.CloneSlice(m.AwaitedEpochs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1976,6 +1995,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.AwaitedEpochs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.AwaitedEpochs)
+		i--
+		dAtA[i] = 0x6a
+	}
+	if len(m.AwaitedSwitches) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.AwaitedSwitches)
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.StartAfterLossMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartAfterLossMs))
@@ -2816,6 +2845,8 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Energizes)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartAfterLossMs)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.AwaitedSwitches)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.AwaitedEpochs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3694,6 +3725,66 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.StartAfterLossMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 12:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.AwaitedSwitches = append(m.AwaitedSwitches, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.AwaitedSwitches) == 0 {
+					m.AwaitedSwitches = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.AwaitedSwitches = append(m.AwaitedSwitches, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedSwitches", wireType)
+			}
+		case 13:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.AwaitedEpochs = append(m.AwaitedEpochs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.AwaitedEpochs) == 0 {
+					m.AwaitedEpochs = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.AwaitedEpochs = append(m.AwaitedEpochs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedEpochs", wireType)
 			}
 		default:
 			iNdEx = preIndex
