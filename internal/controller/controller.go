@@ -68,6 +68,9 @@ type Controller struct {
 	storage   storage
 	actuator  actuator
 	isolation isolation
+	route     relayRoute
+	// relayed holds the envelopes that the next Flush sends.
+	relayed []fieldlink.Datagram
 
 	pacing   *Pacing
 	counters counters
@@ -136,14 +139,21 @@ func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 	case err != nil:
 	case !from.IsReplica():
 		var report fieldpb.PeerReport
-		if err = report.UnmarshalVT(payload); err == nil {
+		if err = report.UnmarshalVT(payload); err == nil && len(report.Relayed) > 0 {
+			c.handleEnvelope(now, from, report.Relayed)
+		} else if err == nil {
 			c.handlePeerReport(now, from, &report)
 		}
 	case from.Index() >= c.replicaCount:
 		err = fieldlink.ErrMisaddressed
 	default:
 		var downlink fieldpb.Downlink
-		if err = downlink.UnmarshalVT(payload); err == nil {
+		if err = downlink.UnmarshalVT(payload); err == nil && len(downlink.Relayed) > 0 {
+			if _, to, ok := fieldlink.ParseHeader(downlink.Relayed); ok {
+				c.sendEnvelope(to, downlink.Relayed)
+			}
+		} else if err == nil {
+			c.route.isActive = c.route.isActive && downlink.UplinkDown
 			c.handleDownlink(now, from.Index(), &downlink)
 		}
 	}
@@ -167,6 +177,10 @@ func (c *Controller) Flush(now time.Duration) *Output {
 	// loss of voltage is not. A finished move is, and no evidence is due then.
 	c.sendPeerReports(now)
 	c.sendStatuses(now)
+	for _, envelope := range c.relayed {
+		c.transmit(now, envelope)
+	}
+	c.relayed = c.relayed[:0]
 	return &c.output
 }
 

@@ -180,7 +180,9 @@ func (c *Controller) sendStatuses(now time.Duration) {
 		status := c.sampleStatus(now, &echo)
 		isReply := scheduledTo&(1<<replica) == 0
 		status.Flags |= selectFlag(isReply, fieldpb.Flag_FLAG_REPLY) | selectFlag(isReply && c.storage.saveAt == Never, fieldpb.Flag_FLAG_WITNESS_SAVED)
-		c.transmit(now, c.endpoint.SealStatus(fieldlink.ReplicaAddress(replica), &status))
+		datagram := c.endpoint.SealStatus(fieldlink.ReplicaAddress(replica), &status)
+		c.transmit(now, datagram)
+		c.relayStatus(datagram.Data)
 		c.counters.add(statusesSent)
 	}
 }

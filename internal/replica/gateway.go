@@ -21,6 +21,16 @@ type gateway struct {
 	endpoint      *fieldlink.ReplicaEndpoint
 	witnessPollAt time.Duration
 	witnessRound  int
+	routes        map[fieldlink.Address]route
+}
+
+// routeLifetime is how long a relayed or a direct status shows that its path works.
+const routeLifetime = 3 * time.Second
+
+// route is the peer through which a controller was last heard.
+type route struct {
+	via                 fieldlink.Address
+	relayedAt, directAt time.Duration
 }
 
 // HandleDatagram takes a datagram from the field. It does not retain data.
@@ -30,6 +40,25 @@ func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
 	if err != nil {
 		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
 		return
+	}
+	const relayedTag = 0x9a // The first byte of an encoded Status that holds only Relayed.
+	if len(payload) > 0 && payload[0] == relayedTag {
+		var envelope fieldpb.Status
+		via := from
+		if envelope.UnmarshalVT(payload) != nil {
+			return
+		}
+		if from, payload, err = r.gateway.endpoint.Open(envelope.Relayed); err != nil {
+			return
+		}
+		if r.gateway.routes == nil {
+			r.gateway.routes = map[fieldlink.Address]route{}
+		}
+		r.gateway.routes[from] = route{via: via, relayedAt: now, directAt: r.gateway.routes[from].directAt}
+		r.supervisor.Counters["status_relayed_by_peer"]++
+	} else if known, found := r.gateway.routes[from]; found {
+		known.directAt = now
+		r.gateway.routes[from] = known
 	}
 	if status, isNew := r.takeStatus(uint32(from.Index()), payload); isNew {
 		r.relay.add(uint32(from.Index()), payload, status.Flags&uint32(fieldpb.Flag_FLAG_EVENT|fieldpb.Flag_FLAG_REPLY) != 0)
@@ -62,8 +91,17 @@ func (r *Replica) takeStatus(address uint32, payload []byte) (status fieldpb.Sta
 func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	message.Clock, message.StampMs = g.supervisor.Links.Clocks.Local, uint64(g.now.Milliseconds())
 	message.ReachableReplicas = g.relay.getReachableMask()
+	detour, isRelayed := g.routes[g.getAddress(sw)]
+	if isRelayed && g.now-detour.relayedAt > routeLifetime {
+		delete(g.routes, g.getAddress(sw))
+		isRelayed = false
+	}
+	message.UplinkDown = isRelayed && g.now-detour.directAt > routeLifetime
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
+		if isRelayed && message.Grant == nil { // A grant may not fit in an envelope.
+			g.output.Datagrams = append(g.output.Datagrams, g.endpoint.Seal(detour.via, &fieldpb.Downlink{Relayed: datagram.Data}))
+		}
 	}
 }
 

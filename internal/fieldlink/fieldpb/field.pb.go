@@ -199,6 +199,8 @@ type Status struct {
 	// Set with RESULT_UNKNOWN after a reboot, when the switch's own record shows
 	// that its latest request failed the line test.
 	LineTestFailed bool `protobuf:"varint,18,opt,name=line_test_failed,json=lineTestFailed,proto3" json:"lineTestFailed,omitempty"`
+	// Alone in an envelope: a peer's sealed datagram for the same replica.
+	Relayed []byte `protobuf:"bytes,19,opt,name=relayed,proto3" json:"relayed,omitempty"`
 }
 
 func (x *Status) Reset() {
@@ -331,6 +333,13 @@ func (x *Status) GetLineTestFailed() bool {
 		return x.LineTestFailed
 	}
 	return false
+}
+
+func (x *Status) GetRelayed() []byte {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
 }
 
 // Command moves a switch.
@@ -544,6 +553,10 @@ type Downlink struct {
 	ReachableReplicas uint32 `protobuf:"varint,10,opt,name=reachable_replicas,json=reachableReplicas,proto3" json:"reachableReplicas,omitempty"`
 	// With poll: the controller saves its witness before it replies.
 	SaveWitness bool `protobuf:"varint,15,opt,name=save_witness,json=saveWitness,proto3" json:"saveWitness,omitempty"`
+	// Alone in an envelope: a sealed datagram for one of the receiver's peers.
+	Relayed []byte `protobuf:"bytes,11,opt,name=relayed,proto3" json:"relayed,omitempty"`
+	// The leader has had no recent status over the receiver's own uplink.
+	UplinkDown bool `protobuf:"varint,12,opt,name=uplink_down,json=uplinkDown,proto3" json:"uplinkDown,omitempty"`
 }
 
 func (x *Downlink) Reset() {
@@ -629,6 +642,20 @@ func (x *Downlink) GetSaveWitness() bool {
 	return false
 }
 
+func (x *Downlink) GetRelayed() []byte {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
+func (x *Downlink) GetUplinkDown() bool {
+	if x != nil {
+		return x.UplinkDown
+	}
+	return false
+}
+
 // PeerReport is a controller's evidence about one segment, sent to that
 // segment's other boundary controllers.
 type PeerReport struct {
@@ -648,6 +675,8 @@ type PeerReport struct {
 	// prove that the report was sampled after the receiver sent that reading.
 	EchoBoot    uint32 `protobuf:"fixed32,9,opt,name=echo_boot,json=echoBoot,proto3" json:"echoBoot,omitempty"`
 	EchoReading uint64 `protobuf:"varint,10,opt,name=echo_reading,json=echoReading,proto3" json:"echoReading,omitempty"`
+	// Alone in an envelope: a sealed datagram from the sender to a replica, or from a replica to the receiver.
+	Relayed []byte `protobuf:"bytes,11,opt,name=relayed,proto3" json:"relayed,omitempty"`
 }
 
 func (x *PeerReport) Reset() {
@@ -726,6 +755,13 @@ func (x *PeerReport) GetEchoReading() uint64 {
 	return 0
 }
 
+func (x *PeerReport) GetRelayed() []byte {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
+}
+
 func (m *Status) CloneVT() *Status {
 	if m == nil {
 		return (*Status)(nil)
@@ -749,6 +785,7 @@ func (m *Status) CloneVT() *Status {
 	r.FromDeadMs = m.FromDeadMs
 	r.ToDeadMs = m.ToDeadMs
 	r.LineTestFailed = m.LineTestFailed
+	r.Relayed = protobuf_go_lite.CloneBytes(m.Relayed)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -850,8 +887,10 @@ func (m *Downlink) CloneVT() *Downlink {
 	r.RoundTripMs = m.RoundTripMs
 	r.ReachableReplicas = m.ReachableReplicas
 	r.SaveWitness = m.SaveWitness
+	r.UplinkDown = m.UplinkDown
 	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
+	r.Relayed = protobuf_go_lite.CloneBytes(m.Relayed)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -877,6 +916,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.ReplyRequested = m.ReplyRequested
 	r.EchoBoot = m.EchoBoot
 	r.EchoReading = m.EchoReading
+	r.Relayed = protobuf_go_lite.CloneBytes(m.Relayed)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -915,6 +955,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Relayed) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Relayed)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.LineTestFailed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.LineTestFailed)
@@ -1279,6 +1326,16 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.UplinkDown {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.UplinkDown)
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.Relayed) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Relayed)
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.ReachableReplicas != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReachableReplicas))
 		i--
@@ -1371,6 +1428,11 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Relayed) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Relayed)
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.EchoReading != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoReading))
 		i--
@@ -1448,6 +1510,7 @@ func (m *Status) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FromDeadMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ToDeadMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.LineTestFailed)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.Relayed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1540,6 +1603,8 @@ func (m *Downlink) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RoundTripMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReachableReplicas)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Relayed)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.UplinkDown)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SaveWitness)
 	n += len(m.unknownFields)
 	return n
@@ -1561,6 +1626,7 @@ func (m *PeerReport) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoBoot)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoReading)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Relayed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1754,6 +1820,14 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.LineTestFailed = bool(v)
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			m.Relayed, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Relayed, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2243,6 +2317,24 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			m.Relayed, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Relayed, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UplinkDown", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.UplinkDown = bool(v)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SaveWitness", wireType)
@@ -2390,6 +2482,14 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EchoReading = 0
 			m.EchoReading, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relayed", wireType)
+			}
+			m.Relayed, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Relayed, dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
