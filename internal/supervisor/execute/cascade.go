@@ -21,7 +21,6 @@ const (
 	// cascadeGap separates the starts of consecutive closes.
 	cascadeGap = 15 * time.Millisecond
 	// Within this share of a round trip, in percent, some copy of a command has almost always arrived.
-	arrivalPercent = 105
 )
 
 // findEnergizingClose returns the released close that is about to energize a dead segment, or nil.

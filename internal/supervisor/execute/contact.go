@@ -260,7 +260,9 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	l.Counters["poll_sent"]++
 	l.noteAsked(sw)
 	// An answer that is late is usually in the collector's queue, which another poll would lengthen.
-	if c.pollCount++; c.pollCount > 1 && !c.wasSilent {
+	if c.pollCount++; c.pollCount < urgentPollCopies && c.isUrgent && !c.wasSilent && budget.fullAt <= l.now+burst {
+		c.sendAt = l.now + copyInterval
+	} else if c.pollCount > 1 && !c.wasSilent {
 		c.sendAt += c.sendAt - l.now
 	}
 }

@@ -15,6 +15,11 @@ var (
 	minHeartbeatInterval = time.Duration(readOverride("HEARTBEAT_MS", 2000)) * time.Millisecond
 	maxStampAge          = time.Duration(readOverride("STAMP_AGE_MS", 1200)) * time.Millisecond
 	maxAnswerDelay       = time.Duration(readOverride("ANSWER_DELAY_MS", 1500)) * time.Millisecond
+	keepsDividing        = readOverride("KEEP_DIVIDING", 0) == 1
+	maxTestSections      = readOverride("TEST_SECTIONS", 8)
+	prefetchMode         = readOverride("PREFETCH", 0)
+	urgentPollCopies     = readOverride("POLL_COPIES", 1)
+	arrivalPercent       = time.Duration(readOverride("ARRIVAL_PERCENT", 105))
 	grantsIsolate        = readOverride("GRANTS_ISOLATE", 1) == 1
 )
 

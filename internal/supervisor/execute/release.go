@@ -232,6 +232,9 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 		return errAwaitingStatus
 	}
 	command.Energizes = state.ConvertIndexes[int32](energized)
+	if prefetchMode == 2 || prefetchMode == 1 && slices.ContainsFunc(energized, func(segment grid.SegmentIndex) bool { return len(l.draft.FailedTestsOf(segment)) > 0 }) {
+		l.refreshStamps(sw, energized, command)
+	}
 	for _, segment := range energized {
 		factor := l.getPickupFactor(segment)
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
@@ -280,4 +283,17 @@ func (l *Leader) findDeadBoundary(sw grid.SwitchIndex) []grid.SwitchIndex {
 		}
 	}
 	return switches
+}
+
+// refreshStamps polls the switches that a failure of the line test would move, so that
+// their answers arrive with its result.
+func (l *Leader) refreshStamps(sw grid.SwitchIndex, energized []grid.SegmentIndex, command *statepb.Command) {
+	resultAt := l.now + l.getResultDelay(sw, command) + l.Links.RoundTrip(sw)/2
+	for _, segment := range energized {
+		for _, other := range l.model.Segments[segment].Switches {
+			if other != sw && !l.isSilent(other) && resultAt-l.Links.Link(other).SampledAfter >= maxStampAge {
+				l.requestStatus(other, max(0, resultAt-l.now-l.Links.RoundTrip(other)*3/2))
+			}
+		}
+	}
 }
