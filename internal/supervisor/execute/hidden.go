@@ -64,12 +64,19 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 }
 
 // findCertain returns the segments that the close with that epoch certainly tested.
-// A switch that has not answered an earlier open may have carried it out.
+// A switch that has not answered an earlier open may have carried it out, and a
+// recloser that has not reported this outage may have tripped.
 func (l *Leader) findCertain(first grid.SegmentIndex, joins []int32, epoch uint64) []grid.SegmentIndex {
 	return l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 		pending := l.draft.Switch(sw).Pending
-		return slices.Contains(joins, int32(sw)) && (pending == nil || pending.Epoch > epoch)
+		return slices.Contains(joins, int32(sw)) && (pending == nil || pending.Epoch > epoch) && !l.mayHaveTripped(sw)
 	}, first).Segments
+}
+
+func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
+	device := &l.model.Switches[sw]
+	_, showsOutage := l.getDeadTerminal(sw, device.Segments[grid.From])
+	return device.Remote && device.IsProtective() && l.draft.IsDead(device.Segments[grid.From]) && !showsOutage
 }
 
 // reviseFailedTests follows a late report of where sw stood during a failed test.

@@ -30,6 +30,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	if !l.isCurrent(sw) {
 		return
 	}
+	isNewReading := l.contacts[sw].reading != link.Status.Reading
 	l.contacts[sw].reading = link.Status.Reading
 	previous := *l.draft.Switch(sw)
 	closed, local := link.Has(fieldpb.Flag_FLAG_CLOSED), link.Has(fieldpb.Flag_FLAG_LOCAL)
@@ -67,6 +68,9 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 			l.switchTimers.schedule(sw, l.now)
 		}
 		l.updateSupply(sw, previous.Closed)
+	}
+	if isNewReading && closed && l.model.Switches[sw].IsProtective() {
+		l.reviseFailedTests(sw)
 	}
 	l.recordVoltages(sw, link)
 	l.checkAssumedFailures(sw, link)
