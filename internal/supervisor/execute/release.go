@@ -233,6 +233,9 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 	if err != nil {
 		return err
 	}
+	if l.reversesClose(energized) {
+		return errAwaitingClose
+	}
 	if slices.ContainsFunc(energized, l.isAwaitingReconcile) || !l.scheduleClose(sw, energized[0], command) {
 		return errAwaitingStatus
 	}
