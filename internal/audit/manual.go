@@ -53,7 +53,11 @@ func (r *replay) precedesManualReport(index grid.SwitchIndex, commandT time.Dura
 		for _, side := range r.model.Switches[index].Segments {
 			component, source := r.collectComponent(side), r.getSupplyingSource(side)
 			for _, moved := range r.model.Switches[move.index].Segments {
-				if slices.Contains(component, moved) || (source != grid.None && source == r.getSupplyingSource(moved)) {
+				// Isolation may since have cut the path over which the move re-energized a fault.
+				isSameFeeder := r.model.Segments[moved].Feeder != grid.None && slices.ContainsFunc(component, func(member grid.SegmentIndex) bool {
+					return r.model.Segments[member].Feeder == r.model.Segments[moved].Feeder
+				})
+				if isSameFeeder || slices.Contains(component, moved) || (source != grid.None && source == r.getSupplyingSource(moved)) {
 					return true
 				}
 			}

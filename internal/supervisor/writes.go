@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -24,7 +25,9 @@ const (
 	maxReasonBytes   = 2000
 	maxForecastSteps = 10_000
 	maxForecastS     = 1e9
-	maxTags          = 100_000
+	// A receipt holds only the digest of a longer request.
+	maxRequestBytes = 2000
+	maxTags         = 100_000
 )
 
 // Caller is an authenticated API user.
@@ -95,6 +98,11 @@ func newReceipt(caller Caller, request WriteRequest) (*statepb.Receipt, error) {
 	var compact bytes.Buffer // protojson varies its white space between builds.
 	if err := json.Compact(&compact, encoded); err != nil {
 		return nil, err
+	}
+	if compact.Len() > maxRequestBytes {
+		digest := sha256.Sum256(compact.Bytes())
+		compact.Reset()
+		fmt.Fprintf(&compact, `{"sha256":"%x"}`, digest)
 	}
 	return &statepb.Receipt{
 		Caller: caller.Name, IdempotencyKey: request.GetOptions().GetIdempotencyKey(), Reason: request.GetOptions().GetReason(),

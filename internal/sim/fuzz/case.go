@@ -67,15 +67,11 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	result.Counters["audit.segments_restored"] = uint64(summary.OutageS.Count)
 	result.Counters["audit.transfers"] = uint64(summary.TransferS.Count)
 	result.Counters["audit.line_tests_failed"] = uint64(summary.LineTestsFailed)
-	checksRestoration := !slices.ContainsFunc(c.Scenario.Events, holdsSegments)
-	if !checksRestoration {
-		result.Counters["audit.cases_without_restoration_check"] = 1
-	}
 	excused := c.findExcusedSegments(result, summary.Stranded)
-	if checksRestoration && len(excused) > 0 {
+	if len(excused) > 0 {
 		result.Counters["audit.cases_with_excused_segments"] = 1
 	}
-	isChecked := func(segment string) bool { return checksRestoration && !excused[segment] }
+	isChecked := func(segment string) bool { return !excused[segment] }
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
 	return &Outcome{result, cmp.Or(findFailure(summary, result.Outages, isChecked), findOscillation(result.Records, quietFrom))}, nil
 }

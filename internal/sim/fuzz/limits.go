@@ -2,6 +2,7 @@ package fuzz
 
 import (
 	"slices"
+	"strings"
 
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/grid"
@@ -21,9 +22,15 @@ func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.Dead
 	for index, s := range model.Switches {
 		isClosed[index], isSilent[index], lacksLineTest = !s.NormallyOpen, !s.Remote, lacksLineTest || !s.LineTest
 	}
+	faultCounts := map[grid.SegmentIndex]int{}
 	for i := range result.Records {
-		if r := &result.Records[i]; r.Type == trace.TypeSwitch {
+		switch r := &result.Records[i]; r.Type {
+		case trace.TypeSwitch:
 			isClosed[model.SwitchByID[r.Switch]] = r.Position == trace.Closed
+		case trace.TypeFault:
+			faultCounts[model.Buses[model.BusByID[r.Bus]].Segment]++
+		case trace.TypeFaultCleared:
+			faultCounts[model.Buses[model.BusByID[r.Bus]].Segment]--
 		}
 	}
 	hasWrongIndicator := make([]bool, len(model.Switches))
@@ -40,13 +47,16 @@ func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.Dead
 		}
 	}
 	isAtLimit := func(segment grid.SegmentIndex) bool {
-		switch result.Outages[model.SegmentID(segment)].Cause {
+		switch cause, detail := result.Outages[model.SegmentID(segment)].Cause, result.Outages[model.SegmentID(segment)].Detail; cause {
 		case "unproved":
 			return lacksLineTest
+		case "held":
+			return slices.ContainsFunc(c.Scenario.Events, holdsSegments)
 		case "faulted":
-			return slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return hasWrongIndicator[index] })
+			return faultCounts[segment] == 0 && slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return hasWrongIndicator[index] })
 		case "close_refused":
-			return result.Counters["replica.unproved_election"] > 0 && slices.Contains(isSilent, true)
+			return result.Counters["replica.unproved_election"] > 0 && slices.Contains(isSilent, true) &&
+				(strings.Contains(detail, "could form a loop") || strings.Contains(detail, "could join two") || strings.Contains(detail, "may have been lost"))
 		case "switch_in_doubt", "unheard", "fault_zone":
 			return result.Counters["replica.unproved_election"] > 0 &&
 				slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return isSilent[index] })

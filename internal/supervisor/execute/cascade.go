@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -58,4 +59,19 @@ func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex,
 		command.StartAfterLossMs = uint64((terminal.DeadFor + start).Milliseconds())
 	}
 	return true
+}
+
+// reversesClose reports that supplying energized, which is in breadth-first order, would reach
+// a close under way from its load side. That close would then test the other side of its
+// switch, and a failure would be blamed on the wrong segments.
+func (l *Leader) reversesClose(energized []grid.SegmentIndex) bool {
+	for index, segment := range energized {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if pending := l.draft.Switch(sw).Pending; pending.GetClose() && l.isUnderWay(sw) && pending.Energizes[0] == int32(segment) &&
+				slices.Contains(energized[index+1:], l.model.Switches[sw].Across(segment)) {
+				return true
+			}
+		}
+	}
+	return false
 }

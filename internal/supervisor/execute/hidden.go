@@ -193,10 +193,12 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 			if len(test.Certain) > 0 {
 				members = state.ConvertIndexes[grid.SegmentIndex](test.Certain)
 			}
-			if members[0] != segment || len(l.walkWithin(view, members, grid.None, segment)) < len(members) {
+			if members[0] != segment {
 				continue
 			}
-			if l.divideSegments(view, members) {
+			// The opens are released one by one, as stamps arrive. The first must not withdraw the others.
+			sections := l.findSections(view, members)
+			if len(sections) > 1 && len(test.Certain) == 0 || l.divideSections(view, sections) {
 				continue
 			}
 			if len(test.Certain) == 0 {
@@ -214,11 +216,20 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 // sections need fewer rounds, and more operations and radio traffic.
 const maxTestSections = 12
 
-// divideSegments opens, in view, the switches that cut members into sections of
-// similar size. It reports whether any operable switch divides them.
-func (l *Leader) divideSegments(view *planView, members []grid.SegmentIndex) bool {
-	sections := [][]grid.SegmentIndex{members}
-	sectionCount := 1
+// findSections returns the parts into which the open switches of view cut members.
+func (l *Leader) findSections(view *planView, members []grid.SegmentIndex) (sections [][]grid.SegmentIndex) {
+	for rest := slices.Clone(members); len(rest) > 0; {
+		section := l.walkWithin(view, rest, grid.None, rest[0])
+		sections = append(sections, section)
+		rest = slices.DeleteFunc(rest, func(member grid.SegmentIndex) bool { return slices.Contains(section, member) })
+	}
+	return sections
+}
+
+// divideSections opens, in view, the switches that cut the largest sections into
+// parts of similar size. It reports whether there is then more than one section.
+func (l *Leader) divideSections(view *planView, sections [][]grid.SegmentIndex) bool {
+	sectionCount := len(sections)
 	for len(sections) > 0 && sectionCount < maxTestSections {
 		slices.SortStableFunc(sections, func(a, b []grid.SegmentIndex) int { return len(b) - len(a) })
 		largest := sections[0]

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"slices"
+	"sync"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
@@ -105,7 +106,8 @@ func (l *Leader) putPlan(active *statepb.Plan) {
 }
 
 func (l *Leader) getActiveState(active *statepb.Plan) statepb.PlanState {
-	if slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return isWaitingStep(step) && l.needsApproval(active, step) }) {
+	needsApproval := l.buildApprovalCheck(active)
+	if slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return isWaitingStep(step) && needsApproval(step) }) {
 		return statepb.PlanState_PLAN_STATE_PROPOSED
 	}
 	return statepb.PlanState_PLAN_STATE_RUNNING
@@ -113,13 +115,20 @@ func (l *Leader) getActiveState(active *statepb.Plan) statepb.PlanState {
 
 // needsApproval reports that the step touches, or may energize, a feeder in advisory mode.
 func (l *Leader) needsApproval(active *statepb.Plan, step *statepb.Step) bool {
-	if step.Approved || active.Purpose != statepb.Purpose_PURPOSE_RESTORATION {
-		return false
-	}
+	return l.buildApprovalCheck(active)(step)
+}
+
+// buildApprovalCheck returns needsApproval for many steps of one plan. It scans
+// the plan's segments, of which a blackout has thousands, at most once.
+func (l *Leader) buildApprovalCheck(active *statepb.Plan) func(*statepb.Step) bool {
 	isAdvisory := func(segment grid.SegmentIndex) bool { return l.draft.SegmentMode(segment) == state.Advisory }
-	return slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], func(side grid.SegmentIndex) bool {
-		return isAdvisory(side) || step.Close && slices.ContainsFunc(l.findDeadComponent(side), isAdvisory)
+	servesAdvisory := sync.OnceValue(func() bool {
+		return slices.ContainsFunc(active.Segments, func(segment int32) bool { return isAdvisory(grid.SegmentIndex(segment)) })
 	})
+	return func(step *statepb.Step) bool {
+		return !step.Approved && active.Purpose == statepb.Purpose_PURPOSE_RESTORATION &&
+			(slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], isAdvisory) || step.Close && servesAdvisory())
+	}
 }
 
 // updateStep changes the unfinished step that moves sw.
@@ -128,9 +137,12 @@ func (l *Leader) updateStep(sw grid.SwitchIndex, update func(*statepb.Step)) {
 	if step == nil {
 		return
 	}
-	changed := active.CloneVT()
-	update(changed.Steps[slices.Index(active.Steps, step)])
-	l.putPlan(changed)
+	// A logged plan is never changed, so the copy shares its segments and its other steps.
+	changed, changedStep := *active, step.CloneVT()
+	update(changedStep)
+	changed.Steps = slices.Clone(active.Steps)
+	changed.Steps[slices.Index(active.Steps, step)] = changedStep
+	l.putPlan(&changed)
 }
 
 func (l *Leader) setStepState(sw grid.SwitchIndex, stepState statepb.StepState, failure string) {

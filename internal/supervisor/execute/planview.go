@@ -59,6 +59,14 @@ func (v *planView) excludeUnsettled() {
 		if !v.holdsFault(segment) && (verdict == locate.Pending || verdict == locate.Provisional && !v.hasLineTests) {
 			unsettled = append(unsettled, segment)
 		}
+		if !v.isTagLossExcluded(segment) {
+			for _, sw := range v.model.Segments[segment].Switches {
+				if !v.isSilent(sw) {
+					v.requestStatus(sw, 0)
+					unsettled = append(unsettled, segment)
+				}
+			}
+		}
 		if sw := v.findUnexplainedSwitch(segment); sw != grid.None {
 			v.excluded[segment] = true
 			if !v.isSilent(sw) {

@@ -48,7 +48,7 @@ func (l *Leader) advanceRestoration(active *statepb.Plan) {
 	if slices.ContainsFunc(served, l.isAwaitingReconcile) {
 		return // reconcileArea, or the stepInterval timer, advances the plan.
 	}
-	blocked := grid.SwitchIndex(grid.None)
+	blocked, awaitsStatus, needsApproval := grid.SwitchIndex(grid.None), false, l.buildApprovalCheck(active)
 	for _, step := range active.Steps {
 		sw := grid.SwitchIndex(step.Switch)
 		switch {
@@ -57,15 +57,16 @@ func (l *Leader) advanceRestoration(active *statepb.Plan) {
 			l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 		case active.Cancelled || !slices.ContainsFunc(served, l.draft.IsDead):
 			l.withdrawStep(sw)
-		case l.needsApproval(active, step):
+		case needsApproval(step):
 		default:
 			err := l.releaseStep(active, step)
+			awaitsStatus = awaitsStatus || errors.Is(err, errAwaitingStatus)
 			if err != nil && !slices.Contains(transientErrors, err) {
 				blocked = sw
 			}
 		}
 	}
-	if l.isBlockedTooLong(active.Id, blocked != grid.None) {
+	if (blocked != grid.None || !awaitsStatus) && l.isBlockedTooLong(active.Id, blocked != grid.None) {
 		l.Counters["close_blocked"]++
 		l.avoidSwitch(blocked)
 	}
@@ -106,7 +107,8 @@ func (l *Leader) advanceSequence(active *statepb.Plan) {
 		if err == nil {
 			err = l.releaseStep(active, step)
 		}
-		if l.isBlockedTooLong(active.Id, err != nil && !errors.Is(err, errAwaitingStatus)) {
+		// A stamp ages faster than blockedTimeout, so waiting for a new one must not restart that timeout.
+		if !errors.Is(err, errAwaitingStatus) && l.isBlockedTooLong(active.Id, err != nil) {
 			l.cancelSequence(active, err.Error())
 		}
 	}
@@ -232,6 +234,9 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 	energized, err := l.checkClose(sw, active.Purpose)
 	if err != nil {
 		return err
+	}
+	if l.reversesClose(energized) {
+		return errAwaitingClose
 	}
 	if slices.ContainsFunc(energized, l.isAwaitingReconcile) || !l.scheduleClose(sw, energized[0], command) {
 		return errAwaitingStatus

@@ -38,7 +38,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	sources := l.findBackupSources(view.area)
 	if result.Limited {
 		// Capacity that no released close holds yet goes to the outage that needs it most.
-		if area := l.findArea(slices.Concat(view.area, l.findCompetitors(sources))); len(area) > len(view.area) {
+		if area := l.findArea(slices.Concat(view.area, l.findCompetitors(sources, view.area))); len(area) > len(view.area) {
 			view, result = l.planArea(area)
 		}
 	}
@@ -50,9 +50,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 		l.makeRoom(view)
 	}
 	if result.Limited || len(result.Steps) > 0 {
-		for _, source := range sources {
-			l.addCompetitors(source, view.area)
-		}
+		l.addCompetitors(sources, view.area)
 	}
 	for _, segment := range view.area {
 		l.segmentTimers.cancel(segment)
@@ -190,21 +188,46 @@ func (l *Leader) findBackupSources(area []grid.SegmentIndex) []grid.SourceIndex 
 	return sources
 }
 
-// addCompetitors notes that the healthy segments of area have a use for the capacity of source.
-func (l *Leader) addCompetitors(source grid.SourceIndex, area []grid.SegmentIndex) {
-	competitors := slices.Concat(l.competitors[source], area)
-	slices.Sort(competitors)
-	l.competitors[source] = slices.DeleteFunc(slices.Compact(competitors), func(segment grid.SegmentIndex) bool {
-		return !l.draft.IsDead(segment) || l.holdsFault(segment)
-	})
+// addCompetitors notes that the healthy segments of area, which is sorted, have a use for the capacity of the sources.
+func (l *Leader) addCompetitors(sources []grid.SourceIndex, area []grid.SegmentIndex) {
+	hasNoUse := func(segment grid.SegmentIndex) bool { return !l.draft.IsDead(segment) || l.holdsFault(segment) }
+	healthy := slices.DeleteFunc(slices.Clone(area), hasNoUse)
+	for _, source := range sources {
+		// The lists are sorted and never changed, so that sources can share one.
+		others := slices.DeleteFunc(subtractSorted(l.competitors[source], area), hasNoUse)
+		if l.competitors[source] = healthy; len(others) > 0 {
+			l.competitors[source] = append(others, healthy...)
+			slices.Sort(l.competitors[source])
+		}
+	}
 }
 
-// findCompetitors returns the dead segments whose plans hold capacity of the sources in a close not yet released.
-func (l *Leader) findCompetitors(sources []grid.SourceIndex) []grid.SegmentIndex {
+// subtractSorted returns a new list of the segments that are not in removed. Both must be sorted.
+func subtractSorted(segments, removed []grid.SegmentIndex) (rest []grid.SegmentIndex) {
+	for _, segment := range segments {
+		for len(removed) > 0 && removed[0] < segment {
+			removed = removed[1:]
+		}
+		if len(removed) == 0 || removed[0] != segment {
+			rest = append(rest, segment)
+		}
+	}
+	return rest
+}
+
+// findCompetitors returns the dead segments outside area whose plans hold capacity of the sources in a close not yet released.
+func (l *Leader) findCompetitors(sources []grid.SourceIndex, area []grid.SegmentIndex) []grid.SegmentIndex {
 	var competitors []grid.SegmentIndex
+	holdsCapacity := map[uint64]bool{}
+	checkPlan := func(id uint64) bool {
+		if _, isKnown := holdsCapacity[id]; !isKnown {
+			holdsCapacity[id] = l.hasWaitingClose(id)
+		}
+		return holdsCapacity[id]
+	}
 	for _, source := range sources {
-		for _, segment := range l.competitors[source] {
-			if l.draft.IsDead(segment) && slices.ContainsFunc(l.draft.PlansServing(segment), l.hasWaitingClose) {
+		for _, segment := range subtractSorted(l.competitors[source], area) {
+			if l.draft.IsDead(segment) && slices.ContainsFunc(l.draft.PlansServing(segment), checkPlan) {
 				competitors = append(competitors, segment)
 			}
 		}

@@ -128,16 +128,20 @@ func (s *State) putSegment(now time.Duration, record *statepb.Segment) {
 }
 
 func (s *State) putPlan(plan *statepb.Plan) {
-	if previous := s.activePlans[plan.Id]; previous != nil {
+	previous, isFinished := s.activePlans[plan.Id], plan.State >= statepb.PlanState_PLAN_STATE_APPLIED
+	keepsSegments := previous != nil && !isFinished && slices.Equal(previous.Segments, plan.Segments)
+	if previous != nil {
 		for _, step := range previous.Steps {
 			if s.planBySwitch[step.Switch] == plan.Id {
 				s.planBySwitch[step.Switch] = 0
 			}
 		}
-		removeFromIndex(s.plansBySegment, previous.Segments, plan.Id)
+		if !keepsSegments {
+			removeFromIndex(s.plansBySegment, previous.Segments, plan.Id)
+		}
 		delete(s.activePlans, plan.Id)
 	}
-	if plan.State >= statepb.PlanState_PLAN_STATE_APPLIED {
+	if isFinished {
 		s.finishedPlans = append(s.finishedPlans, plan)
 		if len(s.finishedPlans) > maxFinishedPlans {
 			s.prunedVersion = s.finishedPlans[0].Version
@@ -151,7 +155,9 @@ func (s *State) putPlan(plan *statepb.Plan) {
 			s.planBySwitch[step.Switch] = plan.Id
 		}
 	}
-	addToIndex(s.plansBySegment, plan.Segments, plan.Id)
+	if !keepsSegments {
+		addToIndex(s.plansBySegment, plan.Segments, plan.Id)
+	}
 }
 
 func (s *State) putTag(tag *statepb.Tag) {

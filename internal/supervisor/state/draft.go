@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -91,9 +92,7 @@ func (d *Draft) UpdatePolicy(update func(*statepb.Policy)) {
 func (d *Draft) PutPlan(plan *statepb.Plan) {
 	plan.Version = d.Version
 	d.putPlan(plan)
-	if last := len(d.entry.Plans) - 1; last >= 0 && d.entry.Plans[last].Id == plan.Id {
-		d.entry.Plans = d.entry.Plans[:last]
-	}
+	d.entry.Plans = slices.DeleteFunc(d.entry.Plans, func(earlier *statepb.Plan) bool { return earlier.Id == plan.Id })
 	d.entry.Plans = append(d.entry.Plans, plan)
 }
 
