@@ -1,0 +1,115 @@
+# Radio pacing: retries, copies, heartbeats, and the tail
+
+## Method
+
+`fenmark bench WORKLOAD --mode simulate --seed 101 --runs 10`, with the samples of the ten runs pooled
+(about 28,000; 16,000 for `min-passage`). Simulation charges nothing for CPU or disk, so these figures
+compare designs and are not headline times. Each row changes one thing from the base, 4d5f2f0. Commits
+bbe0525 and 0a71ec4 add the environment variables that the tables name.
+
+| column | meaning |
+| --- | --- |
+| `restore_s` | p50 / p90 / p99 in seconds |
+| no hidden | the same without the samples whose cause is a hidden fault |
+| worst | the highest p99 of one run |
+| outage | mean / p99 from the loss of supply to the close that ended it, blocked time included |
+| unknown | the mean share of `unknown` states of operable switches |
+| V | violations in the ten runs; `stranded_kw` is 0 unless stated |
+
+Any change reshuffles the radio's draws, and the slowest 1% comes from a few dozen feeders. Treat a difference in p99
+below about 0.2 s as noise, and below about 1 s on `slow-mesh`.
+
+## Retries against copies
+
+The problem: a restoration needs a chain of datagrams, so at 5% loss a single lost one often sets the time.
+
+| workload | schedule | `restore_s` | no hidden | worst | outage | unknown | uplink MB a run | V |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | retry every 1 s | 0.768 / 1.73 / 3.79 | 0.759 / 1.41 / 2.91 | 4.58 | 1.69 / 25.1 | 0.036% | 84.3 | 1 |
+| | retry every 250 ms | 0.771 / 1.14 / 2.76 | 0.764 / 1.01 / 1.73 | 3.49 | 1.56 / 24.7 | 0.031% | 84.6 | 0 |
+| | **3 copies, 25 ms apart** | 0.704 / 0.90 / 2.14 | 0.701 / 0.81 / 1.40 | 2.69 | 1.45 / 24.5 | 0.026% | 85.3 | 0 |
+| `burst` | retry every 1 s | 0.779 / 1.75 / 4.24 | 0.768 / 1.49 / 3.05 | 5.08 | 1.91 / 27.4 | 0.164% | 85.3 | 0 |
+| | retry every 250 ms | 0.777 / 1.28 / 3.09 | 0.767 / 1.06 / 2.07 | 3.54 | 1.78 / 26.7 | 0.174% | 85.6 | 0 |
+| | **3 copies, 25 ms apart** | 0.712 / 1.13 / 2.62 | 0.707 / 0.87 / 1.67 | 3.28 | 1.67 / 26.4 | 0.169% | 86.3 | 0 |
+| | also 3 copies of evidence | 0.712 / 1.12 / 2.76 | 0.708 / 0.88 / 1.78 | 3.41 | 1.67 / 26.0 | 0.162% | 86.6 | 0 |
+
+The retry rows set `COMMAND_COPIES=1`, `COMMAND_RETRY_MS`, and `--pacing 'UrgentCopies=1;PeerCopies=1;Retry=T;RetryBackoff=1.001;PeerRetry=T'`.
+They also raise `SILENCE_MS` to 3000 and 800, so that one loss is not silence; see [the silence timeout](silence-timeout.md) for that part.
+The violation is a repeated line test beside a silent controller.
+
+Copies win everywhere, for about 1% more bytes, since heartbeats are nearly all of the traffic. I expected them to lose in `burst`.
+They do queue more there: 848 uplink datagrams a run waited over 100 ms, against 169 and 16 with retries, and 1,596 with copies of
+evidence. No collector overflowed. The earlier table in [field-link](field-link.md) found little effect because it removed one kind of copy at a time.
+
+## Heartbeat interval
+
+| workload | `HEARTBEAT_MS` | `restore_s` | no hidden | unknown | MB a run, up / down | V |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 1000 | 0.705 / 0.88 / 2.12 | 0.703 / 0.83 / 1.42 | 0.033% | 164.9 / 130.6 | 0 |
+| | **2000** | 0.704 / 0.90 / 2.14 | 0.701 / 0.81 / 1.40 | 0.026% | 85.3 / 67.9 | 0 |
+| | 3000 | 0.707 / 0.95 / 2.24 | 0.704 / 0.83 / 1.52 | 0.054% | 58.3 / 46.6 | 0 |
+| | 4000 | 0.706 / 0.94 / 2.35 | 0.703 / 0.83 / 1.51 | 0.099% | 44.9 / 36.1 | 0 |
+| `burst` | **2000** | 0.712 / 1.13 / 2.62 | 0.707 / 0.87 / 1.67 | 0.169% | 86.3 / 68.0 | 0 |
+| | 3000 | 0.711 / 1.15 / 2.62 | 0.707 / 0.88 / 1.86 | 0.221% | 59.3 / 46.7 | 0 |
+
+2 s stays. 1 s doubles the load and gains nothing. 3 s saves a third of the bytes and doubles the unknown share, which suits a narrow
+collector. 4 s leaves no margin to the target of 0.1%.
+
+## What the tail is
+
+| workload | `restore_s` | no hidden | hidden-fault share of all samples | of the slowest 1% |
+| --- | --- | --- | --- | --- |
+| `peak` | 0.704 / 0.90 / 2.14 | 0.701 / 0.81 / 1.40 | 6% | 89% |
+| `burst` | 0.712 / 1.13 / 2.62 | 0.707 / 0.87 / 1.67 | 8% | 85% |
+| `min-passage` | 0.705 / 1.50 / 2.23 | 0.696 / 0.79 / 1.22 | 21% | 98% |
+| `slow-mesh` | 1.888 / 4.11 / 9.16 | 1.753 / 3.34 / 5.73 | 13% | 97% |
+
+The tail is the search for a second fault that began on a dead feeder. Each round is a failed test, opens, their read-back, and closes:
+about 0.8 s on the reference radio, and about 2 s on the slow mesh. Collector queues and failover are minor.
+
+## The slow mesh
+
+| change, by itself | `restore_s` | no hidden | worst | outage | failed tests | V |
+| --- | --- | --- | --- | --- | --- | --- |
+| base | 1.888 / 4.11 / 9.16 | 1.753 / 3.34 / 5.73 | 11.45 | 3.25 / 29.9 | 958 | 0 |
+| **keep the waiting cuts** (`KEEP_DIVIDING=1`) | 1.846 / 4.11 / 8.24 | 1.737 / 3.39 / 5.66 | 10.10 | 3.19 / 29.9 | 723 | 0 |
+| that, with 32 sections and not 8 (`TEST_SECTIONS`) | 1.892 / 4.13 / 7.98 | 1.799 / 3.28 / 5.51 | 9.11 | 3.23 / 30.4 | 621 | 1 |
+| **3 copies of evidence** (`EvidenceCopies=3`) | 1.603 / 4.02 / 9.38 | 1.519 / 3.07 / 5.55 | 10.77 | 3.11 / 29.6 | 990 | 1 |
+| **3 copies of an urgent poll** (`POLL_COPIES=3`) | 1.797 / 3.83 / 9.07 | 1.692 / 3.04 / 5.18 | 10.71 | 3.14 / 29.7 | 958 | 1 |
+| poll a section while its close runs (`PREFETCH=2`) | 1.796 / 4.12 / 8.58 | 1.696 / 3.30 / 5.85 | 9.34 | 3.17 / 29.1 | 917 | 0 |
+| [conditional close](close-release.md) | 1.838 / 3.78 / 8.04 | 1.705 / 3.26 / 4.91 | 10.22 | 3.13 / 29.7 | 981 | 4 |
+
+The unknown share is about 1% in every row. 32 sections lost on `burst` (p99 2.94 against 2.70 with 8, and 7% more operations) and gained nothing on `peak` (2.26).
+Polling ahead gained no more than the noise, and adds traffic to every close.
+
+The slow radio widens every race, so reading its slowest samples and its violations found four faults in the leader.
+
+| fault | effect | fix |
+| --- | --- | --- |
+| Once the first cut of a failed test was released, the test counted as divided, and the cuts that awaited a stamp were withdrawn. | One or two cuts a round, and not seven. | 9f2de24 |
+| A silent recloser that had tripped counted as closed during a test. | A repeated line test; the violations with copies above. | a4d834b, superseded by d9b5e50 |
+| A cascaded close still in travel was supplied from its load side. It tested backwards, and the wrong side was blamed. | A repeated line test; the violation with 32 sections. | c84764f |
+| Each stale stamp (1.2 s) restarted the timeout of a blocked step (1.5 s). | A transfer whose pickup feeder had died stopped planning for 8 feeders for 70 s. On that seed alone, the fix takes p99 from 70.7 s to 10.1 s. | 7ab9153 |
+
+Later commits, whose base already sends copies 10 ms apart and cuts 12 sections:
+
+| workload | commit | `restore_s` | no hidden | worst | outage | V |
+| --- | --- | --- | --- | --- | --- | --- |
+| `slow-mesh` | bf933ca | 1.895 / 4.05 / 8.80 | 1.780 / 3.36 / 5.46 | 70.72 | 3.39 / 33.6 | 1 |
+| | 7ab9153: the four fixes | 1.855 / 3.90 / 8.09 | 1.745 / 3.26 / 5.22 | 9.87 | 3.14 / 30.6 | 0 |
+| | **a6a5325: and both kinds of copies, on slow links only** | 1.634 / 3.74 / 7.37 | 1.534 / 3.00 / 5.01 | 10.28 | 2.95 / 29.0 | 0 |
+| `burst` | eb92ae7 | 0.691 / 1.09 / 2.57 | 0.686 / 0.84 / 1.70 | 3.34 | 1.65 / 26.5 | 0 |
+| | 7ab9153 | 0.691 / 1.05 / 2.60 | 0.688 / 0.85 / 1.71 | 3.23 | 1.66 / 26.2 | 0 |
+| | a6a5325 | 0.691 / 1.05 / 2.56 | 0.688 / 0.84 / 1.65 | 3.23 | 1.66 / 26.1 | 0 |
+| `min-passage` | a6a5325 | 0.687 / 1.45 / 2.17 | 0.679 / 0.77 / 1.20 | 2.28 | 1.79 / 31.5 | 0 |
+
+`fenmark fuzz --seeds 3000` finds nothing at eb92ae7, 7ab9153 or a6a5325.
+
+## Choice
+
+Copies, a 2 s heartbeat, the fixes, and extra copies only where the round trip is long, since they gain nothing on the reference radio and lengthen its queues.
+The gain from copies rests on each datagram drawing its own delay. A real mesh whose delays are correlated would gain less.
+
+`min-passage` meets its p99 of 2.5 s in every run. `burst` misses 2.5 s, and `slow-mesh` misses 5 s. One failed test, one round of cuts and one pickup
+from the far side already take about 5 s on the slow mesh, so pacing cannot close that gap. It needs fewer uplink round trips for each round, which
+means testing sections under local control. That was not built. Nor was a burst on the slow mesh measured.
