@@ -119,6 +119,9 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 	c.sensor.update(reading)
 	c.observeOutcome()
 	if isFirst {
+		if c.durable.grant != nil {
+			c.isolation.bootReading = reading.Number
+		}
 		c.resetIsolation(now)
 		return
 	}
@@ -175,7 +178,7 @@ func (c *Controller) NextDeadline() time.Duration {
 	if !c.sensor.isAttached {
 		return Never
 	}
-	return min(c.getUplinkDeadline(), c.isolation.deadline, c.actuator.getDeadline(), c.storage.saveAt)
+	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.Downlink) {
@@ -195,6 +198,9 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 	}
 	c.uplink.acknowledge(m.AcknowledgedReading)
 	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)
+	if m.Command == nil && m.AcknowledgedReading >= c.isolation.bootReading {
+		c.isolation.bootReading = 0
+	}
 	// The copies that follow a command at once need no reply of their own.
 	needsCommandReply := m.Command != nil && (m.Command.Epoch != c.durable.epoch || now >= c.uplink.commandReplyAfter)
 	if needsCommandReply {

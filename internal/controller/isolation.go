@@ -14,6 +14,9 @@ const (
 	// maxSensingSkew bounds how far apart two switches sense one loss of voltage.
 	maxSensingSkew    = 250 * time.Millisecond
 	grantOpenLifetime = time.Second
+	// A stored grant may have been revoked, so after a boot it waits for a leader's
+	// answer, which carries any newer one. With no leader it applies after grantCheckTimeout.
+	grantCheckTimeout = 2 * time.Second
 )
 
 // isolation locates a fault in an adjacent segment from the evidence of that
@@ -28,6 +31,8 @@ type isolation struct {
 	// deadline is when the next peer report is due.
 	deadline time.Duration
 	sides    [2]segmentView
+	// bootReading is the first reading of this boot, until the stored grant has been checked; then 0.
+	bootReading uint64
 }
 
 // segmentView is what the controller knows about the segment on one side.
@@ -147,12 +152,19 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	}
 }
 
+func (c *Controller) getGrantCheckDeadline() time.Duration {
+	if c.isolation.bootReading == 0 {
+		return Never
+	}
+	return c.bootTime + grantCheckTimeout
+}
+
 // hasAuthority reports whether the grant lets the controller open for the
 // side's present loss of voltage. Any command or move since the loss ends it.
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	terminal := s.Terminals[side]
-	return view.mayIsolate && !view.hasActed && s.Closed && s.isDead() &&
+	return view.mayIsolate && c.isolation.bootReading == 0 && !view.hasActed && s.Closed && s.isDead() &&
 		terminal.LossNumber > max(c.durable.commandReading, s.MoveNumber) &&
 		now-terminal.LossTime <= authorityWindow
 }
@@ -179,6 +191,9 @@ func (c *Controller) sumEvidence(side int) (isIn, isOut, isComplete bool) {
 // isolateIfFaulted opens the switch once fault current is known to have entered
 // an adjacent segment and left it through no boundary switch.
 func (c *Controller) isolateIfFaulted(now time.Duration) {
+	if now >= c.getGrantCheckDeadline() {
+		c.isolation.bootReading = 0
+	}
 	if !c.sensor.isDead() || c.sensor.Local || c.sensor.Moving || c.actuator.isBusy() {
 		return
 	}

@@ -130,7 +130,21 @@ func TestRebootedPeerIsolatesFromStoredGrant(t *testing.T) {
 	b.rebootController()
 	exchangeReports(100*ms, a, b, c)
 	a.expectRequestCount(1)
+	b.expectRequestCount(0) // The stored grant may have been revoked.
+	b.advanceTime(grantCheckTimeout)
 	b.expectRequestCount(1)
+}
+
+func TestLeaderAnswerSettlesStoredGrant(t *testing.T) {
+	for expectedCount, grant := range []*fieldpb.Grant{{Version: 2}, nil} {
+		a, b, c := createSegment(t)
+		tripFeeder(1, a, b, c)
+		b.peerReports = nil
+		b.rebootController()
+		exchangeReports(100*ms, a, b, c)
+		b.sendDownlink(&fieldpb.Downlink{AcknowledgedReading: b.reading.Number, Grant: grant})
+		b.expectRequestCount(expectedCount)
+	}
 }
 
 func TestAuthorityEnds(t *testing.T) {

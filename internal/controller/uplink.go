@@ -17,8 +17,10 @@ const (
 	// After this many, the supervisor or the collector is down, and heartbeat
 	// retries drop to one a period so that they do not fill the collector.
 	unansweredBeforeRestraint = 9
-	maxRoundTripScale         = 10
-	minHeartbeat              = 100 * time.Millisecond
+	// From this multiple of Pacing.RoundTrip on, the link counts as slow.
+	slowRoundTripScale = 3
+	maxRoundTripScale  = 10
+	minHeartbeat       = 100 * time.Millisecond
 )
 
 // uplink schedules the statuses that go to the replicas.
@@ -73,6 +75,15 @@ func (c *Controller) scaleByRoundTrip(d time.Duration) time.Duration {
 	return time.Duration(float64(d) * min(max(scale, 1), maxRoundTripScale))
 }
 
+// getEvidenceCopies makes evidence urgent on a slow link, where the earliest of
+// several copies arrives much sooner than one (journal/radio-pacing.md).
+func (c *Controller) getEvidenceCopies() int {
+	if c.uplink.roundTrip >= slowRoundTripScale*c.pacing.RoundTrip {
+		return max(c.pacing.EvidenceCopies, c.pacing.UrgentCopies)
+	}
+	return c.pacing.EvidenceCopies
+}
+
 // followLeader takes the routing hints of the leader's newest Downlink.
 func (u *uplink) followLeader(replica int, m *fieldpb.Downlink) {
 	u.leader, u.reachable = replica, m.ReachableReplicas
@@ -110,7 +121,7 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	case s.Closed != previous.Closed || hasOutcome:
 		c.reportEvent(now, p.UrgentCopies)
 	case hasLost && (!s.Closed || s.hasPassage()):
-		c.reportEvent(now, p.EvidenceCopies)
+		c.reportEvent(now, c.getEvidenceCopies())
 	case hasLost || s.Local != previous.Local:
 		c.reportEvent(now+c.drawDelay(0, p.LossJitter), 1)
 	case hasReturned:

@@ -82,6 +82,9 @@ func findOscillation(records []trace.Record, quietFrom time.Duration) *Failure {
 	closeCounts := map[string]int{}
 	for i := range records {
 		r := &records[i]
+		if r.Cause == trace.CauseProtection {
+			clear(closeCounts) // Without line tests, each hidden fault takes one close to find.
+		}
 		if r.T < quietFrom || r.Type != trace.TypeSwitch || r.Position != trace.Closed {
 			continue
 		}

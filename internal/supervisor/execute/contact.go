@@ -277,7 +277,11 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	l.Counters["poll_sent"]++
 	l.noteAsked(sw)
 	// An answer that is late is usually in the collector's queue, which another poll would lengthen.
-	if c.pollCount++; c.pollCount > 1 && !c.wasSilent {
+	switch c.pollCount++; {
+	case c.wasSilent:
+	case c.pollCount < commandCopies && c.isUrgent && budget.fullAt <= l.now+burst && l.Links.RoundTrip(sw) >= slowRoundTrip:
+		c.sendAt = l.now + pollCopyInterval
+	case c.pollCount > 1:
 		c.sendAt += c.sendAt - l.now
 	}
 }

@@ -125,9 +125,14 @@ func (l *Leader) buildApprovalCheck(active *statepb.Plan) func(*statepb.Step) bo
 	servesAdvisory := sync.OnceValue(func() bool {
 		return slices.ContainsFunc(active.Segments, func(segment int32) bool { return isAdvisory(grid.SegmentIndex(segment)) })
 	})
+	energizesAdvisory := func(step *statepb.Step) bool {
+		return slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], func(side grid.SegmentIndex) bool {
+			return slices.ContainsFunc(l.findDeadComponent(side), isAdvisory)
+		})
+	}
 	return func(step *statepb.Step) bool {
 		return !step.Approved && active.Purpose == statepb.Purpose_PURPOSE_RESTORATION &&
-			(slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], isAdvisory) || step.Close && servesAdvisory())
+			(slices.ContainsFunc(l.model.Switches[step.Switch].Segments[:], isAdvisory) || step.Close && servesAdvisory() && energizesAdvisory(step))
 	}
 }
 

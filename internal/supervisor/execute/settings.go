@@ -25,6 +25,10 @@ const (
 	// A command is sent commandCopies times, copyInterval apart, and then once a round trip.
 	commandCopies = 3
 	copyInterval  = 10 * time.Millisecond
+	// From slowRoundTrip on, a poll that a command waits for is sent as often as a command,
+	// far enough apart that each copy gets its own reply.
+	slowRoundTrip    = 300 * time.Millisecond
+	pollCopyInterval = 25 * time.Millisecond
 	// A controller is silent once it has not answered for the longer of these.
 	minSilenceTimeout    = 400 * time.Millisecond
 	silenceRoundTrips    = 4
