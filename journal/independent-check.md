@@ -30,8 +30,8 @@ Seventeen doctored histories each give the expected violation.
 
 ## Findings
 
-Reading the code against the invariants found more than the runs did. The fuzzer always leaves a witness
-that has seen the newest entries within reach, so it never tested what happens after an unseen rollback.
+Reading the code against the invariants found more than the runs did. Neither the fuzzer nor the soak
+reached an unseen rollback of a confirmed tag; each of those scenarios was written for its case.
 
 | finding | shown by | outcome |
 | --- | --- | --- |
@@ -40,7 +40,7 @@ that has seen the newest entries within reach, so it never tested what happens a
 | After a detected loss, an operator could still close onto the lost tag. | scenario | Fixed: every close stops. |
 | The first fix added 1,000 to the term, and two unproved recoveries reached the same term. | 8 of 8 seeds | Fixed: the gap is random. |
 | A rollback, and an empty disk on the only boundary controller that answers. | 25 of 25 seeds | Open, and documented. |
-| A controller on an old disk opened a tagged switch under its revoked grant. | scenario, then twice in the soak | First taken to need a radio outage, and only documented. The soak showed that it does not. Fixed unless no leader answers for 2 s. |
+| A controller on an old disk opened a tagged switch under its revoked grant. | scenario, then twice in the soak | First taken to need a radio outage, and only documented. The soak showed that it does not. Fixed unless no leader answers for 2 s: 39 of 40 seeds of a small scenario before, 0 after. |
 | An idempotency key reused for another bus printed "tag 1 is confirmed" for an untagged bus. | live cluster | Fixed. |
 | With all replicas down and wall clocks set back, an old repair cleared a new fault. | 3 of 3 seeds | Fixed. |
 | With no line test, a second fault behind a silent controller was energized again. | 1 of 4,000 fuzz seeds | Fixed. |
