@@ -47,6 +47,11 @@ type deployment struct {
 // startDeployment initializes and starts a cluster as the documentation does.
 func startDeployment(t *testing.T, gateway string) *deployment {
 	t.Parallel()
+	for _, program := range []string{"bash", "curl", "jq"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("the documented commands need %s: %v", program, err)
+		}
+	}
 	d := &deployment{t: t, path: t.TempDir()}
 	d.environment = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"), "GATEWAY="+gateway,
 		"FENMARK_CLUSTER="+d.joinPath("cluster"), "FENMARK_PROFILE="+d.joinPath("cluster/profiles/admin.json"))
