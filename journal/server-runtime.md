@@ -30,6 +30,7 @@ exhausting the machine's memory. Its logs were not kept, so that cause is likely
 
 The sleep was a wrong guess. The profile showed wake-ups as the main cost, but the sleep gained nothing on the leader, cost the followers more, and delayed urgent
 datagrams. The leader is still slightly over its target. The largest single item left is `sendmmsg` for the acknowledgements, at 23% of the samples.
+[A later change](runtime-steady-state.md) found why the sleep had not helped.
 
 ## Throughput
 
