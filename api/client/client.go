@@ -116,6 +116,10 @@ func (c *Client) Do(request *http.Request) (*http.Response, error) {
 
 func (c *Client) addRetries(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		// Connect reports a failure to encode like a broken connection, which would be retried.
+		if _, err := proto.Marshal(request.Any().(proto.Message)); err != nil {
+			return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		}
 		request.Header().Set(IdempotencyKeyHeader, rand.Text())
 		target := c.LastReplica()
 		var cause error // the latest refusal, or else the latest failure
@@ -156,7 +160,8 @@ func buildTimeoutError(ctx context.Context, attemptCount int, cause error) error
 
 func isRetryable(err error) bool {
 	switch connect.CodeOf(err) {
-	case connect.CodeUnavailable, connect.CodeDeadlineExceeded:
+	// A replica that shuts down cancels the calls in progress.
+	case connect.CodeUnavailable, connect.CodeDeadlineExceeded, connect.CodeCanceled:
 		return true
 	default:
 		// A connection that breaks during a response has no fixed code.

@@ -110,3 +110,21 @@ func TestTimeoutIsNotARefusal(t *testing.T) {
 		t.Errorf("error is %v, expected a timeout that quotes the last refusal", err)
 	}
 }
+
+func TestCallCanceledByAStoppingReplicaIsRetried(t *testing.T) {
+	c := startCluster(t,
+		func(context.Context, string) error { return context.Canceled },
+		func(context.Context, string) error { return nil })
+	if response, err := c.PlaceTag(t.Context(), &fenmarkv1.PlaceTagRequest{}); err != nil || response.Id != 1 {
+		t.Errorf("PlaceTag returned %v, %v; expected the answer of replica 1", response, err)
+	}
+}
+
+func TestUnencodableRequestIsNotRetried(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	c := startCluster(t, func(context.Context, string) error { return nil })
+	if _, err := c.PlaceTag(ctx, &fenmarkv1.PlaceTagRequest{Bus: "caf\xe9"}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("error is %v, expected invalid_argument for a string that is not UTF-8", err)
+	}
+}
