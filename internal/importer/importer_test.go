@@ -111,6 +111,20 @@ func TestMatpowerPerPhaseIsDetectedOrOverridden(t *testing.T) {
 	})
 }
 
+func TestMatpowerSlackWithoutGeneratorIsNoSource(t *testing.T) {
+	text := strings.Replace(readText(t, matpowerSample), "-10\t1\t100\t1\t", "-10\t1\t100\t0\t", 1)
+	model, notes := importModel(t, matpowerSample, text, Options{})
+	if len(model.Sources) != 1 || !strings.Contains(notes, "no generator in service supply nothing: 2") {
+		t.Errorf("source count is %d, expected 1 and a note on bus 2:\n%s", len(model.Sources), notes)
+	}
+}
+
+func TestPandapowerTapWithoutNeutralHasNoEffect(t *testing.T) {
+	text := strings.ReplaceAll(readText(t, pandapowerSample), `\"lv\",0,2,1`, `\"lv\",null,2,1`)
+	model, _ := importModel(t, pandapowerSample, text, Options{})
+	requireValues(t, map[string][2]float64{"voltage_pu": {model.Sources[0].VoltagePU, 1}})
+}
+
 func TestPandapowerSubstationIsReduced(t *testing.T) {
 	m, notes := importModel(t, pandapowerSample, readText(t, pandapowerSample), Options{})
 	requireValues(t, map[string][2]float64{

@@ -147,8 +147,11 @@ func (r *matpowerReader) readGenerators(rows, buses [][]float64) {
 		}
 	}
 	for index, row := range buses {
-		if row[busType] == slackBus {
-			r.slacks = append(r.slacks, slack{bus: index, voltagePU: cmp.Or(setpoints[index], row[busVM])})
+		// As in MATPOWER's bustypes, a slack bus without a generator in service is a load bus.
+		if setpoint, hasGenerator := setpoints[index]; hasGenerator {
+			r.slacks = append(r.slacks, slack{bus: index, voltagePU: cmp.Or(setpoint, row[busVM])})
+		} else if row[busType] == slackBus {
+			r.addNote("assumed: slack buses with no generator in service supply nothing", r.buses[index].id)
 		}
 	}
 }

@@ -69,12 +69,12 @@ func (r *pandapowerReader) readTransformers() {
 	}
 }
 
-// computeTapFactor returns the change in a winding's voltage. From pandapower 3
-// on, a tap changer without a type has no effect.
+// computeTapFactor returns the change in a winding's voltage. A tap changer
+// without a neutral position has no effect, nor from pandapower 3 on has one without a type.
 func computeTapFactor(element row, changer string) float64 {
 	_, hasType := element.columns[changer+"_changer_type"]
 	if hasType && !slices.Contains([]string{"ratio", "symmetrical"}, element.getKeyword(changer+"_changer_type")) ||
-		element.getBool(changer+"_phase_shifter", false) {
+		element.getBool(changer+"_phase_shifter", false) || element.getCell(changer+"_neutral") == nil {
 		return 1
 	}
 	neutral := element.getNumber(changer+"_neutral", 0)
