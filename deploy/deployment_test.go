@@ -191,3 +191,16 @@ func TestRestoreStopsClosingAndAdvancesEpochs(t *testing.T) {
 	f.run(`fenmark tags release "$(fenmark tags --json | jq -r '.tags[0].id')"`)
 	f.expectCommandIsObeyed(f.model.Feeders[0].Breaker)
 }
+
+func TestOfflineBackupKeepsTheSurvivorsTags(t *testing.T) {
+	f := startField(t)
+	f.killReplicas(2) // Every further commit is then on replica 0.
+	f.placeTag("before-loss")
+	f.expect("fenmark admin offline-backup --dir machine-0 -o fenmark.backup", 3, "must be stopped")
+	f.killReplicas(0, 1)
+	f.run("fenmark admin offline-backup --dir machine-0 -o fenmark.backup", "last entry at 2")
+	f.run("fenmark admin restore fenmark.backup", "LOST")
+	f.installReplicas(0, 1, 2)
+	f.run("fenmark status --wait ready", "STOPPED")
+	f.run("fenmark tags", "before-loss")
+}

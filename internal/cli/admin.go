@@ -24,6 +24,7 @@ type adminCommand struct {
 	Sync              syncCommand              `cmd:"" help:"Send the manifest to the replicas again."`
 	Model             modelCommand             `cmd:"" help:"Export, compare or replace the network model."`
 	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`
+	OfflineBackup     offlineBackupCommand     `cmd:"" help:"Save a stopped replica's state to a file, when no majority is left."`
 	Restore           restoreCommand           `cmd:"" help:"Write new replica directories from a backup."`
 }
 

@@ -43,16 +43,14 @@ func usageError(format string, arguments ...any) error {
 type registration struct {
 	name, help  string
 	commandType reflect.Type
-	tags        []string
 }
 
 var registrations []registration
 
 // register adds a subcommand. command points to a kong struct that has, or
 // whose nested commands have, a method Run(context.Context, *Console) error.
-// tags are kong tags, such as `hidden:""`.
-func register(name, help string, command any, tags ...string) {
-	registrations = append(registrations, registration{name, help, reflect.TypeOf(command).Elem(), tags})
+func register(name, help string, command any) {
+	registrations = append(registrations, registration{name, help, reflect.TypeOf(command).Elem()})
 }
 
 // Run executes one command line and returns its exit status.
@@ -84,7 +82,7 @@ func executeCommand(ctx context.Context, arguments []string, console *Console) e
 	}
 	compareNames := func(a, b registration) int { return strings.Compare(a.name, b.name) }
 	for _, r := range slices.SortedFunc(slices.Values(registrations), compareNames) {
-		options = append(options, kong.DynamicCommand(r.name, r.help, "", reflect.New(r.commandType).Interface(), r.tags...))
+		options = append(options, kong.DynamicCommand(r.name, r.help, "", reflect.New(r.commandType).Interface()))
 	}
 	parser, err := kong.New(&struct{}{}, options...)
 	if err != nil {

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/diskstore"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+type offlineBackupCommand struct {
+	Dir string `required:"" placeholder:"DIR" help:"The directory of a stopped replica."`
+	outputFileFlag
+}
+
+func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
+	directory, err := cluster.LoadReplica(c.Dir)
+	if err != nil {
+		return err
+	}
+	store, err := diskstore.Open(directory.DataDirectory(), slog.New(slog.NewTextHandler(console.Err, nil)))
+	if err != nil {
+		return fmt.Errorf("%w; the replica must be stopped", err)
+	}
+	defer store.Close()
+	machine := &replayMachine{supervisor: supervisor.New(supervisor.Config{
+		Model: directory.Model, Settings: supervisor.DefaultSettings(), Clock: 1, Logger: slog.New(slog.DiscardHandler),
+	}, 0)}
+	snapshot, err := replication.ReadSnapshot(store, machine)
+	if err = cmp.Or(err, machine.failure); err != nil {
+		return input.Errorf(c.Dir, "%v", err)
+	}
+	decoded, err := state.Decode(snapshot.Data)
+	if err != nil {
+		return err
+	}
+	// The replica may have lagged, so the backup is dated by its last entry.
+	lastEntryTime := time.UnixMilli(decoded.WallMs)
+	if err := cluster.WriteSecret(c.Output, cluster.EncodeBackup(snapshot, directory.Model, lastEntryTime)); err != nil {
+		return usageError("--output: %w", err)
+	}
+	_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, term %d, last entry at %s\n",
+		c.Output, snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
+	return err
+}
+
+// replayMachine is a replication.Machine that only rebuilds the committed state.
+type replayMachine struct {
+	supervisor *supervisor.Supervisor
+	failure    error // the first error of Apply or Snapshot
+}
+
+func (m *replayMachine) Apply(index, _ uint64, data []byte) {
+	_, err := m.supervisor.Apply(0, index, data)
+	m.failure = cmp.Or(m.failure, err)
+}
+
+func (m *replayMachine) Snapshot() []byte {
+	data, err := m.supervisor.Snapshot()
+	m.failure = cmp.Or(m.failure, err)
+	return data
+}
+
+func (m *replayMachine) Restore(index uint64, data []byte) error {
+	return m.supervisor.Restore(0, index, data)
+}
