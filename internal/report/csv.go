@@ -4,8 +4,8 @@ import (
 	"encoding/csv"
 	"io"
 	"strconv"
-	"strings"
-	"unicode"
+
+	"fenmark.example/fenmark/internal/spreadsheet"
 )
 
 // WriteCSV writes one row for each interruption. The sums of its last five columns
@@ -18,7 +18,7 @@ func (r *Report) WriteCSV(output io.Writer) error {
 	served := float64(r.CustomerCount)
 	for _, row := range r.Rows {
 		records = append(records, []string{
-			strconv.FormatUint(row.Incident, 10), escapeFormula(row.Feeder), escapeFormula(row.Segment),
+			strconv.FormatUint(row.Incident, 10), spreadsheet.EscapeFormula(row.Feeder), spreadsheet.EscapeFormula(row.Segment),
 			r.formatTime(row.Start), r.formatTime(row.End), formatNumber((row.End - row.Start).Seconds(), 3),
 			string(row.Class), strconv.FormatBool(row.IsOpen), strconv.FormatBool(row.HeldFault),
 			strconv.Itoa(row.Customers), formatNumber(row.KW, 1), strconv.Itoa(r.CustomerCount),
@@ -31,12 +31,4 @@ func (r *Report) WriteCSV(output io.Writer) error {
 
 func formatNumber(value float64, decimalCount int) string {
 	return strconv.FormatFloat(value, 'f', decimalCount, 64)
-}
-
-// escapeFormula puts an apostrophe before text that a spreadsheet would evaluate.
-func escapeFormula(text string) string {
-	if strings.IndexAny(strings.TrimLeftFunc(text, unicode.IsSpace), "=+-@＝＋－＠") == 0 {
-		return "'" + text
-	}
-	return text
 }

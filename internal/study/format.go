@@ -10,6 +10,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"unicode"
+
+	"fenmark.example/fenmark/internal/spreadsheet"
 )
 
 // WriteText writes the plan for a person to read.
@@ -80,20 +82,12 @@ func WriteCSV(out io.Writer, rows []Row) error {
 	formatKW := func(kw float64) string { return strconv.FormatFloat(kw, 'f', 1, 64) }
 	for _, row := range rows {
 		records = append(records, []string{
-			escapeFormula(row.Bus), escapeFormula(row.Feeder), formatKW(row.FaultedKW), formatKW(row.RestoredKW), formatKW(row.UnrestoredKW),
+			spreadsheet.EscapeFormula(row.Bus), spreadsheet.EscapeFormula(row.Feeder), formatKW(row.FaultedKW), formatKW(row.RestoredKW), formatKW(row.UnrestoredKW),
 			strconv.Itoa(row.UnrestoredCustomers), strconv.Itoa(row.OperationCount), strconv.Itoa(row.TransferCount),
-			strings.Join(row.Causes, " "), escapeFormula(row.Detail), escapeFormula(strings.Join(row.RejectedTies, " | ")),
+			strings.Join(row.Causes, " "), spreadsheet.EscapeFormula(row.Detail), spreadsheet.EscapeFormula(strings.Join(row.RejectedTies, " | ")),
 		})
 	}
 	return csv.NewWriter(out).WriteAll(records)
-}
-
-// escapeFormula prefixes an apostrophe to text that a spreadsheet would evaluate.
-func escapeFormula(text string) string {
-	if trimmed := strings.TrimSpace(text); trimmed != "" && strings.ContainsRune("=+-@", rune(trimmed[0])) {
-		return "'" + text
-	}
-	return text
 }
 
 // replaceControls keeps an id from breaking a line or a column, or from controlling the terminal.
