@@ -1,0 +1,61 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measurements, what failed, and the choice.
+Figures here are from the commits that the entries name. [docs/](../docs) describes the present product.
+
+## Supervisor
+
+| entry | decision |
+| --- | --- |
+| [level-triggered-leader](level-triggered-leader.md) | The leader derives each action from the log and the newest statuses, which every replica holds. |
+| [evidence](evidence.md) | Which status describes the present outage, with the counterexample behind each rule. |
+| [hidden-faults](hidden-faults.md) | How a failed line test is divided to find a fault that no indicator showed. |
+| [close-release](close-release.md) | Peers isolate, and the supervisor closes after it reads the opens back; two other designs lost. |
+| [silence-timeout](silence-timeout.md) | How long to wait for a controller before planning around it. |
+| [planner-search](planner-search.md) | The restoration search, against exhaustive search and the best known plans. |
+| [limit-check](limit-check.md) | A rating and voltage check that stays true when more switches open. |
+| [model-change](model-change.md) | Replacing the network while the cluster runs. |
+
+## Replication and the replica's runtime
+
+| entry | decision |
+| --- | --- |
+| [replica-recovery](replica-recovery.md) | Rejoining after an empty, old or corrupt disk, and Pebble against bbolt. |
+| [election-timing](election-timing.md) | Seeded election timers outside the Raft library. |
+| [server-runtime](server-runtime.md) | The event loop's queues, port reservation and the strict JSON codec. |
+| [runtime-steady-state](runtime-steady-state.md) | The leader's CPU cost with no fault. |
+| [runtime-stalls](runtime-stalls.md) | Priorities in the event loop, and long turns that caused elections. |
+| [runtime-overload](runtime-overload.md) | What happens past the supervisor's capacity. |
+| [credentials](credentials.md) | Tokens, certificates and field keys in a signed manifest outside the log. |
+
+## Field link
+
+| entry | decision |
+| --- | --- |
+| [field-link](field-link.md) | The cost of authentication, fresh peer evidence, and the controller's schedule. |
+| [radio-pacing](radio-pacing.md) | Retries, copies and heartbeats, and what makes the tail of `restore_s`. |
+| [peer-relay](peer-relay.md) | Relaying statuses through a neighbour: built, measured and left out. |
+
+## Operators and input files
+
+| entry | decision |
+| --- | --- |
+| [console-read-models](console-read-models.md) | What the console reads, and how it stays off the event loop. |
+| [history-store](history-store.md) | Keeping timelines and the audit log beyond log compaction. |
+| [input-decoding](input-decoding.md) | A JSON decoder that reports all of a file's problems in one pass. |
+| [network-import](network-import.md) | Converting pandapower and MATPOWER networks. |
+
+## Simulation and checking
+
+| entry | decision |
+| --- | --- |
+| [plant-ordering](plant-ordering.md) | One serial history from separate feeder processes. |
+| [field-processes](field-processes.md) | Small device processes, and 120,000 controllers on one machine. |
+| [multi-host-runs](multi-host-runs.md) | Agreeing on time and events across machines. |
+| [generators](generators.md) | The shape of generated networks and storms. |
+| [test-driver](test-driver.md) | One API client for `run` and `simulate`. |
+| [auditor](auditor.md) | Computing blocked time without the planner, and the auditor's own errors. |
+| [randomized-simulation](randomized-simulation.md) | What the fuzzer draws, and what counts as caught. |
+| [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
+| [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
+| [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |
