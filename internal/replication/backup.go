@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// A restore advances the index and the term by at least these amounts.
-	restoreIndexJump = 1 << 32
-	restoreTermJump  = 1 << 20
-	// restoreIndexesPerSecond exceeds any real commit rate, and keeps indexes
-	// below 2^53, the limit of a JSON number.
-	restoreIndexesPerSecond = 1 << 20
+	// A restore advances the index and the term by at least restoreJump.
+	restoreJump = 1 << 32
+	// restoreGrowthPerSecond exceeds any real commit rate, and the term gaps of unproved
+	// restarts, each of which takes over a second. It keeps both numbers below 2^53,
+	// the limit of a JSON number.
+	restoreGrowthPerSecond = maxUnprovedTermGap
 )
 
 // TakeSnapshot returns the Machine's state at the applied index, for a backup.
@@ -46,8 +46,7 @@ func ReadSnapshot(store Store, machine Machine) (Snapshot, error) {
 // from the same backup, so controllers accept the new epochs. Both are derived
 // from restoredAt: pass the same backup and restoredAt for every replica.
 func InitializeFromSnapshot(store Store, replicaCount int, backup Snapshot, restoredAt time.Time) error {
-	seconds := uint64(max(restoredAt.Unix(), 0))
-	backup.Index = max(backup.Index+restoreIndexJump, seconds*restoreIndexesPerSecond)
-	backup.Term = max(backup.Term+restoreTermJump, seconds)
+	floor := uint64(max(restoredAt.Unix(), 0)) * restoreGrowthPerSecond
+	backup.Index, backup.Term = max(backup.Index+restoreJump, floor), max(backup.Term+restoreJump, floor)
 	return initializeStore(store, replicaCount, backup)
 }

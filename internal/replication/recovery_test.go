@@ -225,7 +225,10 @@ func TestRestoreJumpsPastEarlierGroups(t *testing.T) {
 		}
 		// The same backup is restored twice. One replica keeps its store from before.
 		for minute := range int64(2) {
-			c.commitEntries(30, time.Second)
+			// A restart of all replicas is unproved, and so raises the term by a gap.
+			c.crashAll()
+			c.startAll()
+			c.commitEntries(30, 5*time.Second)
 			witness := c.witness
 			c.crashAll()
 			for _, index := range order[1:] {
