@@ -27,6 +27,7 @@ one, which has a single large plan. One Step then took up to 15 s. Its leader wa
 | Look for competitors only outside the area, once for each plan, and share their lists. | sources × segments × steps: 62% of the loop | 0.2 to 0.3 s | 7,536 |
 
 The fixed rows are eb92ae7 with those two changes. Switching ended about 30 s after the last fault in both long runs.
+Repeated at d803f60, 3,000 in 20 s gave 1.10 / 9.5 / 23.5 s, 2 elections, nothing stranded and no violation.
 
 What remains is that the joined area is planned as a whole, in one Step: 0.1 to 0.6 s, which spends the budget of [busy notices](runtime-stalls.md) and
 causes the elections. That cost grows with the area, so a blackout of this density at 120,000 controllers would probably livelock again; it was not run.
