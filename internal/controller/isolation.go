@@ -164,7 +164,7 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	terminal := s.Terminals[side]
-	return view.mayIsolate && c.isolation.bootReading == 0 && !view.hasActed && s.Closed && s.isDead() &&
+	return view.mayIsolate && !view.hasActed && s.Closed && s.isDead() &&
 		terminal.LossNumber > max(c.durable.commandReading, s.MoveNumber) &&
 		now-terminal.LossTime <= authorityWindow
 }
@@ -194,7 +194,7 @@ func (c *Controller) isolateIfFaulted(now time.Duration) {
 	if now >= c.getGrantCheckDeadline() {
 		c.isolation.bootReading = 0
 	}
-	if !c.sensor.isDead() || c.sensor.Local || c.sensor.Moving || c.actuator.isBusy() {
+	if c.isolation.bootReading != 0 || !c.sensor.isDead() || c.sensor.Local || c.sensor.Moving || c.actuator.isBusy() {
 		return
 	}
 	for side := range c.isolation.sides {
