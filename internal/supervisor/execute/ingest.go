@@ -33,15 +33,19 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	l.contacts[sw].reading = link.Status.Reading
 	previous := *l.draft.Switch(sw)
 	closed, local := link.Has(fieldpb.Flag_FLAG_CLOSED), link.Has(fieldpb.Flag_FLAG_LOCAL)
-	if link.Status.Reading == previous.Reading {
+	isOutdated := previous.InferredClosed && link.SampledAfter <= l.draft.SwitchTimes(sw).DoubtedBefore
+	if link.Status.Reading == previous.Reading || isOutdated {
 		closed = previous.Closed // Neighbours may have proved a later position.
 	}
 	result, resolved := getResult(previous.Pending, link)
 	verified := previous.Unverified && link.SampledAfter > l.getSettledTime(sw) && !link.Has(fieldpb.Flag_FLAG_MOVING)
-	if closed != previous.Closed || local != previous.Local || resolved || verified {
+	if closed != previous.Closed || local != previous.Local || resolved || verified || previous.InferredClosed && !isOutdated {
 		byPerson := link.Has(fieldpb.Flag_FLAG_MANUAL) || l.isOperatorCommand(previous.Pending)
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-			record.Closed, record.Local, record.Reading = closed, local, link.Status.Reading
+			record.Closed, record.Local, record.InferredClosed = closed, local, isOutdated
+			if !isOutdated {
+				record.Reading = link.Status.Reading
+			}
 			record.Unverified = record.Unverified && !verified
 			if closed != previous.Closed {
 				record.Held, record.Tripped = !closed && byPerson, !closed && link.Has(fieldpb.Flag_FLAG_TRIPPED)

@@ -71,13 +71,12 @@ func (l *Leader) getColdFactor(deadFor time.Duration) float64 {
 
 // getPickupFactor bounds the cold-load factor of a dead segment for a close released now.
 func (l *Leader) getPickupFactor(segment grid.SegmentIndex) float64 {
-	return max(l.draft.Segment(segment).AdmittedColdFactor, l.getColdFactor(l.getDeadTime(segment)+l.getCloseDelay()))
+	return max(l.draft.Segment(segment).AdmittedColdFactor, l.getColdFactor(l.getDeadTime(segment, l.getLossTime(segment))+l.getCloseDelay()))
 }
 
-// getDeadTime returns an upper bound on how long a dead segment has been dead. One
-// that no controller borders lost supply with the segments that manual switches join to it.
-func (l *Leader) getDeadTime(segment grid.SegmentIndex) time.Duration {
-	lossTime := l.getLossTime(segment)
+// getDeadTime returns an upper bound on how long a segment that died after lossTime has been dead.
+// One that no controller borders lost supply with the segments that manual switches join to it.
+func (l *Leader) getDeadTime(segment grid.SegmentIndex, lossTime time.Duration) time.Duration {
 	if !slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.Links.Link(sw).IsHeard() }) {
 		for _, joined := range l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 			return l.draft.IsClosed(sw) && !l.model.Switches[sw].Remote && !l.model.Switches[sw].IsProtective()
@@ -107,7 +106,8 @@ func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 	until := l.draft.LogTime(l.now) + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin
 	// The admitted factor allowed for a close as late as its expiry. The measured
 	// outage is usually shorter, unless a later loss of voltage has replaced its start.
-	factor, admitted := l.getColdFactor(l.getDeadTime(segment)), l.draft.Segment(segment).AdmittedColdFactor
+	// A live status does not bound the start here: it may follow the energization.
+	factor, admitted := l.getColdFactor(l.getDeadTime(segment, l.Links.LostAfter(segment))), l.draft.Segment(segment).AdmittedColdFactor
 	if admitted > 0 && (admitted < factor || l.hasLostSupplyAgain(segment)) {
 		factor = admitted
 	}

@@ -205,6 +205,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	if previous.Pending.GetClose() && l.isProvedClosed(sw, previous.Pending) {
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 			record.Closed, record.Pending, record.Unverified, record.Tripped, record.Held = true, nil, false, false, false
+			record.InferredClosed = true
 			record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
 		})
 		l.noteDoubtResolved(previous.Pending)
@@ -217,7 +218,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	}
 	l.Counters["open_proved_by_neighbours"]++
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-		record.Closed, record.Pending, record.Unverified = false, nil, false
+		record.Closed, record.Pending, record.Unverified, record.InferredClosed = false, nil, false, false
 		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
 		if previous.Closed || l.mayHaveReopened(sw) {
 			record.OpenEpoch = previous.Pending.GetEpoch()

@@ -105,7 +105,7 @@ func (s *State) putSwitch(now time.Duration, record *statepb.Switch) {
 	if !record.Closed && (previous.Closed || record.OpenEpoch != previous.OpenEpoch) {
 		times.OpenedBefore = now
 	}
-	if record.Pending.GetEpoch() > previous.Pending.GetEpoch() || record.Unverified {
+	if record.Pending.GetEpoch() > previous.Pending.GetEpoch() || record.Unverified || record.InferredClosed && !previous.InferredClosed {
 		times.DoubtedBefore = now
 	}
 	*previous = *record

@@ -30,7 +30,7 @@ const (
 type SwitchTimes struct {
 	OpenedBefore time.Duration
 	// DoubtedBefore bounds the stamp of the pending command, and the moment at
-	// which the switch became unverified.
+	// which the switch became unverified or was inferred to be closed.
 	DoubtedBefore time.Duration
 }
 

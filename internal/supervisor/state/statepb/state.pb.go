@@ -429,6 +429,8 @@ type Switch struct {
 	// The epoch of the command that was pending when the switch last opened, or 0.
 	// It also changes when a close may have been carried out and undone unseen.
 	OpenEpoch uint64 `protobuf:"varint,11,opt,name=open_epoch,json=openEpoch,proto3" json:"openEpoch,omitempty"`
+	// Neighbours proved it closed, so a delayed status from before the close must not reopen it.
+	InferredClosed bool `protobuf:"varint,12,opt,name=inferred_closed,json=inferredClosed,proto3" json:"inferredClosed,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -512,6 +514,13 @@ func (x *Switch) GetOpenEpoch() uint64 {
 		return x.OpenEpoch
 	}
 	return 0
+}
+
+func (x *Switch) GetInferredClosed() bool {
+	if x != nil {
+		return x.InferredClosed
+	}
+	return false
 }
 
 type Command struct {
@@ -1385,6 +1394,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.Held = m.Held
 	r.Tripped = m.Tripped
 	r.OpenEpoch = m.OpenEpoch
+	r.InferredClosed = m.InferredClosed
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1915,6 +1925,11 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.InferredClosed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.InferredClosed)
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.OpenEpoch != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenEpoch))
@@ -2841,6 +2856,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Held)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Tripped)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenEpoch)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.InferredClosed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3577,6 +3593,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InferredClosed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.InferredClosed = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
