@@ -73,7 +73,7 @@ relayed and acknowledged. The first version took 8 min 40 s. All figures are sin
 | `GOGC=300`; 210 virtual s | 19.6 s | 19.9 s | no |
 
 With the first two it took 7 min 12 s and 6 min 40 s (bde1d3c), which misses the target of 5 minutes.
-It has not been measured on an idle machine.
+[simulation-speed.md](simulation-speed.md) has the later changes and figures.
 
 The profile is now flat. SHA-256 is the largest entry at 8%, and the next ones are each the first
 touch of some controller's state, in the radio, the controller or a replica. Running the field and

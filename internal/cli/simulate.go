@@ -14,13 +14,18 @@ import (
 	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/memory"
 	"fenmark.example/fenmark/internal/sim/runreport"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/trace"
 )
 
-const countersFileName = "counters.json"
+const (
+	countersFileName = "counters.json"
+	// hugePageHeapBytes covers the heap of a run with 12,000 controllers.
+	hugePageHeapBytes = 1 << 30
+)
 
 func init() {
 	register("simulate", "Play a scenario in virtual time, in one process, and audit it.", &simulateCommand{})
@@ -44,6 +49,7 @@ func (c *simulateCommand) Run(ctx context.Context, console *Console) error {
 	if options.Pacing, err = parsePacing(c.Pacing); err != nil {
 		return usageError("--pacing: %w", err)
 	}
+	memory.ReserveHugePages(hugePageHeapBytes)
 	model, err := grid.Load(c.Network)
 	if err != nil {
 		return err

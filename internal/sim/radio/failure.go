@@ -77,6 +77,7 @@ func (r *Radio) EndEvent(model *grid.Model, e *scenario.Event) {
 func (r *Radio) BeginFailure(failure Failure) {
 	for _, index := range failure.Switches {
 		r.controllers[index].failures = append(r.controllers[index].failures, failure.Effect)
+		r.hasFailures[index] = true
 	}
 }
 
@@ -87,6 +88,7 @@ func (r *Radio) EndFailure(failure Failure) {
 		if hold := slices.Index(c.failures, failure.Effect); hold >= 0 {
 			c.failures = slices.Delete(c.failures, hold, hold+1)
 		}
+		r.hasFailures[index] = len(c.failures) > 0
 	}
 }
 
@@ -102,7 +104,7 @@ func classifyLink(from, to fieldlink.Address) Links {
 
 // combineEffects returns the joint effect of one end's failures on a link.
 func (r *Radio) combineEffects(end fieldlink.Address, link Links) (joint Effect) {
-	if end.IsReplica() {
+	if end.IsReplica() || !r.hasFailures[end.Index()] {
 		return joint
 	}
 	for _, effect := range r.controllers[end.Index()].failures {

@@ -11,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/memory"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 )
@@ -67,6 +68,7 @@ type Radio struct {
 	config      Config
 	random      *rand.Rand
 	controllers []controller
+	hasFailures []bool           // by controller; dense, so it stays in the cache
 	collectors  [][2]transmitter // by substation, then direction
 	inFlight    schedule.Queue[packet]
 	delivered   []fieldlink.Datagram
@@ -109,6 +111,7 @@ func New(config Config) *Radio {
 		config:      config,
 		random:      rand.New(rand.NewPCG(config.Seed, 0x7261_6469_6f)),
 		controllers: make([]controller, len(config.Substations)),
+		hasFailures: make([]bool, len(config.Substations)),
 		collectors:  make([][2]transmitter, config.SubstationCount),
 	}
 }
@@ -119,6 +122,9 @@ func (r *Radio) ParseHeader(data []byte) (from, to fieldlink.Address, ok bool) {
 	isKnown := func(a fieldlink.Address) bool { return a.IsReplica() || a.Index() < len(r.controllers) }
 	return from, to, ok && isKnown(from) && isKnown(to) && (!from.IsReplica() || !to.IsReplica())
 }
+
+// PrefetchSender starts to load the state that Send needs for a switch's controller.
+func (r *Radio) PrefetchSender(index grid.SwitchIndex) { memory.Prefetch(&r.controllers[index]) }
 
 // Send takes a datagram from any node, and retains data.
 func (r *Radio) Send(now time.Duration, data []byte) {
@@ -199,6 +205,15 @@ func (r *Radio) drawDelay(delay scenario.Delay) time.Duration {
 
 // NextDeadline returns the time at which Flush is next needed.
 func (r *Radio) NextDeadline() time.Duration { return r.inFlight.NextDeadline() }
+
+// PeekDatagram returns the datagram that Flush handles next, or false if none is in flight.
+func (r *Radio) PeekDatagram() (fieldlink.Datagram, bool) {
+	p := r.inFlight.Peek()
+	if p == nil {
+		return fieldlink.Datagram{}, false
+	}
+	return fieldlink.Datagram{To: p.to, Data: p.data}, true
+}
 
 // Flush returns the datagrams that have arrived. The slice is valid until the next Flush.
 func (r *Radio) Flush(now time.Duration) []fieldlink.Datagram {

@@ -71,3 +71,11 @@ func (q *Queue[T]) PopDue(now time.Duration) (value T, ok bool) {
 		parent = child
 	}
 }
+
+// Peek returns the first value, or nil. It is valid until the queue changes.
+func (q *Queue[T]) Peek() *T {
+	if len(q.heap) == 0 {
+		return nil
+	}
+	return &q.heap[0].value
+}

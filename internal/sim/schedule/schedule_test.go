@@ -23,7 +23,11 @@ func TestQueueOrdersByTimeThenInsertion(t *testing.T) {
 		t.Fatalf("value %d is due at time 0, expected none", value)
 	}
 	for queue.NextDeadline() != Never {
+		peeked := *queue.Peek()
 		value, _ := queue.PopDue(queue.NextDeadline())
+		if peeked != value {
+			t.Fatalf("Peek returned %d, expected %d", peeked, value)
+		}
 		actual = append(actual, value)
 	}
 	if !slices.Equal(actual, expected) {

@@ -77,15 +77,17 @@ type simulation struct {
 	controllerTimers schedule.Queue[grid.SwitchIndex]
 	tasks            schedule.Queue[func()]
 	controllers      []controllerNode // by switch index
-	replicas         []*replicaNode
-	leaderTerm       uint64
-	leader           int
-	plant            *plant.Plant
-	isPlantDirty     bool
-	radio            *radio.Radio
-	driver           *driver.Driver // nil before time 0
-	isDriverDirty    bool
-	injector         *injector // nil unless hostile datagrams are drawn
+	// cores repeats controllerNode.core densely, so that a prefetch needs no load that misses the cache.
+	cores         []*controller.Controller
+	replicas      []*replicaNode
+	leaderTerm    uint64
+	leader        int
+	plant         *plant.Plant
+	isPlantDirty  bool
+	radio         *radio.Radio
+	driver        *driver.Driver // nil before time 0
+	isDriverDirty bool
+	injector      *injector // nil unless hostile datagrams are drawn
 
 	records  []trace.Record
 	outages  map[string]Outage
@@ -149,7 +151,9 @@ func (s *simulation) runStep() {
 		s.flushDriver()
 	}
 	if radioAt <= s.now {
-		for _, datagram := range s.radio.Flush(s.now) {
+		datagrams := s.radio.Flush(s.now)
+		s.prefetchNextDatagram()
+		for _, datagram := range datagrams {
 			s.logDatagram(datagram.Data)
 			s.deliverDatagram(datagram)
 			if s.injector != nil {
@@ -161,6 +165,7 @@ func (s *simulation) runStep() {
 		run()
 	}
 	if index, isDue := s.controllerTimers.PopDue(s.now); isDue {
+		s.prefetchNextTimer()
 		s.fireControllerTimer(index)
 	}
 	for _, node := range s.replicas {

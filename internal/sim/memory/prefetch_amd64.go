@@ -1,0 +1,6 @@
+package memory
+
+import "unsafe"
+
+//go:noescape
+func prefetchRange(start unsafe.Pointer, byteCount uintptr)
