@@ -70,9 +70,6 @@ func (c *counters) countDrop(err error) {
 	c.drops[fieldlink.NameError(err)]++
 }
 
-// ReportCount returns the number of distinct events reported in this boot.
-func (c *Controller) ReportCount() uint64 { return c.counters.values[reports] }
-
 // Counters returns this boot's counters by name.
 func (c *Controller) Counters() map[string]uint64 {
 	values := map[string]uint64{}

@@ -50,8 +50,8 @@ func TestUrgentEventIsCopiedAndRetriedUntilAcknowledged(t *testing.T) {
 	f.expectReplicas(1, 0, 1, 1)
 	f.sendDownlink(&fieldpb.Downlink{AcknowledgedReading: f.reading.Number})
 	f.advanceTime(time.Second)
-	if f.expectReplicas(1, 0, 1, 1); f.ReportCount() != 1 || hasFlag(f.pollStatus(), fieldpb.Flag_FLAG_EVENT) {
-		t.Errorf("report count is %d, expected 1 acknowledged event", f.ReportCount())
+	if f.expectReplicas(1, 0, 1, 1); f.Counters()["reports"] != 1 || hasFlag(f.pollStatus(), fieldpb.Flag_FLAG_EVENT) {
+		t.Errorf("report count is %d, expected 1 acknowledged event", f.Counters()["reports"])
 	}
 }
 

@@ -24,8 +24,6 @@ const (
 	MaxDriftPPM = 2000
 	// MaxDatagramBytes bounds a datagram, header and tag included.
 	MaxDatagramBytes = 1200
-	// MaxPayloadBytes is the largest payload that fits with any header.
-	MaxPayloadBytes = MaxDatagramBytes - maxHeaderBytes - tagBytes
 	// MaxReplicas is the number of replica addresses.
 	MaxReplicas = 32
 
