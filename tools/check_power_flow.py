@@ -13,8 +13,12 @@ import random
 import subprocess
 import sys
 import tempfile
+from typing import Any
 
-from power_grid_model import PowerGridModel, initialize_array
+from power_grid_model import ComponentType, DatasetType, PowerGridModel, initialize_array
+
+JsonObject = dict[str, Any]
+Supply = dict[str, tuple[JsonObject, Any, Any]]
 
 FREQUENCY_HZ = 50
 # power-grid-model needs a nonzero impedance in every branch and source.
@@ -24,17 +28,17 @@ VOLTAGE_TOLERANCE_PU = 1e-5
 LIMIT_TOLERANCE = 1e-4
 
 
-def run_fenmark(binary, *arguments):
+def run_fenmark(binary: str, *arguments: str) -> Any:
     return json.loads(subprocess.run([binary, *arguments, "--json"], check=True, stdout=subprocess.PIPE).stdout)
 
 
-def trace_supply(network, closed_ids):
+def trace_supply(network: JsonObject, closed_ids: set[str]) -> Supply:
     """Map each supplied bus to (source, branch toward the source, parent bus)."""
     neighbors = collections.defaultdict(list)
     for branch in network["lines"] + [s for s in network["switches"] if s["id"] in closed_ids]:
         neighbors[branch["from"]].append((branch, branch["to"]))
         neighbors[branch["to"]].append((branch, branch["from"]))
-    supply = {source["bus"]: (source, None, None) for source in network["sources"]}
+    supply: Supply = {source["bus"]: (source, None, None) for source in network["sources"]}
     queue = list(supply)
     for bus in queue:
         for branch, other in neighbors[bus]:
@@ -47,7 +51,7 @@ def trace_supply(network, closed_ids):
     return supply
 
 
-def extract_state(network, closed_ids):
+def extract_state(network: JsonObject, closed_ids: set[str]) -> JsonObject:
     """Return the supplied part of network, without generation, as a normal state."""
     supply = trace_supply(network, closed_ids)
     switches = [dict(s, normally_open=False) for s in network["switches"] if s["id"] in closed_ids and s["from"] in supply]
@@ -61,25 +65,26 @@ def extract_state(network, closed_ids):
     )
 
 
-def list_normally_closed(network):
+def list_normally_closed(network: JsonObject) -> set[str]:
     return {s["id"] for s in network["switches"] if not s.get("normally_open")}
 
 
-def solve_reference(network):
+def solve_reference(network: JsonObject) -> tuple[float, dict[str, float], dict[str, float]]:
     """Return loss in kW, voltage by bus, and loading (value over rating) by element."""
     supply = trace_supply(network, list_normally_closed(network))
-    rows = collections.defaultdict(list)
+    rows: dict[ComponentType, list[JsonObject]] = collections.defaultdict(list)
 
-    def add_row(component, **attributes):
-        rows[component].append(dict(attributes, id=sum(map(len, rows.values()))))
-        return rows[component][-1]["id"]
+    def add_row(component: str, **attributes: float) -> int:
+        row_id = sum(len(table) for table in rows.values())
+        rows[ComponentType(component)].append(dict(attributes, id=row_id))
+        return row_id
 
-    def add_line(from_node, to_node, element):
+    def add_line(from_node: int, to_node: int, element: JsonObject) -> None:
         add_row("line", from_node=from_node, to_node=to_node, from_status=1, to_status=1, tan1=0,
                 r1=element.get("r_ohm", 0), x1=max(element.get("x_ohm", 0), MIN_IMPEDANCE_OHM),
                 c1=element.get("b_us", 0) * 1e-6 / (2 * math.pi * FREQUENCY_HZ))
 
-    def add_load(node, kw, kvar):
+    def add_load(node: int, kw: float, kvar: float) -> None:
         add_row("sym_load", node=node, status=1, type=0, p_specified=1000 * kw, q_specified=1000 * kvar)
 
     nodes = {bus: add_row("node", u_rated=1000 * source["kv"]) for bus, (source, _, _) in supply.items()}
@@ -93,7 +98,7 @@ def solve_reference(network):
         add_load(nodes[source["bus"]], source.get("no_load_kw", 0), 0)
     for bus in network["buses"]:
         add_load(nodes[bus["id"]], bus.get("kw", 0) - bus.get("gen_kw", 0), bus.get("kvar", 0) - bus.get("gen_kvar", 0))
-    dataset = {component: initialize_array("input", component, len(table)) for component, table in rows.items()}
+    dataset = {component: initialize_array(DatasetType.input, component, len(table)) for component, table in rows.items()}
     for component, table in rows.items():
         for attribute in table[0]:
             dataset[component][attribute] = [row[attribute] for row in table]
@@ -101,18 +106,18 @@ def solve_reference(network):
 
     feeders = {feeder["breaker"]: feeder for feeder in network["feeders"]}
     loadings = {}
-    for (branch, _, _), flow in zip(branches, result["line"]):
+    for (branch, _, _), flow in zip(branches, result[ComponentType.line]):
         loadings["branch " + branch["id"]] = max(flow["i_from"], flow["i_to"]) / branch.get("rating_a", math.inf)
         if feeder := feeders.get(branch["id"]):
             loadings["feeder " + feeder["id"]] = flow["s_from"] / 1000 / feeder.get("rating_kva", math.inf)
-    for source, flow in zip(network["sources"], result["line"][len(branches):]):
+    for source, flow in zip(network["sources"], result[ComponentType.line][len(branches):]):
         loadings["source " + source["id"]] = flow["s_from"] / 1000 / source.get("rating_kva", math.inf)
-    loss_kw = (result["line"]["p_from"] + result["line"]["p_to"]).sum() / 1000
+    loss_kw = (result[ComponentType.line]["p_from"] + result[ComponentType.line]["p_to"]).sum() / 1000
     loss_kw += sum(source.get("no_load_kw", 0) for source in network["sources"])
-    return loss_kw, dict(zip(nodes, result["node"]["u_pu"])), loadings
+    return loss_kw, dict(zip(nodes, result[ComponentType.node]["u_pu"])), loadings
 
 
-def apply_plan(network, normal_supply, fault_buses, steps):
+def apply_plan(network: JsonObject, normal_supply: Supply, fault_buses: list[str], steps: list[JsonObject]) -> tuple[set[str], set[str]]:
     """Return the closed switches after protection has tripped, and after the steps."""
     tripped_ids = list_normally_closed(network)
     for bus in fault_buses:
@@ -128,17 +133,18 @@ def apply_plan(network, normal_supply, fault_buses, steps):
 class NetworkCheck:
     """Collects the problems and the largest differences of one network."""
 
-    def __init__(self, binary, path):
+    def __init__(self, binary: str, path: str) -> None:
         self.binary, self.path = binary, path
         with open(path, encoding="utf-8-sig") as file:
             self.network = json.load(file)
-        self.problems, self.loss_error, self.voltage_error_pu = [], 0, 0
+        self.problems: list[str] = []
+        self.loss_error, self.voltage_error_pu = 0.0, 0.0
         self.normal_supply = trace_supply(self.network, list_normally_closed(self.network))
         self.compare_solvers("normal state", self.network)
         gross_network = extract_state(self.network, list_normally_closed(self.network))
         _, self.normal_voltages, self.normal_loadings = solve_reference(gross_network)
 
-    def compare_solvers(self, label, network):
+    def compare_solvers(self, label: str, network: JsonObject) -> tuple[dict[str, float], dict[str, float]]:
         loss_kw, voltages, loadings = solve_reference(network)
         with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
             json.dump(network, file)
@@ -151,7 +157,7 @@ class NetworkCheck:
             self.problems.append(f"{label}: fenmark gives {summary}, expected loss {loss_kw} kW and {min(voltages.values())} pu")
         return voltages, loadings
 
-    def check_plan(self, fault_buses):
+    def check_plan(self, fault_buses: list[str]) -> None:
         label = "faults " + " ".join(fault_buses)
         plan = run_fenmark(self.binary, "plan", "--network", self.path, *[f"--fault={bus}" for bus in fault_buses])
         tripped_ids, final_ids = apply_plan(self.network, self.normal_supply, fault_buses, plan["steps"])
@@ -170,7 +176,7 @@ class NetworkCheck:
             self.problems.append(f"{label}: restored_kw is {plan['restored_kw']}, expected {restored_kw}")
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("networks", nargs="+")
     parser.add_argument("--fenmark", default="bin/fenmark")
