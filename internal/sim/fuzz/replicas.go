@@ -34,7 +34,15 @@ func (d *drawer) placeReplicaEvent(count int) scenario.Event {
 }
 
 // drawReplicaFailures fails a minority at a time, though the failures may overlap.
+// It often partitions the leader just as it decides on a fault's first commands.
 func (d *drawer) drawReplicaFailures() {
+	if d.drawChance(0.3) {
+		d.addEvent(scenario.Event{
+			AtS: drawElement(d, d.faults...).atS + d.drawUniform(0.05, 0.25), ForS: d.drawUniform(1, 10),
+			Type: scenario.ReplicaPartition, Replicas: []scenario.ReplicaSelector{scenario.Leader},
+			Direction: drawElement(d, scenario.DirectionBoth, scenario.DirectionOut),
+		})
+	}
 	for range d.drawCount(5) {
 		d.addEvent(d.placeReplicaEvent(d.drawCount(d.scenario.Replicas / 2)))
 	}
