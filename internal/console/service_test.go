@@ -133,7 +133,7 @@ func TestReplacedReplicaCopiesTheHistoryThatTheLogHasLost(t *testing.T) {
 	u.injectEvent(fmt.Sprintf(`{"at_s": 0, "type": "replica_kill", "replicas": [%d], "for_s": 0.5}`, index))
 	clustertest.WaitUntil(t, "the replica has the whole audit log again", func() bool {
 		isFilled := getStatus(replaced).GetCounters()["history_events_filled"] > 0
-		page, _ := replaced.ListEvents(ctx, &fenmarkv1.ListEventsRequest{WritesOnly: true})
+		page, _ := replaced.ListEvents(ctx, &fenmarkv1.ListEventsRequest{WritesOnly: true, Limit: 1000})
 		return isFilled && len(page.GetGaps()) == 0 && strings.Contains(page.String(), "before the compaction")
 	})
 }
