@@ -79,3 +79,16 @@ The profile is now flat. SHA-256 is the largest entry at 8%, and the next ones a
 touch of some controller's state, in the radio, the controller or a replica. Running the field and
 the replicas on two cores was considered and not built: the shortest downlink is about 2 ms, so the
 two would synchronize every 0.2 ms of real time.
+
+## Runs of 100,000 seeds
+
+Each used seeds that no earlier run had.
+
+| commit | first seed | failed | outcome |
+| --- | --- | --- | --- |
+| `d803f60` | 1000001 | 111 | Three broke promise 3, all fixed. A delayed status reopened a switch that voltages had proved closed (1057389). After a state reload, the status that ended an outage was taken as its start, which hid the cold load (1046416, 1061201). |
+| `9bc1579` | 2000001 | 105 | 98 of progress, 5 line tests, 2 of promise 4. None of promise 3. |
+| `e4fd08a` | 3000001 | 97 | Listed in [guarantees.md](../docs/guarantees.md#known-exceptions). Counters: 45,695 in-doubt closes resolved, 6,401 expired commands, 35,986 refused epochs, 7,858 detected rollbacks. 489 cases had excused segments. |
+
+The planted defect `act-before-commit` was first caught so rarely that an unrelated change moved its seed past 1,000.
+Partitioning the leader just after a fault catches it at seed 3.
