@@ -27,6 +27,8 @@ Seventeen doctored histories each give the expected violation.
 | `b1b0d46` | `--seed 2027` (30 minutes) | 1,188 faults, 262 replica failures, 215,305 calls, 12,725 unknown outcomes. Failed: two tagged switches opened under a revoked grant. Nothing else. |
 | `eb92ae7` | `--duration 12m --replicas 5 --seed 8` | Aborted at about 290 s with status 3: an event started 0.64 s late on the overloaded machine. Its 44,222 calls passed the history checks; the partial trace could not be audited. |
 | `2a5e8dd` | `--duration 8m --replicas 5 --seed 8` | 317 faults, 81,522 calls, no violation |
+| `d803f60` | `--seed 2027`, on an 8-core machine | Aborted at 1,240 s with status 3: an event started 0.8 s late, at about the time that files were copied to the machine. Its 147,806 calls passed the history checks, except the one for progress at the end; the partial trace could not be audited. |
+| `6f2ca4e` | `--duration 12m`, seeds 3023 to 3026, each on an 8-core machine | 1,896 faults, 367,721 calls, no violation |
 
 ## Findings
 
