@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // drawRepairs skips segments with several faults, because a repair is reported
 // for a whole segment, and repairs that would end after the storm.
 func drawRepairs(model *grid.Model, faults []fault, options *StormOptions) []scenario.Event {
-	r, durationS := newRandom(options.Seed, repairStream), options.Duration.Seconds()
+	r, durationS := seeded.NewRandom(options.Seed, repairStream), options.Duration.Seconds()
 	countBySegment := map[grid.SegmentIndex]int{}
 	for _, f := range faults {
 		countBySegment[model.Buses[f.bus].Segment]++
@@ -29,8 +30,8 @@ func drawRepairs(model *grid.Model, faults []fault, options *StormOptions) []sce
 	var events []scenario.Event
 	for _, f := range faults {
 		bus := &model.Buses[f.bus]
-		atS := f.atS + max(minRepairDelayS, durationS*r.drawUniform(0.1, 0.35))
-		if r.drawBool(options.RepairShare) && atS <= durationS && countBySegment[bus.Segment] == 1 {
+		atS := f.atS + max(minRepairDelayS, durationS*r.DrawUniform(0.1, 0.35))
+		if r.DrawBool(options.RepairShare) && atS <= durationS && countBySegment[bus.Segment] == 1 {
 			events = append(events, scenario.Event{AtS: atS, Type: scenario.Repair, Bus: bus.ID})
 		}
 	}
@@ -39,11 +40,11 @@ func drawRepairs(model *grid.Model, faults []fault, options *StormOptions) []sce
 
 // drawFieldFailure returns an untyped event that begins around a random fault,
 // on up to maxSwitchCount controllers of that fault's feeder.
-func drawFieldFailure(r random, model *grid.Model, faults []fault, options *StormOptions, maxSwitchCount int) (scenario.Event, *grid.Feeder) {
-	f, durationS := drawElement(r, faults), options.Duration.Seconds()
-	event := scenario.Event{AtS: min(durationS, max(0, f.atS+r.drawUniform(-10, 2)))}
-	event.ForS = min(r.drawUniform(5, 30), durationS+maxOverrunS-event.AtS)
-	feeder, switchCount := &model.Feeders[f.feeder], r.drawInteger(1, maxSwitchCount)
+func drawFieldFailure(r seeded.Random, model *grid.Model, faults []fault, options *StormOptions, maxSwitchCount int) (scenario.Event, *grid.Feeder) {
+	f, durationS := seeded.DrawElement(r, faults...), options.Duration.Seconds()
+	event := scenario.Event{AtS: min(durationS, max(0, f.atS+r.DrawUniform(-10, 2)))}
+	event.ForS = min(r.DrawUniform(5, 30), durationS+maxOverrunS-event.AtS)
+	feeder, switchCount := &model.Feeders[f.feeder], r.DrawInteger(1, maxSwitchCount)
 	for _, offset := range r.Perm(len(feeder.Switches)) {
 		if s := &model.Switches[feeder.Switches[offset]]; s.Remote && len(event.Switches) < switchCount {
 			event.Switches = append(event.Switches, s.ID)
@@ -54,11 +55,11 @@ func drawFieldFailure(r random, model *grid.Model, faults []fault, options *Stor
 
 // drawRadioOutages mostly drops a few radios, and sometimes a substation's collector.
 func drawRadioOutages(model *grid.Model, faults []fault, options *StormOptions) []scenario.Event {
-	r := newRandom(options.Seed, radioStream)
+	r := seeded.NewRandom(options.Seed, radioStream)
 	var events []scenario.Event
-	for range r.drawCount(options.RadioOutageRate * float64(len(faults))) {
+	for range r.DrawRounded(options.RadioOutageRate * float64(len(faults))) {
 		event, feeder := drawFieldFailure(r, model, faults, options, 3)
-		direction := drawElement(r, []string{scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionUp, scenario.DirectionDown})
+		direction := seeded.DrawElement(r, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionUp, scenario.DirectionDown)
 		switch draw := r.Float64(); {
 		case draw < 0.08 || len(event.Switches) == 0:
 			event.Type, event.Switches = scenario.UplinkDown, nil
@@ -68,7 +69,7 @@ func drawRadioOutages(model *grid.Model, faults []fault, options *StormOptions) 
 		case draw < 0.88:
 			event.Type, event.Direction = scenario.UplinkDown, direction
 		default:
-			event.Type, event.Direction, event.DelayS = scenario.RadioDelay, direction, r.drawUniform(1, 5)
+			event.Type, event.Direction, event.DelayS = scenario.RadioDelay, direction, r.DrawUniform(1, 5)
 		}
 		events = append(events, event)
 	}
@@ -76,15 +77,15 @@ func drawRadioOutages(model *grid.Model, faults []fault, options *StormOptions) 
 }
 
 func drawDeviceFailures(model *grid.Model, faults []fault, options *StormOptions) []scenario.Event {
-	r := newRandom(options.Seed, deviceStream)
+	r := seeded.NewRandom(options.Seed, deviceStream)
 	var events []scenario.Event
-	for range r.drawCount(options.DeviceFailureRate * float64(len(faults))) {
+	for range r.DrawRounded(options.DeviceFailureRate * float64(len(faults))) {
 		event, _ := drawFieldFailure(r, model, faults, options, 1)
-		switch event.Type = drawElement(r, []string{scenario.ControllerKill, scenario.SwitchStuck, scenario.IndicatorFail}); event.Type {
+		switch event.Type = seeded.DrawElement(r, scenario.ControllerKill, scenario.SwitchStuck, scenario.IndicatorFail); event.Type {
 		case scenario.ControllerKill:
-			event.Disk = drawElement(r, []string{scenario.DiskKept, scenario.DiskEmpty, scenario.DiskOld})
+			event.Disk = seeded.DrawElement(r, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskOld)
 		case scenario.IndicatorFail:
-			event.Mode = drawElement(r, []string{scenario.ModeMiss, scenario.ModeFalse})
+			event.Mode = seeded.DrawElement(r, scenario.ModeMiss, scenario.ModeFalse)
 		}
 		if len(event.Switches) > 0 {
 			events = append(events, event)
@@ -99,7 +100,7 @@ func drawReplicaFailures(faults []fault, options *StormOptions) []scenario.Event
 	if len(faults) == 0 {
 		return nil
 	}
-	r, durationS := newRandom(options.Seed, replicaStream), options.Duration.Seconds()
+	r, durationS := seeded.NewRandom(options.Seed, replicaStream), options.Duration.Seconds()
 	leader, follower := []scenario.ReplicaSelector{scenario.Leader}, []scenario.ReplicaSelector{scenario.Follower}
 	templates := []scenario.Event{
 		{Type: scenario.ReplicaKill, Replicas: leader},
@@ -112,7 +113,7 @@ func drawReplicaFailures(faults []fault, options *StormOptions) []scenario.Event
 	addFailure := func(atS float64) {
 		event := templates[len(events)%len(templates)]
 		event.AtS = min(atS, durationS)
-		event.ForS = min(r.drawUniform(5, maxReplicaOutageS), durationS+maxOverrunS-event.AtS)
+		event.ForS = min(r.DrawUniform(5, maxReplicaOutageS), durationS+maxOverrunS-event.AtS)
 		events = append(events, event)
 	}
 	count := options.ReplicaFailureCount
@@ -124,7 +125,7 @@ func drawReplicaFailures(faults []fault, options *StormOptions) []scenario.Event
 		count++
 	}
 	for _, index := range r.Perm(len(faults)) {
-		atS := faults[index].atS + r.drawUniform(0.1, 0.6)
+		atS := faults[index].atS + r.DrawUniform(0.1, 0.6)
 		overlaps := func(e scenario.Event) bool { return max(atS-e.AtS, e.AtS-atS) < maxReplicaOutageS+replicaRecoveryS }
 		if len(events) < count && !slices.ContainsFunc(events, overlaps) {
 			addFailure(atS)

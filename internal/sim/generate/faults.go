@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 // The random streams of a storm.
@@ -41,7 +42,7 @@ func compareTimes(a, b fault) int { return cmp.Compare(a.atS, b.atS) }
 // drawFaults returns the storm's faults by time, each on a different bus, and
 // on a different segment as long as there are enough.
 func drawFaults(model *grid.Model, options *StormOptions) ([]fault, error) {
-	r := newRandom(options.Seed, faultStream)
+	r := seeded.NewRandom(options.Seed, faultStream)
 	candidates := listCandidates(r, model, options.MinPassage)
 	if total := options.FaultCount + options.BurstFaultCount; total > len(candidates) {
 		return nil, fmt.Errorf("fault count is %d, but the network has only %d buses behind %d or more closed switches",
@@ -62,7 +63,7 @@ func drawFaults(model *grid.Model, options *StormOptions) ([]fault, error) {
 }
 
 // listCandidates sets each key to a random number that the buses of a segment share.
-func listCandidates(r random, model *grid.Model, minPassage int) []fault {
+func listCandidates(r seeded.Random, model *grid.Model, minPassage int) []fault {
 	var candidates []fault
 	passageCounts := make([]int, len(model.Segments))
 	for feederIndex, feeder := range model.Feeders {
@@ -97,13 +98,13 @@ func listCandidates(r random, model *grid.Model, minPassage int) []fault {
 
 // rankByExposure sorts the candidates so that every prefix is a weighted sample,
 // in which the center of a hot area is 13 times as likely as a calm one.
-func rankByExposure(r random, candidates []fault) {
+func rankByExposure(r seeded.Random, candidates []fault) {
 	extentKM := 1e-9
 	for _, candidate := range candidates {
 		extentKM = max(extentKM, cmplx.Abs(candidate.position-candidates[0].position))
 	}
-	for range r.drawInteger(3, 6) {
-		center, radiusKM := drawElement(r, candidates).position, extentKM*r.drawUniform(0.03, 0.07)
+	for range r.DrawInteger(3, 6) {
+		center, radiusKM := seeded.DrawElement(r, candidates...).position, extentKM*r.DrawUniform(0.03, 0.07)
 		for index := range candidates {
 			if distance := cmplx.Abs(candidates[index].position-center) / radiusKM; distance < 3 {
 				candidates[index].key /= 1 + 12*math.Exp(-distance*distance)
@@ -115,8 +116,8 @@ func rankByExposure(r random, candidates []fault) {
 
 // scheduleFront times the faults in the order in which a ragged front reaches
 // them. Intensity rises and falls, and 40% of the faults come in gusts.
-func scheduleFront(r random, faults []fault, durationS float64) {
-	direction := cmplx.Rect(1, r.drawUniform(0, 2*math.Pi))
+func scheduleFront(r seeded.Random, faults []fault, durationS float64) {
+	direction := cmplx.Rect(1, r.DrawUniform(0, 2*math.Pi))
 	low, high := math.Inf(1), math.Inf(-1)
 	for index := range faults {
 		distance := real(faults[index].position * direction)
@@ -131,8 +132,8 @@ func scheduleFront(r random, faults []fault, durationS float64) {
 	drawTime := func() float64 { return startS + (durationS-startS)*(0.7*r.Float64()+0.3*r.Float64()) }
 	var times []float64
 	for gustTotal := len(faults) * 2 / 5; len(times) < gustTotal; {
-		centerS, spreadS := drawTime(), min(durationS/20, r.drawUniform(0.5, 3))
-		for range min(r.drawInteger(2, 4+len(faults)/25), gustTotal-len(times)) {
+		centerS, spreadS := drawTime(), min(durationS/20, r.DrawUniform(0.5, 3))
+		for range min(r.DrawInteger(2, 4+len(faults)/25), gustTotal-len(times)) {
 			times = append(times, min(durationS, centerS+spreadS*r.ExpFloat64()))
 		}
 	}
@@ -147,7 +148,7 @@ func scheduleFront(r random, faults []fault, durationS float64) {
 
 // drawBurst selects faults under the substations nearest to a random point,
 // on as many different feeders as those have, all within one second.
-func drawBurst(r random, model *grid.Model, candidates []fault, options *StormOptions) []fault {
+func drawBurst(r seeded.Random, model *grid.Model, candidates []fault, options *StormOptions) []fault {
 	if options.BurstFaultCount == 0 {
 		return nil
 	}
@@ -156,7 +157,7 @@ func drawBurst(r random, model *grid.Model, candidates []fault, options *StormOp
 	for _, candidate := range candidates {
 		bySubstation[getSubstation(candidate)] = append(bySubstation[getSubstation(candidate)], candidate)
 	}
-	center := drawElement(r, candidates).position
+	center := seeded.DrawElement(r, candidates...).position
 	slices.SortStableFunc(candidates, func(a, b fault) int {
 		return cmp.Compare(squareDistance(a.position, center), squareDistance(b.position, center))
 	})
@@ -179,9 +180,9 @@ func drawBurst(r random, model *grid.Model, candidates []fault, options *StormOp
 	}
 	slices.SortStableFunc(pool, compareKeys)
 	pool = pool[:options.BurstFaultCount]
-	startS := math.Floor(options.Duration.Seconds() * r.drawUniform(0.3, 0.6))
+	startS := math.Floor(options.Duration.Seconds() * r.DrawUniform(0.3, 0.6))
 	for index := range pool {
-		pool[index].atS = startS + r.drawUniform(0, 0.99)
+		pool[index].atS = startS + r.DrawUniform(0, 0.99)
 	}
 	return pool
 }

@@ -6,6 +6,7 @@ import (
 	"math/cmplx"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 // conductor is an overhead line type.
@@ -41,11 +42,11 @@ func (b *networkBuilder) addFeeder(substation int, sourceBus string, origin, hea
 	f.id, f.substation = fmt.Sprintf("f%d", len(n.Feeders)+1), substation
 	b.feeders = append(b.feeders, f)
 
-	ratingA, utilization, trunkKM := drawElement(r, []float64{400, 500, 600, 600}), r.drawUniform(0.25, 0.55), r.drawUniform(2.2, 3.6)
+	ratingA, utilization, trunkKM := seeded.DrawElement[float64](r, 400, 500, 600, 600), r.DrawUniform(0.25, 0.55), r.DrawUniform(2.2, 3.6)
 	if switchCount >= minRuralSwitches {
-		ratingA, utilization, trunkKM = 400, r.drawUniform(0.25, 0.5), r.drawUniform(7, 11)
-	} else if r.drawBool(0.15) {
-		utilization = r.drawUniform(0.65, 0.8)
+		ratingA, utilization, trunkKM = 400, r.DrawUniform(0.25, 0.5), r.DrawUniform(7, 11)
+	} else if r.DrawBool(0.15) {
+		utilization = r.DrawUniform(0.65, 0.8)
 	}
 	f.spreadLoad(r, utilization*ratingA*kvaPerAmp)
 	n.Feeders = append(n.Feeders, grid.FeederRecord{ID: f.id, Breaker: f.id + "-cb", RatingKVA: 10 * math.Round(ratingA*kvaPerAmp/10)})
@@ -58,12 +59,12 @@ func (b *networkBuilder) addFeeder(substation int, sourceBus string, origin, hea
 		segment.heading = heading
 		if index > 0 {
 			parent := &f.segments[segment.parent]
-			bus, turn, kind := parent.lastBus, r.drawUniform(-0.2, 0.2), grid.Sectionalizer
+			bus, turn, kind := parent.lastBus, r.DrawUniform(-0.2, 0.2), grid.Sectionalizer
 			if index >= f.trunkCount && segment.parent < f.trunkCount {
-				bus, turn = r.drawInteger(parent.firstBus, parent.lastBus), drawElement(r, []float64{-1, 1})*r.drawUniform(0.8, 1.4)
+				bus, turn = r.DrawInteger(parent.firstBus, parent.lastBus), seeded.DrawElement[float64](r, -1, 1)*r.DrawUniform(0.8, 1.4)
 			}
 			if index >= f.trunkCount {
-				lengthKM = r.drawUniform(0.3, 0.8)
+				lengthKM = r.DrawUniform(0.3, 0.8)
 			} else if index%recloserInterval == 0 {
 				kind = grid.Recloser
 			}
@@ -77,17 +78,17 @@ func (b *networkBuilder) addFeeder(substation int, sourceBus string, origin, hea
 	return f.segments[0].throughKVA
 }
 
-func drawFeederLayout(r random, switchCount int) *feederLayout {
+func drawFeederLayout(r seeded.Random, switchCount int) *feederLayout {
 	f := &feederLayout{tieCount: 1 + (switchCount+3)/9}
 	segmentCount := switchCount - f.tieCount
-	lateralCount := r.drawCount(0.3 * float64(segmentCount-2))
+	lateralCount := r.DrawRounded(0.3 * float64(segmentCount-2))
 	if switchCount >= minRuralSwitches {
-		lateralCount = min(r.drawInteger(1, 4), segmentCount-22)
+		lateralCount = min(r.DrawInteger(1, 4), segmentCount-22)
 	}
 	f.trunkCount = segmentCount - lateralCount
 	for index := range segmentCount {
 		parent := index - 1
-		if index == f.trunkCount || index > f.trunkCount && r.drawBool(0.65) {
+		if index == f.trunkCount || index > f.trunkCount && r.DrawBool(0.65) {
 			parent = r.IntN(f.trunkCount - 1)
 		}
 		if parent >= 0 {
@@ -99,7 +100,7 @@ func drawFeederLayout(r random, switchCount int) *feederLayout {
 }
 
 // spreadLoad divides totalKVA unevenly, with less on laterals.
-func (f *feederLayout) spreadLoad(r random, totalKVA float64) {
+func (f *feederLayout) spreadLoad(r seeded.Random, totalKVA float64) {
 	weightSum := 0.0
 	for index := range f.segments {
 		weight := math.Exp(0.5 * r.NormFloat64())
@@ -129,9 +130,9 @@ func (b *networkBuilder) addSegment(f *feederLayout, index int, start complex128
 			break
 		}
 	}
-	weights, weightSum := make([]float64, r.drawInteger(2, 4)), 0.0
+	weights, weightSum := make([]float64, r.DrawInteger(2, 4)), 0.0
 	for offset := range weights {
-		weights[offset] = r.drawUniform(0.3, 1.7)
+		weights[offset] = r.DrawUniform(0.3, 1.7)
 		weightSum += weights[offset]
 	}
 	segment.firstBus = len(n.Buses)
@@ -140,8 +141,8 @@ func (b *networkBuilder) addSegment(f *feederLayout, index int, start complex128
 		busNumber := len(n.Buses) - f.segments[0].firstBus + 1
 		id := fmt.Sprintf("%s-b%d", f.id, busNumber)
 		if offset > 0 {
-			spanKM := lengthKM / float64(len(weights)-1) * r.drawUniform(0.7, 1.3)
-			position += segment.heading * cmplx.Rect(spanKM, r.drawUniform(-0.25, 0.25))
+			spanKM := lengthKM / float64(len(weights)-1) * r.DrawUniform(0.7, 1.3)
+			position += segment.heading * cmplx.Rect(spanKM, r.DrawUniform(-0.25, 0.25))
 			n.Lines = append(n.Lines, grid.LineRecord{
 				ID: fmt.Sprintf("%s-l%d", f.id, busNumber), From: n.Buses[segment.lastBus].ID, To: id,
 				ROhm: roundDecimals(spanKM*wire.rOhmPerKM, 4), XOhm: roundDecimals(spanKM*wire.xOhmPerKM, 4), RatingA: wire.ratingA,
@@ -153,11 +154,11 @@ func (b *networkBuilder) addSegment(f *feederLayout, index int, start complex128
 }
 
 // assignLoad makes the bus residential, or now and then a hospital or a water works.
-func assignLoad(r random, bus *grid.BusRecord, kva float64) {
-	powerFactor := r.drawUniform(0.93, 0.98)
+func assignLoad(r seeded.Random, bus *grid.BusRecord, kva float64) {
+	powerFactor := r.DrawUniform(0.93, 0.98)
 	bus.KW, bus.KVAR = roundDecimals(kva*powerFactor, 1), roundDecimals(kva*math.Sqrt(1-powerFactor*powerFactor), 1)
-	bus.Customers = 1 + int(bus.KW/r.drawUniform(3, 6))
-	if r.drawBool(0.04) {
-		bus.Priority, bus.Customers = new(drawElement(r, []float64{2, 2, 3, 5, 10})), 1+bus.Customers/10
+	bus.Customers = 1 + int(bus.KW/r.DrawUniform(3, 6))
+	if r.DrawBool(0.04) {
+		bus.Priority, bus.Customers = new(seeded.DrawElement[float64](r, 2, 2, 3, 5, 10)), 1+bus.Customers/10
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/cmplx"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 const (
@@ -31,7 +32,7 @@ type NetworkOptions struct {
 
 // networkBuilder holds positions as complex numbers, in km.
 type networkBuilder struct {
-	random  random
+	random  seeded.Random
 	network *grid.Network
 	sites   []busSite // parallel to network.Buses
 	feeders []*feederLayout
@@ -54,7 +55,7 @@ func Network(options NetworkOptions) (*grid.Network, error) {
 	if switchCount < low || switchCount > high {
 		return nil, fmt.Errorf("switch count is %d, expected %d to %d for %d feeders", switchCount, low, high, feederCount)
 	}
-	b := &networkBuilder{random: newRandom(options.Seed, 0), network: &grid.Network{
+	b := &networkBuilder{random: seeded.NewRandom(options.Seed, 0), network: &grid.Network{
 		Format:       grid.Format,
 		Name:         fmt.Sprintf("generated-%d-%d-seed-%d", feederCount, switchCount, options.Seed),
 		MinVoltagePU: new(grid.DefaultMinVoltagePU),
@@ -62,7 +63,7 @@ func Network(options NetworkOptions) (*grid.Network, error) {
 	groups := groupFeeders(b.random, drawFeederSizes(b.random, feederCount, switchCount))
 	columnCount := int(math.Ceil(math.Sqrt(float64(len(groups)))))
 	for index, sizes := range groups {
-		cell := complex(float64(index%columnCount)+b.random.drawUniform(0.8, 1.2), float64(index/columnCount)+b.random.drawUniform(0.8, 1.2))
+		cell := complex(float64(index%columnCount)+b.random.DrawUniform(0.8, 1.2), float64(index/columnCount)+b.random.DrawUniform(0.8, 1.2))
 		b.addSubstation(index, cell*substationSpacingKM, sizes)
 	}
 	b.addTies()
@@ -70,7 +71,7 @@ func Network(options NetworkOptions) (*grid.Network, error) {
 }
 
 // drawFeederSizes splits switchCount into a few long rural feeders and many short ones.
-func drawFeederSizes(r random, feederCount, switchCount int) []int {
+func drawFeederSizes(r seeded.Random, feederCount, switchCount int) []int {
 	sizes := make([]int, feederCount)
 	remaining := switchCount - feederCount*minFeederSwitches
 	ruralCount := int(math.Round(ruralShare * float64(feederCount)))
@@ -78,7 +79,7 @@ func drawFeederSizes(r random, feederCount, switchCount int) []int {
 	var lottery []int
 	for index := range sizes {
 		sizes[index] = minFeederSwitches
-		extra := r.drawInteger(minRuralSwitches+2, maxFeederSwitches) - minFeederSwitches
+		extra := r.DrawInteger(minRuralSwitches+2, maxFeederSwitches) - minFeederSwitches
 		if index < ruralCount && remaining-extra >= feederCount {
 			sizes[index] += extra
 			remaining -= extra
@@ -89,7 +90,7 @@ func drawFeederSizes(r random, feederCount, switchCount int) []int {
 		}
 	}
 	for remaining > 0 {
-		index := drawElement(r, lottery)
+		index := seeded.DrawElement(r, lottery...)
 		for sizes[index] == maxFeederSwitches {
 			index = r.IntN(feederCount)
 		}
@@ -102,11 +103,11 @@ func drawFeederSizes(r random, feederCount, switchCount int) []int {
 
 // groupFeeders splits sizes into substations of about 100 switches, and at
 // least two substations from four feeders up.
-func groupFeeders(r random, sizes []int) [][]int {
+func groupFeeders(r seeded.Random, sizes []int) [][]int {
 	var groups [][]int
 	maxGroupLength := max(2, (len(sizes)+1)/2)
 	for len(sizes) > 0 {
-		target, total, length := r.drawInteger(70, 120), 0, 0
+		target, total, length := r.DrawInteger(70, 120), 0, 0
 		for length < len(sizes) && (total < target && length < maxGroupLength || length == len(sizes)-1) {
 			total += sizes[length]
 			length++
@@ -127,15 +128,15 @@ func (b *networkBuilder) addSubstation(index int, position complex128, sizes []i
 		sources[offset] = grid.SourceRecord{ID: id, Bus: id + "-bus", Substation: fmt.Sprintf("sub%d", index+1), KV: nominalKV, VoltagePU: 1.03}
 	}
 	loadKVA := make([]float64, len(sources))
-	rotation := b.random.drawUniform(0, 2*math.Pi)
+	rotation := b.random.DrawUniform(0, 2*math.Pi)
 	for offset, size := range sizes {
 		heading := cmplx.Rect(1, rotation+2*math.Pi*float64(offset)/float64(len(sizes)))
 		source := offset % len(sources)
 		loadKVA[source] += b.addFeeder(index, sources[source].Bus, position, heading, size)
 	}
 	for offset := range sources {
-		headroomKVA := max(b.random.drawUniform(0.4, 0.8)*loadKVA[offset], 8000)
-		if b.random.drawBool(0.12) {
+		headroomKVA := max(b.random.DrawUniform(0.4, 0.8)*loadKVA[offset], 8000)
+		if b.random.DrawBool(0.12) {
 			headroomKVA = max(0.2*loadKVA[offset], 2500)
 		}
 		sources[offset].RatingKVA = 500 * math.Ceil((loadKVA[offset]+headroomKVA)/500)
@@ -149,4 +150,9 @@ func (b *networkBuilder) addBus(id string, site busSite) int {
 		ID: id, X: new(roundDecimals(real(site.position), 3)), Y: new(roundDecimals(imag(site.position), 3)),
 	})
 	return len(b.sites) - 1
+}
+
+func roundDecimals(value float64, decimalCount int) float64 {
+	scale := math.Pow10(decimalCount)
+	return math.Round(value*scale) / scale
 }

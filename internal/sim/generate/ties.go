@@ -28,7 +28,7 @@ func (b *networkBuilder) addTies() {
 	n := b.network
 	for _, f := range b.feeders {
 		for index, bus := range f.selectTieBuses() {
-			target := b.findTieTarget(cells, bus, index == 0 && b.random.drawBool(0.5))
+			target := b.findTieTarget(cells, bus, index == 0 && b.random.DrawBool(0.5))
 			other := b.sites[target].feeder
 			f.tiedFeeders, other.tiedFeeders = append(f.tiedFeeders, other), append(other.tiedFeeders, f)
 			n.Switches = append(n.Switches, grid.SwitchRecord{
