@@ -7,6 +7,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/enumname"
 )
 
 func init() {
@@ -23,7 +24,7 @@ type modeCommand struct {
 }
 
 func (c *modeCommand) Run(ctx context.Context, console *Console) error {
-	mode := parseEnum[fenmarkv1.Mode](fenmarkv1.Mode_value, "MODE", c.Mode)
+	mode := enumname.ParseKeyword[fenmarkv1.Mode](fenmarkv1.Mode_value, "MODE", c.Mode)
 	return c.runWrite(ctx, console, &fenmarkv1.SetModeRequest{Options: c.buildOptions(), Mode: mode, Feeder: c.Feeder, Substation: c.Substation})
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/enumname"
 )
 
 // remoteFlags are common to the commands that call a running cluster.
@@ -81,16 +82,7 @@ func printRow(table io.Writer, cells ...any) {
 	fmt.Fprintln(table, strings.Join(texts, "\t"))
 }
 
-// formatEnum turns MODE_SUPPLY_ONLY into supply-only.
-func formatEnum(value fmt.Stringer) string {
-	_, name, _ := strings.Cut(value.String(), "_")
-	return strings.ReplaceAll(strings.ToLower(name), "_", "-")
-}
-
-// parseEnum is the inverse of formatEnum, for a name that kong has checked.
-func parseEnum[Enum ~int32](values map[string]int32, prefix, name string) Enum {
-	return Enum(values[prefix+"_"+strings.ReplaceAll(strings.ToUpper(name), "-", "_")])
-}
+func formatEnum(value fmt.Stringer) string { return enumname.FormatKeyword(value.String()) }
 
 func formatTime(unixMS int64) string { return time.UnixMilli(unixMS).Format(time.DateTime) }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/enumname"
 )
 
 func init() {
@@ -79,6 +80,6 @@ type markSwitchCommand struct {
 }
 
 func (c *markSwitchCommand) Run(ctx context.Context, console *Console) error {
-	mark := parseEnum[fenmarkv1.MarkSwitchRequest_Mark](fenmarkv1.MarkSwitchRequest_Mark_value, "MARK", c.Mark)
+	mark := enumname.ParseKeyword[fenmarkv1.MarkSwitchRequest_Mark](fenmarkv1.MarkSwitchRequest_Mark_value, "MARK", c.Mark)
 	return c.runWrite(ctx, console, &fenmarkv1.MarkSwitchRequest{Options: c.buildOptions(), Switch: c.Switch, Mark: mark})
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/enumname"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -218,8 +219,8 @@ func (d *derivation) comparePlan(previous, plan *statepb.Plan) {
 			d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "plan %d: %s failed: %s", plan.Id, d.describeStep(step), step.Failure)
 		}
 	}
-	name := fmt.Sprintf("%s plan %d", formatEnum(plan.Purpose.String(), "PURPOSE_"), plan.Id)
-	stateName := formatEnum(plan.State.String(), "PLAN_STATE_")
+	name := fmt.Sprintf("%s plan %d", enumname.FormatKeyword(plan.Purpose.String()), plan.Id)
+	stateName := enumname.FormatKeyword(strings.TrimPrefix(plan.State.String(), "PLAN_"))
 	switch steps := d.describeSteps(plan); {
 	case plan.State >= statepb.PlanState_PLAN_STATE_APPLIED:
 		d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "%s %s", name, stateName)
@@ -228,11 +229,6 @@ func (d *derivation) comparePlan(previous, plan *statepb.Plan) {
 	case steps != "" && steps != d.describeSteps(previous):
 		d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "%s amended: %s", name, steps)
 	}
-}
-
-// formatEnum turns PURPOSE_RETURN_TO_NORMAL, with the prefix PURPOSE_, into return-to-normal.
-func formatEnum(name, prefix string) string {
-	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(name, prefix)), "_", "-")
 }
 
 func (d *derivation) describeStep(step *statepb.Step) string {
