@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"fenmark.example/fenmark/internal/sim/launch"
+	"fenmark.example/fenmark/internal/sim/soak"
 )
 
 func init() {
@@ -25,19 +26,23 @@ func (c *prepareCommand) Run(_ context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	placement, err := launch.LoadPlacement(c.Placement, workload.Model, workload.Scenario.Replicas)
+	return prepareBundle(console, c.Out, workload, c.Placement)
+}
+
+func prepareBundle(console *Console, directory string, workload launch.Workload, placementPath string) error {
+	placement, err := launch.LoadPlacement(placementPath, workload.Model, workload.Scenario.Replicas)
 	if err != nil {
 		return err
 	}
-	if err := launch.Prepare(c.Out, workload, placement); err != nil {
+	if err := launch.Prepare(directory, workload, placement); err != nil {
 		return err
 	}
-	fmt.Fprintf(console.Err, "wrote %s; copy it to each of the %d hosts, and run there: fenmark host --bundle DIR --name NAME --out DIR\n", c.Out, len(placement.Hosts))
+	fmt.Fprintf(console.Err, "wrote %s; copy it to each of the %d hosts, and run there: fenmark host --bundle DIR --name NAME --out DIR\n", directory, len(placement.Hosts))
 	return nil
 }
 
 type hostCommand struct {
-	Bundle string `required:"" placeholder:"DIR" help:"Bundle that prepare wrote."`
+	Bundle string `required:"" placeholder:"DIR" help:"Bundle that prepare or soak --placement wrote."`
 	Name   string `required:"" help:"This host's name in the placement file."`
 	Out    string `required:"" placeholder:"DIR" help:"Directory for this host's trace, resource figures and logs."`
 	State  string `placeholder:"DIR" help:"Directory for the replicas' and controllers' disks (default: --out)."`
@@ -52,7 +57,15 @@ func (c *hostCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	if err := bundle.RunHost(ctx, c.Name, cmp.Or(c.State, c.Out), environment); err != nil {
+	play := func(environment launch.Environment) error {
+		return bundle.RunHost(ctx, c.Name, cmp.Or(c.State, c.Out), environment)
+	}
+	if soak.IsBundle(c.Bundle) {
+		err = soak.RunHost(ctx, c.Bundle, bundle.Workload, environment, play)
+	} else {
+		err = play(environment)
+	}
+	if err != nil {
 		return err
 	}
 	fmt.Fprintf(console.Err, "host %s has completed the run\n", c.Name)
@@ -60,7 +73,7 @@ func (c *hostCommand) Run(ctx context.Context, console *Console) error {
 }
 
 type mergeCommand struct {
-	Bundle   string   `required:"" placeholder:"DIR" help:"Bundle that prepare wrote."`
+	Bundle   string   `required:"" placeholder:"DIR" help:"Bundle that prepare or soak --placement wrote."`
 	Out      string   `required:"" placeholder:"DIR" help:"Directory for the merged trace and its summary."`
 	External string   `placeholder:"FILE" help:"Failures that were injected from outside, such as power cuts."`
 	Hosts    []string `arg:"" name:"host-directory" help:"The hosts' --out directories."`
@@ -70,6 +83,12 @@ func (c *mergeCommand) Run(ctx context.Context, console *Console) error {
 	bundle, err := launch.OpenBundle(c.Bundle)
 	if err != nil {
 		return err
+	}
+	if soak.IsBundle(c.Bundle) {
+		if err := soak.Merge(bundle, c.Out, c.Hosts, c.External); err != nil {
+			return err
+		}
+		return reportSoak(console, c.Out)
 	}
 	if err := bundle.Merge(c.Out, c.Hosts, c.External); err != nil {
 		return err

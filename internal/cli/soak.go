@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"fenmark.example/fenmark/internal/sim/launch"
 	"fenmark.example/fenmark/internal/sim/soak"
 )
 
@@ -21,17 +20,23 @@ type soakCommand struct {
 	Replicas  int           `default:"3" help:"Number of supervisor replicas."`
 	Operators int           `default:"6" help:"Number of concurrent API clients, each with its own token."`
 	Seed      *uint64       `placeholder:"N" help:"Seed of the network, the storm and the failures (default: random)."`
-	CheckOnly bool          `help:"Start nothing, and check the recording in DIR again."`
+	CheckOnly bool          `xor:"mode" help:"Start nothing, and check the recording in DIR again."`
+	Placement string        `xor:"mode" placeholder:"FILE" help:"Start nothing, and write into DIR the bundle of a soak test on these hosts."`
 }
 
 // Run implements the command.
 func (c *soakCommand) Run(ctx context.Context, console *Console) error {
 	if !c.CheckOnly {
-		if err := c.record(ctx, console); err != nil {
+		if err := c.recordOrPrepare(ctx, console); err != nil || c.Placement != "" {
 			return err
 		}
 	}
-	report, err := soak.CheckDirectory(c.Out)
+	return reportSoak(console, c.Out)
+}
+
+// reportSoak checks the recording in directory, and prints the result.
+func reportSoak(console *Console, directory string) error {
+	report, err := soak.CheckDirectory(directory)
 	if err != nil {
 		return err
 	}
@@ -42,7 +47,7 @@ func (c *soakCommand) Run(ctx context.Context, console *Console) error {
 	return nil
 }
 
-func (c *soakCommand) record(ctx context.Context, console *Console) error {
+func (c *soakCommand) recordOrPrepare(ctx context.Context, console *Console) error {
 	options := soak.Options{Duration: c.Duration, FeederCount: c.Feeders, ReplicaCount: c.Replicas, OperatorCount: c.Operators, Seed: rand.Uint64()}
 	if c.Seed != nil {
 		options.Seed = *c.Seed
@@ -51,10 +56,16 @@ func (c *soakCommand) record(ctx context.Context, console *Console) error {
 	if err != nil {
 		return usageError("%w", err)
 	}
-	binaryDirectory, err := launch.FindBinaries()
+	fmt.Fprintf(console.Err, "%d feeders, %d events in %v, seed %d\n", c.Feeders, len(workload.Scenario.Events), workload.Scenario.Duration(), options.Seed)
+	if c.Placement != "" {
+		if err := prepareBundle(console, c.Out, workload, c.Placement); err != nil {
+			return err
+		}
+		return soak.MarkBundle(c.Out, c.Operators)
+	}
+	environment, err := createEnvironment(console, c.Out)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(console.Err, "%d feeders, %d events in %v, seed %d\n", c.Feeders, len(workload.Scenario.Events), workload.Scenario.Duration(), options.Seed)
-	return soak.Run(ctx, options, workload, binaryDirectory, c.Out, console.Err)
+	return soak.Run(ctx, c.Operators, workload, environment)
 }

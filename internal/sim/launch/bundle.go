@@ -53,7 +53,7 @@ func Prepare(path string, workload Workload, placement *Placement) error {
 		return err
 	}
 	settings := bundleSettings{Format: bundleFormat, Seed: fmt.Sprint(workload.Seed), Packed: workload.Packed, Token: rand.Text()}
-	_, err := cluster.Initialize(filepath.Join(path, clusterDirectory), workload.buildSpec(placement.listReplicaEndpoints(workload.Scenario.Replicas)))
+	_, err := workload.initializeCluster(filepath.Join(path, clusterDirectory), placement.listReplicaEndpoints(workload.Scenario.Replicas))
 	return errors.Join(err,
 		os.WriteFile(filepath.Join(path, placementFile), input.EncodeJSON(placement), 0o644),
 		cluster.WriteSecret(filepath.Join(path, settingsFile), input.EncodeJSON(&settings)))

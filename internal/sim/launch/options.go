@@ -33,6 +33,8 @@ type Workload struct {
 	Seed uint64
 	// Packed selects the layout in which one process hosts many devices.
 	Packed bool
+	// TokenRoles maps the name of each further API token of a new cluster to its role.
+	TokenRoles map[string]string
 }
 
 // Environment is what each host chooses for itself.
@@ -43,7 +45,7 @@ type Environment struct {
 	OutputDirectory string
 	// Progress receives a line for each phase and, unless OnRecord is set, one every few seconds.
 	Progress io.Writer
-	// OnReady, if set, is called at time 0.
+	// OnReady, if set, is called at time 0, on the client host only.
 	OnReady func(*Session) error
 	// OnRecord, if set, gets each trace record as it arises, with its event
 	// if it is a failure record. It must not block.
@@ -95,6 +97,22 @@ func (w *Workload) buildSettings() cluster.Settings {
 		CloseMS: s.Switching.CloseMS, PeakScale: s.Load.PeakScaleFrom(0),
 		CollectorKbitS: s.Radio.CollectorKbitS, ColdLoad: cluster.ColdLoad(s.Load.ColdLoad),
 	}
+}
+
+// initializeCluster creates a cluster in path. Every replica's manifest holds
+// the workload's tokens, so a replaced machine accepts them too.
+func (w *Workload) initializeCluster(path string, endpoints []cluster.Endpoints) (*cluster.Directory, error) {
+	spec := w.buildSpec(endpoints)
+	directory, err := cluster.Initialize(path, spec)
+	if err != nil || len(w.TokenRoles) == 0 {
+		return directory, err
+	}
+	for name, role := range w.TokenRoles {
+		if err := directory.AddToken(name, role); err != nil {
+			return nil, err
+		}
+	}
+	return directory, directory.Relocate(spec)
 }
 
 // buildSpec describes the cluster. Its gateway is provisional: each host

@@ -51,7 +51,7 @@ func (h *host) playScenario(ctx context.Context) error {
 	}
 	sleepFor(ctx, -h.getTime())
 	p.startWorkers(ctx)
-	if h.OnReady != nil {
+	if h.OnReady != nil && h.share.Client {
 		if err := h.OnReady(&Session{Cluster: h.cluster, host: h}); err != nil {
 			return err
 		}

@@ -144,7 +144,7 @@ func (r *replicaProcess) saveOldDisk() error {
 		}
 		time.Sleep(100 * time.Microsecond)
 	}
-	return os.CopyFS(filepath.Join(r.directory, oldDataDirectory), os.DirFS(filepath.Join(r.directory, dataDirectory)))
+	return copyDurably(filepath.Join(r.directory, oldDataDirectory), filepath.Join(r.directory, dataDirectory))
 }
 
 func (r *replicaProcess) replaceDisk(disk string) error {
@@ -155,10 +155,11 @@ func (r *replicaProcess) replaceDisk(disk string) error {
 	if err := os.RemoveAll(data); err != nil || disk == scenario.DiskEmpty {
 		return err
 	}
-	return os.CopyFS(data, os.DirFS(filepath.Join(r.directory, oldDataDirectory)))
+	return copyDurably(data, filepath.Join(r.directory, oldDataDirectory))
 }
 
-// copyDurably copies a directory tree that only the owner can enter, and syncs the copy.
+// copyDurably copies a directory tree that only the owner can enter, and syncs the copy,
+// so that a power cut does not damage it.
 func copyDurably(destination, source string) error {
 	if err := os.MkdirAll(destination, 0o700); err != nil {
 		return err

@@ -73,7 +73,7 @@ func (h *host) runAlone(ctx context.Context) (err error) {
 		h.share.Replicas, endpoints = append(h.share.Replicas, index), append(endpoints, reservation.Endpoints)
 	}
 	if entries, _ := os.ReadDir(h.stateDirectory); len(entries) == 0 {
-		h.cluster, err = cluster.Initialize(h.stateDirectory, h.buildSpec(endpoints))
+		h.cluster, err = h.initializeCluster(h.stateDirectory, endpoints)
 	} else if h.cluster, err = cluster.Open(h.stateDirectory); err == nil {
 		err = h.cluster.Relocate(h.buildSpec(endpoints))
 	}

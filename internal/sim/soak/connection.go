@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"fenmark.example/fenmark/api/client"
@@ -21,7 +22,7 @@ type connection struct {
 	api     *client.Client
 	caller  string
 	getTime func() time.Duration
-	history *historyWriter
+	history *lineWriter
 	// target is the replica of the next attempt.
 	target int
 }
@@ -57,12 +58,14 @@ func (c *connection) callOnce(ctx context.Context, request Request, timeout time
 		call.Outcome, call.Error = Unknown, err.Error()
 		if refusal := client.GetRefusal(err); refusal != nil && refusal.Code != fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN {
 			call.Outcome = Outcome(refusal.Code.String())
+		} else if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			call.Outcome = Unauthenticated
 		}
 	}
 	if !call.isAnswered() {
 		c.target = (c.target + 1) % c.api.ReplicaCount()
 	}
-	c.history.writeCall(call)
+	c.history.writeLine(call)
 	return call
 }
 

@@ -1,14 +1,6 @@
 package soak
 
-import (
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io"
-	"os"
-	"sync"
-	"time"
-)
+import "time"
 
 // Method names an API method.
 type Method string
@@ -35,12 +27,15 @@ const (
 	NotFound  Outcome = "CODE_NOT_FOUND"
 	Forbidden Outcome = "CODE_FORBIDDEN"
 	Unsafe    Outcome = "CODE_UNSAFE"
+	Invalid   Outcome = "CODE_INVALID"
+	// Unauthenticated is the rejection of a token. The operators' tokens are always valid.
+	Unauthenticated Outcome = "unauthenticated"
 )
 
 // Request is the content of a call. All attempts at one write have the same Request.
 type Request struct {
 	Method Method `json:"method"`
-	// Key is the idempotency key, unique in the history.
+	// Key is the idempotency key, unique in the history unless ReusesKey is set.
 	Key string `json:"key,omitzero"`
 	// Tag names the tag that is placed or released: the Key of its placement, which is also its reason.
 	Tag      string `json:"tag,omitzero"`
@@ -49,6 +44,8 @@ type Request struct {
 	Switch   string `json:"switch,omitzero"`
 	Override bool   `json:"override,omitzero"`
 	DryRun   bool   `json:"dry_run,omitzero"`
+	// ReusesKey marks a request whose Key belongs to an accepted write with another content.
+	ReusesKey bool `json:"reuses_key,omitzero"`
 }
 
 // ListedTag is one element of an answer to ListTags.
@@ -91,46 +88,4 @@ func (c *Call) findTag(name string) *ListedTag {
 		}
 	}
 	return nil
-}
-
-// historyWriter appends calls to the history. It is safe for concurrent use, and keeps the first error.
-type historyWriter struct {
-	mutex   sync.Mutex
-	encoder *json.Encoder
-	err     error
-}
-
-func newHistoryWriter(w io.Writer) *historyWriter { return &historyWriter{encoder: json.NewEncoder(w)} }
-
-func (h *historyWriter) writeCall(call *Call) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.err == nil {
-		h.err = h.encoder.Encode(call)
-	}
-}
-
-func (h *historyWriter) getError() error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.err
-}
-
-// ReadHistory returns the calls in the file at path.
-func ReadHistory(path string) ([]*Call, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	var calls []*Call
-	for decoder := json.NewDecoder(file); ; {
-		call := new(Call)
-		if err := decoder.Decode(call); errors.Is(err, io.EOF) {
-			return calls, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("%s: line %d: %w", path, len(calls)+1, err)
-		}
-		calls = append(calls, call)
-	}
 }

@@ -20,7 +20,19 @@ const (
 	maxRepeatAge = 2 * time.Minute
 	// finishDuration is the part of the tail in which the operators release their tags and list the rest.
 	finishDuration = 15 * time.Second
+	// lastTagDelay is the time from the end of the storm to each operator's last tag, by which every failure has ended.
+	lastTagDelay = (startDelayS + 1) * time.Second
 )
+
+// administratorName is the one operator who may override another's tag.
+const administratorName = "shift-lead"
+
+func getOperatorName(index int) string {
+	if index == 0 {
+		return administratorName
+	}
+	return fmt.Sprintf("operator-%d", index)
+}
 
 // operator is one sequential API client.
 type operator struct {
@@ -36,12 +48,14 @@ type operator struct {
 	releaseAt map[string]time.Duration
 	// answered holds the recent accepted writes, oldest first.
 	answered []*Call
+	// lastTag is never released, so that the auditor's limit on confirmation applies to it.
+	lastTag string
 }
 
-func newOperator(index int, options Options, workload launch.Workload, c *connection) *operator {
+func newOperator(index, operatorCount int, workload launch.Workload, c *connection) *operator {
 	o := &operator{
-		random: newRandom(options.Seed, uint64(index)+1), connection: c, model: workload.Model, stormEnd: options.Duration,
-		maxTagCount: 1 + options.FeederCount/feedersPerTag/options.OperatorCount, releaseAt: map[string]time.Duration{},
+		random: newRandom(workload.Seed, uint64(index)+1), connection: c, model: workload.Model, stormEnd: getStormEnd(workload.Scenario),
+		maxTagCount: 1 + len(workload.Model.Feeders)/feedersPerTag/operatorCount, releaseAt: map[string]time.Duration{},
 	}
 	for _, event := range workload.Scenario.Events {
 		if event.Type == scenario.Fault {
@@ -57,13 +71,16 @@ func (o *operator) run(ctx context.Context) {
 		if o.drawChance(0.2) { // A deposed leader must get requests too.
 			o.target = o.IntN(o.api.ReplicaCount())
 		}
+		if o.lastTag == "" && o.getTime() > o.stormEnd+lastTagDelay {
+			o.placeLastTag(ctx)
+		}
 		if o.drawChance(0.5) || o.getTime() > o.stormEnd {
 			o.listTags(ctx)
 			o.releaseDueTags(ctx)
 			continue
 		}
 		drawElement(o.random, o.placeTag, o.placeTag, o.placeTag, o.placeTag, o.releaseForeignTag, o.repeatWrite,
-			o.closeOntoTag, o.setMode)(ctx)
+			o.reuseKey, o.closeOntoTag, o.setMode)(ctx)
 	}
 }
 
@@ -97,7 +114,7 @@ func (o *operator) listTags(ctx context.Context) {
 	previous := o.releaseAt
 	o.listed, o.releaseAt = call.Tags, map[string]time.Duration{}
 	for _, tag := range o.listed {
-		if tag.Holder != o.caller {
+		if tag.Holder != o.caller || tag.Tag == o.lastTag {
 			continue
 		}
 		if o.releaseAt[tag.Tag] = previous[tag.Tag]; previous[tag.Tag] == 0 {
@@ -130,6 +147,12 @@ func (o *operator) placeTag(ctx context.Context) {
 	o.listTags(ctx)
 }
 
+func (o *operator) placeLastTag(ctx context.Context) {
+	o.lastTag = o.createKey()
+	bus := drawElement(o.random, o.model.Segments[o.drawSegment()].Buses...)
+	o.callUntilAnswered(ctx, Request{Method: PlaceTag, Key: o.lastTag, Tag: o.lastTag, Bus: o.model.Buses[bus].ID})
+}
+
 // drawSegment picks a segment on the feeder of the latest fault or of one of
 // the next, so that tags compete with restoration.
 func (o *operator) drawSegment() grid.SegmentIndex {
@@ -153,11 +176,26 @@ func (o *operator) releaseForeignTag(ctx context.Context) {
 	}
 }
 
+// drawAcceptedWrite returns a write whose key the supervisor must remember, or nil if there is none.
+func (o *operator) drawAcceptedWrite() *Call {
+	o.answered = slices.DeleteFunc(o.answered, func(c *Call) bool { return o.getTime()-c.Returned > maxRepeatAge })
+	if len(o.answered) == 0 {
+		return nil
+	}
+	return drawElement(o.random, o.answered...)
+}
+
 // repeatWrite sends an accepted write again, which must return the first response and change nothing.
 func (o *operator) repeatWrite(ctx context.Context) {
-	o.answered = slices.DeleteFunc(o.answered, func(c *Call) bool { return o.getTime()-c.Returned > maxRepeatAge })
-	if len(o.answered) > 0 {
-		o.callUntilAnswered(ctx, drawElement(o.random, o.answered...).Request)
+	if call := o.drawAcceptedWrite(); call != nil {
+		o.callUntilAnswered(ctx, call.Request)
+	}
+}
+
+// reuseKey sends another request with the key of an accepted write, which must be refused.
+func (o *operator) reuseKey(ctx context.Context) {
+	if call := o.drawAcceptedWrite(); call != nil && call.Method != SetMode {
+		o.callUntilAnswered(ctx, Request{Method: SetMode, Key: call.Key, ReusesKey: true})
 	}
 }
 

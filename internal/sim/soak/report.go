@@ -36,6 +36,9 @@ const (
 	TagLost           Kind = "tag_lost"
 	TaggedSwitchMoved Kind = "tagged_switch_moved"
 	UnexpectedRefusal Kind = "unexpected_refusal"
+	EventsDiffer      Kind = "events_differ"
+	AuditLogWrong     Kind = "audit_log_wrong"
+	FinalStateWrong   Kind = "final_state_wrong"
 	// NoProgress: no leader answered after the last failure, or the history is too thin to show anything.
 	NoProgress Kind = "no_progress"
 )
@@ -55,10 +58,16 @@ type Report struct {
 	// UnknownWrites counts attempts with an unknown outcome, and RepeatedWrites answers to a key that was already accepted.
 	UnknownWrites        int `json:"unknown_writes"`
 	RepeatedWrites       int `json:"repeated_writes"`
+	ReusedKeys           int `json:"reused_keys"`
 	RefusedCloses        int `json:"refused_closes"`
 	Lists                int `json:"lists"`
 	ConfirmedTags        int `json:"confirmed_tags"`
 	LinearizedOperations int `json:"linearized_operations"`
+	// Events counts the distinct events that were streamed, and EventGaps the gaps that the resuming reader was told of.
+	Events    int `json:"events"`
+	EventGaps int `json:"event_gaps"`
+	// FinalPositions counts the switches whose true position the final sweep reported.
+	FinalPositions int `json:"final_positions"`
 	// Failures counts the injected failures by type, disk and direction.
 	Failures map[string]int `json:"failures"`
 	// Audit covers the trace together with the operators' tags.
@@ -76,8 +85,9 @@ func (r *Report) HasViolations() bool { return len(r.Violations)+len(r.Audit.Vio
 func (r *Report) Print(w io.Writer) {
 	r.Audit.Print(w)
 	fmt.Fprintf(w, "failures: %v\n", r.Failures)
-	fmt.Fprintf(w, "history: %d calls, %d lists, %d accepted writes, %d with unknown outcome, %d repeated, %d closes refused, %d tags confirmed\n",
-		r.Calls, r.Lists, r.AcceptedWrites, r.UnknownWrites, r.RepeatedWrites, r.RefusedCloses, r.ConfirmedTags)
+	fmt.Fprintf(w, "history: %d calls, %d lists, %d accepted writes, %d with unknown outcome, %d repeated, %d reused keys, %d closes refused, %d tags confirmed\n",
+		r.Calls, r.Lists, r.AcceptedWrites, r.UnknownWrites, r.RepeatedWrites, r.ReusedKeys, r.RefusedCloses, r.ConfirmedTags)
+	fmt.Fprintf(w, "streams: %d events, %d gaps\nfinal sweep: %d positions match the plant\n", r.Events, r.EventGaps, r.FinalPositions)
 	fmt.Fprintf(w, "history violations: %d\n", len(r.Violations))
 	for _, v := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
 		fmt.Fprintf(w, "  t=%.3f %s: %s\n", v.T, v.Kind, v.Message)
@@ -90,9 +100,10 @@ type Recording struct {
 	Scenario *scenario.Scenario
 	Records  []trace.Record
 	Calls    []*Call
+	Batches  []*EventBatch
 }
 
-// ReadRecording reads the output of Run.
+// ReadRecording reads the output of Run or Merge.
 func ReadRecording(directory string) (r *Recording, err error) {
 	r, run := new(Recording), filepath.Join(directory, RunDirectoryName)
 	if r.Model, err = grid.Load(filepath.Join(run, audit.NetworkFileName)); err != nil {
@@ -104,11 +115,14 @@ func ReadRecording(directory string) (r *Recording, err error) {
 	if r.Records, err = trace.ReadFile(filepath.Join(run, trace.FileName)); err != nil {
 		return nil, err
 	}
-	r.Calls, err = ReadHistory(filepath.Join(directory, HistoryFileName))
+	if r.Calls, err = readLines[Call](filepath.Join(directory, HistoryFileName)); err != nil {
+		return nil, err
+	}
+	r.Batches, err = readLines[EventBatch](filepath.Join(directory, EventsFileName))
 	return r, err
 }
 
-// CheckDirectory checks the output of Run. It writes the report, and the files
+// CheckDirectory checks the output of Run or Merge. It writes the report, and the files
 // of a run that include the operators' tags, for `fenmark audit`.
 func CheckDirectory(directory string) (*Report, error) {
 	recording, err := ReadRecording(directory)
@@ -128,8 +142,9 @@ func CheckDirectory(directory string) (*Report, error) {
 func (r *Recording) Check() (report *Report, merged *Recording) {
 	calls := slices.SortedStableFunc(slices.Values(r.Calls), func(a, b *Call) int { return cmp.Compare(a.Sent, b.Sent) })
 	lists := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return !c.isAcceptedList() })
-	tags := collectTags(calls)
 	report = &Report{Violations: []Violation{}, Calls: len(calls), Lists: len(lists), Failures: r.countFailures()}
+	calls = report.checkReusedKeys(calls)
+	tags := collectTags(calls)
 	report.checkOutcomes(calls)
 	report.checkLinearizability(tags, lists)
 	report.checkSnapshots(tags, lists)
@@ -137,13 +152,15 @@ func (r *Recording) Check() (report *Report, merged *Recording) {
 	report.checkRepeats(calls)
 	report.checkLostTags(tags, lists)
 	report.checkTaggedSwitches(tags, r.Records)
-	report.checkProgress(lists, r.Scenario.Duration())
+	report.checkEvents(r.Batches, calls, r.Scenario)
+	report.checkFinalState(r.Model, r.Records, r.Scenario.Duration())
+	report.checkProgress(lists, r.Scenario)
 	slices.SortStableFunc(report.Violations, func(a, b Violation) int { return cmp.Compare(a.T, b.T) })
 
 	events, records := describeTags(tags, r.Scenario.Duration())
 	extended := *r.Scenario
 	extended.Events = slices.Concat(extended.Events, events)
-	merged = &Recording{Model: r.Model, Scenario: &extended, Records: trace.Merge(r.Records, records), Calls: calls}
+	merged = &Recording{Model: r.Model, Scenario: &extended, Records: trace.Merge(r.Records, records)}
 	report.Audit = audit.Check(merged.Model, merged.Scenario, merged.Records)
 	return report, merged
 }
@@ -176,12 +193,12 @@ func (r *Report) checkOutcomes(calls []*Call) {
 	}
 }
 
-func (r *Report) checkProgress(lists []*Call, end time.Duration) {
-	if recoveredAt := end - tailDuration + finishDuration/2; len(lists) == 0 || lists[len(lists)-1].Sent < recoveredAt {
+func (r *Report) checkProgress(lists []*Call, s *scenario.Scenario) {
+	if recoveredAt := getStormEnd(s) + finishDuration/2; len(lists) == 0 || lists[len(lists)-1].Sent < recoveredAt {
 		r.addViolation(NoProgress, recoveredAt, "no ListTags was answered after the last failure")
 	}
 	if r.ConfirmedTags == 0 || r.UnknownWrites == 0 || r.RepeatedWrites == 0 {
-		r.addViolation(NoProgress, end, "the history has %d confirmed tags, %d unknown outcomes and %d repeated writes; expected some of each",
+		r.addViolation(NoProgress, s.Duration(), "the history has %d confirmed tags, %d unknown outcomes and %d repeated writes; expected some of each",
 			r.ConfirmedTags, r.UnknownWrites, r.RepeatedWrites)
 	}
 }

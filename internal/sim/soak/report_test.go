@@ -38,7 +38,9 @@ func buildStory(t *testing.T) *story {
 	}
 	s := &story{Recording{Model: model, Scenario: scenario.Default()}, map[string]*Call{}}
 	s.Scenario.DurationS, s.Scenario.QueriesPerS = 30, 0
-	s.Records = []trace.Record{{T: s.Scenario.Duration(), Type: trace.TypeEnd}}
+	end := s.Scenario.Duration()
+	sweep := []trace.SwitchPosition{{Switch: "cb", Position: trace.Closed}, {Switch: "s1", Position: trace.Closed}}
+	s.Records = []trace.Record{{T: end, Type: trace.TypeQuery, SentT: end, Version: 23, Switches: sweep}, {T: end, Type: trace.TypeEnd}}
 	list := Request{Method: ListTags}
 	placeBus, placeSwitch := Request{Method: PlaceTag, Key: "a", Tag: "a", Bus: "b2"}, Request{Method: PlaceTag, Key: "b", Tag: "b", Switch: "cb"}
 	busTag, switchTag := ListedTag{"a", 1, "ann", "b2", "", true}, ListedTag{"b", 2, "bob", "", "cb", true}
@@ -55,6 +57,12 @@ func buildStory(t *testing.T) *story {
 	s.addCall("repeated placement", "ann", placeBus, Accepted, 10, 1)
 	s.addCall("dry run", "ann", Request{Method: PlaceTag, Key: "f", Tag: "f", Bus: "b1", DryRun: true}, Accepted, 0, 0)
 	s.addCall("last list", "bob", list, Accepted, 23, 0, switchTag)
+	s.addCall("reused key", "ann", Request{Method: SetMode, Key: "a", ReusesKey: true}, Invalid, 0, 0)
+	events := []StreamedEvent{{10, 0, 1, "ann", "a"}, {10, 1, 2, "", ""}, {13, 0, 3, "bob", "b"}, {16, 0, 4, "bob", "d"}, {20, 0, 5, "ann", "e"}}
+	for replica := range s.Scenario.Replicas {
+		s.Batches = append(s.Batches, &EventBatch{Replica: replica, IsReplay: true, Through: 23, Events: slices.Clone(events)})
+	}
+	s.Batches = append(s.Batches, &EventBatch{Through: 12, Events: events[:2]}, &EventBatch{Replica: 1, After: 12, GapEnd: 14, Through: 23, Events: events[3:]})
 	return s
 }
 
@@ -75,6 +83,9 @@ func TestCorrectHistoryPasses(t *testing.T) {
 func TestDoctoredHistoryFails(t *testing.T) {
 	appendTag := func(name string, tag ListedTag) func(*story) {
 		return func(s *story) { s.byName[name].Tags = append(s.byName[name].Tags, tag) }
+	}
+	insertEvent := func(event StreamedEvent) func(*story) {
+		return func(s *story) { s.Batches[0].Events = append(s.Batches[0].Events, event) }
 	}
 	cases := []struct {
 		name     string
@@ -97,6 +108,19 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"write reuses a version", func(s *story) { s.byName["mode"].Version = 14 }, []Kind{VersionOrder}},
 		{"valid write is refused", func(s *story) { s.byName["mode"].Outcome = Forbidden }, []Kind{UnexpectedRefusal}},
 		{"tagged switch moves", func(s *story) { s.addMove(8, "cb", trace.Open) }, []Kind{TaggedSwitchMoved}},
+		{"valid token is rejected", func(s *story) { s.byName["early list"].Outcome = Unauthenticated }, []Kind{UnexpectedRefusal}},
+		{"reused key is accepted", func(s *story) { s.byName["reused key"].Outcome = Accepted }, []Kind{NotIdempotent}},
+		{"replicas derive different events", func(s *story) { s.Batches[2].Events[1].Checksum++ }, []Kind{EventsDiffer}},
+		{"resumed stream loses events", func(s *story) { s.Batches[4].GapEnd = 0 }, []Kind{EventsDiffer}},
+		{"resumed stream repeats events", func(s *story) { s.Batches[4].GapEnd, s.Batches[4].Events = 0, s.Batches[0].Events }, []Kind{EventsDiffer}},
+		{"gap is never filled", func(s *story) { s.Batches[1].GapEnd = 5 }, []Kind{EventsDiffer}},
+		{"replica streams nothing", func(s *story) { s.Batches = slices.Delete(s.Batches, 2, 3) }, []Kind{NoProgress}},
+		{"audit log lacks a write", func(s *story) { s.Batches[0].Events = s.Batches[0].Events[:4] }, []Kind{AuditLogWrong}},
+		{"audit log names another caller", func(s *story) { s.Batches[0].Events[0].Caller = "bob" }, []Kind{AuditLogWrong}},
+		{"audit log holds a write twice", insertEvent(StreamedEvent{21, 0, 6, "bob", "b"}), []Kind{AuditLogWrong}},
+		{"audit log holds a refused write", insertEvent(StreamedEvent{21, 0, 6, "bob", "c"}), []Kind{AuditLogWrong}},
+		{"final sweep is refused", func(s *story) { s.Records[0].Refused, s.Records[0].Switches = true, nil }, []Kind{FinalStateWrong}},
+		{"final position is unknown", func(s *story) { s.Records[0].Switches[0].Position = trace.Unknown }, []Kind{FinalStateWrong}},
 		{"cluster never recovers", func(s *story) { s.byName["last list"].Outcome = Unknown }, []Kind{NoProgress}},
 	}
 	for _, c := range cases {
@@ -110,6 +134,15 @@ func TestDoctoredHistoryFails(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAuditorLimitsConfirmationOfOperatorTags(t *testing.T) {
+	s := buildStory(t)
+	s.addCall("last tag", "ann", Request{Method: PlaceTag, Key: "g", Tag: "g", Bus: "b1"}, Accepted, 24, 3)
+	report, _ := s.Check()
+	if !slices.ContainsFunc(report.Audit.Violations, func(v audit.Violation) bool { return v.Kind == audit.TimeLimit }) {
+		t.Errorf("violations are %v, expected one for a tag that is never confirmed", report.Audit.Violations)
 	}
 }
 

@@ -6,22 +6,18 @@ package soak
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"fenmark.example/fenmark/api/client"
-	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/sim/launch"
 )
 
 // The names in the output directory, besides those of a run.
 const (
 	HistoryFileName = "history.jsonl"
+	EventsFileName  = "events.jsonl"
 	// RunDirectoryName holds the launcher's output, which lacks the operators' tags.
 	RunDirectoryName = "run"
 )
@@ -35,67 +31,65 @@ type Options struct {
 	Seed uint64
 }
 
-// Run plays workload, from BuildWorkload, and leaves the input of CheckDirectory in directory.
-func Run(ctx context.Context, options Options, workload launch.Workload, binaryDirectory, directory string, progress io.Writer) error {
-	if err := os.MkdirAll(directory, 0o755); err != nil {
-		return err
-	}
-	file, err := os.Create(filepath.Join(directory, HistoryFileName))
-	if err != nil {
-		return err
-	}
-	history := newHistoryWriter(file)
-	operatorContext, cancel := context.WithCancel(ctx)
-	var operators sync.WaitGroup
-	err = launch.Run(ctx, workload, launch.Environment{
-		BinaryDirectory: binaryDirectory, OutputDirectory: filepath.Join(directory, RunDirectoryName), Progress: progress,
-		OnReady: func(session *launch.Session) error {
-			names, err := addOperatorTokens(ctx, session.Cluster, options.OperatorCount)
-			if err != nil {
-				return fmt.Errorf("add the operators' tokens: %w", err)
-			}
-			for index, name := range names {
-				api, err := client.Open(session.Cluster.ProfilePath(name))
-				if err != nil {
-					return err
-				}
-				o := newOperator(index, options, workload, &connection{api: api, caller: name, getTime: session.GetTime, history: history})
-				operators.Go(func() {
-					defer api.Close()
-					o.run(operatorContext)
-				})
-			}
-			return nil
-		},
+// Run plays workload, from BuildWorkload, on this machine. It leaves the input
+// of CheckDirectory in the environment's output directory.
+func Run(ctx context.Context, operatorCount int, workload launch.Workload, environment launch.Environment) error {
+	return recordClients(ctx, operatorCount, workload, environment, func(environment launch.Environment) error {
+		environment.OutputDirectory = filepath.Join(environment.OutputDirectory, RunDirectoryName)
+		return launch.Run(ctx, workload, environment)
 	})
-	cancel()
-	operators.Wait()
-	return errors.Join(err, history.getError(), file.Close())
 }
 
-// administratorName is the one operator who may override another's tag.
-const administratorName = "shift-lead"
+// recordClients calls play, and runs the operators and the event readers from time 0 until it returns.
+func recordClients(ctx context.Context, operatorCount int, workload launch.Workload, environment launch.Environment, play func(launch.Environment) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	c := &clients{workload: workload, operatorCount: operatorCount, directory: environment.OutputDirectory}
+	environment.OnReady = func(session *launch.Session) error { return c.startClients(ctx, session) }
+	err := play(environment)
+	cancel()
+	c.workers.Wait()
+	for _, writer := range c.writers {
+		err = errors.Join(err, writer.close())
+	}
+	return err
+}
 
-// addOperatorTokens gives each operator its own identity, as `fenmark admin token add` does.
-func addOperatorTokens(ctx context.Context, directory *cluster.Directory, count int) ([]string, error) {
-	names := []string{administratorName}
-	err := directory.AddToken(administratorName, "administrator")
-	for index := 1; index < count; index++ {
-		names = append(names, fmt.Sprintf("operator-%d", index))
-		err = errors.Join(err, directory.AddToken(names[index], "operator"))
-	}
-	if err := errors.Join(err, directory.Save()); err != nil {
-		return nil, err
-	}
-	api, err := client.Open(directory.ProfilePath(cluster.AdminName))
-	if err != nil {
-		return nil, err
-	}
-	defer api.Close()
-	for index := range api.ReplicaCount() {
-		if _, err := api.Replica(index).InstallManifest(ctx, &fenmarkv1.InstallManifestRequest{Manifest: directory.Manifest.Marshal()}); err != nil {
-			return nil, err
+// clients holds the API clients of one soak test, and the files that they record to.
+type clients struct {
+	workload      launch.Workload
+	operatorCount int
+	directory     string
+	writers       []*lineWriter
+	workers       sync.WaitGroup
+}
+
+func (c *clients) startClients(ctx context.Context, session *launch.Session) error {
+	for _, name := range []string{HistoryFileName, EventsFileName} {
+		writer, err := createLineWriter(filepath.Join(c.directory, name))
+		if err != nil {
+			return err
 		}
+		c.writers = append(c.writers, writer)
 	}
-	return names, nil
+	history, events := c.writers[0], c.writers[1]
+	startClient := func(name string, run func(*client.Client)) error {
+		api, err := client.Open(session.Cluster.ProfilePath(name))
+		if err == nil {
+			c.workers.Go(func() {
+				defer api.Close()
+				run(api)
+			})
+		}
+		return err
+	}
+	err := startClient(administratorName, func(api *client.Client) {
+		(&eventRecorder{api, session.GetTime, events}).recordStreams(ctx, getStormEnd(c.workload.Scenario)+finishDuration/2)
+	})
+	for index := range c.operatorCount {
+		name := getOperatorName(index)
+		err = errors.Join(err, startClient(name, func(api *client.Client) {
+			newOperator(index, c.operatorCount, c.workload, &connection{api: api, caller: name, getTime: session.GetTime, history: history}).run(ctx)
+		}))
+	}
+	return err
 }

@@ -30,6 +30,20 @@ func (r *Report) checkRepeats(calls []*Call) {
 	}
 }
 
+// checkReusedKeys checks that every answer to a request with another request's
+// key is a refusal as invalid. It returns the other calls.
+func (r *Report) checkReusedKeys(calls []*Call) []*Call {
+	return slices.DeleteFunc(calls, func(call *Call) bool {
+		if call.ReusesKey && call.isAnswered() {
+			r.ReusedKeys++
+			if call.Outcome != Invalid {
+				r.addViolation(NotIdempotent, call.Returned, "key %q with another request got %s, expected %s", call.Key, call.Outcome, Invalid)
+			}
+		}
+		return call.ReusesKey
+	})
+}
+
 // checkVersions checks that versions follow real time: a list is at least as
 // new as every answer that preceded it, and a write is newer.
 func (r *Report) checkVersions(calls []*Call) {

@@ -17,7 +17,7 @@ import (
 const (
 	// tailDuration lets the last failures end, and the operators release their tags.
 	tailDuration = 25 * time.Second
-	// startDelayS keeps events away from the installation of the operators' tokens.
+	// startDelayS shifts every event, so that the operators have connected before the first.
 	startDelayS = 2
 	// The storm repeats the reference peak: 400 faults in 2 minutes on 1,500 feeders.
 	waveDuration        = 2 * time.Minute
@@ -44,13 +44,17 @@ func (r random) drawLogUniform(low, high float64) float64 {
 
 func drawElement[T any](r random, elements ...T) T { return elements[r.IntN(len(elements))] }
 
-// BuildWorkload draws the network and the scenario.
+// BuildWorkload draws the network and the scenario, and names the operators' tokens.
 func BuildWorkload(options Options) (launch.Workload, error) {
-	workload := launch.Workload{Seed: options.Seed, Packed: true, Scenario: scenario.Default()}
+	workload := launch.Workload{Seed: options.Seed, Packed: true, Scenario: scenario.Default(), TokenRoles: map[string]string{}}
 	if options.Duration < 10*time.Second || options.ReplicaCount < 3 || options.OperatorCount < 2 {
 		return workload, fmt.Errorf("duration is %v, with %d replicas and %d operators; expected at least 10s, 3 and 2",
 			options.Duration, options.ReplicaCount, options.OperatorCount)
 	}
+	for index := range options.OperatorCount {
+		workload.TokenRoles[getOperatorName(index)] = "operator"
+	}
+	workload.TokenRoles[administratorName] = "administrator"
 	network, err := generate.Network(generate.NetworkOptions{
 		FeederCount: options.FeederCount, SwitchCount: switchesPerFeeder * options.FeederCount, Seed: options.Seed,
 	})
@@ -76,6 +80,9 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 	s.DurationS, s.Replicas = (options.Duration + tailDuration).Seconds(), options.ReplicaCount
 	return workload, s.Validate(workload.Model)
 }
+
+// getStormEnd returns the Options.Duration of a scenario from BuildWorkload.
+func getStormEnd(s *scenario.Scenario) time.Duration { return s.Duration() - tailDuration }
 
 type scenarioBuilder struct {
 	random
