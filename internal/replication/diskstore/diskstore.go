@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -67,12 +67,16 @@ func openOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) 
 	return s, nil
 }
 
+// corruptionPattern matches the damage for which Pebble has no error value: a
+// truncated table, and a changed name in the OPTIONS file, which has no checksum.
+var corruptionPattern = regexp.MustCompile(`object size mismatch|(comparer|merger) name from file`)
+
 // isCorruption separates damaged or missing files from errors of the environment,
 // such as a held lock or a denied permission, which must not discard data.
 func isCorruption(err error) bool {
 	return errors.Is(err, errCorrupt) || pebble.IsCorruptionError(err) || errors.Is(err, os.ErrNotExist) ||
 		errors.Is(err, pebble.ErrDBNotPristine) || // The format marker is missing.
-		err != nil && strings.Contains(err.Error(), "object size mismatch") // Pebble has no error value for a truncated table.
+		err != nil && corruptionPattern.MatchString(err.Error())
 }
 
 func (s *Store) openDatabase() error {

@@ -157,6 +157,22 @@ func TestDamagedFileNeverGivesWrongContents(t *testing.T) {
 	}
 }
 
+// Pebble's OPTIONS file has no checksum, so damage to it shows as a mismatch of names.
+func TestDamagedOptionsFileIsCorruption(t *testing.T) {
+	for _, name := range []string{pebble.DefaultComparer.Name, pebble.DefaultMerger.Name} {
+		directory := t.TempDir()
+		requireNoError(t, openStore(t, vfs.Default, directory).Close())
+		paths, _ := filepath.Glob(filepath.Join(directory, databaseName, "OPTIONS-*"))
+		data, err := os.ReadFile(paths[0])
+		requireNoError(t, errors.Join(err, os.WriteFile(paths[0], []byte(strings.Replace(string(data), name, name[1:], 1)), 0o600)))
+		store := openStore(t, vfs.Default, directory)
+		if !store.wasCorrupt {
+			t.Errorf("with damage to %q, the store was not set aside", name)
+		}
+		requireNoError(t, store.Close())
+	}
+}
+
 // damageFile removes the file in trial 0, truncates it in trial 1, and otherwise flips one bit.
 func damageFile(t *testing.T, path string, trial int, random *rand.Rand) {
 	t.Helper()
