@@ -231,22 +231,27 @@ func TestDamageAndUnknownFormatAreReported(t *testing.T) {
 
 func TestDamagedFileIsSetAsideAndBecomesAGap(t *testing.T) {
 	log := buildStories(20)
-	// The first two pages are bbolt's own metadata.
-	for _, intactBytes := range []int{0, 2 * os.Getpagesize()} {
+	pageBytes := os.Getpagesize() // The first two pages are bbolt's own metadata.
+	for name, damage := range map[string]func([]byte) []byte{
+		"zeroed":                      func(data []byte) []byte { return make([]byte, len(data)) },
+		"zeroed after the metadata":   func(data []byte) []byte { clear(data[2*pageBytes:]); return data },
+		"truncated in the first page": func(data []byte) []byte { return data[:100] },
+		"truncated in the metadata":   func(data []byte) []byte { return data[:pageBytes+100] },
+		"truncated at the data":       func(data []byte) []byte { return data[:2*pageBytes] },
+	} {
 		path := filepath.Join(t.TempDir(), "history.db")
 		f := openRecorder(t, path, 0)
 		f.applyEntries(log, 0)
 		check(t, f.Store.Close())
 		data, err := os.ReadFile(path)
 		check(t, err)
-		clear(data[intactBytes:])
-		check(t, os.WriteFile(path, data, 0o600))
+		check(t, os.WriteFile(path, damage(data), 0o600))
 		f = openRecorder(t, path, 0)
 		f.installSnapshot(log[:40])
 		f.applyEntries(log, 40)
 		kept, _ := filepath.Glob(path + ".damaged-*")
 		if gaps := f.Store.ListGaps(); len(kept) != 1 || len(gaps) != 1 || gaps[0].LastVersion != 40 {
-			t.Errorf("with %d intact bytes, the kept files are %v and the gaps %v, expected one file and versions 1 to 40", intactBytes, kept, gaps)
+			t.Errorf("%s: the kept files are %v and the gaps %v, expected one file and versions 1 to 40", name, kept, gaps)
 		}
 	}
 }

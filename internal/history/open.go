@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
@@ -21,7 +22,7 @@ var errDamaged = errors.New("the history file is damaged")
 // and starts an empty one, since the other replicas hold the same events.
 func OpenStore(path string, logger *slog.Logger) (*Store, error) {
 	store, err := openFile(path)
-	if errors.Is(err, errDamaged) || errors.Is(err, bbolterrors.ErrInvalid) || errors.Is(err, bbolterrors.ErrChecksum) {
+	if isDamage(err) {
 		damagedPath := fmt.Sprintf("%s.damaged-%d", path, time.Now().Unix())
 		logger.Error("history is damaged; it is set aside, and copied again from the other replicas", "path", damagedPath, "error", err)
 		if err = os.Rename(path, damagedPath); err == nil {
@@ -32,6 +33,12 @@ func OpenStore(path string, logger *slog.Logger) (*Store, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return store, nil
+}
+
+// isDamage separates a damaged file from errors of the environment, such as a held lock.
+func isDamage(err error) bool {
+	return errors.Is(err, errDamaged) || errors.Is(err, bbolterrors.ErrInvalid) || errors.Is(err, bbolterrors.ErrChecksum) ||
+		err != nil && strings.Contains(err.Error(), "file size too small") // bbolt has no error value for truncated metadata.
 }
 
 func openFile(path string) (*Store, error) {
