@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -54,11 +56,14 @@ type row struct {
 	problems     *input.Error
 }
 
-// decodeDataFrame decodes a table in pandas' "split" orientation.
+// decodeDataFrame decodes a table in pandas' "split" orientation, or a GeoDataFrame.
 func decodeDataFrame(name string, raw []byte, problems *input.Error) ([]row, error) {
 	object, err := decodeObject(raw)
 	if err != nil {
 		return nil, err
+	}
+	if features := object["features"]; features != nil {
+		return decodeFeatures(name, features, problems)
 	}
 	if object["columns"] == nil || object["index"] == nil || object["data"] == nil {
 		return nil, errors.New(`expected a DataFrame with "columns", "index" and "data"`)
@@ -83,6 +88,27 @@ func decodeDataFrame(name string, raw []byte, problems *input.Error) ([]row, err
 		if len(cells) != len(names) {
 			return nil, fmt.Errorf("row %s has %d cells, expected %d", rows[index].index, len(cells), len(names))
 		}
+	}
+	return rows, nil
+}
+
+// decodeFeatures decodes the GeoJSON features as which GeoPandas writes the rows of a GeoDataFrame.
+func decodeFeatures(name string, raw []byte, problems *input.Error) ([]row, error) {
+	var features []struct {
+		ID         any            `json:"id"`
+		Properties map[string]any `json:"properties"`
+	}
+	if err := json.Unmarshal(raw, &features, jsontext.AllowInvalidUTF8(true)); err != nil {
+		return nil, err
+	}
+	rows := make([]row, len(features))
+	for index, feature := range features {
+		r := row{table: name, index: formatCell(feature.ID), columns: map[string]int{}, problems: problems}
+		for _, column := range slices.Sorted(maps.Keys(feature.Properties)) {
+			r.columns[strings.ToLower(column)] = len(r.cells)
+			r.cells = append(r.cells, feature.Properties[column])
+		}
+		rows[index] = r
 	}
 	return rows, nil
 }

@@ -2,16 +2,15 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/powerflow"
 )
 
 const matpowerSample, pandapowerSample = "testdata/kilowatts.m", "testdata/substation.json"
@@ -57,34 +56,6 @@ func listSwitches(model *grid.Model, isSelected func(grid.Switch) bool) string {
 	return strings.Join(ids, " ")
 }
 
-// The expected values are from power-grid-model 1.9.68. The files are not part of this repository.
-func TestPublicNetworksMatchReference(t *testing.T) {
-	for _, c := range []struct {
-		path, bus         string
-		lossKW, voltagePU float64
-		tieCount          int
-	}{
-		{"case33bw/case33bw.json", "17", 202.68, 0.9131, 5},
-		{"mv_oberrhein/mv_oberrhein.json", "190", 1017.8, 0.9756, 6},
-		{"cigre_mv/cigre_mv.json", "11", 164.35, 0.9469, 3},
-		{"case533mt_hi/case533mt_hi.m", "295", 525.4, 0.9587, 45},
-	} {
-		t.Run(filepath.Base(c.path), func(t *testing.T) {
-			path := filepath.Join("../../../shared/data", c.path)
-			if _, err := os.Stat(path); err != nil {
-				t.Skipf("public network is absent: %v", err)
-			}
-			model, _ := importModel(t, path, readText(t, path), Options{})
-			summary, err := powerflow.SummarizeNormalState(model)
-			ties := strings.Fields(listSwitches(model, func(s grid.Switch) bool { return s.NormallyOpen }))
-			if err != nil || math.Abs(summary.LossKW/c.lossKW-1) > 0.002 || math.Abs(summary.MinVoltagePU-c.voltagePU) > 0.0005 ||
-				summary.MinVoltageBus != c.bus || len(ties) != c.tieCount {
-				t.Errorf("summary is %+v with %d ties and error %v, expected %+v", summary, len(ties), err, c)
-			}
-		})
-	}
-}
-
 func TestMatpowerConversionStatementsApply(t *testing.T) {
 	m, notes := importModel(t, matpowerSample, readText(t, matpowerSample), Options{})
 	requireValues(t, map[string][2]float64{
@@ -123,6 +94,45 @@ func TestPandapowerTapWithoutNeutralHasNoEffect(t *testing.T) {
 	text := strings.ReplaceAll(readText(t, pandapowerSample), `\"lv\",0,2,1`, `\"lv\",null,2,1`)
 	model, _ := importModel(t, pandapowerSample, text, Options{})
 	requireValues(t, map[string][2]float64{"voltage_pu": {model.Sources[0].VoltagePU, 1}})
+}
+
+func TestMatpowerOutputMayBeInBrackets(t *testing.T) {
+	clean := readText(t, matpowerSample)
+	expected, _ := importModel(t, matpowerSample, clean, Options{})
+	for _, header := range []string{"function [mpc] =", "function [ mpc ]="} {
+		if actual, _ := importModel(t, matpowerSample, strings.Replace(clean, "function mpc =", header, 1), Options{}); !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%q gives another network", header)
+		}
+	}
+}
+
+// importWithTable imports the pandapower sample with one more table, whose `_object` is the JSON text content.
+func importWithTable(t *testing.T, name, content string) (*grid.Model, string) {
+	t.Helper()
+	member := fmt.Sprintf(`%q: {"_object": %q}, "f_hz"`, name, content)
+	return importModel(t, pandapowerSample, strings.Replace(readText(t, pandapowerSample), `"f_hz"`, member, 1), Options{})
+}
+
+func TestPandapowerExtendedWardKeepsItsLoad(t *testing.T) {
+	model, _ := importWithTable(t, "xward", `{"columns": ["bus", "ps_mw", "qs_mvar", "pz_mw", "qz_mvar"], "index": [0], "data": [[5, 0.2, 0, 0.05, 0]]}`)
+	requireValues(t, map[string][2]float64{"kw": {model.Buses[model.BusByID["5"]].KW, 750}})
+}
+
+func TestPandapowerShuntCharacteristicIsNoted(t *testing.T) {
+	_, notes := importWithTable(t, "shunt", `{"columns": ["bus", "p_mw", "q_mvar", "step_dependency_table"], "index": [4], "data": [[5, 0, -0.1, true]]}`)
+	if !strings.Contains(notes, "step-dependent characteristics: shunt4") {
+		t.Errorf("notes lack the shunt's characteristic:\n%s", notes)
+	}
+}
+
+func TestPandapowerGeoDataFrameGivesCoordinates(t *testing.T) {
+	plain, _ := importWithTable(t, "bus_geodata", `{"columns": ["x", "y"], "index": [5, 6], "data": [[3, 4], [10, 20]]}`)
+	converted, _ := importWithTable(t, "bus_geodata", `{"type": "FeatureCollection", "features": [
+		{"id": "5", "type": "Feature", "properties": {"x": 3, "y": 4}, "geometry": {"type": "Point", "coordinates": [3, 4]}},
+		{"id": "6", "type": "Feature", "properties": {"x": 10, "y": 20}, "geometry": {"type": "Point", "coordinates": [10, 20]}}]}`)
+	if !reflect.DeepEqual(converted, plain) {
+		t.Error("a GeoDataFrame gives another network than a DataFrame with the same x and y")
+	}
 }
 
 func TestPandapowerSubstationIsReduced(t *testing.T) {

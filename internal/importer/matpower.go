@@ -61,10 +61,11 @@ func (c *circuit) readMatpower(text string, perPhase *bool) {
 		return
 	}
 	r := &matpowerReader{circuit: c, fields: map[string]matlab.Matrix{}, phaseCount: 1}
+	structName := cmp.Or(cmp.Or(script.Outputs...), "mpc")
 	for _, name := range slices.Sorted(maps.Keys(script.Variables)) {
-		// A version 1 case assigns plain variables instead of fields.
-		field, isField := strings.CutPrefix(name, cmp.Or(script.Output, "mpc")+".")
-		if isField || script.Output == "[" && slices.Contains([]string{"baseMVA", "bus", "gen", "branch"}, name) {
+		// A version 1 case returns plain variables instead of a struct.
+		field, isField := strings.CutPrefix(name, structName+".")
+		if isField || len(script.Outputs) > 1 && slices.Contains([]string{"baseMVA", "bus", "gen", "branch"}, name) {
 			r.fields[strings.ToLower(field)] = script.Variables[name]
 		}
 	}

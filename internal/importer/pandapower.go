@@ -150,6 +150,10 @@ func (r *pandapowerReader) readInjections() {
 		r.addNote("assumed: asymmetric elements are balanced", element.getID())
 		return element.getPower("p_a_mw", "q_a_mvar") + element.getPower("p_b_mw", "q_b_mvar") + element.getPower("p_c_mw", "q_c_mvar")
 	}
+	addWard := func(element row, index int) {
+		r.addDemand(index, element.getPower("ps_mw", "qs_mvar"))
+		r.addShunt(index, element.getPower("pz_mw", "qz_mvar"))
+	}
 	r.forEachInjection("ext_grid", addSlack)
 	r.forEachInjection("load", func(element row, index int) {
 		r.addDemand(index, element.getPower("p_mw", "q_mvar"))
@@ -166,14 +170,18 @@ func (r *pandapowerReader) readInjections() {
 		kw := real(element.getPower("pn_mech_mw", "")) * element.getNumber("loading_percent", 100) / element.getNumber("efficiency_percent", 100)
 		r.addDemand(index, complex(kw, kw*math.Tan(math.Acos(element.requireNumber("cos_phi")))))
 	})
-	r.forEachInjection("ward", func(element row, index int) {
-		r.addDemand(index, element.getPower("ps_mw", "qs_mvar"))
-		r.addShunt(index, element.getPower("pz_mw", "qz_mvar"))
+	r.forEachInjection("ward", addWard)
+	r.forEachInjection("xward", func(element row, index int) {
+		addWard(element, index)
+		r.addNote("dropped: the internal voltage source of extended wards", element.getID())
 	})
 	r.forEachInjection("shunt", func(element row, index int) {
 		kv := r.buses[index].kv
 		factor := element.getNumber("step", 1) * math.Pow(kv/element.getNumber("vn_kv", kv), 2)
 		r.addShunt(index, element.getPower("p_mw", "q_mvar")*complex(factor, 0))
+		if element.getBool("step_dependency_table", false) {
+			r.addNote("dropped: step-dependent characteristics", element.getID())
+		}
 	})
 	r.forEachInjection("sgen", func(element row, index int) { r.buses[index].generation += element.getPower("p_mw", "q_mvar") })
 	r.forEachInjection("asymmetric_sgen", func(element row, index int) { r.buses[index].generation += sumPhases(element) })

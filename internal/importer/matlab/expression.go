@@ -8,8 +8,8 @@ import (
 )
 
 var builtinConstants = map[string]Matrix{
-	"pi": Scalar(math.Pi), "Inf": Scalar(math.Inf(1)), "inf": Scalar(math.Inf(1)),
-	"NaN": Scalar(math.NaN()), "nan": Scalar(math.NaN()), "true": Scalar(1), "false": Scalar(0),
+	"pi": newScalar(math.Pi), "Inf": newScalar(math.Inf(1)), "inf": newScalar(math.Inf(1)),
+	"NaN": newScalar(math.NaN()), "nan": newScalar(math.NaN()), "true": newScalar(1), "false": newScalar(0),
 }
 
 var builtinFunctions = map[string]func(float64) float64{
@@ -76,7 +76,7 @@ func (p *interpreter) parseSigned(parseOperand func() Matrix) Matrix {
 		isNegative = isNegative != (sign == "-")
 	}
 	if isNegative {
-		return p.applyOperator("-", Scalar(0), parseOperand())
+		return p.applyOperator("-", newScalar(0), parseOperand())
 	}
 	return parseOperand()
 }
@@ -120,7 +120,7 @@ func (p *interpreter) parsePrimary() Matrix {
 			p.fail("number %.40q is out of range", first.text)
 		}
 		p.advance()
-		return Scalar(value)
+		return newScalar(value)
 	case first.kind == stringToken:
 		p.advance()
 		return Matrix{}
@@ -155,7 +155,7 @@ func (p *interpreter) parseReference() Matrix {
 	value, isVariable := p.script.Variables[name]
 	function, isFunction := builtinFunctions[name]
 	if name == "end" {
-		value = Scalar(float64(p.endValue))
+		value = newScalar(float64(p.endValue))
 	} else if !isVariable && !isFunction {
 		p.fail("unknown variable or function %.40q", name)
 	}

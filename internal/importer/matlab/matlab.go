@@ -22,8 +22,8 @@ type Matrix struct {
 	Cells []float64
 }
 
-// Scalar returns a 1 by 1 matrix.
-func Scalar(value float64) Matrix { return Matrix{1, 1, []float64{value}} }
+// newScalar returns a 1 by 1 matrix.
+func newScalar(value float64) Matrix { return Matrix{1, 1, []float64{value}} }
 
 // Row returns the cells of the row with this zero-based index.
 func (m Matrix) Row(index int) []float64 {
@@ -32,8 +32,8 @@ func (m Matrix) Row(index int) []float64 {
 
 // Script is the result of an evaluation.
 type Script struct {
-	// Output is the name after `function`, or empty.
-	Output string
+	// Outputs names the results in the `function` line, if there is one.
+	Outputs []string
 	// Variables holds struct fields under dotted names, such as "mpc.bus".
 	Variables map[string]Matrix
 }
@@ -136,14 +136,11 @@ func (p *interpreter) executeStatement() {
 	}
 	switch name := p.requireName(); {
 	case name == "function":
-		p.script.Output = p.token.text
-		for p.token.kind != endToken && p.token.text != "\n" {
-			p.advance()
-		}
+		p.parseFunctionLine()
 	case name == "define_constants":
 		for _, constants := range p.library {
 			for _, constant := range constants {
-				p.script.Variables[constant.Name] = Scalar(constant.Value)
+				p.script.Variables[constant.Name] = newScalar(constant.Value)
 			}
 		}
 	case p.acceptSymbol("="):
@@ -158,6 +155,18 @@ func (p *interpreter) executeStatement() {
 	}
 	if p.token.kind != endToken && !p.acceptSeparator() {
 		p.failExpecting("the end of the statement")
+	}
+}
+
+// parseFunctionLine records the names before the line's equals sign.
+func (p *interpreter) parseFunctionLine() {
+	var names []string
+	for ; p.token.kind != endToken && p.token.text != "\n"; p.advance() {
+		if p.token.kind == nameToken {
+			names = append(names, p.token.text)
+		} else if p.token.text == "=" {
+			p.script.Outputs = slices.Clip(names)
+		}
 	}
 }
 
@@ -180,7 +189,7 @@ func (p *interpreter) assignConstants() {
 		p.fail("function %.40q is unknown or has fewer than %d results", function, len(names))
 	}
 	for index, name := range names {
-		p.script.Variables[name] = Scalar(p.library[function][index].Value)
+		p.script.Variables[name] = newScalar(p.library[function][index].Value)
 	}
 }
 

@@ -12,8 +12,8 @@ func TestEvaluateComputesValues(t *testing.T) {
 	for source, expected := range map[string]Matrix{
 		"x = [50/5 -4 - 1, 2^-1 -2^2]":                                                      {1, 4, []float64{10, -5, 0.5, -4}},
 		"x = [ % header\r\n 1 2\r\n\r\n 3 ... more\r\n 4e1; % end\n];":                      {2, 2, []float64{1, 2, 3, 40}},
-		"x = 1;\n%{\nx = 2;\n%}\n":                                                          Scalar(1),
-		"s = 'it''s 100%'; c = {'a'; 'b}'}; x = sqrt(16) * (1 + 1)":                         Scalar(8),
+		"x = 1;\n%{\nx = 2;\n%}\n":                                                          newScalar(1),
+		"s = 'it''s 100%'; c = {'a'; 'b}'}; x = sqrt(16) * (1 + 1)":                         newScalar(8),
 		"[A, B] = indexes; x = [1 2; 3 4]; x(:, [B A]) = x(:, 1:2)./2":                      {2, 2, []float64{1, 0.5, 2, 1.5}},
 		"define_constants; x = [1 2]; y = x; y(1, 1) = 7; x(end, SECOND) = x(1, FIRST) * 9": {1, 2, []float64{1, 9}},
 	} {
