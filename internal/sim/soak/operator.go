@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/launch"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 const (
@@ -36,7 +37,7 @@ func getOperatorName(index int) string {
 
 // operator is one sequential API client.
 type operator struct {
-	random
+	seeded.Random
 	*connection
 	model       *grid.Model
 	faults      []scenario.Event // ascending by time
@@ -54,7 +55,7 @@ type operator struct {
 
 func newOperator(index, operatorCount int, workload launch.Workload, c *connection) *operator {
 	o := &operator{
-		random: newRandom(workload.Seed, uint64(index)+1), connection: c, model: workload.Model, stormEnd: getStormEnd(workload.Scenario),
+		Random: seeded.NewRandom(workload.Seed, uint64(index)+1), connection: c, model: workload.Model, stormEnd: getStormEnd(workload.Scenario),
 		maxTagCount: 1 + len(workload.Model.Feeders)/feedersPerTag/operatorCount, releaseAt: map[string]time.Duration{},
 	}
 	for _, event := range workload.Scenario.Events {
@@ -68,18 +69,18 @@ func newOperator(index, operatorCount int, workload launch.Workload, c *connecti
 func (o *operator) run(ctx context.Context) {
 	for ctx.Err() == nil && o.getTime() < o.stormEnd+finishDuration {
 		time.Sleep(time.Duration(o.Int64N(int64(maxPause))))
-		if o.drawChance(0.2) { // A deposed leader must get requests too.
+		if o.DrawBool(0.2) { // A deposed leader must get requests too.
 			o.target = o.IntN(o.api.ReplicaCount())
 		}
 		if o.lastTag == "" && o.getTime() > o.stormEnd+lastTagDelay {
 			o.placeLastTag(ctx)
 		}
-		if o.drawChance(0.5) || o.getTime() > o.stormEnd {
+		if o.DrawBool(0.5) || o.getTime() > o.stormEnd {
 			o.listTags(ctx)
 			o.releaseDueTags(ctx)
 			continue
 		}
-		drawElement(o.random, o.placeTag, o.placeTag, o.placeTag, o.placeTag, o.releaseForeignTag, o.repeatWrite,
+		seeded.DrawElement(o.Random, o.placeTag, o.placeTag, o.placeTag, o.placeTag, o.releaseForeignTag, o.repeatWrite,
 			o.reuseKey, o.closeOntoTag, o.setMode)(ctx)
 	}
 }
@@ -93,11 +94,11 @@ func (o *operator) createKey() string {
 // latency, and some writes with an unknown outcome are never retried.
 func (o *operator) write(ctx context.Context, request Request) {
 	timeout := attemptTimeout
-	if o.drawChance(0.2) {
-		timeout = scenario.Milliseconds(o.drawLogUniform(0.2, 5))
+	if o.DrawBool(0.2) {
+		timeout = scenario.Milliseconds(o.DrawLogUniform(0.2, 5))
 	}
 	call := o.callOnce(ctx, request, timeout)
-	if call.Outcome == NotLeader || call.Outcome == Unknown && o.drawChance(0.7) {
+	if call.Outcome == NotLeader || call.Outcome == Unknown && o.DrawBool(0.7) {
 		call = o.callUntilAnswered(ctx, request)
 	}
 	if call.Outcome == Accepted && !request.DryRun {
@@ -118,7 +119,7 @@ func (o *operator) listTags(ctx context.Context) {
 			continue
 		}
 		if o.releaseAt[tag.Tag] = previous[tag.Tag]; previous[tag.Tag] == 0 {
-			o.releaseAt[tag.Tag] = call.Returned + scenario.Seconds(o.drawLogUniform(0.05, 60))
+			o.releaseAt[tag.Tag] = call.Returned + scenario.Seconds(o.DrawLogUniform(0.05, 60))
 		}
 	}
 }
@@ -137,11 +138,11 @@ func (o *operator) placeTag(ctx context.Context) {
 		return
 	}
 	key, segment := o.createKey(), &o.model.Segments[o.drawSegment()]
-	request := Request{Method: PlaceTag, Key: key, Tag: key, DryRun: o.drawChance(0.05)}
-	if o.drawChance(0.15) {
-		request.Switch = o.model.Switches[drawElement(o.random, segment.Switches...)].ID
+	request := Request{Method: PlaceTag, Key: key, Tag: key, DryRun: o.DrawBool(0.05)}
+	if o.DrawBool(0.15) {
+		request.Switch = o.model.Switches[seeded.DrawElement(o.Random, segment.Switches...)].ID
 	} else {
-		request.Bus = o.model.Buses[drawElement(o.random, segment.Buses...)].ID
+		request.Bus = o.model.Buses[seeded.DrawElement(o.Random, segment.Buses...)].ID
 	}
 	o.write(ctx, request)
 	o.listTags(ctx)
@@ -149,7 +150,7 @@ func (o *operator) placeTag(ctx context.Context) {
 
 func (o *operator) placeLastTag(ctx context.Context) {
 	o.lastTag = o.createKey()
-	bus := drawElement(o.random, o.model.Segments[o.drawSegment()].Buses...)
+	bus := seeded.DrawElement(o.Random, o.model.Segments[o.drawSegment()].Buses...)
 	o.callUntilAnswered(ctx, Request{Method: PlaceTag, Key: o.lastTag, Tag: o.lastTag, Bus: o.model.Buses[bus].ID})
 }
 
@@ -161,9 +162,9 @@ func (o *operator) drawSegment() grid.SegmentIndex {
 	if nextIndex < 0 {
 		nextIndex = len(o.faults)
 	}
-	fault := o.faults[min(max(nextIndex+drawElement(o.random, -1, -1, 0, 0, 1), 0), len(o.faults)-1)]
+	fault := o.faults[min(max(nextIndex+seeded.DrawElement(o.Random, -1, -1, 0, 0, 1), 0), len(o.faults)-1)]
 	feeder := o.model.Segments[o.model.Buses[o.model.BusByID[fault.Bus]].Segment].Feeder
-	return drawElement(o.random, o.model.Feeders[feeder].Segments...)
+	return seeded.DrawElement(o.Random, o.model.Feeders[feeder].Segments...)
 }
 
 // releaseForeignTag must be refused, unless the administrator overrides.
@@ -171,8 +172,8 @@ func (o *operator) releaseForeignTag(ctx context.Context) {
 	if len(o.listed) == 0 {
 		return
 	}
-	if tag := drawElement(o.random, o.listed...); tag.Holder != o.caller {
-		o.write(ctx, Request{Method: ReleaseTag, Key: o.createKey(), Tag: tag.Tag, TagID: tag.ID, Override: o.drawChance(0.2)})
+	if tag := seeded.DrawElement(o.Random, o.listed...); tag.Holder != o.caller {
+		o.write(ctx, Request{Method: ReleaseTag, Key: o.createKey(), Tag: tag.Tag, TagID: tag.ID, Override: o.DrawBool(0.2)})
 	}
 }
 
@@ -182,7 +183,7 @@ func (o *operator) drawAcceptedWrite() *Call {
 	if len(o.answered) == 0 {
 		return nil
 	}
-	return drawElement(o.random, o.answered...)
+	return seeded.DrawElement(o.Random, o.answered...)
 }
 
 // repeatWrite sends an accepted write again, which must return the first response and change nothing.
@@ -204,11 +205,11 @@ func (o *operator) closeOntoTag(ctx context.Context) {
 	if len(o.listed) == 0 {
 		return
 	}
-	tag := drawElement(o.random, o.listed...)
+	tag := seeded.DrawElement(o.Random, o.listed...)
 	request := Request{Method: OperateSwitch, Key: o.createKey(), Switch: tag.Switch}
 	if tag.Bus != "" {
 		segment := &o.model.Segments[o.model.Buses[o.model.BusByID[tag.Bus]].Segment]
-		request.Switch = o.model.Switches[drawElement(o.random, segment.Switches...)].ID
+		request.Switch = o.model.Switches[seeded.DrawElement(o.Random, segment.Switches...)].ID
 	}
 	o.write(ctx, request)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/sim/launch"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 const (
@@ -28,21 +28,6 @@ const (
 	// quietS is long enough for the auditor's limits on refusals and on tag confirmation to apply.
 	quietS = 25
 )
-
-// random adds the distributions that the scenario and the operators draw from.
-type random struct{ *rand.Rand }
-
-func newRandom(seed, stream uint64) random { return random{rand.New(rand.NewPCG(seed, stream))} }
-
-func (r random) drawChance(probability float64) bool { return r.Float64() < probability }
-
-func (r random) drawUniform(low, high float64) float64 { return low + (high-low)*r.Float64() }
-
-func (r random) drawLogUniform(low, high float64) float64 {
-	return low * math.Pow(high/low, r.Float64())
-}
-
-func drawElement[T any](r random, elements ...T) T { return elements[r.IntN(len(elements))] }
 
 // BuildWorkload draws the network and the scenario, and names the operators' tokens.
 func BuildWorkload(options Options) (launch.Workload, error) {
@@ -65,7 +50,7 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 		return workload, err
 	}
 	b := &scenarioBuilder{
-		random: newRandom(options.Seed, 0), model: workload.Model, replicaCount: options.ReplicaCount,
+		Random: seeded.NewRandom(options.Seed, 0), model: workload.Model, replicaCount: options.ReplicaCount,
 		endS: options.Duration.Seconds(), freeAtS: map[grid.SegmentIndex]float64{},
 	}
 	for start := time.Duration(0); start < options.Duration; start += waveDuration {
@@ -85,7 +70,7 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 func getStormEnd(s *scenario.Scenario) time.Duration { return s.Duration() - tailDuration }
 
 type scenarioBuilder struct {
-	random
+	seeded.Random
 	model        *grid.Model
 	replicaCount int
 	endS         float64
@@ -125,10 +110,10 @@ func (b *scenarioBuilder) addWave(startS float64, duration time.Duration) error 
 		if event.AtS < b.freeAtS[segment] {
 			continue
 		}
-		repair := scenario.Event{AtS: event.AtS + b.drawUniform(20, 100), Type: scenario.Repair, Bus: event.Bus}
+		repair := scenario.Event{AtS: event.AtS + b.DrawUniform(20, 100), Type: scenario.Repair, Bus: event.Bus}
 		b.addEvent(event)
 		b.freeAtS[segment] = b.addEvent(repair) + 30
-		if b.drawChance(0.3) {
+		if b.DrawBool(0.3) {
 			b.addControllerFailure(event.AtS, b.model.Segments[segment].Feeder)
 		}
 	}
@@ -137,9 +122,9 @@ func (b *scenarioBuilder) addWave(startS float64, duration time.Duration) error 
 
 // addControllerFailure kills or pauses controllers of feeder around the time of a fault.
 func (b *scenarioBuilder) addControllerFailure(faultS float64, feeder grid.FeederIndex) {
-	event := scenario.Event{AtS: faultS + b.drawUniform(-2, 1.5), ForS: b.drawLogUniform(0.1, 15), Type: scenario.ControllerPause}
-	if b.drawChance(0.8) {
-		event.Type, event.Disk = scenario.ControllerKill, drawElement(b.random, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskOld)
+	event := scenario.Event{AtS: faultS + b.DrawUniform(-2, 1.5), ForS: b.DrawLogUniform(0.1, 15), Type: scenario.ControllerPause}
+	if b.DrawBool(0.8) {
+		event.Type, event.Disk = scenario.ControllerKill, seeded.DrawElement(b.Random, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskOld)
 	}
 	switches := b.model.Feeders[feeder].Switches
 	for _, offset := range b.Perm(len(switches))[:min(len(switches), 1+b.IntN(3))] {
@@ -156,24 +141,24 @@ func (b *scenarioBuilder) addReplicaFailures() {
 	}
 	for nowS := float64(startDelayS); nowS < b.endS; nowS += quietS {
 		for _, index := range b.Perm(len(episodes)) {
-			nowS = episodes[index](nowS + b.drawUniform(0.2, 4))
+			nowS = episodes[index](nowS + b.DrawUniform(0.2, 4))
 		}
 	}
 }
 
 // drawFailure returns a failure of count replicas that loses no synced data.
 func (b *scenarioBuilder) drawFailure(startS float64, count int) scenario.Event {
-	event := scenario.Event{AtS: startS, ForS: b.drawLogUniform(0.1, 10), Replicas: b.drawReplicas(count)}
-	event.Type = drawElement(b.random, scenario.ReplicaKill, scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaPause,
+	event := scenario.Event{AtS: startS, ForS: b.DrawLogUniform(0.1, 10), Replicas: b.drawReplicas(count)}
+	event.Type = seeded.DrawElement(b.Random, scenario.ReplicaKill, scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaPause,
 		scenario.ReplicaPartition, scenario.ReplicaPartition, scenario.ReplicaPartition, scenario.ReplicaDiskFull)
 	if event.Type == scenario.ReplicaPartition {
-		event.Direction = drawElement(b.random, scenario.DirectionBoth, scenario.DirectionIn, scenario.DirectionOut)
+		event.Direction = seeded.DrawElement(b.Random, scenario.DirectionBoth, scenario.DirectionIn, scenario.DirectionOut)
 	}
 	return event
 }
 
 func (b *scenarioBuilder) drawReplicas(count int) []scenario.ReplicaSelector {
-	if b.drawChance(0.3) {
+	if b.DrawBool(0.3) {
 		return b.shuffleReplicas()[:count]
 	}
 	return append([]scenario.ReplicaSelector{scenario.Leader}, slices.Repeat([]scenario.ReplicaSelector{scenario.Follower}, count-1)...)
@@ -195,21 +180,21 @@ func (b *scenarioBuilder) addMinorityFailure(startS float64) float64 {
 func (b *scenarioBuilder) addOverlappingFailures(startS float64) float64 {
 	endS := startS
 	for range 3 {
-		endS = max(endS, b.addMinorityFailure(startS+b.drawUniform(0, 2)))
+		endS = max(endS, b.addMinorityFailure(startS+b.DrawUniform(0, 2)))
 	}
 	return endS
 }
 
 func (b *scenarioBuilder) addMajorityFailure(startS float64) float64 {
-	event := b.drawFailure(startS, drawElement(b.random, b.replicaCount-b.getMinority(), b.replicaCount))
-	event.Type, event.Direction = drawElement(b.random, scenario.ReplicaKill, scenario.ReplicaKill, scenario.ReplicaPause), ""
+	event := b.drawFailure(startS, seeded.DrawElement(b.Random, b.replicaCount-b.getMinority(), b.replicaCount))
+	event.Type, event.Direction = seeded.DrawElement(b.Random, scenario.ReplicaKill, scenario.ReplicaKill, scenario.ReplicaPause), ""
 	return b.addEvent(event)
 }
 
 func (b *scenarioBuilder) loseDisks(startS float64, replicas []scenario.ReplicaSelector) float64 {
 	return catchUpS + b.addEvent(scenario.Event{
-		AtS: startS, ForS: b.drawLogUniform(0.05, 3), Type: scenario.ReplicaKill, Replicas: replicas,
-		Disk: drawElement(b.random, scenario.DiskEmpty, scenario.DiskOld),
+		AtS: startS, ForS: b.DrawLogUniform(0.05, 3), Type: scenario.ReplicaKill, Replicas: replicas,
+		Disk: seeded.DrawElement(b.Random, scenario.DiskEmpty, scenario.DiskOld),
 	})
 }
 
@@ -220,11 +205,11 @@ func (b *scenarioBuilder) addDiskLoss(startS float64) float64 {
 
 // addDiskLossWithLaggingReplica leaves the newest entries only on replicas that are unreachable.
 func (b *scenarioBuilder) addDiskLossWithLaggingReplica(startS float64) float64 {
-	replicas, minority, lagS := b.shuffleReplicas(), b.getMinority(), b.drawUniform(1, 4)
+	replicas, minority, lagS := b.shuffleReplicas(), b.getMinority(), b.DrawUniform(1, 4)
 	lossS := b.addEvent(scenario.Event{AtS: startS, ForS: lagS + 0.01, Type: scenario.ReplicaPartition, Replicas: replicas[:minority]}) - 0.01
 	holdersReturnS := b.addEvent(scenario.Event{
-		AtS: lossS, ForS: b.drawUniform(2, 8), Replicas: replicas[2*minority:],
-		Type: drawElement(b.random, scenario.ReplicaKill, scenario.ReplicaPartition),
+		AtS: lossS, ForS: b.DrawUniform(2, 8), Replicas: replicas[2*minority:],
+		Type: seeded.DrawElement(b.Random, scenario.ReplicaKill, scenario.ReplicaPartition),
 	})
 	return max(holdersReturnS+catchUpS, b.loseDisks(lossS, replicas[minority:2*minority]))
 }
