@@ -58,15 +58,16 @@ func sealEmpty(key linkKey, from, to Address) []byte {
 func TestHMACMatchesStandardLibrary(t *testing.T) {
 	random := rand.NewChaCha8([32]byte{1})
 	for size := range MaxDatagramBytes {
-		input := make([]byte, sha256.Size+size)
+		secretBytes := size % (2 * sha256.BlockSize)
+		input := make([]byte, secretBytes+size)
 		if _, err := random.Read(input); err != nil {
 			t.Fatal(err)
 		}
-		key, message := input[:sha256.Size], input[sha256.Size:]
-		reference := hmac.New(sha256.New, key)
+		secret, message := input[:secretBytes], input[secretBytes:]
+		key, reference := newHMACKey(secret), hmac.New(sha256.New, secret)
 		reference.Write(message)
-		if sum := computeHMAC((*[sha256.Size]byte)(key), message); !bytes.Equal(sum[:], reference.Sum(nil)) {
-			t.Fatalf("HMAC of %d bytes differs from crypto/hmac", size)
+		if sum := key.computeSum(message); !bytes.Equal(sum[:], reference.Sum(nil)) {
+			t.Fatalf("HMAC of %d bytes under a %d-byte secret differs from crypto/hmac", size, secretBytes)
 		}
 	}
 }

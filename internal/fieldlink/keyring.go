@@ -1,7 +1,6 @@
 package fieldlink
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -112,10 +111,9 @@ func (k *Keyring) deriveControllerSecret(controller Address, generation uint32) 
 
 // deriveKey is HMAC-SHA256 used as a pseudorandom function, as in HKDF-Expand.
 func deriveKey(secret []byte, label string, a, b uint32) [sha256.Size]byte {
-	info := binary.BigEndian.AppendUint32([]byte("fenmark-field/1 "+label), a)
-	mac := hmac.New(sha256.New, secret)
-	mac.Write(binary.BigEndian.AppendUint32(info, b))
-	return [sha256.Size]byte(mac.Sum(nil))
+	info := append(append(make([]byte, 0, sha256.BlockSize), "fenmark-field/1 "...), label...)
+	key := newHMACKey(secret)
+	return key.computeSum(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(info, a), b))
 }
 
 // GenerationKey is one controller's secret in one generation.

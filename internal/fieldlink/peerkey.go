@@ -38,9 +38,7 @@ func (k ControllerKey) unwrapPeerKey(peer Address, wrapped []byte) (linkKey, err
 	}
 	for _, own := range k {
 		if uint64(own.Generation) == generation {
-			key := linkKey{generation: own.Generation} // zero-padded, as HMAC pads any short key
-			copy(key.secret[:], applyPad(own.Secret, peer, wrapped[size:]))
-			return key, nil
+			return linkKey{own.Generation, newHMACKey(applyPad(own.Secret, peer, wrapped[size:]))}, nil
 		}
 	}
 	return linkKey{}, errWrappedKey
@@ -48,5 +46,6 @@ func (k ControllerKey) unwrapPeerKey(peer Address, wrapped []byte) (linkKey, err
 
 // deriveUplinkKey returns the key of the link between a controller and the replicas.
 func (k GenerationKey) deriveUplinkKey() linkKey {
-	return linkKey{k.Generation, deriveKey(k.Secret[:], "uplink", 0, 0)}
+	secret := deriveKey(k.Secret[:], "uplink", 0, 0)
+	return linkKey{k.Generation, newHMACKey(secret[:])}
 }
