@@ -10,14 +10,14 @@ import (
 type ReplicaEndpoint struct {
 	self Address
 	keys *Keyring
-	// links holds each controller's key in the newest generation that it has
-	// used. Unauthenticated datagrams add no entry.
-	links map[Address]linkKey
+	// links holds, by address, each controller's key in the newest generation that
+	// it has used. Unauthenticated datagrams add no entry.
+	links []linkKey
 }
 
 // NewReplicaEndpoint returns the endpoint of the replica at self.
 func NewReplicaEndpoint(self Address, keys *Keyring) *ReplicaEndpoint {
-	return &ReplicaEndpoint{self: self, keys: keys, links: map[Address]linkKey{}}
+	return &ReplicaEndpoint{self: self, keys: keys}
 }
 
 // SetKeys replaces the keyring after a rotation or a revocation. Grants issued
@@ -37,7 +37,7 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 	if h.to != e.self || h.from.IsReplica() {
 		return 0, nil, ErrMisaddressed
 	}
-	cached := e.links[h.from]
+	cached := e.getLinkKey(h.from)
 	key := cached
 	if key.generation == 0 || key.generation != h.generation {
 		if !e.keys.isValid(h.from, h.generation) {
@@ -49,7 +49,7 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 		return 0, nil, ErrForged
 	}
 	if key.generation > cached.generation {
-		e.links[h.from] = key
+		e.setLinkKey(h.from, key)
 	}
 	return h.from, payload, nil
 }
@@ -57,16 +57,30 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 // Seal returns the datagram for a controller. For a revoked controller Data is
 // nil, which every receiver and gateway drops as malformed.
 func (e *ReplicaEndpoint) Seal(to Address, m *fieldpb.Downlink) Datagram {
-	key, isKnown := e.links[to]
-	if !isKnown {
+	key := e.getLinkKey(to)
+	if key.generation == 0 {
 		generation := e.keys.findOldestGeneration(to, to)
 		if generation == 0 {
 			return Datagram{To: to}
 		}
 		key = e.deriveLinkKey(to, generation)
-		e.links[to] = key
+		e.setLinkKey(to, key)
 	}
 	return key.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
+}
+
+func (e *ReplicaEndpoint) getLinkKey(controller Address) linkKey {
+	if int(controller) >= len(e.links) {
+		return linkKey{}
+	}
+	return e.links[controller]
+}
+
+func (e *ReplicaEndpoint) setLinkKey(controller Address, key linkKey) {
+	if missingCount := int(controller) + 1 - len(e.links); missingCount > 0 {
+		e.links = append(e.links, make([]linkKey, missingCount)...)
+	}
+	e.links[controller] = key
 }
 
 func (e *ReplicaEndpoint) deriveLinkKey(controller Address, generation uint32) linkKey {
