@@ -206,9 +206,9 @@ func (r *Radio) drawDelay(delay scenario.Delay) time.Duration {
 // NextDeadline returns the time at which Flush is next needed.
 func (r *Radio) NextDeadline() time.Duration { return r.inFlight.NextDeadline() }
 
-// PeekDatagram returns the datagram that Flush handles next, or false if none is in flight.
-func (r *Radio) PeekDatagram() (fieldlink.Datagram, bool) {
-	p := r.inFlight.Peek()
+// PredictDatagram returns the datagram that Flush is likely to handle after skipCount others, if it is known.
+func (r *Radio) PredictDatagram(skipCount int) (fieldlink.Datagram, bool) {
+	p := r.inFlight.PredictValue(skipCount)
 	if p == nil {
 		return fieldlink.Datagram{}, false
 	}

@@ -10,72 +10,72 @@ import (
 // Never is the deadline of an empty queue.
 const Never = time.Duration(math.MaxInt64)
 
+// minWheelEntries is the length from which a queue uses its wheel.
+const minWheelEntries = 128
+
 // Queue orders values by time, and values with equal times by insertion. The
 // zero value is an empty queue.
 type Queue[T any] struct {
-	heap     []entry[T]
+	// heap holds the entries that wheel does not accept, and all those of a short queue.
+	heap     heap[T]
+	wheel    wheel[T]
 	sequence uint64
+}
+
+// priority is the position of an entry in a queue's order.
+type priority struct {
+	at       time.Duration
+	sequence uint64
+}
+
+func (p priority) isBefore(other priority) bool {
+	return p.at < other.at || p.at == other.at && p.sequence < other.sequence
 }
 
 type entry[T any] struct {
-	at       time.Duration
-	sequence uint64
-	value    T
-}
-
-func (q *Queue[T]) isBefore(i, j int) bool {
-	a, b := &q.heap[i], &q.heap[j]
-	return a.at < b.at || a.at == b.at && a.sequence < b.sequence
+	priority
+	value T
 }
 
 // Push adds a value that is due at the given time.
 func (q *Queue[T]) Push(at time.Duration, value T) {
 	q.sequence++
-	q.heap = append(q.heap, entry[T]{at, q.sequence, value})
-	for child := len(q.heap) - 1; child > 0; {
-		parent := (child - 1) / 2
-		if !q.isBefore(child, parent) {
-			break
-		}
-		q.heap[child], q.heap[parent] = q.heap[parent], q.heap[child]
-		child = parent
+	added := entry[T]{priority{at, q.sequence}, value}
+	if len(q.heap)+q.wheel.entryCount < minWheelEntries || !q.wheel.pushEntry(&added, q.NextDeadline()) {
+		q.heap.pushEntry(&added)
 	}
 }
 
 // NextDeadline returns the time of the first value, or Never.
 func (q *Queue[T]) NextDeadline() time.Duration {
-	if len(q.heap) == 0 {
-		return Never
+	deadline := Never
+	if len(q.heap) > 0 {
+		deadline = q.heap[0].at
 	}
-	return q.heap[0].at
+	if q.wheel.entryCount > 0 {
+		deadline = min(deadline, q.wheel.sorted[q.wheel.head].at)
+	}
+	return deadline
 }
 
 // PopDue removes and returns the first value, if it is due at or before now.
 func (q *Queue[T]) PopDue(now time.Duration) (value T, ok bool) {
-	if len(q.heap) == 0 || q.heap[0].at > now {
-		return value, false
-	}
-	value = q.heap[0].value
-	last := len(q.heap) - 1
-	q.heap[0], q.heap[last] = q.heap[last], entry[T]{}
-	q.heap = q.heap[:last]
-	for parent := 0; ; {
-		child := 2*parent + 1
-		if child+1 < last && q.isBefore(child+1, child) {
-			child++
+	if first := q.wheel.peekEntry(0); first != nil && (len(q.heap) == 0 || first.isBefore(q.heap[0].priority)) {
+		if first.at <= now {
+			return q.wheel.popValue(), true
 		}
-		if child >= last || !q.isBefore(child, parent) {
-			return value, true
-		}
-		q.heap[child], q.heap[parent] = q.heap[parent], q.heap[child]
-		parent = child
+	} else if len(q.heap) > 0 && q.heap[0].at <= now {
+		return q.heap.popValue(), true
 	}
+	return value, false
 }
 
-// Peek returns the first value, or nil. It is valid until the queue changes.
-func (q *Queue[T]) Peek() *T {
-	if len(q.heap) == 0 {
-		return nil
+// PredictValue returns the value that PopDue is likely to return after skipCount
+// others, for prefetching. It returns nil in a short queue, and may for a skipCount
+// above MaxSkipCount. The pointer is valid until the queue changes.
+func (q *Queue[T]) PredictValue(skipCount int) *T {
+	if predicted := q.wheel.peekEntry(skipCount); predicted != nil {
+		return &predicted.value
 	}
-	return &q.heap[0].value
+	return nil
 }

@@ -9,7 +9,7 @@ import (
 // the cache. The queues name the next one, which loads while the current event runs.
 
 func (s *simulation) prefetchNextDatagram() {
-	datagram, ok := s.radio.PeekDatagram()
+	datagram, ok := s.radio.PredictDatagram(0)
 	if !ok {
 		return
 	}
@@ -20,7 +20,7 @@ func (s *simulation) prefetchNextDatagram() {
 }
 
 func (s *simulation) prefetchNextTimer() {
-	if index := s.controllerTimers.Peek(); index != nil {
+	if index := s.controllerTimers.PredictValue(0); index != nil {
 		s.prefetchController(*index)
 		s.radio.PrefetchSender(*index)
 	}
