@@ -7,3 +7,9 @@ plugins:
   - local: [go, tool, protoc-gen-go-lite]
     out: internal
     opt: [paths=source_relative, features=marshal+unmarshal+size+clone]
+    exclude_types: [fenmark.relay.v1]
+  # A relay is decoded without copies of its statuses.
+  - local: [go, tool, protoc-gen-go-lite]
+    out: internal
+    opt: [paths=source_relative, features=marshal+unmarshal_unsafe+size]
+    types: [fenmark.relay.v1]

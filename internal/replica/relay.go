@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"bytes"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/replica/relaypb"
@@ -33,6 +33,8 @@ type relay struct {
 	// urgent holds events and replies, and routine the other statuses, which are due at flushAt.
 	urgent, routine relaypb.Relay
 	flushAt         time.Duration
+	// receivedStatuses is the array that decoding reuses.
+	receivedStatuses [][]byte
 }
 
 func newRelay(replica *Replica) *relay {
@@ -50,7 +52,9 @@ func (r *relay) add(index uint32, payload []byte, isUrgent bool) {
 	} else if !r.status.Leading {
 		r.flushAt = r.now // A follower cannot acknowledge, so the controller waits for the leader to get it.
 	}
-	batch.Switches, batch.Statuses = append(batch.Switches, index), append(batch.Statuses, bytes.Clone(payload))
+	count := len(batch.Statuses)
+	batch.Switches, batch.Statuses = append(batch.Switches, index), slices.Grow(batch.Statuses, 1)[:count+1]
+	batch.Statuses[count] = append(batch.Statuses[count][:0], payload...) // reuses an earlier batch's buffer
 	if len(batch.Switches) == maxRelayBatch {
 		r.sendBatch(batch, kind)
 	}
@@ -93,11 +97,12 @@ func (r *relay) sendBatch(batch *relaypb.Relay, kind byte) {
 }
 
 func (r *relay) handleMessage(from int, data []byte) {
-	var message relaypb.Relay
-	if message.UnmarshalVT(data) != nil || len(message.Switches) != len(message.Statuses) {
+	message := relaypb.Relay{Statuses: r.receivedStatuses[:0]}
+	if message.UnmarshalVTUnsafe(data) != nil || len(message.Switches) != len(message.Statuses) { // Statuses alias data.
 		r.supervisor.Counters["peer_message_malformed"]++
 		return
 	}
+	r.receivedStatuses = message.Statuses
 	stamp, echo := telemetry.FromMilliseconds(message.StampMs), telemetry.FromMilliseconds(message.EchoMs)
 	if message.Clock != r.peers[from].clock {
 		r.flushAt = r.now // The restarted replica can prove nothing until it has an echo.

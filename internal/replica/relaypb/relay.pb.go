@@ -8,7 +8,6 @@ import (
 	fmt "fmt"
 	protobuf_go_lite "github.com/aperturerobotics/protobuf-go-lite"
 	io "io"
-	slices "slices"
 )
 
 // Relay passes controllers' statuses between replicas, and relates their clocks.
@@ -71,27 +70,6 @@ func (x *Relay) GetStatuses() [][]byte {
 		return x.Statuses
 	}
 	return nil
-}
-
-func (m *Relay) CloneVT() *Relay {
-	if m == nil {
-		return (*Relay)(nil)
-	}
-	r := new(Relay)
-	r.Clock = m.Clock
-	r.StampMs = m.StampMs
-	r.EchoClock = m.EchoClock
-	r.EchoMs = m.EchoMs
-	r.Switches = protobuf_go_lite.CloneSlice(m.Switches)
-	r.Statuses = protobuf_go_lite.CloneBytesSlice(m.Statuses)
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = slices.Clone(m.unknownFields)
-	}
-	return r
-}
-
-func (m *Relay) CloneMessageVT() protobuf_go_lite.CloneMessage {
-	return m.CloneVT()
 }
 
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
@@ -174,7 +152,7 @@ func (m *Relay) SizeVT() (n int) {
 	return n
 }
 
-func (m *Relay) UnmarshalVT(dAtA []byte) error {
+func (m *Relay) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	var err error
@@ -269,7 +247,7 @@ func (m *Relay) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field Statuses", wireType)
 			}
 			var v []byte
-			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, true)
+			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, false)
 			if err != nil {
 				return err
 			}
