@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/prefetch"
 )
 
 // ReplicaEndpoint seals and opens a replica's datagrams. It is not safe for concurrent use.
@@ -67,6 +68,13 @@ func (e *ReplicaEndpoint) Seal(to Address, m *fieldpb.Downlink) Datagram {
 		e.setLinkKey(to, key)
 	}
 	return key.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
+}
+
+// PrefetchKey starts to load the key of a controller into the cache.
+func (e *ReplicaEndpoint) PrefetchKey(controller Address) {
+	if int(controller) < len(e.links) {
+		prefetch.LoadObject(&e.links[controller])
+	}
 }
 
 func (e *ReplicaEndpoint) getLinkKey(controller Address) linkKey {

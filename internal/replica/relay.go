@@ -111,6 +111,9 @@ func (r *relay) handleMessage(from int, data []byte) {
 	if clocks := &r.supervisor.Links.Clocks; message.EchoClock == clocks.Local && echo <= r.now {
 		clocks.Relate(message.Clock, stamp, echo)
 	}
+	for _, index := range message.Switches {
+		r.prefetchSwitch(int(index))
+	}
 	for i, index := range message.Switches {
 		r.takeStatus(index, message.Statuses[i])
 	}

@@ -11,7 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/memory"
+	"fenmark.example/fenmark/internal/prefetch"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 )
@@ -124,7 +124,7 @@ func (r *Radio) ParseHeader(data []byte) (from, to fieldlink.Address, ok bool) {
 }
 
 // PrefetchSender starts to load the state that Send needs for a switch's controller.
-func (r *Radio) PrefetchSender(index grid.SwitchIndex) { memory.Prefetch(&r.controllers[index]) }
+func (r *Radio) PrefetchSender(index grid.SwitchIndex) { prefetch.LoadObject(&r.controllers[index]) }
 
 // Send takes a datagram from any node, and retains data.
 func (r *Radio) Send(now time.Duration, data []byte) {
@@ -206,10 +206,11 @@ func (r *Radio) drawDelay(delay scenario.Delay) time.Duration {
 // NextDeadline returns the time at which Flush is next needed.
 func (r *Radio) NextDeadline() time.Duration { return r.inFlight.NextDeadline() }
 
-// PredictDatagram returns the datagram that Flush is likely to handle after skipCount others, if it is known.
+// PredictDatagram returns the datagram that Flush is likely to handle after skipCount
+// others. It returns false if that is unknown, or if the datagram has not been transmitted yet.
 func (r *Radio) PredictDatagram(skipCount int) (fieldlink.Datagram, bool) {
 	p := r.inFlight.PredictValue(skipCount)
-	if p == nil {
+	if p == nil || !p.arrived {
 		return fieldlink.Datagram{}, false
 	}
 	return fieldlink.Datagram{To: p.to, Data: p.data}, true

@@ -64,7 +64,6 @@ func (d *controllerDisk) Save(record []byte) error {
 
 func (s *simulation) createControllers() {
 	s.controllers = make([]controllerNode, len(s.model.Switches))
-	s.cores = make([]*controller.Controller, len(s.controllers))
 	for index := range s.controllers {
 		s.controllers[index] = controllerNode{timerAt: schedule.Never, clock: clock{anchorLocal: s.drawDelay(1000 * time.Hour)}}
 		s.startController(grid.SwitchIndex(index))
@@ -90,7 +89,6 @@ func (s *simulation) startController(index grid.SwitchIndex) {
 	if node.core, err = controller.New(config, node.clock.convertToLocal(s.now)); err != nil {
 		s.fail(err)
 	}
-	s.cores[index] = node.core
 	s.plant.Attach(s.now, index)
 	s.isPlantDirty = true
 }

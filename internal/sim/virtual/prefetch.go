@@ -1,32 +1,41 @@
 package virtual
 
-import (
-	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/memory"
+import "fenmark.example/fenmark/internal/prefetch"
+
+// A controller's state, and a replica's state about it, leave the cache between
+// two heartbeats. The queues predict the next events, whose state loads while the
+// current one runs. A pointer is followed only after an earlier step has loaded
+// it, so each function is a pipeline: these are the distances of its stages.
+const (
+	firstStageSkipCount  = 4
+	secondStageSkipCount = 2
 )
 
-// A controller runs twice in each heartbeat period, so its state has always left
-// the cache. The queues name the next one, which loads while the current event runs.
-
-func (s *simulation) prefetchNextDatagram() {
-	datagram, ok := s.radio.PredictDatagram(0)
-	if !ok {
-		return
+func (s *simulation) prefetchDeliveries() {
+	if datagram, ok := s.radio.PredictDatagram(firstStageSkipCount); ok {
+		prefetch.LoadSlice(datagram.Data)
+		if !datagram.To.IsReplica() {
+			prefetch.LoadObject(&s.controllers[datagram.To.Index()])
+		}
 	}
-	memory.PrefetchBytes(datagram.Data)
-	if !datagram.To.IsReplica() {
-		s.prefetchController(grid.SwitchIndex(datagram.To.Index()))
-	}
-}
-
-func (s *simulation) prefetchNextTimer() {
-	if index := s.controllerTimers.PredictValue(0); index != nil {
-		s.prefetchController(*index)
-		s.radio.PrefetchSender(*index)
+	if datagram, ok := s.radio.PredictDatagram(secondStageSkipCount); ok {
+		if index := datagram.To.Index(); !datagram.To.IsReplica() {
+			prefetch.LoadObject(s.controllers[index].core)
+		} else if index < len(s.replicas) && s.replicas[index].core != nil {
+			s.replicas[index].core.PrefetchSender(datagram.Data)
+		}
 	}
 }
 
-func (s *simulation) prefetchController(index grid.SwitchIndex) {
-	memory.Prefetch(&s.controllers[index])
-	memory.Prefetch(s.cores[index])
+func (s *simulation) prefetchTimers() {
+	if index := s.controllerTimers.PredictValue(firstStageSkipCount); index != nil {
+		prefetch.LoadObject(&s.controllers[*index])
+	}
+	// A timer whose deadline has since been postponed does not run its controller.
+	if index := s.controllerTimers.PredictValue(secondStageSkipCount); index != nil {
+		if node := &s.controllers[*index]; node.deadline <= node.timerAt {
+			prefetch.LoadObject(node.core)
+			s.radio.PrefetchSender(*index)
+		}
+	}
 }

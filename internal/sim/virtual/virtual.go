@@ -77,17 +77,15 @@ type simulation struct {
 	controllerTimers schedule.Queue[grid.SwitchIndex]
 	tasks            schedule.Queue[func()]
 	controllers      []controllerNode // by switch index
-	// cores repeats controllerNode.core densely, so that a prefetch needs no load that misses the cache.
-	cores         []*controller.Controller
-	replicas      []*replicaNode
-	leaderTerm    uint64
-	leader        int
-	plant         *plant.Plant
-	isPlantDirty  bool
-	radio         *radio.Radio
-	driver        *driver.Driver // nil before time 0
-	isDriverDirty bool
-	injector      *injector // nil unless hostile datagrams are drawn
+	replicas         []*replicaNode
+	leaderTerm       uint64
+	leader           int
+	plant            *plant.Plant
+	isPlantDirty     bool
+	radio            *radio.Radio
+	driver           *driver.Driver // nil before time 0
+	isDriverDirty    bool
+	injector         *injector // nil unless hostile datagrams are drawn
 
 	records  []trace.Record
 	outages  map[string]Outage
@@ -152,7 +150,7 @@ func (s *simulation) runStep() {
 	}
 	if radioAt <= s.now {
 		datagrams := s.radio.Flush(s.now)
-		s.prefetchNextDatagram()
+		s.prefetchDeliveries()
 		for _, datagram := range datagrams {
 			s.logDatagram(datagram.Data)
 			s.deliverDatagram(datagram)
@@ -165,7 +163,7 @@ func (s *simulation) runStep() {
 		run()
 	}
 	if index, isDue := s.controllerTimers.PopDue(s.now); isDue {
-		s.prefetchNextTimer()
+		s.prefetchTimers()
 		s.fireControllerTimer(index)
 	}
 	for _, node := range s.replicas {
