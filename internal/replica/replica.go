@@ -37,8 +37,8 @@ type Config struct {
 	Observer Observer
 }
 
-// Output is what a Flush asks the runtime to send. Its slices are valid until the
-// next call on the Replica; their elements may be retained.
+// Output is what a Flush asks the runtime to send. It and its slices are valid until
+// the next call on the Replica; their elements may be retained.
 type Output struct {
 	Datagrams []fieldlink.Datagram
 	Messages  []replication.Message
@@ -56,7 +56,8 @@ type Replica struct {
 	gateway    *gateway
 	relay      *relay
 	requests   requests
-	output     Output
+	// output collects what the next Flush returns, as released.
+	output, released Output
 	// failure is the first error of the replicated state machine, which is fatal.
 	failure       error
 	keysChanged   bool
@@ -177,9 +178,9 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.serveModelRequests()
 	r.gateway.pollWitnesses()
 	r.relay.flush()
-	output := r.output
-	r.output = Output{output.Datagrams[:0], output.Messages[:0], output.Responses[:0]}
-	return &output, nil
+	r.released = r.output
+	r.output = Output{r.output.Datagrams[:0], r.output.Messages[:0], r.output.Responses[:0]}
+	return &r.released, nil
 }
 
 func (r *Replica) propose(data []byte) error {
