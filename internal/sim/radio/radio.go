@@ -70,7 +70,8 @@ type Radio struct {
 	controllers []controller
 	hasFailures []bool           // by controller; dense, so it stays in the cache
 	collectors  [][2]transmitter // by substation, then direction
-	inFlight    schedule.Queue[packet]
+	inFlight    schedule.Queue[*packet]
+	freePackets []*packet
 	delivered   []fieldlink.Datagram
 	status      fieldpb.Status
 	reportCount int
@@ -134,18 +135,18 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 		r.counters.Malformed++
 		return
 	}
-	p := packet{from: from, to: to, data: data}
 	if to.IsReplica() {
 		r.countReport(&r.controllers[from.Index()], data)
 	}
-	if !r.applyFailures(&p) {
+	p := &packet{from: from, to: to, data: data}
+	if !r.applyFailures(p) {
 		r.counters.Outage++
 		return
 	}
 	if from.IsReplica() {
 		r.transmitPacket(now, p)
-	} else if sentAt, ok := r.controllers[from.Index()].transmitter.enqueuePacket(now, &p, controllerKbitS); ok {
-		r.inFlight.Push(sentAt, p)
+	} else if sentAt, ok := r.controllers[from.Index()].transmitter.enqueuePacket(now, p, controllerKbitS); ok {
+		r.schedulePacket(sentAt, p)
 	} else {
 		r.counters.ControllerOverflow++
 	}
@@ -165,7 +166,7 @@ func (r *Radio) countReport(sender *controller, data []byte) {
 
 // transmitPacket passes an uplink packet through its collector, then draws the
 // fate of any packet. A packet that is lost has used its bandwidth.
-func (r *Radio) transmitPacket(now time.Duration, p packet) {
+func (r *Radio) transmitPacket(now time.Duration, p *packet) {
 	settings := &r.config.Settings
 	delay := settings.PeerMS
 	if p.from.IsReplica() || p.to.IsReplica() {
@@ -174,7 +175,7 @@ func (r *Radio) transmitPacket(now time.Duration, p packet) {
 			end, direction = p.to, 1
 		}
 		var ok bool
-		if now, ok = r.collectors[r.config.Substations[end.Index()]][direction].enqueuePacket(now, &p, settings.CollectorKbitS); !ok {
+		if now, ok = r.collectors[r.config.Substations[end.Index()]][direction].enqueuePacket(now, p, settings.CollectorKbitS); !ok {
 			r.counters.CollectorOverflow++
 			return
 		}
@@ -186,13 +187,24 @@ func (r *Radio) transmitPacket(now time.Duration, p packet) {
 	}
 	p.arrived = true
 	arrival := now + p.extraDelay + r.drawDelay(delay)
-	r.inFlight.Push(arrival, p)
+	r.schedulePacket(arrival, p)
 	if r.random.Float64() < settings.Duplicate {
-		r.inFlight.Push(now+p.extraDelay+r.drawDelay(delay), p)
+		r.schedulePacket(now+p.extraDelay+r.drawDelay(delay), p)
 	}
 	if p.replayDelay > 0 {
-		r.inFlight.Push(arrival+p.replayDelay, p)
+		r.schedulePacket(arrival+p.replayDelay, p)
 	}
+}
+
+// schedulePacket queues a copy of p. The queue holds pointers, which are cheaper to sort.
+func (r *Radio) schedulePacket(at time.Duration, p *packet) {
+	if len(r.freePackets) == 0 {
+		r.freePackets = append(r.freePackets, new(packet))
+	}
+	last := len(r.freePackets) - 1
+	queued := r.freePackets[last]
+	*queued, r.freePackets = *p, r.freePackets[:last]
+	r.inFlight.Push(at, queued)
 }
 
 func (r *Radio) drawDelay(delay scenario.Delay) time.Duration {
@@ -210,10 +222,10 @@ func (r *Radio) NextDeadline() time.Duration { return r.inFlight.NextDeadline() 
 // others. It returns false if that is unknown, or if the datagram has not been transmitted yet.
 func (r *Radio) PredictDatagram(skipCount int) (fieldlink.Datagram, bool) {
 	p := r.inFlight.PredictValue(skipCount)
-	if p == nil || !p.arrived {
+	if p == nil || !(*p).arrived {
 		return fieldlink.Datagram{}, false
 	}
-	return fieldlink.Datagram{To: p.to, Data: p.data}, true
+	return fieldlink.Datagram{To: (*p).to, Data: (*p).data}, true
 }
 
 // Flush returns the datagrams that have arrived. The slice is valid until the next Flush.
@@ -231,6 +243,10 @@ func (r *Radio) Flush(now time.Duration) []fieldlink.Datagram {
 			r.delivered = append(r.delivered, fieldlink.Datagram{To: p.to, Data: p.data})
 		default:
 			r.counters.Outage++
+		}
+		p.data, r.freePackets = nil, append(r.freePackets, p)
+		if upcoming := r.inFlight.PredictValue(schedule.MaxSkipCount); upcoming != nil {
+			prefetch.LoadObject(*upcoming)
 		}
 	}
 }
