@@ -217,3 +217,11 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(data)), "bytes/datagram")
 }
+
+// The digests stay on the stack only while the compiler devirtualizes them.
+func TestHMACDoesNotAllocate(t *testing.T) {
+	key, message := newHMACKey([]byte("secret")), make([]byte, 50)
+	if count := testing.AllocsPerRun(10, func() { key.computeSum(message) }); count != 0 {
+		t.Errorf("computeSum made %v allocations, expected 0", count)
+	}
+}
