@@ -122,7 +122,9 @@ func (c *Client) addRetries(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		request.Header().Set(IdempotencyKeyHeader, rand.Text())
 		target := c.LastReplica()
-		var cause error // the latest refusal, or else the latest failure
+		var cause error // the latest answer from a replica, or else the latest failure
+		// A replica that is cut off may lack a new token, so only a majority can reject one.
+		rejecting := map[int]bool{}
 		for attempt := 1; ; attempt++ {
 			attemptContext, cancel := context.WithTimeout(context.WithValue(ctx, targetKey{}, target), attemptTimeout)
 			response, err := next(attemptContext, request)
@@ -131,10 +133,14 @@ func (c *Client) addRetries(next connect.UnaryFunc) connect.UnaryFunc {
 				c.preferred.Store(int32(target))
 				return response, nil
 			}
-			if ctx.Err() == nil && !isRetryable(err) {
+			if connect.CodeOf(err) == connect.CodeUnauthenticated {
+				if rejecting[target] = true; 2*len(rejecting) > len(c.replicas) {
+					return nil, err
+				}
+			} else if ctx.Err() == nil && !isRetryable(err) {
 				return nil, err
 			}
-			if GetRefusal(err) != nil || GetRefusal(cause) == nil {
+			if isAnswer(err) || !isAnswer(cause) {
 				cause = fmt.Errorf("replica %d: %w", target, err)
 			}
 			target = c.chooseNext(target, GetRefusal(err))
@@ -156,6 +162,11 @@ func (c *Client) addRetries(next connect.UnaryFunc) connect.UnaryFunc {
 func buildTimeoutError(ctx context.Context, attemptCount int, cause error) error {
 	return connect.NewError(connect.CodeUnavailable,
 		fmt.Errorf("no answer after %d attempts (%w), so a write may or may not take effect; %s", attemptCount, ctx.Err(), cause.Error()))
+}
+
+// isAnswer reports whether err is a replica's refusal of the request or of the token.
+func isAnswer(err error) bool {
+	return GetRefusal(err) != nil || connect.CodeOf(err) == connect.CodeUnauthenticated
 }
 
 func isRetryable(err error) bool {

@@ -98,6 +98,19 @@ func TestFinalRefusalIsNotRetried(t *testing.T) {
 	}
 }
 
+func TestOnlyAMajorityRejectsAToken(t *testing.T) {
+	acceptToken := func(context.Context, string) error { return nil }
+	rejectToken := func(context.Context, string) error {
+		return connect.NewError(connect.CodeUnauthenticated, errors.New("unknown token"))
+	}
+	if _, err := startCluster(t, rejectToken, nil, acceptToken).PlaceTag(t.Context(), &fenmarkv1.PlaceTagRequest{}); err != nil {
+		t.Errorf("with one rejection, the error is %v, expected the answer of replica 2", err)
+	}
+	if _, err := startCluster(t, rejectToken, nil, rejectToken).PlaceTag(t.Context(), &fenmarkv1.PlaceTagRequest{}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("with two rejections, the error is %v, expected unauthenticated", err)
+	}
+}
+
 func TestTimeoutIsNotARefusal(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
 	defer cancel()

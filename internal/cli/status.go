@@ -76,10 +76,10 @@ func (c *statusCommand) checkStatuses(results []statusResult) error {
 		return r.err == nil && r.response.Serving && r.response.Leader == r.response.Replica
 	})
 	notServing := slices.IndexFunc(results, func(r statusResult) bool { return !r.response.GetServing() })
-	rejecting := slices.IndexFunc(results, func(r statusResult) bool { return connect.CodeOf(r.err) == connect.CodeUnauthenticated })
+	rejections := slices.DeleteFunc(slices.Clone(results), func(r statusResult) bool { return connect.CodeOf(r.err) != connect.CodeUnauthenticated })
 	switch {
-	case leader < 0 && rejecting >= 0:
-		return results[rejecting].err
+	case 2*len(rejections) > len(results): // A minority may not have received a new token yet.
+		return rejections[0].err
 	case leader < 0:
 		return errors.New("no reachable replica leads a majority")
 	case notServing >= 0 && (c.Wait == "replicas" || c.Wait == "ready"):

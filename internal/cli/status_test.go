@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"errors"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+func TestStatusWaitsWhileOnlyAMinorityRejectsTheToken(t *testing.T) {
+	electing := statusResult{response: &fenmarkv1.GetStatusResponse{Leader: -1}}
+	rejecting := statusResult{err: connect.NewError(connect.CodeUnauthenticated, errors.New("unknown token"))}
+	command := &statusCommand{Wait: "replicas"}
+	if err := command.checkStatuses([]statusResult{electing, electing, rejecting}); err == nil || connect.CodeOf(err) == connect.CodeUnauthenticated {
+		t.Errorf("with one rejection, the error is %v, expected the lack of a leader", err)
+	}
+	if err := command.checkStatuses([]statusResult{electing, rejecting, rejecting}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("with two rejections, the error is %v, expected unauthenticated", err)
+	}
+}
