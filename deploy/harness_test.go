@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	_ "fenmark.example/fenmark/internal/cli" // so that a change invalidates cached results
+	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
@@ -57,9 +58,22 @@ func startDeployment(t *testing.T, gateway string) *deployment {
 		"FENMARK_CLUSTER="+d.joinPath("cluster"), "FENMARK_PROFILE="+d.joinPath("cluster/profiles/admin.json"))
 	d.run("fenmark generate network --feeders 2 --switches 8 -o network.json")
 	d.runBlock("deployment.md", "Initialize a cluster", 0)
+	d.reservePorts(gateway)
 	d.installReplicas(0, 1, 2)
 	d.runBlock("deployment.md", "Run the replicas", 0)
 	return d
+}
+
+// reservePorts moves the replicas to ports that are held until the test ends. `init` picks
+// ephemeral ports and releases them, so another test could bind one while its replica is down.
+func (d *deployment) reservePorts(gateway string) {
+	directory, err := cluster.Open(d.joinPath("cluster"))
+	check(d.t, err)
+	spec := cluster.Spec{Gateway: gateway}
+	for range replicaCount {
+		spec.Replicas = append(spec.Replicas, cluster.ReplicaSpec{Listen: clustertest.Reserve(d.t)})
+	}
+	check(d.t, directory.Relocate(spec))
 }
 
 func (d *deployment) joinPath(name string) string { return filepath.Join(d.path, name) }
