@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 // enforceAssumptions removes the two combinations under which no supervisor of
@@ -28,7 +29,7 @@ func (d *drawer) enforceAssumptions() {
 		d.scenario.Events = slices.DeleteFunc(d.scenario.Events, func(e scenario.Event) bool { return e.Type == scenario.IndicatorFail })
 	}
 	if hasRestart && !slices.Contains(isSilenced, false) {
-		d.exemptController(drawElement(d, d.model.Feeders...).Breaker)
+		d.exemptController(seeded.DrawElement(d, d.model.Feeders...).Breaker)
 	}
 }
 

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math"
-	"math/rand/v2"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
@@ -63,7 +63,7 @@ func ListFeatures() []string {
 // drawer builds one case. Each feature has its own random stream, so excluding
 // one changes the draws of the others as little as possible.
 type drawer struct {
-	*rand.Rand
+	seeded.Random
 	model    *grid.Model
 	scenario *scenario.Scenario
 	options  virtual.Options
@@ -75,7 +75,7 @@ func Draw(seed uint64, excluded []string) (*Case, error) {
 	d := &drawer{scenario: scenario.Default(), options: virtual.Options{Seed: seed}}
 	isEnabled := func(f feature) bool {
 		d.selectStream(f.name)
-		return d.drawChance(f.probability) && !slices.Contains(excluded, f.name)
+		return d.DrawBool(f.probability) && !slices.Contains(excluded, f.name)
 	}
 	d.selectStream("network")
 	network, err := d.drawNetwork()
@@ -109,7 +109,7 @@ func Draw(seed uint64, excluded []string) (*Case, error) {
 func (d *drawer) selectStream(name string) {
 	hash := fnv.New64a()
 	hash.Write([]byte(name))
-	d.Rand = rand.New(rand.NewPCG(d.options.Seed, hash.Sum64()))
+	d.Random = seeded.NewRandom(d.options.Seed, hash.Sum64())
 }
 
 // findQuietTime estimates when the last event ends. A triggered one counts from the last fault.
@@ -136,18 +136,10 @@ func (d *drawer) addEvent(e scenario.Event) {
 	d.scenario.Events = append(d.scenario.Events, e)
 }
 
-func (d *drawer) drawChance(probability float64) bool { return d.Float64() < probability }
-
+// drawUniform is DrawUniform rounded to three decimals.
 func (d *drawer) drawUniform(low, high float64) float64 {
-	return math.Round((low+d.Float64()*(high-low))*1000) / 1000
-}
-
-// drawLogUniform gives each order of magnitude an equal share.
-func (d *drawer) drawLogUniform(low, high float64) float64 {
-	return low * math.Pow(high/low, d.Float64())
+	return math.Round(d.DrawUniform(low, high)*1000) / 1000
 }
 
 // drawCount returns 1 to limit, with smaller counts more likely.
 func (d *drawer) drawCount(limit int) int { return 1 + d.IntN(1+d.IntN(limit)) }
-
-func drawElement[T any](d *drawer, elements ...T) T { return elements[d.IntN(len(elements))] }

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 // fault is a drawn fault, around which failures are placed.
@@ -22,21 +23,21 @@ func (d *drawer) addFault(atS float64, segment grid.SegmentIndex) {
 // drawStorm adds faults that coincide with, overlap or follow earlier ones.
 func (d *drawer) drawStorm() {
 	for range d.drawCount(5) {
-		earlier := drawElement(d, d.faults...)
+		earlier := seeded.DrawElement(d, d.faults...)
 		segment := d.drawSegment()
-		if d.drawChance(0.5) {
+		if d.DrawBool(0.5) {
 			// Two ties away lies a feeder that shares a backup with the earlier fault's.
 			segment = d.drawBackupSegment(d.drawBackupSegment(earlier.segment))
 		}
-		d.addFault(earlier.atS+d.drawUniform(0, drawElement(d, 0, 0.3, 1.5, 10)), segment)
+		d.addFault(earlier.atS+d.drawUniform(0, seeded.DrawElement(d, 0, 0.3, 1.5, 10)), segment)
 	}
 }
 
 // drawHiddenFaults adds masked faults, faults on dead sections, and faults on a backup just after a transfer.
 func (d *drawer) drawHiddenFaults() {
 	for range d.drawCount(2) {
-		earlier := drawElement(d, d.faults...)
-		sibling := drawElement(d, d.model.Feeders[d.model.Segments[earlier.segment].Feeder].Segments...)
+		earlier := seeded.DrawElement(d, d.faults...)
+		sibling := seeded.DrawElement(d, d.model.Feeders[d.model.Segments[earlier.segment].Feeder].Segments...)
 		switch d.IntN(3) {
 		case 0:
 			d.addFault(earlier.atS+d.drawUniform(0, 0.07), sibling)
@@ -50,16 +51,16 @@ func (d *drawer) drawHiddenFaults() {
 
 func (d *drawer) makeFaultsTemporary() {
 	for _, f := range d.faults {
-		if d.drawChance(0.6) {
-			d.scenario.Events[f.event].ForS = d.drawUniform(0.02, drawElement(d, 0.2, 1, 10))
+		if d.DrawBool(0.6) {
+			d.scenario.Events[f.event].ForS = d.drawUniform(0.02, seeded.DrawElement(d, 0.2, 1, 10))
 		}
 	}
 }
 
 func (d *drawer) drawRepairs() {
 	for _, f := range d.faults {
-		if d.drawChance(0.7) {
-			repairS := f.atS + d.drawLogUniform(0.5, 15)
+		if d.DrawBool(0.7) {
+			repairS := f.atS + d.DrawLogUniform(0.5, 15)
 			d.addEvent(scenario.Event{AtS: repairS, Type: scenario.Repair, Bus: d.scenario.Events[f.event].Bus})
 			// Failures are also placed around the return to normal.
 			d.faults = append(d.faults, fault{repairS, f.segment, f.event})
@@ -70,7 +71,7 @@ func (d *drawer) drawRepairs() {
 func (d *drawer) drawTags() {
 	for range d.drawCount(3) {
 		e, near := d.placeEvent(scenario.Tag)
-		e.Bus = d.drawBus(drawElement(d, d.model.Feeders[d.model.Segments[near].Feeder].Segments...))
+		e.Bus = d.drawBus(seeded.DrawElement(d, d.model.Feeders[d.model.Segments[near].Feeder].Segments...))
 		d.addEvent(e)
 	}
 }
@@ -79,15 +80,15 @@ func (d *drawer) drawTags() {
 // drawn only downward, since promise 3 covers the forecast alone.
 func (d *drawer) drawLoad() {
 	load := &d.scenario.Load
-	load.ColdLoad = scenario.ColdLoad{Factor: d.drawUniform(1, 2.5), RampS: drawElement(d, 0.0, 2, 20), HoldS: drawElement(d, 5.0, 20, 900)}
+	load.ColdLoad = scenario.ColdLoad{Factor: d.drawUniform(1, 2.5), RampS: seeded.DrawElement(d, 0.0, 2, 20), HoldS: seeded.DrawElement(d, 5.0, 20, 900)}
 	load.Profile = []scenario.ProfilePoint{{Scale: d.drawUniform(0.6, 1.05)}}
 	for range d.IntN(3) {
 		atS := load.Profile[len(load.Profile)-1].AtS + float64(1+d.IntN(15))
 		load.Profile = append(load.Profile, scenario.ProfilePoint{AtS: atS, Scale: d.drawUniform(0.6, 1.05)})
 	}
-	if d.drawChance(0.3) {
+	if d.DrawBool(0.3) {
 		e, _ := d.placeEvent(scenario.LoadChange)
-		e.Feeder, e.Factor = drawElement(d, d.model.Feeders...).ID, d.drawUniform(0.3, 1)
+		e.Feeder, e.Factor = seeded.DrawElement(d, d.model.Feeders...).ID, d.drawUniform(0.3, 1)
 		d.addEvent(e)
 	}
 }
@@ -112,8 +113,8 @@ func (d *drawer) drawTiming() {
 // placeEvent returns an event timed to disturb the response to one of the
 // faults, and that fault's segment.
 func (d *drawer) placeEvent(eventType string) (scenario.Event, grid.SegmentIndex) {
-	f := drawElement(d, d.faults...)
-	e := scenario.Event{Type: eventType, ForS: d.drawLogUniform(0.1, 20)}
+	f := seeded.DrawElement(d, d.faults...)
+	e := scenario.Event{Type: eventType, ForS: d.DrawLogUniform(0.1, 20)}
 	switch choice := d.IntN(10); {
 	case choice < 2:
 		e.AtS = f.atS - d.drawUniform(0, 6)
@@ -146,7 +147,7 @@ func (d *drawer) placeSwitchEvent(eventType string, limit int) scenario.Event {
 // placeControllerEvent is placeSwitchEvent, or the same for a whole substation.
 func (d *drawer) placeControllerEvent(eventType string) scenario.Event {
 	e := d.placeSwitchEvent(eventType, 5)
-	if d.drawChance(0.15) {
+	if d.DrawBool(0.15) {
 		e.Substation = d.model.Substations[d.model.Switches[d.model.SwitchByID[e.Switches[0]]].Substation].ID
 		e.Switches = nil
 	}

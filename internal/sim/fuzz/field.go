@@ -3,13 +3,14 @@ package fuzz
 import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 var uplinkDirections = []string{scenario.DirectionBoth, scenario.DirectionUp, scenario.DirectionDown}
 
 // addFailure adds a failure, and makes some of those of single devices permanent.
 func (d *drawer) addFailure(e scenario.Event) {
-	if e.Substation == "" && d.drawChance(0.15) {
+	if e.Substation == "" && d.DrawBool(0.15) {
 		e.ForS = 0
 	}
 	d.addEvent(e)
@@ -19,7 +20,7 @@ func (d *drawer) drawIndicatorFailures() {
 	for range d.drawCount(2) {
 		e := d.placeSwitchEvent(scenario.IndicatorFail, 2)
 		e.AtS, e.After, e.ForS = 0, nil, 0
-		e.Mode = drawElement(d, scenario.ModeMiss, scenario.ModeFalse)
+		e.Mode = seeded.DrawElement(d, scenario.ModeMiss, scenario.ModeFalse)
 		d.addEvent(e)
 	}
 }
@@ -28,7 +29,7 @@ func (d *drawer) drawIndicatorFailures() {
 func (d *drawer) drawStuckSwitches() {
 	e := d.placeSwitchEvent(scenario.SwitchStuck, 3)
 	e.ForS = 0
-	if d.drawChance(0.6) {
+	if d.DrawBool(0.6) {
 		e.AtS, e.After = 0, nil
 	}
 	d.addEvent(e)
@@ -36,21 +37,21 @@ func (d *drawer) drawStuckSwitches() {
 
 func (d *drawer) drawCrews() {
 	for range d.drawCount(3) {
-		if d.drawChance(0.5) {
+		if d.DrawBool(0.5) {
 			d.addFailure(d.placeSwitchEvent(scenario.SwitchLocal, 2))
 			continue
 		}
 		e := d.placeSwitchEvent(scenario.ManualSwitch, 1)
-		e.ForS, e.Position = 0, drawElement(d, scenario.PositionOpen, scenario.PositionOpen, scenario.PositionClosed)
+		e.ForS, e.Position = 0, seeded.DrawElement(d, scenario.PositionOpen, scenario.PositionOpen, scenario.PositionClosed)
 		d.addEvent(e)
 	}
 }
 
 func (d *drawer) drawRadioOutages() {
 	for range d.drawCount(4) {
-		e := d.placeControllerEvent(drawElement(d, scenario.RadioDown, scenario.UplinkDown, scenario.UplinkDown))
+		e := d.placeControllerEvent(seeded.DrawElement(d, scenario.RadioDown, scenario.UplinkDown, scenario.UplinkDown))
 		if e.Type == scenario.UplinkDown {
-			e.Direction = drawElement(d, uplinkDirections...)
+			e.Direction = seeded.DrawElement(d, uplinkDirections...)
 		}
 		d.addFailure(e)
 	}
@@ -58,10 +59,10 @@ func (d *drawer) drawRadioOutages() {
 
 func (d *drawer) drawLateDatagrams() {
 	for range d.drawCount(4) {
-		e := d.placeControllerEvent(drawElement(d, scenario.RadioDelay, scenario.RadioReplay))
-		e.DelayS = drawElement(d, d.drawUniform(0.3, 2.2), d.drawLogUniform(1, 20))
+		e := d.placeControllerEvent(seeded.DrawElement(d, scenario.RadioDelay, scenario.RadioReplay))
+		e.DelayS = seeded.DrawElement(d, d.drawUniform(0.3, 2.2), d.DrawLogUniform(1, 20))
 		if e.Type == scenario.RadioDelay {
-			e.Direction = drawElement(d, uplinkDirections...)
+			e.Direction = seeded.DrawElement(d, uplinkDirections...)
 		}
 		d.addEvent(e)
 	}
@@ -69,9 +70,9 @@ func (d *drawer) drawLateDatagrams() {
 
 func (d *drawer) drawControllerFailures() {
 	for range d.drawCount(4) {
-		e := d.placeControllerEvent(drawElement(d, scenario.ControllerKill, scenario.ControllerKill, scenario.ControllerPause))
+		e := d.placeControllerEvent(seeded.DrawElement(d, scenario.ControllerKill, scenario.ControllerKill, scenario.ControllerPause))
 		if e.Type == scenario.ControllerKill {
-			e.Disk = drawElement(d, scenario.DiskKept, scenario.DiskTorn, scenario.DiskTorn, scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt)
+			e.Disk = seeded.DrawElement(d, scenario.DiskKept, scenario.DiskTorn, scenario.DiskTorn, scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt)
 		}
 		d.addFailure(e)
 	}
@@ -82,12 +83,12 @@ func (d *drawer) drawClockSkew() {
 	const limitPPM = fieldlink.MaxDriftPPM / 2
 	for range d.drawCount(4) {
 		e := d.placeSwitchEvent(scenario.ClockSkew, 8)
-		if d.drawChance(0.5) {
+		if d.DrawBool(0.5) {
 			e.Switches, e.Replicas = nil, d.drawReplicas(d.drawCount(2))
-			e.JumpS = drawElement(d, 0.0, -1, 1) * float64(int(d.drawLogUniform(1, 100_000)))
+			e.JumpS = seeded.DrawElement(d, 0.0, -1, 1) * float64(int(d.DrawLogUniform(1, 100_000)))
 		}
-		e.DriftPPM = drawElement(d, -limitPPM, limitPPM, d.drawUniform(-limitPPM, limitPPM))
-		if d.drawChance(0.5) {
+		e.DriftPPM = seeded.DrawElement(d, -limitPPM, limitPPM, d.drawUniform(-limitPPM, limitPPM))
+		if d.DrawBool(0.5) {
 			e.AtS, e.After, e.ForS = 0, nil, 0
 		}
 		d.addEvent(e)

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/generate"
+	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
 func (d *drawer) drawNetwork() (*grid.Network, error) {
@@ -37,9 +38,9 @@ func (d *drawer) tightenRatings(network *grid.Network) {
 
 // removeLineTests leaves fault location as the only barrier against a close onto a fault.
 func (d *drawer) removeLineTests(network *grid.Network) {
-	share := drawElement(d, 1, 1, 0.5)
+	share := seeded.DrawElement(d, 1, 1, 0.5)
 	for index := range network.Switches {
-		if d.drawChance(share) {
+		if d.DrawBool(share) {
 			network.Switches[index].LineTest = new(false)
 		}
 	}
@@ -55,11 +56,11 @@ func (d *drawer) removeControllers(network *grid.Network) {
 
 // drawSegment returns a segment that a feeder supplies.
 func (d *drawer) drawSegment() grid.SegmentIndex {
-	return drawElement(d, drawElement(d, d.model.Feeders...).Segments...)
+	return seeded.DrawElement(d, seeded.DrawElement(d, d.model.Feeders...).Segments...)
 }
 
 func (d *drawer) drawBus(segment grid.SegmentIndex) string {
-	return d.model.Buses[drawElement(d, d.model.Segments[segment].Buses...)].ID
+	return d.model.Buses[seeded.DrawElement(d, d.model.Segments[segment].Buses...)].ID
 }
 
 // listFeederSwitches returns the switches around the segments of the segment's feeder, and its ties apart.
@@ -80,9 +81,9 @@ func (d *drawer) listFeederSwitches(segment grid.SegmentIndex) (all, ties []grid
 // drawBackupSegment returns a segment of a feeder that is tied to the segment's own, if there is one.
 func (d *drawer) drawBackupSegment(segment grid.SegmentIndex) grid.SegmentIndex {
 	if _, ties := d.listFeederSwitches(segment); len(ties) > 0 {
-		for _, side := range d.model.Switches[drawElement(d, ties...)].Segments {
+		for _, side := range d.model.Switches[seeded.DrawElement(d, ties...)].Segments {
 			if feeder := d.model.Segments[side].Feeder; feeder != d.model.Segments[segment].Feeder && feeder != grid.None {
-				return drawElement(d, d.model.Feeders[feeder].Segments...)
+				return seeded.DrawElement(d, d.model.Feeders[feeder].Segments...)
 			}
 		}
 	}
@@ -94,11 +95,11 @@ func (d *drawer) drawSwitchNear(segment grid.SegmentIndex) grid.SwitchIndex {
 	all, ties := d.listFeederSwitches(segment)
 	switch choice := d.IntN(10); {
 	case choice < 4:
-		return drawElement(d, d.model.Segments[segment].Switches...)
+		return seeded.DrawElement(d, d.model.Segments[segment].Switches...)
 	case choice < 7 && len(ties) > 0:
-		return drawElement(d, ties...)
+		return seeded.DrawElement(d, ties...)
 	case choice < 9:
-		return drawElement(d, all...)
+		return seeded.DrawElement(d, all...)
 	}
 	return grid.SwitchIndex(d.IntN(len(d.model.Switches)))
 }

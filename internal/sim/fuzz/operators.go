@@ -1,6 +1,9 @@
 package fuzz
 
-import "fenmark.example/fenmark/internal/sim/scenario"
+import (
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
+)
 
 func (d *drawer) drawOperatorActions() {
 	for range d.drawCount(5) {
@@ -19,31 +22,31 @@ func (d *drawer) drawOperatorAction() {
 		later.AtS, later.Action, later.Mode = e.AtS+delayS, action, mode
 		d.addEvent(later)
 	}
-	switch e.Action = drawElement(d,
+	switch e.Action = seeded.DrawElement(d,
 		scenario.ActionSetMode, scenario.ActionSetMode, scenario.ActionStopClosing, scenario.ActionOperateSwitch,
 		scenario.ActionOperateSwitch, scenario.ActionTagSwitch, scenario.ActionAbortPlan, scenario.ActionProbeSegment,
 		scenario.ActionReleaseHold, scenario.ActionReturnToNormal, scenario.ActionMarkSwitch); e.Action {
 	case scenario.ActionSetMode:
-		e.Mode = drawElement(d, "advisory", "advisory", "supply_only", "disabled")
-		if d.drawChance(0.7) {
+		e.Mode = seeded.DrawElement(d, "advisory", "advisory", "supply_only", "disabled")
+		if d.DrawBool(0.7) {
 			e.Feeder = feeder.ID
 		}
 		if e.Mode == "advisory" {
-			addLater(holdS*d.Float64(), drawElement(d, scenario.ActionApprovePlan, scenario.ActionApprovePlan, scenario.ActionRejectPlan), "")
+			addLater(holdS*d.Float64(), seeded.DrawElement(d, scenario.ActionApprovePlan, scenario.ActionApprovePlan, scenario.ActionRejectPlan), "")
 		}
 		addLater(holdS, scenario.ActionSetMode, "automatic")
 	case scenario.ActionStopClosing:
 		addLater(holdS, scenario.ActionResumeClosing, "")
 	case scenario.ActionOperateSwitch:
-		e.Switches, e.Position = switches, drawElement(d, scenario.PositionOpen, scenario.PositionClosed, scenario.PositionClosed)
+		e.Switches, e.Position = switches, seeded.DrawElement(d, scenario.PositionOpen, scenario.PositionClosed, scenario.PositionClosed)
 	case scenario.ActionTagSwitch:
 		e.Switches, e.ForS = switches, holdS
 	case scenario.ActionProbeSegment:
 		e.Bus = d.drawBus(near)
 	case scenario.ActionReleaseHold:
-		e.Bus = d.drawBus(drawElement(d, feeder.Segments...))
+		e.Bus = d.drawBus(seeded.DrawElement(d, feeder.Segments...))
 	case scenario.ActionMarkSwitch:
-		e.Switches, e.Mode = switches, drawElement(d, "indicator_good", "fixed")
+		e.Switches, e.Mode = switches, seeded.DrawElement(d, "indicator_good", "fixed")
 	default:
 		e.Feeder = feeder.ID
 	}

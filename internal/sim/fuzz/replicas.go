@@ -1,18 +1,21 @@
 package fuzz
 
-import "fenmark.example/fenmark/internal/sim/scenario"
+import (
+	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
+)
 
 // drawReplicas returns count distinct selectors.
 func (d *drawer) drawReplicas(count int) []scenario.ReplicaSelector {
 	selectors := make([]scenario.ReplicaSelector, count)
-	byIndex := d.drawChance(0.25)
+	byIndex := d.DrawBool(0.25)
 	for i, index := range d.Perm(d.scenario.Replicas)[:count] {
 		selectors[i] = scenario.Follower
 		if byIndex {
 			selectors[i] = scenario.ReplicaSelector(index)
 		}
 	}
-	if !byIndex && (count == d.scenario.Replicas || d.drawChance(0.7)) {
+	if !byIndex && (count == d.scenario.Replicas || d.DrawBool(0.7)) {
 		selectors[0] = scenario.Leader
 	}
 	return selectors
@@ -20,15 +23,15 @@ func (d *drawer) drawReplicas(count int) []scenario.ReplicaSelector {
 
 // placeReplicaEvent returns a failure that loses no synced data.
 func (d *drawer) placeReplicaEvent(count int) scenario.Event {
-	e, _ := d.placeEvent(drawElement(d,
+	e, _ := d.placeEvent(seeded.DrawElement(d,
 		scenario.ReplicaKill, scenario.ReplicaKill, scenario.ReplicaKill, scenario.ReplicaPause,
 		scenario.ReplicaPartition, scenario.ReplicaPartition, scenario.ReplicaDiskFull))
 	e.Replicas = d.drawReplicas(count)
 	switch e.Type {
 	case scenario.ReplicaKill:
-		e.Disk = drawElement(d, scenario.DiskKept, scenario.DiskTorn, scenario.DiskTorn)
+		e.Disk = seeded.DrawElement(d, scenario.DiskKept, scenario.DiskTorn, scenario.DiskTorn)
 	case scenario.ReplicaPartition:
-		e.Direction = drawElement(d, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionOut, scenario.DirectionIn)
+		e.Direction = seeded.DrawElement(d, scenario.DirectionBoth, scenario.DirectionBoth, scenario.DirectionOut, scenario.DirectionIn)
 	}
 	return e
 }
@@ -36,11 +39,11 @@ func (d *drawer) placeReplicaEvent(count int) scenario.Event {
 // drawReplicaFailures fails a minority at a time, though the failures may overlap.
 // It often partitions the leader just as it decides on a fault's first commands.
 func (d *drawer) drawReplicaFailures() {
-	if d.drawChance(0.3) {
+	if d.DrawBool(0.3) {
 		d.addEvent(scenario.Event{
-			AtS: drawElement(d, d.faults...).atS + d.drawUniform(0.05, 0.25), ForS: d.drawUniform(1, 10),
+			AtS: seeded.DrawElement(d, d.faults...).atS + d.drawUniform(0.05, 0.25), ForS: d.drawUniform(1, 10),
 			Type: scenario.ReplicaPartition, Replicas: []scenario.ReplicaSelector{scenario.Leader},
-			Direction: drawElement(d, scenario.DirectionBoth, scenario.DirectionOut),
+			Direction: seeded.DrawElement(d, scenario.DirectionBoth, scenario.DirectionOut),
 		})
 	}
 	for range d.drawCount(5) {
@@ -50,9 +53,9 @@ func (d *drawer) drawReplicaFailures() {
 
 // drawMajorityLoss fails a majority or all at once, often while a command is held up in the radio.
 func (d *drawer) drawMajorityLoss() {
-	e := d.placeReplicaEvent(drawElement(d, d.scenario.Replicas/2+1, d.scenario.Replicas))
-	if e.After == nil && d.drawChance(0.5) {
-		f := drawElement(d, d.faults...)
+	e := d.placeReplicaEvent(seeded.DrawElement(d, d.scenario.Replicas/2+1, d.scenario.Replicas))
+	if e.After == nil && d.DrawBool(0.5) {
+		f := seeded.DrawElement(d, d.faults...)
 		e.AtS, e.ForS = f.atS+d.drawUniform(0.3, 0.8), d.drawUniform(3, 10)
 		delay := scenario.Event{
 			AtS: f.atS + d.drawUniform(0.1, 0.3), ForS: d.drawUniform(0.5, 3), Type: scenario.RadioDelay,
@@ -77,18 +80,20 @@ func (d *drawer) drawDiskLoss() {
 	}
 	minority := d.scenario.Replicas / 2
 	damaged, lagging, holders := order[:minority], order[minority:2*minority], order[2*minority:]
-	drawDisk := func() string { return drawElement(d, scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt) }
-	if d.drawChance(0.5) {
+	drawDisk := func() string {
+		return seeded.DrawElement(d, scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt)
+	}
+	if d.DrawBool(0.5) {
 		for range d.drawCount(3) {
 			e, _ := d.placeEvent(scenario.ReplicaKill)
-			e.Replicas, e.Disk = []scenario.ReplicaSelector{drawElement(d, damaged...)}, drawDisk()
+			e.Replicas, e.Disk = []scenario.ReplicaSelector{seeded.DrawElement(d, damaged...)}, drawDisk()
 			d.addEvent(e)
 		}
 		return
 	}
-	faultS := drawElement(d, d.faults...).atS
+	faultS := seeded.DrawElement(d, d.faults...).atS
 	startS, lossS := max(faultS-d.drawUniform(0, 1), 0.5), faultS+d.drawUniform(0.3, 4)
 	d.addEvent(scenario.Event{AtS: startS, ForS: lossS - startS + 0.01, Type: scenario.ReplicaPartition, Replicas: lagging})
-	d.addEvent(scenario.Event{AtS: lossS, ForS: d.drawLogUniform(0.05, 2), Type: scenario.ReplicaKill, Replicas: damaged, Disk: drawDisk()})
-	d.addEvent(scenario.Event{AtS: lossS, ForS: d.drawUniform(2, 15), Type: drawElement(d, scenario.ReplicaKill, scenario.ReplicaPartition), Replicas: holders})
+	d.addEvent(scenario.Event{AtS: lossS, ForS: d.DrawLogUniform(0.05, 2), Type: scenario.ReplicaKill, Replicas: damaged, Disk: drawDisk()})
+	d.addEvent(scenario.Event{AtS: lossS, ForS: d.drawUniform(2, 15), Type: seeded.DrawElement(d, scenario.ReplicaKill, scenario.ReplicaPartition), Replicas: holders})
 }
