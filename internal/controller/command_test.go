@@ -43,7 +43,7 @@ func TestRebootKeepsEpochAndFencesOldBoot(t *testing.T) {
 	delayed := f.buildCommand(11, true)
 	f.rebootController()
 	f.sendCommand(f.buildCommand(10, true))
-	if f.expectResult(10, fieldpb.Result_RESULT_UNKNOWN, false); !f.pollStatus().LineTestFailed {
+	if f.expectResult(10, fieldpb.Result_RESULT_UNKNOWN, false); f.pollStatus().FailedTestEpoch != 10 {
 		t.Error("the failed line test is not reported after the reboot")
 	}
 	f.store.record = nil

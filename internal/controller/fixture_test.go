@@ -133,6 +133,9 @@ func (f *fixture) answerRequest(outcome switchio.Outcome) {
 	request := f.requests[len(f.requests)-1]
 	f.changeReading(func(r *switchio.Reading) {
 		r.RequestID, r.Outcome, r.Moving = request.ID, outcome, outcome == switchio.OutcomeMoving
+		if outcome == switchio.OutcomeLineTestFailed {
+			r.FailedTestEpoch, r.FailedTestTime = request.Epoch, f.now
+		}
 		if outcome == switchio.OutcomeDone {
 			r.Closed, r.Cause, r.MoveNumber = request.Close, request.Cause, r.Number
 		}

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"time"
+
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -80,6 +82,26 @@ func (s *sensor) getFlags() uint32 {
 		selectFlag(toOut, fieldpb.Flag_FLAG_TO_OUT) |
 		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
+}
+
+// describeOutage adds to status the times of what happened at a dead side.
+func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
+	for side, terminal := range s.Terminals {
+		if terminal.Live {
+			continue
+		}
+		if side == fromSide {
+			status.FromLoss, status.FromDeadMs = terminal.LossNumber, toMilliseconds(now-terminal.LossTime)
+		} else {
+			status.ToLoss, status.ToDeadMs = terminal.LossNumber, toMilliseconds(now-terminal.LossTime)
+		}
+		if s.FailedTestEpoch != 0 && s.FailedTestTime >= terminal.LossTime {
+			status.FailedTestEpoch, status.FailedTestMs = s.FailedTestEpoch, toMilliseconds(now-s.FailedTestTime)
+		}
+		if s.MoveNumber != 0 {
+			status.MovedMs = max(1, toMilliseconds(now-s.MoveTime))
+		}
+	}
 }
 
 func selectFlag(isSet bool, flag fieldpb.Flag) uint32 {

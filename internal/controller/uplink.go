@@ -286,13 +286,7 @@ func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) fieldpb.St
 		WitnessIndex:   c.durable.witnessIndex,
 		GrantVersion:   c.durable.grant.GetVersion(),
 		CurrentA:       uint32(max(s.CurrentA, 0) + 0.5),
-		LineTestFailed: c.actuator.result == fieldpb.Result_RESULT_UNKNOWN && s.Outcome == switchio.OutcomeLineTestFailed,
 	}
-	if from := s.Terminals[fromSide]; !from.Live {
-		status.FromLoss, status.FromDeadMs = from.LossNumber, toMilliseconds(now-from.LossTime)
-	}
-	if to := s.Terminals[toSide]; !to.Live {
-		status.ToLoss, status.ToDeadMs = to.LossNumber, toMilliseconds(now-to.LossTime)
-	}
+	s.describeOutage(now, &status)
 	return status
 }

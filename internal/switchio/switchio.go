@@ -73,12 +73,18 @@ type Reading struct {
 	PassageNumber uint64
 	// MoveNumber is the Reading.Number at which the contacts last moved, or 0.
 	MoveNumber uint64
+	// MoveTime is the cabinet clock at that move.
+	MoveTime time.Duration
 	// SagCount counts voltage sags that did not end in a loss of voltage.
 	SagCount uint32
 	// RequestID and Outcome describe the latest request that the switch handled.
 	// A request refused as busy does not replace them.
 	RequestID uint64
 	Outcome   Outcome
+	// FailedTestEpoch is the Request.Epoch of the latest close that failed its line
+	// test, or 0, and FailedTestTime the cabinet clock at that test.
+	FailedTestEpoch uint64
+	FailedTestTime  time.Duration
 }
 
 // Request asks the mechanism to move.

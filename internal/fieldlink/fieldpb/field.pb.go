@@ -196,9 +196,12 @@ type Status struct {
 	ToLoss     uint64 `protobuf:"varint,15,opt,name=to_loss,json=toLoss,proto3" json:"toLoss,omitempty"`
 	FromDeadMs uint64 `protobuf:"varint,16,opt,name=from_dead_ms,json=fromDeadMs,proto3" json:"fromDeadMs,omitempty"`
 	ToDeadMs   uint64 `protobuf:"varint,17,opt,name=to_dead_ms,json=toDeadMs,proto3" json:"toDeadMs,omitempty"`
-	// Set with RESULT_UNKNOWN after a reboot, when the switch's own record shows
-	// that its latest request failed the line test.
-	LineTestFailed bool `protobuf:"varint,18,opt,name=line_test_failed,json=lineTestFailed,proto3" json:"lineTestFailed,omitempty"`
+	// While a side has been dead since before the latest close that failed its line
+	// test: that close's epoch, from the switch's own record, and the time since.
+	FailedTestEpoch uint64 `protobuf:"varint,19,opt,name=failed_test_epoch,json=failedTestEpoch,proto3" json:"failedTestEpoch,omitempty"`
+	FailedTestMs    uint64 `protobuf:"varint,20,opt,name=failed_test_ms,json=failedTestMs,proto3" json:"failedTestMs,omitempty"`
+	// While a side is dead: the time since the contacts last moved, at least 1; 0 if they never have.
+	MovedMs uint64 `protobuf:"varint,21,opt,name=moved_ms,json=movedMs,proto3" json:"movedMs,omitempty"`
 }
 
 func (x *Status) Reset() {
@@ -326,11 +329,25 @@ func (x *Status) GetToDeadMs() uint64 {
 	return 0
 }
 
-func (x *Status) GetLineTestFailed() bool {
+func (x *Status) GetFailedTestEpoch() uint64 {
 	if x != nil {
-		return x.LineTestFailed
+		return x.FailedTestEpoch
 	}
-	return false
+	return 0
+}
+
+func (x *Status) GetFailedTestMs() uint64 {
+	if x != nil {
+		return x.FailedTestMs
+	}
+	return 0
+}
+
+func (x *Status) GetMovedMs() uint64 {
+	if x != nil {
+		return x.MovedMs
+	}
+	return 0
 }
 
 // Command moves a switch.
@@ -748,7 +765,9 @@ func (m *Status) CloneVT() *Status {
 	r.ToLoss = m.ToLoss
 	r.FromDeadMs = m.FromDeadMs
 	r.ToDeadMs = m.ToDeadMs
-	r.LineTestFailed = m.LineTestFailed
+	r.FailedTestEpoch = m.FailedTestEpoch
+	r.FailedTestMs = m.FailedTestMs
+	r.MovedMs = m.MovedMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -916,12 +935,26 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.LineTestFailed {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.LineTestFailed)
+	if m.MovedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MovedMs))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0xa8
+	}
+	if m.FailedTestMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FailedTestMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.FailedTestEpoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FailedTestEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.ToDeadMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ToDeadMs))
@@ -1447,7 +1480,9 @@ func (m *Status) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ToLoss)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FromDeadMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ToDeadMs)
-	n += protobuf_go_lite.SizeBoolNonZero(2, m.LineTestFailed)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.FailedTestEpoch)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.FailedTestMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.MovedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1744,16 +1779,33 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 18:
+		case 19:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LineTestFailed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedTestEpoch", wireType)
 			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			m.FailedTestEpoch = 0
+			m.FailedTestEpoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.LineTestFailed = bool(v)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedTestMs", wireType)
+			}
+			m.FailedTestMs = 0
+			m.FailedTestMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedMs", wireType)
+			}
+			m.MovedMs = 0
+			m.MovedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

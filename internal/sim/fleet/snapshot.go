@@ -70,9 +70,11 @@ func (s *snapshot) restoreReading(id string, reading *switchio.Reading) {
 	if !saved.Moving {
 		reading.RequestID, reading.Outcome = saved.RequestID, saved.Outcome
 	}
+	now := posix.ReadClock() // The monotonic clock restarts with the host.
+	reading.MoveTime = min(saved.MoveTime, now)
+	reading.FailedTestEpoch, reading.FailedTestTime = saved.FailedTestEpoch, min(saved.FailedTestTime, now)
 	for side, terminal := range saved.Terminals {
-		// The monotonic clock restarts with the host.
-		reading.Terminals[side].LossNumber, reading.Terminals[side].LossTime = terminal.LossNumber, min(terminal.LossTime, posix.ReadClock())
+		reading.Terminals[side].LossNumber, reading.Terminals[side].LossTime = terminal.LossNumber, min(terminal.LossTime, now)
 	}
 }
 

@@ -159,8 +159,11 @@ func (s *Switches) HandleSense(now time.Duration, sense Sense) {
 	if sense.Outcome != switchio.OutcomeNone {
 		r.Outcome, r.Moving = sense.Outcome, false
 	}
+	if sense.Outcome == switchio.OutcomeLineTestFailed {
+		r.FailedTestEpoch, r.FailedTestTime = h.request.Epoch, now
+	}
 	if sense.Moved != switchio.CauseNone {
-		r.Cause, r.MoveNumber = sense.Moved, number
+		r.Cause, r.MoveNumber, r.MoveTime = sense.Moved, number, now
 	}
 	if sense.State != nil {
 		h.updateSensors(now, number, sense)

@@ -47,21 +47,24 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 }
 
 // IsRepaired also accepts a repair that was reported before the leader knew of the
-// outage, if a status proves that the outage began first.
+// outage, if a status proves that the fault began first.
 func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	record := e.draft.Segment(segment)
-	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 ||
-		record.RepairedWallMs > e.draft.WallMS() || record.RepairedVersion < e.draft.Policy().UnprovedVersion {
+	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 || record.RepairedWallMs > e.draft.WallMS() {
 		return record.Condition == statepb.Condition_CONDITION_REPAIRED
 	}
-	// Log time can stop and a wall clock can jump, so both must agree. An unproved
-	// election follows the restarts that can upset both.
+	// Log time can stop and a wall clock can jump, so both must agree.
 	sinceRepair := max(e.draft.LogTime(e.now)-telemetry.FromMilliseconds(record.RepairedMs),
 		time.Duration(e.draft.WallMS()-record.RepairedWallMs)*time.Millisecond)
-	for _, sw := range e.model.Segments[segment].Switches {
-		terminal, ok := e.getDeadTerminal(sw, segment)
-		if ok && telemetry.Shorten(terminal.DeadFor)+e.now-e.Links.Link(sw).ReceivedAt > telemetry.Lengthen(sinceRepair)+expiryMargin {
-			return true
+	// Segments that silent sectionalizers join lost supply together.
+	for _, member := range e.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return e.draft.IsClosed(sw) && e.draft.IsDead(far) && e.isSilent(sw) && !e.model.Switches[sw].IsProtective()
+	}, segment).Segments {
+		for _, sw := range e.model.Segments[member].Switches {
+			_, ok := e.getDeadTerminal(sw, member)
+			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-minTripTime < e.now-telemetry.Lengthen(sinceRepair) {
+				return true
+			}
 		}
 	}
 	return false
@@ -75,12 +78,14 @@ func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {
 // getDeadTerminal returns the side of sw in segment if its status shows the
 // segment's present loss of supply, and not an earlier one.
 func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex) (telemetry.Terminal, bool) {
-	link := l.Links.Link(sw)
-	terminal := link.Terminal(l.model.Switches[sw].SideOf(segment))
+	link, side := l.Links.Link(sw), l.model.Switches[sw].SideOf(segment)
+	terminal := link.Terminal(side)
 	// A close that is still unreported may have ended one outage before another began.
 	// Two such losses are a close time apart, and the status must belong to the later.
 	latestLoss := l.Links.LostAfter(segment)
 	showsLatestLoss := link.SampledAfter > latestLoss || link.SampledAfter-terminal.DeadFor > latestLoss-l.Settings.CloseTime
+	// Without an echo, a status could show a loss later than that of the others unnoticed.
+	showsLatestLoss = showsLatestLoss && link.IsTimed && link.LostBefore[side] >= latestLoss
 	return terminal, !terminal.Live && l.isCurrent(sw) && showsLatestLoss && link.SampledAfter > l.draft.SegmentTimes(segment).EnergizedBefore
 }
 
@@ -124,6 +129,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 		switch {
 		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:
 			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
+			l.removeTestsExplainedByTrip(segment)
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
@@ -140,12 +146,10 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			}
 		}
 	}
+	l.reviewFailedTests(area)
 }
 
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
-	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition = condition })
-	if condition != statepb.Condition_CONDITION_DOUBTFUL && condition != statepb.Condition_CONDITION_NONE {
-		l.removeFailedTests(segment)
-	}
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition, record.TestedMs = condition, 0 })
 	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)
 }

@@ -70,10 +70,26 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 		l.updateSupply(sw, previous.Closed)
 	}
 	l.recordVoltages(sw, link)
-	if l.draft.IsDead(l.model.Switches[sw].Segments[grid.From]) {
-		l.reviseFailedTests(sw)
+	if !previous.Closed && !previous.Pending.GetClose() && (closed || l.hasMovedUnseen(sw)) {
+		l.recordUnplannedClose(sw)
 	}
 	l.checkAssumedFailures(sw, link)
+}
+
+// hasMovedUnseen reports that the contacts of a switch logged as open have moved since it opened.
+func (l *Leader) hasMovedUnseen(sw grid.SwitchIndex) bool {
+	link := l.Links.Link(sw)
+	movedAfter := link.SampledAfter - telemetry.Lengthen(telemetry.FromMilliseconds(link.Status.MovedMs+1))
+	return link.IsTimed && link.Status.MovedMs != 0 && movedAfter > l.draft.SwitchTimes(sw).OpenedBefore
+}
+
+// recordUnplannedClose follows a close by hand, which may have been undone since.
+func (l *Leader) recordUnplannedClose(sw grid.SwitchIndex) {
+	if !l.draft.IsClosed(sw) {
+		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.OpenEpoch = l.draft.Version })
+	}
+	l.doubtTestsBeside(sw)
+	l.wakeSwitch(sw)
 }
 
 // getResult reports whether the status shows that command can no longer move the
@@ -83,13 +99,11 @@ func getResult(command *statepb.Command, link *telemetry.Link) (result fieldpb.R
 	switch {
 	case command == nil || link.Has(fieldpb.Flag_FLAG_MOVING):
 		return fieldpb.Result_RESULT_UNKNOWN, false
+	case status.FailedTestEpoch == command.Epoch && status.Reading > command.Reading:
+		return fieldpb.Result_RESULT_LINE_TEST_FAILED, true
 	case status.Boot != command.Boot:
 		// A later boot refuses the command, and every boot raises the reading number.
-		// A test takes two readings and the boot one, so with fewer the failure is an older one.
-		if command.Close && hasFailedLineTest(status, command.Epoch) && status.Reading >= command.Reading+3 {
-			result = fieldpb.Result_RESULT_LINE_TEST_FAILED
-		}
-		return result, status.Reading > command.Reading
+		return fieldpb.Result_RESULT_UNKNOWN, status.Reading > command.Reading
 	case status.TimeMs <= command.TimeMs:
 		return fieldpb.Result_RESULT_UNKNOWN, false
 	case status.Epoch == command.Epoch:
@@ -99,13 +113,6 @@ func getResult(command *statepb.Command, link *telemetry.Link) (result fieldpb.R
 	default:
 		return fieldpb.Result_RESULT_EXPIRED, telemetry.FromMilliseconds(status.TimeMs-command.TimeMs) > fieldlink.CommandLifetime
 	}
-}
-
-// hasFailedLineTest reports whether the close with that epoch may have failed its line test.
-func hasFailedLineTest(status *fieldpb.Status, epoch uint64) bool {
-	// A controller persists the epoch before it acts, so another epoch means another test, unless the disk was lost.
-	return status.LineTestFailed && (status.Epoch == epoch || status.Epoch == 0) ||
-		status.Epoch == epoch && status.Result == fieldpb.Result_RESULT_LINE_TEST_FAILED
 }
 
 // getSettledTime returns a local time after which no command issued before the

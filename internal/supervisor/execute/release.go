@@ -228,6 +228,11 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 		l.requestStatus(sw, l.Links.RoundTrip(sw))
 		return errAwaitingStatus
 	}
+	// A controller that fell silent just before the outage would leave the close in doubt.
+	if link := l.Links.Link(sw); link.Terminal(grid.From).Live && link.Terminal(grid.To).Live {
+		l.requestStatus(sw, 0)
+		return errAwaitingStatus
+	}
 	if l.isAwaitingOpen(active, sw) {
 		return errAwaitingOpen
 	}
@@ -272,7 +277,9 @@ func (l *Leader) isAwaitingOpen(active *statepb.Plan, sw grid.SwitchIndex) bool 
 // isUnderTest reports that a close may still test the line through sw.
 func (l *Leader) isUnderTest(sw grid.SwitchIndex) bool {
 	return slices.ContainsFunc(l.findDeadBoundary(sw), func(boundary grid.SwitchIndex) bool {
-		return l.isUnderWay(boundary) && slices.Contains(l.draft.Switch(boundary).Pending.Energizes, int32(l.model.Switches[sw].Segments[grid.From]))
+		return l.isUnderWay(boundary) && slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
+			return slices.Contains(l.draft.Switch(boundary).Pending.Energizes, int32(side))
+		})
 	})
 }
 

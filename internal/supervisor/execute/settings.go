@@ -41,8 +41,11 @@ const (
 	maxAnswerDelay = 1500 * time.Millisecond
 	// stallTime without a Step means that the leader was paused, and not that the controllers were silent.
 	stallTime = time.Second
-	// maxTripTime is the longest that protection takes to clear a fault.
+	// Protection takes from minTripTime, one cycle, to maxTripTime to clear a fault.
+	minTripTime = 20 * time.Millisecond
 	maxTripTime = 500 * time.Millisecond
+	// testTimeError is the typical error in the estimated time of a line test.
+	testTimeError = 20 * time.Millisecond
 	// expiryMargin covers clock drift and the delay of voltage sensing.
 	expiryMargin = 300 * time.Millisecond
 	// Bytes on the air, used to keep steady traffic within half of a collector.

@@ -16,6 +16,10 @@ import (
 func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 	for side, segment := range l.model.Switches[sw].Segments {
 		live, times := link.Terminal(grid.Side(side)).Live, l.draft.SegmentTimes(segment)
+		if record := l.draft.Segment(segment); live && record.RepairedWallMs != 0 && l.draft.LogTime(link.SampledAfter) > telemetry.FromMilliseconds(record.RepairedMs) {
+			// Any later outage follows the repair, whatever happens to the clocks.
+			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RepairedWallMs = 0 })
+		}
 		switch {
 		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && l.hasLostSupplyAgain(segment):
 			// It was energized and lost supply again, unseen, so nothing concluded about it holds.
@@ -145,14 +149,14 @@ func (l *Leader) findIncident(segment grid.SegmentIndex) uint64 {
 
 // markLive ends the outage of segment, and with it all that was concluded about it.
 func (l *Leader) markLive(segment grid.SegmentIndex) {
-	coldLoads := l.addColdLoad(segment)
+	coldLoads, passedTests := l.addColdLoad(segment), l.recordPassedTest(segment)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
 		record.ColdLoads, record.AdmittedColdFactor = coldLoads, 0
+		record.TestedMs, record.PassedTests = 0, passedTests
 		record.Generation++
 	})
-	l.recordPassedTest(segment)
 	for _, id := range l.draft.PlansServing(segment) {
 		l.planTimers.schedule(id, l.now)
 	}

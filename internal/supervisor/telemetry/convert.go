@@ -15,7 +15,7 @@ func (t *Table) Convert(model *grid.Model) *Table {
 		converted.links[sw] = t.links[earlier]
 		converted.heardCount++
 		converted.roundTrips[model.Switches[sw].Substation] = t.RoundTrip(earlier)
-		converted.recordLosses(sw)
+		converted.recordLosses(sw, &converted.links[sw])
 	}
 	return converted
 }

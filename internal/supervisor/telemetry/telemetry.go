@@ -25,6 +25,10 @@ type Link struct {
 	// The status was sampled between SampledAfter and ReceivedAt, on the local
 	// clock. Each is state.Never without a status or without a proof.
 	SampledAfter, ReceivedAt time.Duration
+	// IsTimed means that the status echoed a known clock. Otherwise SampledAfter is that of an older one.
+	IsTimed bool
+	// LostBefore is, for each dead side, an upper bound on when it lost voltage.
+	LostBefore [2]time.Duration
 	// ContactAt is when the newest message that the controller has received was sent.
 	ContactAt time.Duration
 	// The status with reading number MovedReading, received at MovedAt, was the last to show a new position.
@@ -120,25 +124,45 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.S
 	if link.IsHeard() && (link.Status.Flags^status.Flags)&uint32(fieldpb.Flag_FLAG_CLOSED) != 0 {
 		link.MovedReading, link.MovedAt = status.Reading, now
 	}
+	previous := *link
 	link.Status, link.ReceivedAt = *status, now
 	// A bound for an older status holds for this one too. An echo from the future proves nothing.
 	echo, ok := t.Clocks.Translate(status.Clock, FromMilliseconds(status.EchoMs))
-	if ok && echo <= now {
+	if link.IsTimed = ok && echo <= now; link.IsTimed {
 		link.SampledAfter = max(link.SampledAfter, echo)
 		link.ContactAt = max(link.ContactAt, echo-FromMilliseconds(uint64(status.ContactMs)))
 		t.trackRoundTrip(sw, now-echo)
 	}
-	t.recordLosses(sw)
+	t.recordLosses(sw, &previous)
 	return true
 }
 
-func (t *Table) recordLosses(sw grid.SwitchIndex) {
+func (t *Table) recordLosses(sw grid.SwitchIndex, previous *Link) {
 	link := &t.links[sw]
 	for side, segment := range t.model.Switches[sw].Segments {
-		if terminal := link.Terminal(grid.Side(side)); !terminal.Live {
-			t.lostAfter[segment] = max(t.lostAfter[segment], link.SampledAfter-Lengthen(terminal.DeadFor)-time.Millisecond)
+		terminal := link.Terminal(grid.Side(side))
+		if terminal.Live {
+			continue
 		}
+		after, before := link.SampledAfter-Lengthen(terminal.DeadFor)-time.Millisecond, link.ReceivedAt-Shorten(terminal.DeadFor)
+		if earlier := previous.Terminal(grid.Side(side)); previous.IsHeard() && !earlier.Live && earlier.LossNumber == terminal.LossNumber {
+			before = min(before, previous.LostBefore[side])
+		} else {
+			after = max(after, previous.SampledAfter)
+		}
+		t.lostAfter[segment], link.LostBefore[side] = max(t.lostAfter[segment], after), before
 	}
+}
+
+// EstimateTime returns the likeliest local time of an event that preceded the status of sw by ageMs.
+// It is no bound. An echo is late only by the fastest downlink, so it is the better guide.
+func (t *Table) EstimateTime(sw grid.SwitchIndex, ageMs uint64) time.Duration {
+	link := &t.links[sw]
+	sampledAt := link.ReceivedAt - t.RoundTrip(sw)/2
+	if link.IsTimed {
+		sampledAt = link.SampledAfter + min((link.ReceivedAt-link.SampledAfter)/2, t.RoundTrip(sw)/4)
+	}
+	return sampledAt - FromMilliseconds(ageMs)
 }
 
 func (t *Table) trackRoundTrip(sw grid.SwitchIndex, sample time.Duration) {

@@ -672,13 +672,17 @@ type Segment struct {
 	AdmittedColdFactor float64 `protobuf:"fixed64,9,opt,name=admitted_cold_factor,json=admittedColdFactor,proto3" json:"admittedColdFactor,omitempty"`
 	// Measured load over forecast load, when above 1; otherwise 0.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
-	// The last repair report, on both clocks.
+	// The last repair report, on both clocks. repaired_wall_ms is 0 once the segment has been seen live after it.
 	RepairedMs     uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
 	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The index of the entry that logged the last repair report.
 	RepairedVersion uint64 `protobuf:"varint,14,opt,name=repaired_version,json=repairedVersion,proto3" json:"repairedVersion,omitempty"`
+	// With CONDITION_FAULTED: the log time of the line test that failed.
+	TestedMs uint64 `protobuf:"varint,15,opt,name=tested_ms,json=testedMs,proto3" json:"testedMs,omitempty"`
+	// The failed tests that the segment left when it was last energized.
+	PassedTests []uint64 `protobuf:"varint,16,rep,packed,name=passed_tests,json=passedTests,proto3" json:"passedTests,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -783,6 +787,20 @@ func (x *Segment) GetRepairedVersion() uint64 {
 		return x.RepairedVersion
 	}
 	return 0
+}
+
+func (x *Segment) GetTestedMs() uint64 {
+	if x != nil {
+		return x.TestedMs
+	}
+	return 0
+}
+
+func (x *Segment) GetPassedTests() []uint64 {
+	if x != nil {
+		return x.PassedTests
+	}
+	return nil
 }
 
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
@@ -1064,6 +1082,8 @@ type FailedTest struct {
 	Joins []int32 `protobuf:"varint,6,rep,packed,name=joins,proto3" json:"joins,omitempty"`
 	// The epoch of the close.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The log time of the test; while it is assumed, the earliest possible.
+	TestedMs uint64 `protobuf:"varint,8,opt,name=tested_ms,json=testedMs,proto3" json:"testedMs,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -1117,6 +1137,13 @@ func (x *FailedTest) GetJoins() []int32 {
 func (x *FailedTest) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FailedTest) GetTestedMs() uint64 {
+	if x != nil {
+		return x.TestedMs
 	}
 	return 0
 }
@@ -1467,7 +1494,9 @@ func (m *Segment) CloneVT() *Segment {
 	r.RepairedWallMs = m.RepairedWallMs
 	r.Probed = m.Probed
 	r.RepairedVersion = m.RepairedVersion
+	r.TestedMs = m.TestedMs
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
+	r.PassedTests = protobuf_go_lite.CloneSlice(m.PassedTests)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1574,6 +1603,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Assumed = m.Assumed
 	r.Switch = m.Switch
 	r.Epoch = m.Epoch
+	r.TestedMs = m.TestedMs
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
@@ -2152,6 +2182,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.PassedTests) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.PassedTests)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
+	if m.TestedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedMs))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.RepairedVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedVersion))
 		i--
@@ -2530,6 +2572,11 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TestedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedMs))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Epoch != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
@@ -2917,6 +2964,8 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedWallMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedMs)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.PassedTests)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3004,6 +3053,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Joins)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4016,6 +4066,45 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestedMs", wireType)
+			}
+			m.TestedMs = 0
+			m.TestedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 16:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.PassedTests = append(m.PassedTests, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.PassedTests) == 0 {
+					m.PassedTests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.PassedTests = append(m.PassedTests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedTests", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4633,6 +4722,15 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Epoch = 0
 			m.Epoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestedMs", wireType)
+			}
+			m.TestedMs = 0
+			m.TestedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

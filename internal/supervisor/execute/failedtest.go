@@ -1,0 +1,283 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// A fault that no indicator saw shows only as a failed line test. The log then
+// holds the tested set, no close may energize all of it again, and restoration
+// cuts it into sections and tests those until a single segment fails.
+//
+// Which segments a test reached depends on where the switches stood, which late
+// reports can correct. So each test is reviewed whenever its area is planned.
+
+// recordFailedTest logs that the segments of a close hold a fault. With assumed,
+// the controller never reported, and the test may or may not have run.
+func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
+	test := &statepb.FailedTest{Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed}
+	test.TestedMs = l.estimateTestTime(test)
+	energizes := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
+	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := l.draft.Switch(other)
+		wasInDoubt := record.Unverified || record.Pending.GetClose() && record.Pending.Epoch < command.Epoch
+		return slices.Contains(energizes, far) && (record.Closed || wasInDoubt || l.wasOpenedAfter(other, test))
+	}, energizes[0])
+	test.Joins, test.Certain = state.ConvertIndexes[int32](tested.Parents[1:]), command.Energizes[:1]
+	// A segment that has been live since the close was released does not hold this fault.
+	test.Segments = state.ConvertIndexes[int32](slices.DeleteFunc(tested.Segments, func(segment grid.SegmentIndex) bool {
+		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
+	}))
+	if len(test.Segments) == 0 {
+		return
+	}
+	test.Certain = l.findCertain(test)
+	if slices.ContainsFunc(energizes, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(l.model.Segments[segment].Switches, func(other grid.SwitchIndex) bool { return l.widensTest(other, segment, test) })
+	}) {
+		test.Certain = nil
+	}
+	if !l.isTestExplained(test) {
+		test.Id = l.draft.AllocateID()
+		l.putFailedTest(test)
+	}
+}
+
+// getReportedTestTime returns the local time of test, if its switch's status has it.
+func (l *Leader) getReportedTestTime(test *statepb.FailedTest) (time.Duration, bool) {
+	sw := grid.SwitchIndex(test.Switch)
+	status := &l.Links.Link(sw).Status
+	return l.Links.EstimateTime(sw, status.FailedTestMs), test.Epoch != 0 && status.FailedTestEpoch == test.Epoch
+}
+
+// estimateTestTime returns the log time of test in milliseconds; for an assumed one, the earliest possible.
+func (l *Leader) estimateTestTime(test *statepb.FailedTest) uint64 {
+	testedAt, isReported := l.getReportedTestTime(test)
+	if !isReported {
+		testedAt = l.draft.SwitchTimes(grid.SwitchIndex(test.Switch)).DoubtedBefore + l.Settings.CloseTime
+	}
+	return uint64(max(1, l.draft.LogTime(testedAt).Milliseconds()))
+}
+
+// followsTest reports that a local time is later than test. Log time is the
+// second choice, since it may have stopped in a failover.
+func (l *Leader) followsTest(at time.Duration, test *statepb.FailedTest) bool {
+	if testedAt, isReported := l.getReportedTestTime(test); isReported {
+		return at > testedAt
+	}
+	return l.draft.LogTime(at) > telemetry.FromMilliseconds(test.TestedMs)
+}
+
+func (l *Leader) hasMovedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
+	movedMs := l.Links.Link(sw).Status.MovedMs
+	return movedMs != 0 && l.isCurrent(sw) && l.followsTest(l.Links.EstimateTime(sw, movedMs), test)
+}
+
+// wasOpenedAfter reports an open switch that was still closed during test. No open is released
+// into a close that may be under way, so a later epoch says so where the statuses cannot.
+func (l *Leader) wasOpenedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
+	record, link := l.draft.Switch(sw), l.Links.Link(sw)
+	_, isReported := l.getReportedTestTime(test)
+	showsOpen := link.Status.MovedMs != 0 && !link.Has(fieldpb.Flag_FLAG_CLOSED) && l.isCurrent(sw)
+	return !record.Closed && (showsOpen && l.hasMovedAfter(sw, test) || record.OpenEpoch > test.Epoch && !(showsOpen && isReported))
+}
+
+// widensTest reports that sw, which was logged as open when the close was
+// released, joined the tested segment to another during the test.
+func (l *Leader) widensTest(sw grid.SwitchIndex, segment grid.SegmentIndex, test *statepb.FailedTest) bool {
+	link, far := l.Links.Link(sw), l.model.Switches[sw].Across(segment)
+	return link.Status.MovedMs != 0 && l.isCurrent(sw) && link.Has(fieldpb.Flag_FLAG_CLOSED) != l.hasMovedAfter(sw, test) && l.draft.IsDead(far) &&
+		slices.Contains(test.Segments, int32(segment)) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
+}
+
+// doubtTestsBeside follows a close by hand of sw. The fault of a test that ran
+// meanwhile may lie beyond it, so the tested segments need a test of their own.
+func (l *Leader) doubtTestsBeside(sw grid.SwitchIndex) {
+	for _, segment := range l.model.Switches[sw].Segments {
+		if testedMs := l.draft.Segment(segment).TestedMs; testedMs != 0 &&
+			l.widensTest(sw, segment, &statepb.FailedTest{Segments: []int32{int32(segment)}, TestedMs: testedMs}) {
+			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+		}
+		for _, test := range l.draft.FailedTestsOf(segment) {
+			if len(test.Certain) > 0 && l.widensTest(sw, segment, test) {
+				doubted := test.CloneVT()
+				doubted.Certain = nil
+				l.putFailedTest(doubted)
+			}
+		}
+	}
+}
+
+// putFailedTest logs test, or the fault itself if the test has found it.
+func (l *Leader) putFailedTest(test *statepb.FailedTest) {
+	first := grid.SegmentIndex(test.Segments[0])
+	l.wakeSegment(first)
+	if !test.Assumed && len(test.Certain) > 0 {
+		for _, earlier := range l.draft.FailedTestsOf(first) {
+			if earlier.Id != test.Id && isSubset(test.Segments, earlier.Segments) {
+				l.draft.Remove(earlier.Id)
+			}
+		}
+		if len(test.Segments) == 1 {
+			l.draft.Remove(test.Id)
+			l.setCondition(first, statepb.Condition_CONDITION_FAULTED)
+			l.draft.UpdateSegment(first, func(record *statepb.Segment) { record.TestedMs = test.TestedMs })
+			return
+		}
+	}
+	l.draft.PutFailedTest(test)
+}
+
+// walkJoins returns the segments that test reached through the joins for which wasClosed holds.
+func (l *Leader) walkJoins(test *statepb.FailedTest, wasClosed func(sw grid.SwitchIndex, far grid.SegmentIndex) bool) []int32 {
+	return state.ConvertIndexes[int32](l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return slices.Contains(test.Joins, int32(sw)) && wasClosed(sw, far)
+	}, grid.SegmentIndex(test.Certain[0])).Segments)
+}
+
+// findCertain extends test.Certain to all the segments that the close certainly tested, or
+// returns nil if one of them has passed since. A switch that has not answered an earlier
+// open may have carried it out, and a recloser that has not reported this outage may have tripped.
+func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
+	certain := l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := l.draft.Switch(sw)
+		_, hasReported := l.getDeadTerminal(sw, far)
+		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch) && (hasReported || !l.model.Switches[sw].IsProtective())
+		return slices.Contains(test.Certain, int32(far)) || wasClosed || l.wasOpenedAfter(sw, test)
+	})
+	if !isSubset(certain, test.Segments) {
+		return nil
+	}
+	return certain
+}
+
+// reviewFailedTests brings the tests of a dead area up to date with the switches, faults and repairs.
+func (l *Leader) reviewFailedTests(area []grid.SegmentIndex) {
+	for _, segment := range area {
+		for _, test := range l.draft.FailedTestsOf(segment) {
+			if test.Segments[0] != int32(segment) {
+				continue
+			}
+			revised := l.narrowTest(test)
+			if len(revised.Segments) == 0 || l.isTestExplained(revised) {
+				l.draft.Remove(test.Id)
+			} else if len(revised.Joins) != len(test.Joins) || len(revised.Certain) != len(test.Certain) {
+				l.putFailedTest(revised)
+			}
+		}
+	}
+}
+
+// narrowTest returns test without the segments behind a switch that turns out to have been open.
+func (l *Leader) narrowTest(test *statepb.FailedTest) *statepb.FailedTest {
+	if len(test.Certain) == 0 || len(test.Joins) == 0 {
+		return test
+	}
+	narrowed := test.CloneVT()
+	narrowed.Joins = slices.DeleteFunc(narrowed.Joins, func(join int32) bool {
+		sw := grid.SwitchIndex(join)
+		return !l.draft.MayBeClosed(sw) && !l.wasOpenedAfter(sw, test)
+	})
+	reached := l.walkJoins(narrowed, func(grid.SwitchIndex, grid.SegmentIndex) bool { return true })
+	narrowed.Segments = slices.DeleteFunc(narrowed.Segments, func(segment int32) bool { return !slices.Contains(reached, segment) })
+	narrowed.Certain = l.findCertain(narrowed)
+	return narrowed
+}
+
+// isTestExplained reports that a segment which test reached has since been repaired or found faulted.
+func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
+	return slices.ContainsFunc(test.Segments, func(member int32) bool {
+		segment := grid.SegmentIndex(member)
+		record := l.draft.Segment(segment)
+		isRepaired := record.RepairedVersion > test.Epoch && record.RepairedMs+uint64(testTimeError.Milliseconds()) >= test.TestedMs
+		if !isRepaired && !l.holdsKnownFault(segment) {
+			return false
+		}
+		return len(test.Certain) == 0 || len(test.Joins) == 0 || slices.Contains(l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			// The boundary of an indicated fault opens under its grants.
+			if !isRepaired && far == segment {
+				return l.wasOpenedAfter(sw, test) || l.draft.IsClosed(sw) && l.followsTest(l.Links.Link(sw).SampledAfter, test)
+			}
+			return slices.Contains(test.Certain, int32(far)) || isRepaired && !l.mayHaveTripped(sw)
+		}), member)
+	})
+}
+
+// mayHaveTripped reports a protective switch whose two sides lost supply at different times.
+func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
+	segments := l.model.Switches[sw].Segments
+	from, to := l.Links.LostAfter(segments[grid.From]), l.Links.LostAfter(segments[grid.To])
+	return l.model.Switches[sw].IsProtective() && min(from, to) != state.Never && (from-to).Abs() > l.Links.RoundTrip(sw)/2
+}
+
+// checkAssumedFailures settles the failures assumed for sw, now that its controller reports.
+func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link) {
+	for _, segment := range l.model.Switches[sw].Segments {
+		if !l.draft.IsDead(segment) {
+			continue
+		}
+		for _, test := range l.draft.FailedTestsOf(segment) {
+			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || link.SampledAfter <= l.getSettledTime(sw) {
+				continue
+			}
+			if link.Status.FailedTestEpoch == test.Epoch {
+				confirmed := test.CloneVT()
+				confirmed.Assumed, confirmed.TestedMs = false, l.estimateTestTime(test)
+				l.putFailedTest(confirmed)
+			} else {
+				l.draft.Remove(test.Id)
+				l.wakeSegment(segment)
+			}
+		}
+	}
+}
+
+// recordPassedTest takes a segment that is live again out of the failed tests, and returns their ids.
+func (l *Leader) recordPassedTest(segment grid.SegmentIndex) (ids []uint64) {
+	for _, test := range l.draft.FailedTestsOf(segment) {
+		test = test.CloneVT()
+		test.Segments = slices.DeleteFunc(test.Segments, func(member int32) bool { return member == int32(segment) })
+		if slices.Contains(test.Certain, int32(segment)) {
+			test.Certain = nil
+		}
+		if len(test.Segments) == 0 {
+			l.draft.Remove(test.Id)
+		} else {
+			l.putFailedTest(test)
+			ids = append(ids, test.Id)
+		}
+	}
+	return ids
+}
+
+// removeTestsExplainedByTrip follows the location of a fault in segment. If that
+// tripped as soon as a switch with no line test energized it, the segment had not passed.
+func (l *Leader) removeTestsExplainedByTrip(segment grid.SegmentIndex) {
+	if l.Links.LostAfter(segment) < l.draft.SegmentTimes(segment).EnergizedBefore+maxTripTime {
+		for _, id := range l.draft.Segment(segment).PassedTests {
+			l.draft.Remove(id)
+		}
+	}
+}
+
+// repeatsFailedTest reports whether energizing segments would repeat a line test that failed.
+func (l *Leader) repeatsFailedTest(segments []grid.SegmentIndex) bool {
+	for _, segment := range segments {
+		for _, test := range l.draft.FailedTestsOf(segment) {
+			if len(test.Certain) > 0 && isSubset(test.Certain, state.ConvertIndexes[int32](segments)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isSubset(subset, set []int32) bool {
+	return !slices.ContainsFunc(subset, func(member int32) bool { return !slices.Contains(set, member) })
+}
