@@ -20,12 +20,18 @@ type sensor struct {
 	// wasConducting tells for each side whether the contacts were closed when
 	// it lost voltage. If not, passage latched at that loss is a false flag.
 	wasConducting [2]bool
+	// passages keeps what was latched at each side's loss of voltage, which a later passage replaces in the switch.
+	passages [2]switchio.Direction
 }
 
 func (s *sensor) update(reading switchio.Reading) {
 	for side, terminal := range reading.Terminals {
 		if s.isAttached && terminal.LossNumber == s.Terminals[side].LossNumber {
 			continue
+		}
+		s.passages[side] = switchio.NoPassage
+		if reading.PassageNumber == terminal.LossNumber {
+			s.passages[side] = reading.Passage
 		}
 		switch {
 		case reading.MoveNumber < terminal.LossNumber:
@@ -52,10 +58,10 @@ func (s *sensor) getPassage(side int) (isIn, isOut bool) {
 	if isTrip && s.Terminals[1-side].LossNumber != terminal.LossNumber {
 		return true, false // a trip is evidence even if the indicator missed
 	}
-	if s.Passage == switchio.NoPassage || s.PassageNumber != terminal.LossNumber {
+	if s.passages[side] == switchio.NoPassage {
 		return false, false
 	}
-	isIn = (s.Passage == switchio.Forward) == (side == toSide)
+	isIn = (s.passages[side] == switchio.Forward) == (side == toSide)
 	return isIn, !isIn
 }
 

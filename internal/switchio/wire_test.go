@@ -21,8 +21,8 @@ func TestFrameRoundTrip(t *testing.T) {
 	if _, err := DecodeFrame[SwitchFrame](data[:len(data)-1]); err == nil {
 		t.Error("a truncated frame was decoded")
 	}
-	data[0] = 2
-	if _, err := DecodeFrame[SwitchFrame](data); err == nil || !strings.Contains(err.Error(), "version 2") {
-		t.Errorf("error is %v, expected it to name version 2", err)
+	data[0] = 9
+	if _, err := DecodeFrame[SwitchFrame](data); err == nil || !strings.Contains(err.Error(), "version 9") {
+		t.Errorf("error is %v, expected it to name version 9", err)
 	}
 }

@@ -3,6 +3,7 @@ package execute
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -16,6 +17,14 @@ func (e evidence) IsDead(segment grid.SegmentIndex) bool { return e.draft.IsDead
 func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClosed(sw) }
 
 func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt(sw) }
+
+// IsUnlikelyEntry holds for a long-silent switch, unless it seems to have tripped for a fault in segment.
+func (e evidence) IsUnlikelyEntry(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	device, record, link := &e.model.Switches[sw], e.draft.Switch(sw), e.Links.Link(sw)
+	trippedElsewhere := link.Has(fieldpb.Flag_FLAG_TRIPPED) && !link.Terminal(device.SideOf(segment)).PassageIn
+	mayHaveTripped := device.IsProtective() && !e.draft.IsInDoubt(sw) && (record.Closed || record.Tripped && !trippedElsewhere)
+	return !mayHaveTripped && (!device.Remote || e.now > e.getSilenceDeadline(sw)+lateReportTimeout)
+}
 
 // IsBarrier includes a tripped switch, whose passage is no indicator's error.
 func (e evidence) IsBarrier(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
@@ -86,7 +95,8 @@ func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex)
 	showsLatestLoss := link.SampledAfter > latestLoss || link.SampledAfter-terminal.DeadFor > latestLoss-l.Settings.CloseTime
 	// Without an echo, a status could show a loss later than that of the others unnoticed.
 	showsLatestLoss = showsLatestLoss && link.IsTimed && link.LostBefore[side] >= latestLoss
-	return terminal, !terminal.Live && l.isCurrent(sw) && showsLatestLoss && link.SampledAfter > l.draft.SegmentTimes(segment).EnergizedBefore
+	return terminal, !terminal.Live && l.isCurrent(sw) && showsLatestLoss &&
+		link.SampledAfter > max(l.draft.SegmentTimes(segment).EnergizedBefore, l.reviews[segment].supplyLostAt)
 }
 
 // getLossTime returns a lower bound on when a dead segment lost supply.
@@ -117,8 +127,13 @@ func (l *Leader) holdsKnownFault(segment grid.SegmentIndex) bool {
 func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	for _, segment := range area {
 		for _, sw := range l.model.Segments[segment].Switches {
-			if device := &l.model.Switches[sw]; !device.Remote && device.IsProtective() {
+			if device := &l.model.Switches[sw]; l.isSilent(sw) && (device.Remote || device.IsProtective()) {
 				l.resolveSilentSwitch(sw)
+			}
+			if pending := l.draft.Switch(sw).Pending; pending.GetClose() && pending.Energizes[0] != int32(segment) {
+				for _, energized := range pending.Energizes {
+					l.reviews[energized].supplyLostAt = max(l.reviews[energized].supplyLostAt, l.Links.LostAfter(segment))
+				}
 			}
 		}
 	}

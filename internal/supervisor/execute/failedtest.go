@@ -120,7 +120,7 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 	l.wakeSegment(first)
 	if !test.Assumed && len(test.Certain) > 0 {
 		for _, earlier := range l.draft.FailedTestsOf(first) {
-			if earlier.Id != test.Id && isSubset(test.Segments, earlier.Segments) {
+			if earlier.Id != test.Id && isSubset(test.Segments, earlier.Segments) && (len(earlier.Certain) == 0 || isSubset(test.Segments, earlier.Certain)) {
 				l.draft.Remove(earlier.Id)
 			}
 		}
@@ -143,12 +143,12 @@ func (l *Leader) walkJoins(test *statepb.FailedTest, wasClosed func(sw grid.Swit
 
 // findCertain extends test.Certain to all the segments that the close certainly tested, or
 // returns nil if one of them has passed since. A switch that has not answered an earlier
-// open may have carried it out, and a recloser that has not reported this outage may have tripped.
+// open may have carried it out, and a silent recloser may have tripped.
 func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 	certain := l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(sw)
 		_, hasReported := l.getDeadTerminal(sw, far)
-		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch) && (hasReported || !l.model.Switches[sw].IsProtective())
+		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch) && (hasReported || !l.mayHaveTripped(sw))
 		return slices.Contains(test.Certain, int32(far)) || wasClosed || l.wasOpenedAfter(sw, test)
 	})
 	if !isSubset(certain, test.Segments) {
@@ -204,16 +204,17 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 			if !isRepaired && far == segment {
 				return l.wasOpenedAfter(sw, test) || l.draft.IsClosed(sw) && l.followsTest(l.Links.Link(sw).SampledAfter, test)
 			}
-			return slices.Contains(test.Certain, int32(far)) || isRepaired && !l.mayHaveTripped(sw)
+			// A fault that a crew found is a likelier cause than a second one behind a switch that opened unseen.
+			return slices.Contains(test.Certain, int32(far)) || isRepaired
 		}), member)
 	})
 }
 
-// mayHaveTripped reports a protective switch whose two sides lost supply at different times.
+// mayHaveTripped reports a protective switch whose two sides are not known to have lost supply together.
 func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
 	segments := l.model.Switches[sw].Segments
 	from, to := l.Links.LostAfter(segments[grid.From]), l.Links.LostAfter(segments[grid.To])
-	return l.model.Switches[sw].IsProtective() && min(from, to) != state.Never && (from-to).Abs() > l.Links.RoundTrip(sw)/2
+	return l.model.Switches[sw].IsProtective() && (min(from, to) == state.Never || (from-to).Abs() > l.Links.RoundTrip(sw)/2)
 }
 
 // checkAssumedFailures settles the failures assumed for sw, now that its controller reports.
@@ -229,11 +230,13 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			if link.Status.FailedTestEpoch == test.Epoch {
 				confirmed := test.CloneVT()
 				confirmed.Assumed, confirmed.TestedMs = false, l.estimateTestTime(test)
-				l.putFailedTest(confirmed)
-			} else {
-				l.draft.Remove(test.Id)
-				l.wakeSegment(segment)
+				if !l.isTestExplained(confirmed) {
+					l.putFailedTest(confirmed)
+					continue
+				}
 			}
+			l.draft.Remove(test.Id)
+			l.wakeSegment(segment)
 		}
 	}
 }

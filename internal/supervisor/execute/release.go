@@ -55,7 +55,7 @@ func (l *Leader) advanceRestoration(active *statepb.Plan) {
 		case !isWaitingStep(step):
 		case !step.Close && !l.draft.MayBeClosed(sw):
 			l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
-		case active.Cancelled || !slices.ContainsFunc(served, l.draft.IsDead):
+		case active.Cancelled || !slices.ContainsFunc(served, l.draft.IsDead) || !step.Close && !l.isDeadSwitch(sw):
 			l.withdrawStep(sw)
 		case needsApproval(step):
 		default:
@@ -70,6 +70,11 @@ func (l *Leader) advanceRestoration(active *statepb.Plan) {
 		l.Counters["close_blocked"]++
 		l.avoidSwitch(blocked)
 	}
+}
+
+func (l *Leader) isDeadSwitch(sw grid.SwitchIndex) bool {
+	segments := l.model.Switches[sw].Segments
+	return l.draft.IsDead(segments[grid.From]) && l.draft.IsDead(segments[grid.To])
 }
 
 // isAwaitingReconcile reports that the segment's verdict may be out of date.
@@ -163,7 +168,12 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	if err := l.checkOperable(sw, step.Close, active.Purpose); err != nil {
 		return err
 	}
-	if !l.ensureStamp(sw, l.getHeartbeatTimeout(sw)) {
+	// A close sent over a failed downlink would stay in doubt, so it needs the last heartbeat's acknowledgement.
+	maxContactAge := l.getHeartbeatTimeout(sw)
+	if step.Close {
+		maxContactAge = l.getHeartbeatInterval(sw) + 3*l.Links.RoundTrip(sw)
+	}
+	if !l.ensureStamp(sw, maxContactAge) {
 		return errAwaitingStatus
 	}
 	if link.Status.Epoch >= l.draft.Version {

@@ -21,6 +21,8 @@ type areaReview struct {
 	notBefore time.Duration
 	// liveAt is when a status first showed the segment live in spite of a known fault.
 	liveAt time.Duration
+	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.
+	supplyLostAt time.Duration
 }
 
 // The pause after planning an area is a few times the typical cost of doing so.

@@ -39,6 +39,8 @@ const (
 	maxStampAge = 1200 * time.Millisecond
 	// maxAnswerDelay is the slowest answer that shows a usable link.
 	maxAnswerDelay = 1500 * time.Millisecond
+	// lateReportTimeout is how long the report of a silent controller is awaited before a line test replaces it.
+	lateReportTimeout = 3 * time.Second
 	// stallTime without a Step means that the leader was paused, and not that the controllers were silent.
 	stallTime = time.Second
 	// Protection takes from minTripTime, one cycle, to maxTripTime to clear a fault.

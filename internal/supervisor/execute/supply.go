@@ -1,10 +1,8 @@
 package execute
 
 import (
-	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -198,121 +196,6 @@ func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Comman
 	if !terminal.Live {
 		l.requestStatus(sw, 0)
 	}
-}
-
-// resolveSilentSwitch logs the position of a switch that cannot report, once other switches prove it.
-func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
-	previous := *l.draft.Switch(sw)
-	if (previous.Pending != nil || previous.Unverified) && l.now < l.getSettledTime(sw) {
-		return
-	}
-	if previous.Pending.GetClose() && l.isProvedClosed(sw, previous.Pending) {
-		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-			record.Closed, record.Pending, record.Unverified, record.Tripped, record.Held = true, nil, false, false, false
-			record.InferredClosed = true
-			record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
-		})
-		l.noteDoubtResolved(previous.Pending)
-		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
-		l.contacts[sw].requested = true
-		return
-	}
-	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) {
-		return
-	}
-	l.Counters["open_proved_by_neighbours"]++
-	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-		record.Closed, record.Pending, record.Unverified, record.InferredClosed = false, nil, false, false
-		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
-		if previous.Closed || l.mayHaveReopened(sw) {
-			record.OpenEpoch = previous.Pending.GetEpoch()
-		}
-		record.Tripped = previous.Closed && l.model.Switches[sw].IsProtective()
-	})
-	if previous.Pending.GetClose() {
-		l.noteDoubtResolved(previous.Pending)
-		// Load that a transfer interrupted was healthy moments ago, and must be able to return.
-		isTransfer := slices.ContainsFunc(l.draft.ActivePlan(previous.Pending.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
-		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch stayed open")
-		if l.model.Switches[sw].LineTest && !isTransfer {
-			l.recordFailedTest(sw, previous.Pending, true)
-		}
-	} else if previous.Pending != nil {
-		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
-	}
-	l.contacts[sw].requested = true
-	l.updateSupply(sw, false)
-}
-
-// isProvedOpen reports that one side of sw was dead at a moment when the other
-// was live. Only a logged close can energize a segment, so a side that is live
-// after the dead sample, and was not energized since, was live during it.
-func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
-	segments := l.model.Switches[sw].Segments
-	live, dead := segments[grid.From], segments[grid.To]
-	if l.draft.IsDead(live) {
-		live, dead = dead, live
-	}
-	if l.draft.IsDead(live) || !l.draft.IsDead(dead) {
-		return false
-	}
-	after := max(l.draft.SegmentTimes(dead).EnergizedBefore, l.draft.SegmentTimes(live).EnergizedBefore)
-	if l.draft.IsInDoubt(sw) {
-		after = max(after, l.getSettledTime(sw))
-	}
-	deadSample := l.findSample(dead, sw, false, after)
-	if deadSample == nil {
-		return false
-	}
-	return l.model.Segments[live].Source != grid.None || l.findSample(live, sw, true, deadSample.ReceivedAt) != nil
-}
-
-// mayHaveReopened reports that an in-doubt switch, now open, may have closed and
-// then tripped, or opened under its grant in an outage of its supply side.
-func (l *Leader) mayHaveReopened(sw grid.SwitchIndex) bool {
-	return l.model.Switches[sw].IsProtective() || slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
-		return l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
-	})
-}
-
-// isProvedClosed reports that the side which command energizes is measured live, and has no other supply.
-func (l *Leader) isProvedClosed(sw grid.SwitchIndex, command *statepb.Command) bool {
-	segment := grid.SegmentIndex(command.Energizes[0])
-	return !l.draft.IsDead(segment) && slices.Contains(l.findInterrupted(sw), segment) && l.findSample(segment, sw, true, l.getSettledTime(sw)) != nil
-}
-
-// isProvedOpenByRadiality reports that an unverified switch would close a loop with
-// switches that are proved closed. No leader, whatever its log, admitted a loop.
-func (l *Leader) isProvedOpenByRadiality(sw grid.SwitchIndex) bool {
-	if record := l.draft.Switch(sw); !record.Unverified || record.Closed {
-		return false
-	}
-	isProvedClosed := func(other grid.SwitchIndex) bool {
-		link := l.Links.Link(other)
-		return l.draft.IsClosed(other) && link.Has(fieldpb.Flag_FLAG_CLOSED) && link.SampledAfter > l.getSettledTime(sw)
-	}
-	return !slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
-		return l.model.Segments[segment].Source == grid.None && l.walker.FindSupplyPath(isProvedClosed, segment) == nil
-	})
-}
-
-// findSample returns the earliest-received status, other than that of except, that
-// shows segment live or dead after a given time. With none it polls for one.
-func (l *Leader) findSample(segment grid.SegmentIndex, except grid.SwitchIndex, live bool, after time.Duration) *telemetry.Link {
-	var earliest *telemetry.Link
-	for _, sw := range l.model.Segments[segment].Switches {
-		link := l.Links.Link(sw)
-		if sw != except && link.SampledAfter > after && link.Terminal(l.model.Switches[sw].SideOf(segment)).Live == live &&
-			(earliest == nil || link.ReceivedAt < earliest.ReceivedAt) {
-			earliest = link
-		}
-	}
-	for _, sw := range l.model.Segments[segment].Switches {
-		if earliest == nil && sw != except && !l.isSilent(sw) {
-			l.requestStatus(sw, 0)
-		}
-	}
-	return earliest
 }
 
 func (l *Leader) setHeld(segments []grid.SegmentIndex, held bool) {

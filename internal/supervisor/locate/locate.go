@@ -31,6 +31,9 @@ type Evidence interface {
 	IsDead(grid.SegmentIndex) bool
 	IsClosed(grid.SwitchIndex) bool
 	IsInDoubt(grid.SwitchIndex) bool
+	// IsUnlikelyEntry reports that nothing points to fault current entering the segment
+	// through the switch, whose indication is unavailable and no longer expected.
+	IsUnlikelyEntry(grid.SwitchIndex, grid.SegmentIndex) bool
 	// IsBarrier reports that no wrong indication can have crossed the switch: it was
 	// open before the segment lost supply, or it tripped.
 	IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool
@@ -171,7 +174,11 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 			counts.blindSpots++
 		// An awaited recloser may have tripped for a fault of its own just before this loss.
 		case !evidence.IsDead(far) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective():
-			counts.unseenEntries++
+			if passage == Unavailable && evidence.IsUnlikelyEntry(sw, segment) {
+				counts.blindSpots++
+			} else {
+				counts.unseenEntries++
+			}
 		case device.IsProtective():
 			counts.blindSpots++
 		}
@@ -239,11 +246,20 @@ func (l *Locator) markDoubtful(evidence Evidence, origin grid.SegmentIndex, tall
 		return evidence.IsDead(far) && !evidence.IsBarrier(sw, far) && evidence.LostTogether(origin, far) && tallies[far].in+tallies[far].out == 0
 	}, origin).Segments
 	for segment, verdict := range verdicts {
-		if verdict == Faulted && evidence.LostTogether(origin, segment) &&
-			slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		if verdict != Faulted && verdict != InZone || !evidence.LostTogether(origin, segment) ||
+			!slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 				return !evidence.IsBarrier(sw, segment) && slices.Contains(unflagged, l.model.Switches[sw].Across(segment))
 			}) {
+			continue
+		}
+		if verdict == Faulted {
 			verdicts[segment] = Doubtful
+			continue
+		}
+		for _, member := range l.findZone(evidence, segment) {
+			if verdicts[member] == InZone {
+				verdicts[member] = Unproved
+			}
 		}
 	}
 }

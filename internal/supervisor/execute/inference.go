@@ -1,0 +1,169 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// A switch that cannot report has its position inferred from the voltages that its neighbours measure.
+
+// resolveSilentSwitch logs the position of a switch that cannot report, once other switches prove it.
+func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
+	previous := *l.draft.Switch(sw)
+	if (previous.Pending != nil || previous.Unverified) && l.now < l.getSettledTime(sw) {
+		return
+	}
+	if previous.Pending.GetClose() && l.isProvedClosed(sw, previous.Pending) {
+		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+			record.Closed, record.Pending, record.Unverified, record.Tripped, record.Held = true, nil, false, false, false
+			record.InferredClosed = true
+			record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
+		})
+		l.noteDoubtResolved(previous.Pending)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+		l.contacts[sw].requested = true
+		return
+	}
+	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) {
+		return
+	}
+	l.Counters["open_proved_by_neighbours"]++
+	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Closed, record.Pending, record.Unverified, record.InferredClosed = false, nil, false, false
+		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
+		if previous.Closed || l.mayHaveReopened(sw) {
+			record.OpenEpoch = previous.Pending.GetEpoch()
+		}
+		record.Tripped = previous.Closed && l.model.Switches[sw].IsProtective()
+	})
+	if previous.Pending.GetClose() {
+		l.noteDoubtResolved(previous.Pending)
+		// Load that a transfer interrupted was healthy moments ago, and must be able to return.
+		isTransfer := slices.ContainsFunc(l.draft.ActivePlan(previous.Pending.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch stayed open")
+		if l.model.Switches[sw].LineTest && !isTransfer {
+			l.recordFailedTest(sw, previous.Pending, true)
+		}
+	} else if previous.Pending != nil {
+		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+	}
+	l.contacts[sw].requested = true
+	l.updateSupply(sw, false)
+}
+
+// isProvedOpen reports that one side of sw was dead at a moment when the other was live.
+func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
+	segments := l.model.Switches[sw].Segments
+	after := max(l.draft.SegmentTimes(segments[grid.From]).EnergizedBefore, l.draft.SegmentTimes(segments[grid.To]).EnergizedBefore)
+	if l.draft.IsInDoubt(sw) {
+		after = max(after, l.getSettledTime(sw))
+	}
+	for side, dead := range segments {
+		if other := segments[grid.Side(side).Opposite()]; l.draft.IsDead(dead) && l.wasDeadBesideLive(sw, dead, other, after) {
+			return true
+		}
+	}
+	return false
+}
+
+// wasDeadBesideLive reports a moment after the given time at which the segment dead had no voltage
+// and the segment other had. While other is live, it polls for the statuses that would show one.
+func (l *Leader) wasDeadBesideLive(sw grid.SwitchIndex, dead, other grid.SegmentIndex, after time.Duration) bool {
+	deadSensors, otherSensors := l.findSensors(dead, sw), l.findSensors(other, sw)
+	for _, deadSensor := range deadSensors {
+		link := l.Links.Link(deadSensor.sw)
+		if link.Terminal(deadSensor.side).Live || link.SampledAfter <= after {
+			continue
+		}
+		deadFrom := max(after, link.LostBefore[deadSensor.side])
+		if l.model.Segments[other].Source != grid.None || slices.ContainsFunc(otherSensors, func(s sensor) bool {
+			sample := l.Links.Link(s.sw)
+			terminal := sample.Terminal(s.side)
+			if !terminal.Live {
+				return sample.SampledAfter-telemetry.Lengthen(terminal.DeadFor+time.Millisecond) > deadFrom && sample.LostBefore[s.side] < link.SampledAfter
+			}
+			// Only a logged close can energize a segment, so one that is live later was live then.
+			return sample.SampledAfter > deadFrom && (sample.ReceivedAt < link.SampledAfter || sample.SampledAfter > link.ReceivedAt && !l.draft.IsDead(other))
+		}) {
+			return true
+		}
+	}
+	if !l.draft.IsDead(other) {
+		l.pollSensors(slices.Concat(deadSensors, otherSensors))
+	}
+	return false
+}
+
+// mayHaveReopened reports that an in-doubt switch, now open, may have closed and
+// then tripped, or opened under its grant in an outage of its supply side.
+func (l *Leader) mayHaveReopened(sw grid.SwitchIndex) bool {
+	return l.model.Switches[sw].IsProtective() || slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
+		return l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
+	})
+}
+
+// isProvedClosed reports that the side which command energizes is measured live, and has no other supply.
+func (l *Leader) isProvedClosed(sw grid.SwitchIndex, command *statepb.Command) bool {
+	segment := grid.SegmentIndex(command.Energizes[0])
+	if l.draft.IsDead(segment) || !slices.Contains(l.findInterrupted(sw), segment) {
+		return false
+	}
+	sensors := l.findSensors(segment, sw)
+	if slices.ContainsFunc(sensors, func(s sensor) bool {
+		link := l.Links.Link(s.sw)
+		return link.SampledAfter > l.getSettledTime(sw) && link.Terminal(s.side).Live
+	}) {
+		return true
+	}
+	l.pollSensors(sensors)
+	return false
+}
+
+// isProvedOpenByRadiality reports that an unverified switch would close a loop with
+// switches that are proved closed. No leader, whatever its log, admitted a loop.
+func (l *Leader) isProvedOpenByRadiality(sw grid.SwitchIndex) bool {
+	if record := l.draft.Switch(sw); !record.Unverified || record.Closed {
+		return false
+	}
+	isProvedClosed := func(other grid.SwitchIndex) bool {
+		link := l.Links.Link(other)
+		return l.draft.IsClosed(other) && link.Has(fieldpb.Flag_FLAG_CLOSED) && link.SampledAfter > l.getSettledTime(sw)
+	}
+	return !slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
+		return l.model.Segments[segment].Source == grid.None && l.walker.FindSupplyPath(isProvedClosed, segment) == nil
+	})
+}
+
+// sensor is one side of a switch.
+type sensor struct {
+	sw   grid.SwitchIndex
+	side grid.Side
+}
+
+// findSensors returns the sensors, other than those of except, that measure the voltage of
+// segment. A closed sectionalizer with no controller never moves, so those beyond it count.
+func (l *Leader) findSensors(segment grid.SegmentIndex, except grid.SwitchIndex) (sensors []sensor) {
+	for _, member := range l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return l.draft.IsClosed(sw) && !l.model.Switches[sw].Remote && !l.model.Switches[sw].IsProtective()
+	}, segment).Segments {
+		for _, sw := range l.model.Segments[member].Switches {
+			if sw != except && l.model.Switches[sw].Remote {
+				sensors = append(sensors, sensor{sw, l.model.Switches[sw].SideOf(member)})
+			}
+		}
+	}
+	return sensors
+}
+
+func (l *Leader) pollSensors(sensors []sensor) {
+	for _, s := range sensors {
+		if !l.isSilent(s.sw) {
+			l.requestStatus(s.sw, max(0, l.Links.Link(s.sw).ReceivedAt+l.Links.RoundTrip(s.sw)-l.now))
+		}
+	}
+}
