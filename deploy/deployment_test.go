@@ -82,7 +82,7 @@ func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
 	d := startWithoutField(t)
 	d.run("cp machine-0/identity.pem old.pem")
 	d.killReplicas(2)
-	d.runBlock(page, "Replica certificates", 0, "3 of 3", "no answer")
+	d.runBlock(page, "Replica certificates", 0, "4 of 4", "no answer")
 	d.run("fenmark admin rotate-certificate 1; fenmark closing stop")
 	d.expect("fenmark admin rotate-certificate 2", 3, "stays valid")
 	d.startReplica(2)
