@@ -92,6 +92,38 @@ func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
 	d.expect("cp old.pem machine-0/identity.pem; fenmark replica --dir machine-0", 2, "does not accept")
 }
 
+func TestAuthorityRotatesWithoutARestart(t *testing.T) {
+	d := startField(t)
+	d.expect("fenmark admin authority retire", 2, "authority add")
+	d.run("cp cluster/profiles/admin.json one.json; cp -r cluster old-cluster")
+	d.killReplicas(2)
+	d.runBlock(page, "Certificate authority", 0, "2 of 3")
+	d.run("cp cluster/profiles/admin.json both.json")
+	d.expect("fenmark admin authority retire", 3, "stays trusted")
+	d.startReplica(2)
+	d.run("fenmark status --wait replicas --profile one.json")
+	d.runBlock(page, "Certificate authority", 1, "is retired")
+	d.run("fenmark closing stop --profile both.json")
+	for index := range replicaCount {
+		d.run(fmt.Sprintf(`cmp cluster/ca.crt machine-%d/ca.crt
+			curl --silent --fail --retry 20 --retry-delay 1 --cacert cluster/ca.crt --header "Authorization: Bearer $(jq -r .token both.json)" --json '{}' \
+				"https://$(jq -r '.replicas[%[1]d]' both.json)/leader/fenmark.v1.SupervisorService/ListTags"`, index))
+	}
+	d.expect("fenmark status --profile one.json", 3, "unknown authority")
+	d.expect("cp cluster/manifest.json new.json; cp old-cluster/manifest.json machine-0; fenmark replica --dir machine-0 --check", 2, "signature is invalid")
+	d.run("cp new.json machine-0/manifest.json")
+
+	d.killReplicas(0, 1, 2)
+	for index := range replicaCount {
+		d.startReplica(index)
+	}
+	d.run("fenmark status --wait replicas")
+	d.killReplicas(2)
+	d.run("fenmark admin replace-replica 2")
+	d.installReplicas(2)
+	d.run("fenmark status --wait replicas", "STOPPED")
+}
+
 func TestFieldKeysRotate(t *testing.T) {
 	f := startField(t)
 	f.runBlock(page, "Rotate field keys", 0)

@@ -19,6 +19,7 @@ type adminCommand struct {
 	Key               keyCommand               `cmd:"" help:"Rotate or revoke field keys."`
 	Provision         provisionCommand         `cmd:"" help:"Write controllers' key files."`
 	RotateCertificate rotateCertificateCommand `cmd:"" help:"Give a running replica a new TLS key, and revoke its old one."`
+	Authority         authorityCommand         `cmd:"" help:"Rotate the certificate authority."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
 	Sync              syncCommand              `cmd:"" help:"Send the manifest to the replicas again."`
@@ -72,6 +73,11 @@ func (s *adminSession) publishManifest(ctx context.Context) error {
 // sendManifest succeeds if a majority stores the manifest. Every later majority
 // then includes a replica that passes it on.
 func (s *adminSession) sendManifest(ctx context.Context) error {
+	return s.sendManifestToAtLeast(ctx, s.api.ReplicaCount()/2+1)
+}
+
+// sendManifestToAtLeast sends the manifest to every replica, and succeeds if requiredCount store it.
+func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount int) error {
 	request := &fenmarkv1.InstallManifestRequest{Manifest: s.Manifest.Marshal()}
 	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
 		return replica.InstallManifest(ctx, request)
@@ -83,8 +89,8 @@ func (s *adminSession) sendManifest(ctx context.Context) error {
 		}
 	}
 	summary := fmt.Sprintf("manifest version %d is installed on %d of %d replicas", s.Manifest.Version, len(results)-len(failures), len(results))
-	if 2*len(failures) >= len(results) {
-		return fmt.Errorf("%s; run `fenmark admin sync` when a majority is up\n%w", summary, errors.Join(failures...))
+	if len(results)-len(failures) < requiredCount {
+		return fmt.Errorf("%s; run `fenmark admin sync` when %d are up\n%w", summary, requiredCount, errors.Join(failures...))
 	}
 	for _, failure := range failures {
 		fmt.Fprintf(s.console.Err, "%v (it gets the manifest when it reaches a peer)\n", failure)

@@ -39,28 +39,30 @@ type rotateCertificateCommand struct {
 	Replica int `arg:"" help:"The replica's index."`
 }
 
-// Run has the manifest accept both certificates, installs the new one, and then
-// drops the old one. After an interruption, running it again is safe.
 func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
-		identity, err := session.AddCertificate(c.Replica)
-		if err != nil {
-			return err
-		}
-		if err := session.publishManifest(ctx); err != nil {
-			return err
-		}
-		installContext, cancel := context.WithTimeout(ctx, replicaTimeout)
-		defer cancel()
-		_, err = session.api.Replica(c.Replica).InstallCertificate(installContext, &fenmarkv1.InstallCertificateRequest{Identity: identity})
-		if err != nil {
-			return fmt.Errorf("the old certificate of replica %d stays valid: %w", c.Replica, err)
-		}
-		member := &session.Manifest.Replicas[c.Replica]
-		member.Certificates = member.Certificates[len(member.Certificates)-1:]
-		fmt.Fprintf(console.Out, "replica %d has certificate %s\n", c.Replica, member.Certificates[0])
-		return session.publishManifest(ctx)
-	})
+	return c.useSession(console, func(session *adminSession) error { return session.rotateCertificate(ctx, c.Replica) })
+}
+
+// rotateCertificate has the manifest accept both certificates, installs the new one,
+// and then drops the old one. After an interruption, running it again is safe.
+func (s *adminSession) rotateCertificate(ctx context.Context, index int) error {
+	identity, err := s.AddCertificate(index)
+	if err != nil {
+		return err
+	}
+	if err := s.publishManifest(ctx); err != nil {
+		return err
+	}
+	installContext, cancel := context.WithTimeout(ctx, replicaTimeout)
+	defer cancel()
+	_, err = s.api.Replica(index).InstallCertificate(installContext, &fenmarkv1.InstallCertificateRequest{Identity: identity})
+	if err != nil {
+		return fmt.Errorf("the old certificate of replica %d stays valid: %w", index, err)
+	}
+	member := &s.Manifest.Replicas[index]
+	member.Certificates = member.Certificates[len(member.Certificates)-1:]
+	fmt.Fprintf(s.console.Out, "replica %d has certificate %s\n", index, member.Certificates[0])
+	return s.publishManifest(ctx)
 }
 
 type replaceReplicaCommand struct {

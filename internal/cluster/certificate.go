@@ -103,21 +103,5 @@ func loadIdentity(path string) (*tls.Certificate, error) {
 	return &certificate, nil
 }
 
-func loadCertificate(path string) (*x509.Certificate, error) {
-	data, err := input.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(data)
-	if block == nil {
-		return nil, input.Errorf(path, "the file holds no PEM certificate")
-	}
-	certificate, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return nil, input.Errorf(path, "%v", err)
-	}
-	return certificate, nil
-}
-
 // FormatSerial returns the serial number of certificate as a manifest lists it.
 func FormatSerial(certificate *x509.Certificate) string { return certificate.SerialNumber.Text(16) }

@@ -70,7 +70,7 @@ func (d *Directory) CheckCertificate(certificate *x509.Certificate) error {
 
 // buildProfile returns a profile with the manifest's addresses and token.
 func (d *Directory) buildProfile(token string) *client.Profile {
-	profile := &client.Profile{Format: client.ProfileFormat, CACertificate: string(encodeCertificate(d.authority.Leaf.Raw)), Token: token}
+	profile := &client.Profile{Format: client.ProfileFormat, CACertificate: string(d.encodeAuthorities()), Token: token}
 	for _, member := range d.Manifest.Replicas {
 		profile.Replicas = append(profile.Replicas, member.Endpoints.API)
 	}

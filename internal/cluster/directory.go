@@ -78,7 +78,7 @@ func Initialize(path string, spec Spec) (*Directory, error) {
 	}
 	err = errors.Join(
 		WriteSecret(filepath.Join(path, authorityFile), authority),
-		WriteSecret(filepath.Join(path, certificateFile), encodeCertificate(d.authority.Leaf.Raw)),
+		WriteSecret(filepath.Join(path, certificateFile), d.encodeAuthorities()),
 		WriteSecret(d.NetworkPath(), spec.Model.Network().Marshal()))
 	if err != nil {
 		return nil, err
@@ -160,7 +160,11 @@ func Open(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := loadManifest(filepath.Join(path, manifestFile), authority.Leaf)
+	authorities, err := loadAuthorities(path)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := loadManifest(filepath.Join(path, manifestFile), authorities)
 	if err != nil {
 		return nil, err
 	}
@@ -229,7 +233,7 @@ func (d *Directory) createReplicas(configs []*Config) error {
 	}
 	for i, config := range configs {
 		for name, data := range map[string][]byte{
-			certificateFile: encodeCertificate(d.authority.Leaf.Raw),
+			certificateFile: d.encodeAuthorities(),
 			manifestFile:    d.Manifest.Marshal(),
 			networkFile:     network,
 			configFile:      encodeJSON(config),

@@ -11,13 +11,14 @@ import (
 
 // The names in a cluster directory and in a replica directory.
 const (
-	authorityFile   = "authority.pem"
-	certificateFile = "ca.crt"
-	manifestFile    = "manifest.json"
-	networkFile     = "network.json"
-	configFile      = "config.json"
-	identityFile    = "identity.pem"
-	dataDirectory   = "data"
+	authorityFile     = "authority.pem"
+	nextAuthorityFile = "authority-next.pem"
+	certificateFile   = "ca.crt"
+	manifestFile      = "manifest.json"
+	networkFile       = "network.json"
+	configFile        = "config.json"
+	identityFile      = "identity.pem"
+	dataDirectory     = "data"
 )
 
 // WriteSecret replaces the file at path atomically and durably. Only its owner

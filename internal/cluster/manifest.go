@@ -38,6 +38,8 @@ type Manifest struct {
 	Replicas  []Member           `json:"replicas"`
 	Tokens    []Token            `json:"tokens"`
 	FieldKeys *fieldlink.Keyring `json:"field_keys"`
+	// Authorities replaces ca.crt. It is empty until the authority is first rotated.
+	Authorities string `json:"authorities,omitempty"`
 	// Signature covers the compact JSON encoding of the other fields.
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -96,9 +98,9 @@ func (m *Manifest) sign(authority *tls.Certificate) (err error) {
 	return err
 }
 
-// ParseManifest decodes a manifest and checks that authority signed it. name
-// labels errors.
-func ParseManifest(name string, data []byte, authority *x509.Certificate) (*Manifest, error) {
+// parseManifest decodes a manifest and checks that one of authorities signed it.
+// name labels errors.
+func parseManifest(name string, data []byte, authorities *authoritySet) (*Manifest, error) {
 	m := new(Manifest)
 	if err := json.NewDecoder(bytes.NewReader(data)).Decode(m); err != nil {
 		return nil, input.Errorf(name, "%v", err)
@@ -106,18 +108,18 @@ func ParseManifest(name string, data []byte, authority *x509.Certificate) (*Mani
 	if m.Format != ManifestFormat {
 		return nil, input.Errorf(name, "format is %q, expected %q", m.Format, ManifestFormat)
 	}
-	if err := authority.CheckSignature(x509.ECDSAWithSHA256, m.encodeSignedPart(), m.Signature); err != nil {
+	if !authorities.hasSigned(m.encodeSignedPart(), m.Signature) {
 		return nil, input.Errorf(name, "the signature is invalid: the manifest was edited, or belongs to another cluster")
 	}
 	return m, nil
 }
 
-func loadManifest(path string, authority *x509.Certificate) (*Manifest, error) {
+func loadManifest(path string, authorities *authoritySet) (*Manifest, error) {
 	data, err := input.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	return ParseManifest(path, data, authority)
+	return parseManifest(path, data, authorities)
 }
 
 func (m *Manifest) checkReplicaIndex(index int) error {

@@ -19,32 +19,30 @@ import (
 // differs from it at the same version.
 var ErrOldManifest = errors.New("the installed manifest is newer or different")
 
-// Replica is a loaded replica directory. Its manifest and identity can be
-// replaced while other goroutines read them.
+// Replica is a loaded replica directory. Its authorities, manifest and identity
+// can be replaced while other goroutines read them.
 type Replica struct {
 	Path   string
 	Config *Config
 	Model  *grid.Model
-	// Roots holds the cluster's certificate authority.
-	Roots *x509.CertPool
 
-	authority    *x509.Certificate
 	installMutex sync.Mutex
 	// unstored is set while the installed manifest is not on disk.
-	unstored bool
-	manifest atomic.Pointer[Manifest]
-	identity atomic.Pointer[tls.Certificate]
+	unstored    bool
+	authorities atomic.Pointer[authoritySet]
+	manifest    atomic.Pointer[Manifest]
+	identity    atomic.Pointer[tls.Certificate]
 }
 
 // LoadReplica reads and checks the replica directory at path.
 func LoadReplica(path string) (*Replica, error) {
-	authority, err := loadCertificate(filepath.Join(path, certificateFile))
+	authorities, err := loadAuthorities(path)
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Path: path, authority: authority, Roots: x509.NewCertPool()}
-	r.Roots.AddCert(authority)
-	manifest, err := loadManifest(filepath.Join(path, manifestFile), authority)
+	r := &Replica{Path: path}
+	r.authorities.Store(authorities)
+	manifest, err := loadManifest(filepath.Join(path, manifestFile), authorities)
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +71,9 @@ func (r *Replica) DataDirectory() string { return filepath.Join(r.Path, dataDire
 // Manifest returns the installed manifest, which the caller must not modify.
 func (r *Replica) Manifest() *Manifest { return r.manifest.Load() }
 
+// Roots returns the trusted certificate authorities, which the caller must not modify.
+func (r *Replica) Roots() *x509.CertPool { return r.authorities.Load().roots }
+
 // Identity returns the installed TLS certificate and key.
 func (r *Replica) Identity() *tls.Certificate { return r.identity.Load() }
 
@@ -93,12 +94,16 @@ func (r *Replica) GetPeerAddress(index int) string {
 // InstallManifest verifies and stores a manifest, and reports whether it
 // differs from the installed one.
 func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
-	manifest, err := ParseManifest("manifest", data, r.authority)
+	r.installMutex.Lock()
+	defer r.installMutex.Unlock()
+	authorities := r.authorities.Load()
+	manifest, err := parseManifest("manifest", data, authorities)
+	if err == nil && manifest.Authorities != "" {
+		authorities, err = parseAuthorities("manifest", []byte(manifest.Authorities))
+	}
 	if err != nil {
 		return false, err
 	}
-	r.installMutex.Lock()
-	defer r.installMutex.Unlock()
 	installed := r.Manifest()
 	changed = !bytes.Equal(manifest.Signature, installed.Signature)
 	if changed && manifest.Version <= installed.Version {
@@ -106,13 +111,23 @@ func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
 	}
 	if changed {
 		// A revocation takes effect even if the disk is full.
+		r.authorities.Store(authorities)
 		r.manifest.Store(manifest)
 	}
 	if changed || r.unstored {
-		err = WriteSecret(filepath.Join(r.Path, manifestFile), data)
+		err = r.storeManifest(manifest, data)
 		r.unstored = err != nil
 	}
 	return changed, err
+}
+
+func (r *Replica) storeManifest(manifest *Manifest, data []byte) error {
+	if manifest.Authorities != "" {
+		if err := WriteSecret(filepath.Join(r.Path, certificateFile), []byte(manifest.Authorities)); err != nil {
+			return err
+		}
+	}
+	return WriteSecret(filepath.Join(r.Path, manifestFile), data)
 }
 
 // InstallIdentity verifies and stores a certificate and key in PEM.
@@ -134,7 +149,7 @@ func (r *Replica) InstallIdentity(data []byte) error {
 }
 
 func (r *Replica) checkIdentity(identity *tls.Certificate) error {
-	if _, err := identity.Leaf.Verify(x509.VerifyOptions{Roots: r.Roots}); err != nil {
+	if _, err := identity.Leaf.Verify(x509.VerifyOptions{Roots: r.Roots()}); err != nil {
 		return err
 	}
 	if index, ok := r.Manifest().FindReplica(identity.Leaf); !ok || index != r.Config.Index {

@@ -114,9 +114,9 @@ func (t *Transport) buildTLSConfig(serverName string) *tls.Config {
 		MinVersion:             tls.VersionTLS13,
 		NextProtos:             []string{protocol},
 		Certificates:           []tls.Certificate{*t.replica.Identity()},
-		RootCAs:                t.replica.Roots,
+		RootCAs:                t.replica.Roots(),
 		ServerName:             serverName,
-		ClientCAs:              t.replica.Roots,
+		ClientCAs:              t.replica.Roots(),
 		ClientAuth:             tls.RequireAndVerifyClientCert,
 		SessionTicketsDisabled: true,
 		// Small records only help a reader that acts on part of a message.

@@ -1,0 +1,130 @@
+package cluster
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"fenmark.example/fenmark/internal/input"
+)
+
+// authoritySet holds the trusted certificate authorities: one, or two during a rotation.
+//
+// A rotation has three steps, each in its own manifest version: AddAuthority,
+// PromoteAuthority with new certificates for all replicas, and RetireAuthority.
+// Every replica must store one step before the next begins. ca.crt is written
+// before the manifest that changes it, so after a crash it verifies either version.
+type authoritySet struct {
+	certificates []*x509.Certificate
+	roots        *x509.CertPool
+}
+
+// parseAuthorities decodes the certificates of a PEM document. name labels errors.
+func parseAuthorities(name string, data []byte) (*authoritySet, error) {
+	set := &authoritySet{roots: x509.NewCertPool()}
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, input.Errorf(name, "%v", err)
+		}
+		set.certificates = append(set.certificates, certificate)
+		set.roots.AddCert(certificate)
+	}
+	if len(set.certificates) == 0 {
+		return nil, input.Errorf(name, "the file holds no PEM certificate")
+	}
+	return set, nil
+}
+
+// loadAuthorities reads the ca.crt of a cluster directory or a replica directory.
+func loadAuthorities(directory string) (*authoritySet, error) {
+	path := filepath.Join(directory, certificateFile)
+	data, err := input.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseAuthorities(path, data)
+}
+
+func (s *authoritySet) hasSigned(message, signature []byte) bool {
+	return slices.ContainsFunc(s.certificates, func(authority *x509.Certificate) bool {
+		return authority.CheckSignature(x509.ECDSAWithSHA256, message, signature) == nil
+	})
+}
+
+// encodeAuthorities returns the contents of ca.crt.
+func (d *Directory) encodeAuthorities() []byte {
+	if d.Manifest.Authorities != "" {
+		return []byte(d.Manifest.Authorities)
+	}
+	return encodeCertificate(d.authority.Leaf.Raw)
+}
+
+// IsRotatingAuthority reports whether the manifest trusts two authorities.
+func (d *Directory) IsRotatingAuthority() bool {
+	set, err := parseAuthorities(manifestFile, d.encodeAuthorities())
+	return err == nil && len(set.certificates) > 1
+}
+
+// AddAuthority creates the next authority, and saves a manifest and profiles that
+// trust both. During a rotation it only writes the profiles again.
+func (d *Directory) AddAuthority() error {
+	if d.IsRotatingAuthority() {
+		return d.updateProfiles()
+	}
+	identity, err := createAuthority()
+	if err != nil {
+		return err
+	}
+	next, err := parseIdentity(identity)
+	if err != nil {
+		return err
+	}
+	if err := WriteSecret(filepath.Join(d.Path, nextAuthorityFile), identity); err != nil {
+		return err
+	}
+	return d.saveAuthorities(d.authority.Leaf, next.Leaf)
+}
+
+// PromoteAuthority makes the next authority issue all further certificates and
+// sign the manifest. It requires IsRotatingAuthority, and can be repeated.
+func (d *Directory) PromoteAuthority() error {
+	path := filepath.Join(d.Path, authorityFile)
+	if err := os.Rename(filepath.Join(d.Path, nextAuthorityFile), path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	authority, err := loadIdentity(path)
+	if err != nil {
+		return err
+	}
+	set, err := parseAuthorities(manifestFile, d.encodeAuthorities())
+	if err != nil {
+		return err
+	}
+	if !authority.Leaf.Equal(set.certificates[len(set.certificates)-1]) {
+		return input.Errorf(d.Path, "%s is missing, and %s is not the newest authority of the manifest", nextAuthorityFile, authorityFile)
+	}
+	d.authority = authority
+	return nil
+}
+
+// RetireAuthority saves a manifest and profiles that trust only the promoted authority.
+func (d *Directory) RetireAuthority() error { return d.saveAuthorities(d.authority.Leaf) }
+
+func (d *Directory) saveAuthorities(certificates ...*x509.Certificate) error {
+	d.Manifest.Authorities = ""
+	for _, certificate := range certificates {
+		d.Manifest.Authorities += string(encodeCertificate(certificate.Raw))
+	}
+	if err := WriteSecret(filepath.Join(d.Path, certificateFile), d.encodeAuthorities()); err != nil {
+		return err
+	}
+	if err := d.Save(); err != nil {
+		return err
+	}
+	return d.updateProfiles()
+}
