@@ -218,6 +218,9 @@ func TestRestoreStopsClosingAndAdvancesEpochs(t *testing.T) {
 	if output := f.runBlock(page, "Back up and restore", 2, "before-backup"); strings.Contains(output, "after-backup") {
 		t.Errorf("a tag from after the backup exists:\n%s", output)
 	}
+	if output := f.run("fenmark history --audit", "before-backup"); strings.Contains(output, "after-backup") {
+		t.Errorf("the audit log has a write from after the backup:\n%s", output)
+	}
 	f.waitForOutput("fenmark switches --json --switch "+f.model.Switches[feeder.Breaker].ID+" | jq -r '.switches[0].position'", "POSITION_OPEN")
 	f.run(`test "$(fenmark tags --json | jq -r .version)" -gt $((1 << 32))`)
 	f.run(`fenmark tags release "$(fenmark tags --json | jq -r '.tags[0].id')"`)
@@ -228,6 +231,7 @@ func TestOfflineBackupKeepsTheSurvivorsTags(t *testing.T) {
 	f := startField(t)
 	f.killReplicas(2) // Every further commit is then on replica 0.
 	f.placeTag("before-loss")
+	f.waitForOutput(`fenmark history --audit --profile <(jq '.replicas = .replicas[:1]' "$FENMARK_PROFILE")`, "before-loss")
 	f.expect("fenmark admin offline-backup --dir machine-0 -o fenmark.backup", 3, "must be stopped")
 	f.killReplicas(0, 1)
 	f.run("fenmark admin offline-backup --dir machine-0 -o fenmark.backup", "last entry at 2")
@@ -235,4 +239,5 @@ func TestOfflineBackupKeepsTheSurvivorsTags(t *testing.T) {
 	f.installReplicas(0, 1, 2)
 	f.run("fenmark status --wait ready", "STOPPED")
 	f.run("fenmark tags", "before-loss")
+	f.run("fenmark history --audit", "before-loss")
 }

@@ -19,13 +19,14 @@ type backupCommand struct {
 }
 
 func (c *backupCommand) Run(ctx context.Context, console *Console) error {
-	return c.useClient(ctx, func(ctx context.Context, api *client.Client) error {
+	return c.useClient(ctx, func(timeout context.Context, api *client.Client) error {
 		// A linearizable read finds the leader, and a version that the backup must reach.
-		tags, err := api.ListTags(ctx, &fenmarkv1.ListTagsRequest{})
+		tags, err := api.ListTags(timeout, &fenmarkv1.ListTagsRequest{})
 		if err != nil {
 			return err
 		}
-		data, err := downloadBackup(ctx, api.Replica(api.LastReplica()))
+		leader := api.Replica(api.LastReplica())
+		data, err := downloadBackup(timeout, leader)
 		if err != nil {
 			return err
 		}
@@ -36,14 +37,19 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		if backup.Index < tags.Version {
 			return errors.New("the replica lost state during the backup; try again")
 		}
-		if err := cluster.WriteSecret(c.Output, data); err != nil {
-			return usageError("--output: %w", err)
+		if err := writeBackupFile(c.Output, data); err != nil {
+			return err
 		}
 		if c.JSON {
-			return console.printJSON(backup)
+			err = console.printJSON(backup)
+		} else {
+			_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, %d bytes\n", c.Output, backup.Index, len(data))
 		}
-		_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, %d bytes\n", c.Output, backup.Index, len(data))
-		return err
+		if err != nil {
+			return err
+		}
+		gaps, err := downloadHistory(ctx, leader, c.Output, backup.Index, c.Timeout)
+		return reportHistoryCopy(console, c.Output, gaps, err)
 	})
 }
 
@@ -88,6 +94,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		if err := session.restoreModel(backup.Data); err != nil {
 			return err
 		}
+		session.restoreHistory(c.File, backup.Index)
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/diskstore"
@@ -43,12 +44,13 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	}
 	// The replica may have lagged, so the backup is dated by its last entry.
 	lastEntryTime := time.UnixMilli(decoded.WallMs)
-	if err := cluster.WriteSecret(c.Output, cluster.EncodeBackup(snapshot, directory.Model, lastEntryTime)); err != nil {
-		return usageError("--output: %w", err)
+	if err := writeBackupFile(c.Output, cluster.EncodeBackup(snapshot, directory.Model, lastEntryTime)); err != nil {
+		return err
 	}
-	_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, term %d, last entry at %s\n",
+	fmt.Fprintf(console.Out, "wrote %s: version %d, term %d, last entry at %s\n",
 		c.Output, snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
-	return err
+	gaps, err := history.CopyFile(c.Output+historySuffix, directory.HistoryPath(), snapshot.Index)
+	return reportHistoryCopy(console, c.Output, gaps, err)
 }
 
 // replayMachine is a replication.Machine that only rebuilds the committed state.

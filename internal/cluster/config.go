@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
@@ -13,6 +14,8 @@ import (
 
 // ConfigFormat is the value of Config.Format.
 const ConfigFormat = "fenmark-replica/1"
+
+const maxHistoryDays = 36_500
 
 // Endpoints are the three addresses of a replica, each as host:port.
 type Endpoints struct {
@@ -63,7 +66,12 @@ type Config struct {
 	Gateway  string            `json:"gateway,omitempty"`
 	Gateways map[string]string `json:"gateways,omitempty"`
 	Settings Settings          `json:"settings"`
+	// HistoryDays is the age at which events are deleted from the history. 0 keeps them all.
+	HistoryDays int `json:"history_days,omitempty"`
 }
+
+// GetHistoryRetention returns HistoryDays as a duration.
+func (c *Config) GetHistoryRetention() time.Duration { return time.Duration(c.HistoryDays) * day }
 
 // GetGateway returns the gateway address of a substation, or "".
 func (c *Config) GetGateway(substationID string) string {
@@ -111,6 +119,9 @@ func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount in
 		if c.GetGateway(substation.ID) == "" {
 			problems.Addf("substation %q has no gateway: set gateway, or list it in gateways", substation.ID)
 		}
+	}
+	if c.HistoryDays < 0 || c.HistoryDays > maxHistoryDays {
+		problems.Addf("history_days is %d, expected 0 to %d", c.HistoryDays, maxHistoryDays)
 	}
 	c.Settings.check(problems)
 }

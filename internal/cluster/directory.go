@@ -204,6 +204,11 @@ func (d *Directory) DataDirectory(index int) string {
 	return filepath.Join(d.ReplicaDirectory(index), dataDirectory)
 }
 
+// HistoryPath returns the path of a replica's history file.
+func (d *Directory) HistoryPath(index int) string {
+	return filepath.Join(d.ReplicaDirectory(index), historyFile)
+}
+
 // Save signs the manifest as its next version, and stores it.
 func (d *Directory) Save() error {
 	d.Manifest.Version++

@@ -68,6 +68,9 @@ func LoadReplica(path string) (*Replica, error) {
 // DataDirectory returns the path of the Raft log and snapshot.
 func (r *Replica) DataDirectory() string { return filepath.Join(r.Path, dataDirectory) }
 
+// HistoryPath returns the path of the history file.
+func (r *Replica) HistoryPath() string { return filepath.Join(r.Path, historyFile) }
+
 // Manifest returns the installed manifest, which the caller must not modify.
 func (r *Replica) Manifest() *Manifest { return r.manifest.Load() }
 

@@ -39,7 +39,7 @@ func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsReq
 	if request.Limit < 0 || request.Limit > maxEventLimit {
 		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "limit is %d; expected 1 to %d", request.Limit, maxEventLimit)
 	}
-	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.Store.ListGaps()}
+	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.ListRetainedGaps()}
 	err := s.recorder.Store.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
 		if count := len(response.Events); count >= limit && event.Version != response.Events[count-1].Version {
 			response.NextBeforeVersion = response.Events[count-1].Version

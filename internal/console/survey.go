@@ -46,7 +46,7 @@ func (s *Service) getSurvey() (*survey, error) {
 			return nil, err
 		}
 		var result *survey
-		trend, gaps := s.recorder.GetTrend(takenAt), s.recorder.Store.ListGaps()
+		trend, gaps := s.recorder.GetTrend(takenAt), s.recorder.ListRetainedGaps()
 		s.recorder.ReadState(func(current *state.State) { result = buildSurvey(current, cluster, links, takenAt) })
 		result.overview.Trend, result.health.HistoryGaps = trend, gaps
 		if !cluster.Serving {

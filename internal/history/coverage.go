@@ -35,6 +35,16 @@ func (c coverage) addRange(added Range) coverage {
 	return merged
 }
 
+// removeThrough returns c without the entries up to version, whose wall time is wallMS.
+// A range that ends at version stays as an empty one, since it may give the last version.
+func (c coverage) removeThrough(version uint64, wallMS int64) coverage {
+	kept := slices.DeleteFunc(slices.Clone(c), func(covered Range) bool { return covered.Through < version })
+	if len(kept) > 0 && kept[0].After < version {
+		kept[0].After, kept[0].AfterMS = version, wallMS
+	}
+	return kept
+}
+
 func (c coverage) getLastVersion() uint64 {
 	if len(c) == 0 {
 		return 0

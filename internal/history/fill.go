@@ -49,7 +49,7 @@ func (f *filler) requestGaps() {
 	}
 	f.round++
 	peer := (f.Index + 1 + f.round%(f.Count-1)) % f.Count
-	for _, gap := range f.Store.ListGaps() {
+	for _, gap := range f.ListRetainedGaps() {
 		f.sendMessage(peer, fillMessage{Range: Range{After: gap.FirstVersion - 1, Through: gap.LastVersion}})
 	}
 }
@@ -111,7 +111,7 @@ func (f *filler) storeReply(from int, reply fillMessage) error {
 		return err
 	}
 	f.Counters.Add("history_events_filled", int64(len(batch.Events)))
-	for _, gap := range f.Store.ListGaps() {
+	for _, gap := range f.ListRetainedGaps() {
 		if gap.FirstVersion == reply.Through+1 {
 			f.sendMessage(from, fillMessage{Range: Range{After: reply.Through, Through: gap.LastVersion}})
 		}

@@ -180,6 +180,62 @@ func TestGapIsReportedAndThenFilledFromTwoPeers(t *testing.T) {
 	}
 }
 
+func TestExpiredEventsAreDeletedAndNotCopiedAgain(t *testing.T) {
+	log, reference, f := buildStories(300), createRecorder(t, 1), createRecorder(t, 0)
+	reference.applyEntries(log, 0)
+	f.applyEntries(log, 0)
+	check(t, f.pruneEvents())
+	expectTexts(t, f.listTexts(""), reference.listTexts(""))
+
+	f.Retention = 650 * time.Second // This keeps the last story.
+	for range 3 {                   // One call deletes only a part.
+		check(t, f.pruneEvents())
+	}
+	all := reference.listTexts("")
+	for _, topic := range []Topic{"", GetFeederTopic("f")} {
+		expectTexts(t, f.listTexts(topic), all[len(all)-len(all)/300:])
+	}
+	(&filler{Recorder: f.Recorder, send: func(int, []byte) { t.Error("expired events were requested") }}).requestGaps()
+	end := time.UnixMilli(log[len(log)-1].WallMs)
+	for from, expected := range map[time.Time]bool{time.UnixMilli(originMS): true, end.Add(-f.Retention): false} {
+		if built, _, err := f.BuildReport(from, end); err != nil || built.IsIncomplete != expected {
+			t.Errorf("from %v, IsIncomplete is %v with error %v, expected %v", from, built.IsIncomplete, err, expected)
+		}
+	}
+
+	// A replacement copies what is left, and then has no gap to report.
+	replacement := createRecorder(t, 2)
+	replacement.Retention = f.Retention
+	replacement.installSnapshot(log)
+	replacement.applyEntries(append(log, &statepb.Entry{WallMs: end.UnixMilli()}), len(log))
+	var requester *filler
+	server := &filler{Recorder: f.Recorder, send: func(_ int, data []byte) { requester.handleMessage(peerMessage{0, data}) }}
+	requester = &filler{Recorder: replacement.Recorder, send: func(_ int, data []byte) { server.handleMessage(peerMessage{2, data}) }}
+	requester.requestGaps()
+	expectTexts(t, replacement.listTexts(""), f.listTexts(""))
+	if gaps := replacement.ListRetainedGaps(); len(gaps) > 0 {
+		t.Errorf("the replacement's gaps are %v, expected none", gaps)
+	}
+}
+
+func TestCopyKeepsGapsAndEndsAtItsVersion(t *testing.T) {
+	log, directory := buildStories(1000), t.TempDir() // The copy needs several transactions.
+	sourcePath, copyPath := filepath.Join(directory, "source"), filepath.Join(directory, "copy")
+	source := openRecorder(t, sourcePath, 0)
+	source.applyEntries(log[:8], 0)
+	source.installSnapshot(log[:12])
+	source.applyEntries(log[:3990], 12)
+	expected := source.listTexts("")
+	source.applyEntries(log, 3990)
+	check(t, source.Store.Close())
+	gaps, err := CopyFile(copyPath, sourcePath, 3990)
+	check(t, err)
+	if len(gaps) != 1 || gaps[0].FirstVersion != 9 || gaps[0].LastVersion != 12 {
+		t.Errorf("gaps are %v, expected versions 9 to 12", gaps)
+	}
+	expectTexts(t, openRecorder(t, copyPath, 0).listTexts(GetFeederTopic("f")), expected)
+}
+
 func TestModelChangeIsAuditedOnceAndLeavesNoGap(t *testing.T) {
 	f := createRecorder(t, 0)
 	log := append(buildStories(1)[:3], &statepb.Entry{

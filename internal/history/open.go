@@ -21,12 +21,12 @@ var errDamaged = errors.New("the history file is damaged")
 // OpenStore opens or creates the history file at path. It renames a damaged file
 // and starts an empty one, since the other replicas hold the same events.
 func OpenStore(path string, logger *slog.Logger) (*Store, error) {
-	store, err := openFile(path)
+	store, err := openFile(path, false)
 	if isDamage(err) {
 		damagedPath := fmt.Sprintf("%s.damaged-%d", path, time.Now().Unix())
 		logger.Error("history is damaged; it is set aside, and copied again from the other replicas", "path", damagedPath, "error", err)
 		if err = os.Rename(path, damagedPath); err == nil {
-			store, err = openFile(path)
+			store, err = openFile(path, false)
 		}
 	}
 	if err != nil {
@@ -41,11 +41,11 @@ func isDamage(err error) bool {
 		err != nil && strings.Contains(err.Error(), "file size too small") // bbolt has no error value for truncated metadata.
 }
 
-func openFile(path string) (*Store, error) {
+func openFile(path string, isReadOnly bool) (*Store, error) {
 	s := &Store{}
 	s.coverage.Store(&coverage{})
 	if err := catchDamage(func() (err error) {
-		s.database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout})
+		s.database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: isReadOnly})
 		return err
 	}); err != nil {
 		return nil, err

@@ -34,8 +34,10 @@ type Config struct {
 	Model *grid.Model
 	// Index and Count identify this replica in its group.
 	Index, Count int
-	Counters     *expvar.Map
-	Logger       *slog.Logger
+	// Retention is the age at which events are deleted. 0 keeps them all.
+	Retention time.Duration
+	Counters  *expvar.Map
+	Logger    *slog.Logger
 }
 
 // observation is a log entry or a snapshot.
@@ -152,6 +154,9 @@ func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
 			continue
 		case <-fills.C:
 			filler.requestGaps()
+			if r.pruneEvents() != nil {
+				r.Counters.Add("history_prune_failed", 1)
+			}
 			continue
 		case <-writes.C:
 		case <-ctx.Done():

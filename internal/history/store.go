@@ -8,6 +8,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"go.etcd.io/bbolt"
@@ -75,6 +76,8 @@ type Store struct {
 	database *bbolt.DB
 	// coverage is replaced after each write, so it never claims an event that a read would miss.
 	coverage atomic.Pointer[coverage]
+	// pruneMutex keeps a deletion from falling between a read of coverage and the read of its events.
+	pruneMutex sync.RWMutex
 }
 
 // Close closes the file.
@@ -89,16 +92,26 @@ func (s *Store) ListGaps() []*fenmarkv1.HistoryGap { return s.coverage.Load().li
 // appendBatches stores batches in one durable transaction. Storing a batch again
 // changes nothing. Only one goroutine may call it.
 func (s *Store) appendBatches(batches ...Batch) error {
-	covered := *s.coverage.Load()
-	err := runTransaction(s.database.Update, func(tx *bbolt.Tx) error {
+	return s.updateEvents(func(tx *bbolt.Tx, covered coverage) (coverage, error) {
 		tx.Bucket(eventsBucket).FillPercent = 0.95 // Keys mostly ascend.
 		for _, batch := range batches {
 			for _, event := range batch.Events {
 				if err := putEvent(tx, event); err != nil {
-					return err
+					return nil, err
 				}
 			}
 			covered = covered.addRange(batch.Range)
+		}
+		return covered, nil
+	})
+}
+
+// updateEvents stores what change does, and the coverage that it returns, in one durable transaction.
+func (s *Store) updateEvents(change func(*bbolt.Tx, coverage) (coverage, error)) error {
+	var covered coverage
+	err := runTransaction(s.database.Update, func(tx *bbolt.Tx) (err error) {
+		if covered, err = change(tx, *s.coverage.Load()); err != nil {
+			return err
 		}
 		data, err := json.Marshal(covered)
 		if err != nil {
@@ -170,6 +183,8 @@ func (s *Store) ScanBackward(topic Topic, before uint64, visit func(*fenmarkv1.E
 // stops at a gap, and at the end of the entry with which it reaches eventLimit.
 // The batch's After exceeds after if a gap comes first. ok is false if there is no such entry.
 func (s *Store) ReadBatch(after, through uint64, eventLimit int) (batch Batch, ok bool, err error) {
+	s.pruneMutex.RLock()
+	defer s.pruneMutex.RUnlock()
 	covered, ok := s.coverage.Load().findRange(after)
 	if !ok || max(after, covered.After) >= through {
 		return Batch{}, false, nil

@@ -3,27 +3,23 @@ package server
 import (
 	"bytes"
 	"context"
-	"path/filepath"
 
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/server/peernet"
 )
 
-const (
-	historyFileName = "history.db"
-	// kindHistory is the last byte of a peer message for the history. The core's kinds count up from 1.
-	kindHistory byte = 0x80
-)
+// kindHistory is the last byte of a peer message for the history. The core's kinds count up from 1.
+const kindHistory byte = 0x80
 
 // openHistory creates the recorder, which must exist before the core applies an entry.
 func (s *Server) openHistory() error {
-	store, err := history.OpenStore(filepath.Join(s.directory.Path, historyFileName), s.logger)
+	store, err := history.OpenStore(s.directory.HistoryPath(), s.logger)
 	if err != nil {
 		return err
 	}
 	s.recorder = history.NewRecorder(history.Config{
 		Store: store, Model: s.directory.Model, Index: s.directory.Config.Index, Count: len(s.directory.Manifest().Replicas),
-		Counters: &s.counters, Logger: s.logger,
+		Retention: s.directory.Config.GetHistoryRetention(), Counters: &s.counters, Logger: s.logger,
 	})
 	return nil
 }

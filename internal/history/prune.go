@@ -1,0 +1,81 @@
+package history
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+// pruneEventLimit bounds one deletion, which delays the saving of new events.
+const pruneEventLimit = 2000
+
+// getCutoffMS returns the wall time before which events have expired, or 0. It takes the
+// earlier of the local clock and the log's, so that a follower's wrong clock deletes nothing.
+func (r *Recorder) getCutoffMS() int64 {
+	if r.Retention == 0 {
+		return 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return min(r.wallMS, time.Now().UnixMilli()) - r.Retention.Milliseconds()
+}
+
+// ListRetainedGaps returns the Store's gaps, except those whose events have all expired.
+func (r *Recorder) ListRetainedGaps() []*fenmarkv1.HistoryGap {
+	cutoffMS := r.getCutoffMS()
+	return slices.DeleteFunc(r.Store.ListGaps(), func(gap *fenmarkv1.HistoryGap) bool { return gap.ToUnixMs != 0 && gap.ToUnixMs < cutoffMS })
+}
+
+// pruneEvents deletes some of the oldest expired events. Their entries become a
+// gap, so a report of that period is marked incomplete.
+func (r *Recorder) pruneEvents() error {
+	cutoffMS := r.getCutoffMS()
+	if cutoffMS <= 0 {
+		return nil
+	}
+	expired, err := r.Store.listOldestEvents(cutoffMS)
+	if err != nil || len(expired) == 0 {
+		return err
+	}
+	return r.Store.deleteOldestEvents(expired)
+}
+
+// listOldestEvents returns the events of the oldest entries, up to the first at or after cutoffMS.
+func (s *Store) listOldestEvents(cutoffMS int64) (events []*fenmarkv1.Event, err error) {
+	err = runTransaction(s.database.View, func(tx *bbolt.Tx) error {
+		cursor := tx.Bucket(eventsBucket).Cursor()
+		for key, data := cursor.First(); key != nil; key, data = cursor.Next() {
+			event, err := decodeEvent(data)
+			if err != nil {
+				return err
+			}
+			startsEntry := len(events) == 0 || event.Version != events[len(events)-1].Version
+			if startsEntry && (event.UnixMs >= cutoffMS || len(events) >= pruneEventLimit) {
+				break
+			}
+			events = append(events, event)
+		}
+		return nil
+	})
+	return events, err
+}
+
+// deleteOldestEvents takes a result of listOldestEvents that is not empty.
+func (s *Store) deleteOldestEvents(events []*fenmarkv1.Event) error {
+	s.pruneMutex.Lock()
+	defer s.pruneMutex.Unlock()
+	return s.updateEvents(func(tx *bbolt.Tx, covered coverage) (_ coverage, err error) {
+		for _, event := range events {
+			for _, topic := range listTopics(event) {
+				err = errors.Join(err, tx.Bucket(topicsBucket).Delete(appendKey(topic.getPrefix(), event.Version, event.Sequence)))
+			}
+			err = errors.Join(err, tx.Bucket(eventsBucket).Delete(appendKey(nil, event.Version, event.Sequence)))
+		}
+		last := events[len(events)-1]
+		return covered.removeThrough(last.Version, last.UnixMs), err
+	})
+}
