@@ -80,6 +80,8 @@ func (c *statusCommand) checkStatuses(results []statusResult) error {
 	switch {
 	case 2*len(rejections) > len(results): // A minority may not have received a new token yet.
 		return rejections[0].err
+	case leader < 0 && !slices.ContainsFunc(results, func(r statusResult) bool { return !r.response.GetRecovering() || r.response.ControllersHeard > 0 }):
+		return errors.New("no replica leads: all have restarted, and they wait for a controller to witness that no log entry was lost")
 	case leader < 0:
 		return errors.New("no reachable replica leads a majority")
 	case notServing >= 0 && (c.Wait == "replicas" || c.Wait == "ready"):

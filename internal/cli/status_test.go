@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -18,5 +19,12 @@ func TestStatusWaitsWhileOnlyAMinorityRejectsTheToken(t *testing.T) {
 	}
 	if err := command.checkStatuses([]statusResult{electing, rejecting, rejecting}); connect.CodeOf(err) != connect.CodeUnauthenticated {
 		t.Errorf("with two rejections, the error is %v, expected unauthenticated", err)
+	}
+}
+
+func TestStatusExplainsARestartWithoutControllers(t *testing.T) {
+	recovering := statusResult{response: &fenmarkv1.GetStatusResponse{Leader: -1, Recovering: true}}
+	if err := new(statusCommand).checkStatuses([]statusResult{recovering, recovering, recovering}); err == nil || !strings.Contains(err.Error(), "wait for a controller") {
+		t.Errorf("error is %v, expected it to name the wait for a controller", err)
 	}
 }
