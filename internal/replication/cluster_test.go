@@ -84,6 +84,7 @@ type cluster struct {
 	lossRate        float64
 	maxDelay        time.Duration
 	saveTime        time.Duration
+	isReplaceable   bool // applies to every entry
 	snapshotEntries int
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
 	hasWitnesses, areControllersDown bool
@@ -139,6 +140,7 @@ func (c *cluster) startReplica(index int) {
 	var err error
 	r.node, err = replication.NewNode(replication.Config{
 		Index: index, Count: len(c.replicas), Store: r, Machine: r.machine, Seed: c.random.Uint64(), SnapshotEntries: c.snapshotEntries,
+		IsReplaceable: func([]byte) bool { return c.isReplaceable },
 	}, 0)
 	if err != nil {
 		failf("start replica %d: %v", index, err)

@@ -42,8 +42,10 @@ type election struct {
 	// deadline is a leader's next heartbeat, or another replica's next campaign.
 	deadline time.Duration
 	// isExtended means that deadline was already extended for a local stall.
-	isExtended    bool
-	lastLeader    int
+	isExtended bool
+	lastLeader int
+	// ledTerm is the last term in which this boot was leader.
+	ledTerm       uint64
 	leaderHeardAt time.Duration
 	termStartedAt time.Duration
 	// shortTermCount counts recent short terms, as of shortTermAt.
@@ -95,7 +97,7 @@ func (n *Node) observeRole(role raft.StateType, leader int) {
 		n.resetElectionTimer()
 		return
 	}
-	e.lastLeader, e.deadline = leader, n.now+heartbeatInterval
+	e.lastLeader, e.ledTerm, e.deadline = leader, n.log.term, n.now+heartbeatInterval
 	n.peers[leader].vote = grantedVote{term: n.log.term, isProved: n.isProved()}
 	for replica := range n.peers {
 		n.peers[replica].follower = followerState{snapshotDeadline: never}

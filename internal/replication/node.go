@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"fenmark.example/fenmark/internal/replication/replicationpb"
 )
 
 // Defaults of Config.
@@ -60,6 +62,9 @@ type Config struct {
 	// The log is compacted when the entries applied since the last snapshot reach
 	// either threshold. Zero selects the default.
 	SnapshotEntries, SnapshotBytes int
+	// IsReplaceable reports that the Machine can do without a committed entry that the
+	// group has lost, because it can derive the content again. nil means that no entry is.
+	IsReplaceable func(data []byte) bool
 }
 
 // Message is addressed to the replica with index To. The receiver of a Message owns Data.
@@ -85,13 +90,16 @@ type Status struct {
 	UnprovedElection bool
 	// MinMatch is, while Leading, the highest index that all replicas hold durably.
 	MinMatch uint64
+	// DiscardedIndex is the highest index at which a replica is known to have discarded an
+	// entry that may have been committed. It includes what replicas discarded to reach MinMatch.
+	DiscardedIndex uint64
 	// NeedsWitnesses asks the caller to poll the controllers and call ObserveWitness.
 	NeedsWitnesses bool
 	// DiskFull means that the replica takes no part until a write succeeds.
 	DiskFull bool
-	// HistoryConflict means that a witness or a leader showed a committed entry
-	// that contradicts this replica's log: committed entries were lost. It stays
-	// set until a restart.
+	// HistoryConflict means that a witness or another replica showed a committed entry
+	// that contradicts this replica's log: committed entries were lost, and may not
+	// be replaceable. It stays set until a restart.
 	HistoryConflict bool
 }
 
@@ -109,11 +117,13 @@ type Node struct {
 	disk     diskState
 	// pendingProof waits for the applied index to reach it.
 	pendingProof *proof
-	nextIndex    uint64
-	hasInput     bool // the next Flush has work
-	status       Status
-	outbox       []Message
-	counters     map[string]uint64
+	// divergence caches the result of findIrreplaceable while the leader contradicts the log.
+	divergence *replicationpb.Divergence
+	nextIndex  uint64
+	hasInput   bool // the next Flush has work
+	status     Status
+	outbox     []Message
+	counters   map[string]uint64
 }
 
 // NewNode loads the store and starts recovery. now must not be negative.
@@ -144,7 +154,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 		now:      now,
 		peers:    make([]peer, config.Count),
 		hasInput: true,
-		status:   Status{Leader: -1, ProvedAt: -1},
+		status:   Status{Leader: -1, ProvedAt: -1, DiscardedIndex: contents.State.DiscardedIndex},
 		counters: map[string]uint64{},
 	}
 	if n.log, err = newLog(contents, config.Machine, config.Count); err != nil {
@@ -228,6 +238,7 @@ func (n *Node) Flush(now time.Duration) ([]Message, error) {
 		return nil, err
 	}
 	n.sendReports()
+	n.sendDivergenceMessages()
 	n.updateStatus()
 	return n.outbox, nil
 }

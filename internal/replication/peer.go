@@ -18,8 +18,10 @@ type peer struct {
 	// report is the replica's answer to this boot's probes.
 	report      *replicationpb.Report
 	isReportDue bool
-	vote        grantedVote
-	follower    followerState
+	// isDivergenceDue means that the replica leads, and is to be told that this log contradicts its own.
+	isDivergenceDue bool
+	vote            grantedVote
+	follower        followerState
 }
 
 // grantedVote is the last vote that a replica gave to this one.
@@ -34,6 +36,8 @@ type followerState struct {
 	snapshotDeadline time.Duration
 	stamp            time.Duration
 	proof            *proof
+	// isSnapshotDue means that the follower's log has diverged, and may be replaced.
+	isSnapshotDue bool
 	// isReset holds from a reset of the follower's progress until its next response.
 	// Queued heartbeats may then carry a commit index that its log no longer has.
 	isReset bool
@@ -51,6 +55,7 @@ func (n *Node) chooseIncarnation(above uint64) {
 // boot's promises before it can complete a quorum with a replica whose report to
 // the new boot predates them.
 func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
+	n.status.DiscardedIndex = max(n.status.DiscardedIndex, envelope.DiscardedIndex)
 	for replica := range n.peers {
 		p := &n.peers[replica]
 		incarnation, writeCount := envelope.Incarnations[replica], envelope.WriteCounts[replica]

@@ -79,6 +79,7 @@ func (n *Node) saveReady(ready *raft.Ready) error {
 	if !ready.MustSync && !hasSnapshot {
 		return nil
 	}
+	n.noteDiscardedEntries(ready)
 	update := n.newUpdate()
 	if state := ready.HardState; state != nil {
 		update.State.Term, update.State.Vote, update.State.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
@@ -122,6 +123,7 @@ func (n *Node) newUpdate() Update {
 		State: State{
 			Term: n.log.term, Vote: n.log.vote, Commit: n.log.commit,
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
+			DiscardedIndex: n.status.DiscardedIndex,
 		},
 		LastIndex: n.log.getLast().index,
 		Sync:      !planted.IsActive(planted.NoFsync),

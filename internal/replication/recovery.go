@@ -170,6 +170,7 @@ func (n *Node) evaluateReports() {
 		// Too many disks are lost for a proof, and every surviving copy is known.
 		r.isVoteNeeded = true
 		n.joinGroup("recovery_from_minority", never)
+		n.status.DiscardedIndex = max(n.status.DiscardedIndex, r.floor.index+1) // The lost disks may have held more.
 	}
 }
 
@@ -249,7 +250,9 @@ func (n *Node) checkCaughtUp() {
 // mayVoteFor reports whether a candidate whose log ends at last may get this replica's vote.
 func (n *Node) mayVoteFor(last position) bool {
 	r := &n.recovery
-	return (!r.isLost || r.isVoteNeeded) && !last.isBehind(r.floor) && !last.isBehind(r.committed)
+	// A higher last term implies the committed entries only if none was ever lost. The
+	// index keeps a short, forgotten branch from displacing the history that followed it.
+	return (!r.isLost || r.isVoteNeeded) && !last.isBehind(r.floor) && !last.isBehind(r.committed) && last.index >= n.log.commit
 }
 
 func (n *Node) isProved() bool { return n.now >= n.recovery.provedFrom }

@@ -84,35 +84,6 @@ func TestWitnessesBlockUndetectedRollback(t *testing.T) {
 	})
 }
 
-// With the witnesses behind too, the loss happens. It must be flagged, and the
-// replica that still has the entries must not adopt the other history.
-func TestUncoveredRollbackIsReported(t *testing.T) {
-	runStory(t, 3, func(c *cluster, order []int) {
-		old, shared := c.replicas[order[1]].store.Clone(), c.getStatus(order[0])
-		c.hasWitnesses = false
-		c.crashReplica(order[2])
-		c.commitEntries(3, time.Second)
-		lost := c.getStatus(order[0])
-		c.blockLinks(order[0], true, true)
-		c.runFor(time.Second)
-		c.restartOnStore(order[1], old)
-		c.startReplica(order[2])
-		c.commits = c.commits[:shared.Applied]
-		clear(c.hashes)
-		c.commitEntries(1, 2*time.Second)
-		leader := c.replicas[c.findLeader()]
-		leader.node.ObserveWitness(c.now-leader.bootedAt, lost.AppliedTerm, lost.Applied)
-		c.healLinks()
-		c.runFor(time.Second)
-		if status := leader.node.Status(); !status.UnprovedElection || !status.HistoryConflict {
-			failf("leader has status %+v, expected UnprovedElection and HistoryConflict", status)
-		}
-		if status := c.getStatus(order[0]); !status.HistoryConflict || status.Applied != lost.Applied || status.ProvedAt > c.now-time.Second {
-			failf("former leader has status %+v, expected HistoryConflict, applied index %d and no new proof", status, lost.Applied)
-		}
-	})
-}
-
 func TestAllReplicasRestartAtOnce(t *testing.T) {
 	for _, replicaCount := range []int{1, 3, 5} {
 		runStory(t, replicaCount, func(c *cluster, _ []int) {

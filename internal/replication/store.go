@@ -33,6 +33,8 @@ type State struct {
 	FirstStart bool `json:"first_start"`
 	// Lost is set from the detection of a data loss until the log has caught up.
 	Lost bool `json:"lost"`
+	// DiscardedIndex is Status.DiscardedIndex.
+	DiscardedIndex uint64 `json:"discarded_index,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.
 	// Its length is the size of the group, and 0 in an empty store.
 	WriteCounts []uint64 `json:"write_counts"`

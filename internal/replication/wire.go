@@ -47,6 +47,8 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	case envelope.Probe || !isCurrent:
 		// The report also tells the sender the current incarnations.
 		sender.isReportDue = true
+	case envelope.Divergence != nil:
+		n.handleDivergence(from, envelope.Divergence)
 	case n.recovery.hasJoined && !n.status.DiskFull:
 		n.handleRaftMessage(from, &envelope)
 	}
@@ -62,7 +64,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	switch kind := message.GetType(); kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= n.log.term {
-			if !n.checkLeaderHistory(message) {
+			if !n.checkLeaderHistory(from, message) {
 				return
 			}
 			n.observeLeaderMessage(from)
@@ -127,6 +129,7 @@ func (n *Node) sendEnvelope(to int, envelope *replicationpb.Envelope) {
 		incarnations[replica], writeCounts[replica] = n.peers[replica].incarnation, n.peers[replica].writeCount
 	}
 	envelope.Incarnations, envelope.WriteCounts = incarnations[:len(n.peers)], writeCounts[:len(n.peers)]
+	envelope.DiscardedIndex = n.status.DiscardedIndex
 	data := make([]byte, 1+envelope.SizeVT())
 	data[0] = wireVersion
 	if _, err := envelope.MarshalToSizedBufferVT(data[1:]); err != nil {

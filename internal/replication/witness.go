@@ -1,10 +1,6 @@
 package replication
 
-import (
-	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "time"
 
 // witnessWindow is how long a replica that peers cannot prove listens to controllers.
 const witnessWindow = time.Second
@@ -50,26 +46,6 @@ func (n *Node) closeWitnessWindow() {
 	if r := &n.recovery; r.witnessPhase == witnessesCollecting && r.hasWitness && n.now >= r.witnessDeadline {
 		r.witnessPhase = witnessesCollected
 	}
-}
-
-// checkLeaderHistory reports whether a leader's message agrees with the entries
-// committed here. Raft assumes so, and would otherwise diverge silently or panic.
-func (n *Node) checkLeaderHistory(message *raftpb.Message) bool {
-	if message.GetType() != raftpb.MsgApp {
-		return true
-	}
-	end := position{message.GetLogTerm(), message.GetIndex()}
-	for _, entry := range message.GetEntries() {
-		if entry.GetIndex() > n.log.commit {
-			break
-		}
-		end = position{entry.GetTerm(), entry.GetIndex()}
-	}
-	if n.log.contradictsCommitted(end) {
-		n.reportHistoryConflict("leader", end)
-		return false
-	}
-	return true
 }
 
 func (n *Node) reportHistoryConflict(source string, conflict position) {

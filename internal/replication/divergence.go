@@ -1,0 +1,103 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"fenmark.example/fenmark/internal/replication/replicationpb"
+)
+
+// After a rollback that nobody could see, the group continues without some committed
+// entries, and a replica that returns with them has diverged. It names its last
+// irreplaceable entry. If the leader's log holds that entry, a snapshot replaces the
+// diverged log. Otherwise the log stays as it is, for an operator to restore from.
+
+// checkLeaderHistory reports whether a leader's message agrees with the entries
+// committed here. Raft assumes so, and would otherwise diverge silently or panic.
+func (n *Node) checkLeaderHistory(from int, message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgApp {
+		return true
+	}
+	end := position{message.GetLogTerm(), message.GetIndex()}
+	for _, entry := range message.GetEntries() {
+		if entry.GetIndex() > n.log.commit {
+			break
+		}
+		end = position{entry.GetTerm(), entry.GetIndex()}
+	}
+	if !n.log.contradictsCommitted(end) {
+		return true
+	}
+	if n.divergence.GetCommit() != n.log.commit {
+		last := n.findIrreplaceable()
+		n.divergence = &replicationpb.Divergence{Term: last.term, Index: last.index, Commit: n.log.commit}
+		n.counters["log_diverged"]++
+		n.logger.Warn("the leader lacks committed entries", "index", end.index, "irreplaceable_index", last.index)
+	}
+	if end.index <= n.divergence.Index {
+		n.reportHistoryConflict("leader", end)
+	}
+	n.peers[from].isDivergenceDue = true
+	return false
+}
+
+// findIrreplaceable returns the last committed entry that must not be lost. Compacted entries count as such.
+func (n *Node) findIrreplaceable() position {
+	for _, entry := range slices.Backward(n.log.entries[:n.log.commit-n.log.base.index]) {
+		if data := entry.GetData(); len(data) > 0 && (n.config.IsReplaceable == nil || !n.config.IsReplaceable(data)) {
+			return position{entry.GetTerm(), entry.GetIndex()}
+		}
+	}
+	return n.log.base
+}
+
+// handleDivergence is the leader's side of the exchange.
+func (n *Node) handleDivergence(from int, divergence *replicationpb.Divergence) {
+	// Raft installs only a snapshot beyond the follower's commit index.
+	if !n.status.Leading || n.log.applied.index <= divergence.Commit {
+		return
+	}
+	if last := (position{divergence.Term, divergence.Index}); n.log.contradictsCommitted(last) {
+		n.reportHistoryConflict("follower", last)
+	} else if follower := &n.peers[from].follower; follower.snapshotDeadline == never {
+		follower.isSnapshotDue = true
+	}
+}
+
+// sendDivergenceMessages sends a follower's request, or the leader's snapshots.
+func (n *Node) sendDivergenceMessages() {
+	for replica := range n.peers {
+		p := &n.peers[replica]
+		if p.isDivergenceDue {
+			n.sendEnvelope(replica, &replicationpb.Envelope{Divergence: n.divergence})
+		}
+		if p.follower.isSnapshotDue && n.status.Leading {
+			snapshot, _ := n.log.Snapshot() // It never returns an error.
+			n.sendRaftMessage(&raftpb.Message{
+				Type: raftpb.MsgSnap.Enum(), From: new(toRaftID(n.config.Index)), To: new(toRaftID(replica)),
+				Term: new(n.log.term), Snapshot: snapshot,
+			})
+		}
+		p.isDivergenceDue, p.follower.isSnapshotDue = false, false
+	}
+}
+
+// noteDiscardedEntries raises Status.DiscardedIndex if ready replaces entries that a
+// rolled-back replica may have helped to commit. Once every replica matches the leader
+// with none discarded, the group has lost nothing, even after an unproved election.
+func (n *Node) noteDiscardedEntries(ready *raft.Ready) {
+	last := n.log.getLast()
+	if raft.IsEmptySnap(ready.Snapshot) {
+		if len(ready.Entries) == 0 || ready.Entries[0].GetIndex() > last.index {
+			return
+		}
+		// A leader knows which entries of its own term it committed. A successor that
+		// committed the others also committed an entry of its own, which this replica lacks.
+		if first := n.log.getPosition(ready.Entries[0].GetIndex()); first.term == n.election.ledTerm && last.term == first.term {
+			return
+		}
+	}
+	n.status.DiscardedIndex = max(n.status.DiscardedIndex, last.index)
+}

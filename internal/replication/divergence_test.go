@@ -1,0 +1,89 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/replication"
+)
+
+// loseEntries plays a rollback that no witness exposes. It leaves order[0] partitioned, with
+// committed entries that the others have continued without, and returns that replica's status.
+func (c *cluster) loseEntries(order []int) replication.Status {
+	old, shared := c.replicas[order[1]].store.Clone(), c.getStatus(order[0])
+	c.hasWitnesses = false
+	c.crashReplica(order[2])
+	c.commitEntries(3, time.Second)
+	lost := c.getStatus(order[0])
+	c.blockLinks(order[0], true, true)
+	c.runFor(time.Second)
+	c.restartOnStore(order[1], old)
+	c.startReplica(order[2])
+	c.commits = c.commits[:shared.Applied]
+	clear(c.hashes)
+	c.commitEntries(1, 2*time.Second)
+	return lost
+}
+
+// The loss must be flagged, and the replica that still has the entries must not adopt the other history.
+func TestUncoveredRollbackIsReported(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		lost := c.loseEntries(order)
+		leader := c.replicas[c.findLeader()]
+		leader.node.ObserveWitness(c.now-leader.bootedAt, lost.AppliedTerm, lost.Applied)
+		c.healLinks()
+		c.runFor(time.Second)
+		if status := leader.node.Status(); !status.UnprovedElection || !status.HistoryConflict {
+			failf("leader has status %+v, expected UnprovedElection and HistoryConflict", status)
+		}
+		if status := c.getStatus(order[0]); !status.HistoryConflict || status.Applied != lost.Applied || status.ProvedAt > c.now-time.Second {
+			failf("former leader has status %+v, expected HistoryConflict, applied index %d and no new proof", status, lost.Applied)
+		}
+	})
+}
+
+func TestDivergedReplicaTellsLeaderOfIrreplaceableEntry(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		lost := c.loseEntries(order)
+		c.commitEntries(5, time.Second)
+		c.healLinks()
+		c.runFor(time.Second)
+		if status := c.getStatus(c.findLeader()); !status.HistoryConflict {
+			failf("leader has status %+v, expected HistoryConflict", status)
+		}
+		if status := c.getStatus(order[0]); status.Applied != lost.Applied {
+			failf("former leader has applied index %d, expected %d", status.Applied, lost.Applied)
+		}
+	})
+}
+
+func TestDivergedLogOfReplaceableEntriesIsReplaced(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.isReplaceable = true
+		lost := c.loseEntries(order)
+		c.commitEntries(5, time.Second)
+		c.healLinks()
+		c.waitForConvergence(time.Second)
+		c.crashAll()
+		c.startAll()
+		c.waitForConvergence(3 * time.Second)
+		if status := c.getStatus(c.findLeader()); status.HistoryConflict || status.DiscardedIndex < lost.Applied {
+			failf("leader has status %+v, expected no HistoryConflict and a DiscardedIndex of at least %d", status, lost.Applied)
+		}
+	})
+}
+
+func TestLeadersOwnUncommittedEntriesDoNotCountAsDiscarded(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.waitForConvergence(time.Second)
+		c.blockLinks(order[0], true, true)
+		c.proposeEntry()
+		c.runFor(time.Second)
+		c.commitEntries(1, time.Second)
+		c.healLinks()
+		c.waitForConvergence(time.Second)
+		if status := c.getStatus(order[0]); status.DiscardedIndex != 0 {
+			failf("former leader has DiscardedIndex %d, expected 0", status.DiscardedIndex)
+		}
+	})
+}
