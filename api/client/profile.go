@@ -1,11 +1,14 @@
 package client
 
 import (
-	"bytes"
 	"crypto/x509"
-	"encoding/json"
 	"fmt"
+	"net"
 	"os"
+	"strings"
+	"unicode"
+
+	"fenmark.example/fenmark/internal/input"
 )
 
 // ProfileFormat is the value of Profile.Format.
@@ -24,22 +27,35 @@ type Profile struct {
 	CheckCertificate func(*x509.Certificate) error `json:"-"`
 }
 
-// LoadProfile reads the profile at path. An unknown field or format is an error.
+// LoadProfile reads the profile at path. The error lists all of its problems.
 func LoadProfile(path string) (*Profile, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\ufeff"))))
-	decoder.DisallowUnknownFields()
-	profile := new(Profile)
-	if err := decoder.Decode(profile); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	profile, problems := new(Profile), &input.Error{File: path}
+	if problems.DecodeJSON(data, profile) {
+		profile.Token = strings.TrimSpace(profile.Token)
+		profile.check(problems)
 	}
-	if profile.Format != ProfileFormat {
-		return nil, fmt.Errorf("%s: format is %q, expected %q", path, profile.Format, ProfileFormat)
+	if err := problems.Err(); err != nil {
+		return nil, err
 	}
 	return profile, nil
+}
+
+func (p *Profile) check(problems *input.Error) {
+	if p.Format != ProfileFormat {
+		problems.Addf("format is %q, expected %q", p.Format, ProfileFormat)
+	}
+	for index, address := range p.Replicas {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" || strings.ContainsAny(address, "/ ") {
+			problems.Addf("replicas[%d] is %q, expected HOST:PORT", index, address)
+		}
+	}
+	if p.Token == "" || strings.ContainsFunc(p.Token, unicode.IsSpace) {
+		problems.Addf("token is missing or contains white space")
+	}
 }
 
 // ServerName returns the name in the certificate of the replica with that index.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -118,5 +119,5 @@ func (strictJSON) Marshal(message any) ([]byte, error) {
 }
 
 func (strictJSON) Unmarshal(data []byte, message any) error {
-	return protojson.Unmarshal(data, message.(proto.Message))
+	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), message.(proto.Message))
 }

@@ -117,6 +117,7 @@ func TestBadRequestChangesNothing(t *testing.T) {
 	expectResponse(t, operator, path, `{"stopped": true, "options": {"dryrun": true}}`, http.StatusBadRequest, "dryrun")
 	expectResponse(t, operator, path, `{"stopped": true}`+strings.Repeat(" ", 4<<20), http.StatusTooManyRequests, "larger than")
 	expectResponse(t, operator, path, `{"stopped": true, "options": {"dry_run": true}}`, http.StatusOK, "")
+	expectResponse(t, operator, path, "\ufeff{\"options\": {\"dry_run\": true}}\r\n", http.StatusOK, "")
 	if status, err := operator.GetStatus(t.Context(), &fenmarkv1.GetStatusRequest{}); err != nil || status.ClosingStopped {
 		t.Errorf("GetStatus returned %v, %v; expected closing to be enabled", status, err)
 	}
