@@ -88,8 +88,13 @@ func executeCommand(ctx context.Context, arguments []string, console *Console) e
 	if err != nil {
 		return err
 	}
-	if len(arguments) == 0 {
+	switch {
+	case len(arguments) == 0:
 		arguments = []string{"--help"}
+	case arguments[0] == "help":
+		arguments = append(slices.Clone(arguments[1:]), "--help")
+	case arguments[0] == "--version":
+		arguments = []string{"version"}
 	}
 	parsed, err := parser.Parse(arguments)
 	if printedHelp {

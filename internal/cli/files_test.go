@@ -38,6 +38,12 @@ func TestFileCommandsGiveExitStatusAndMessage(t *testing.T) {
 		{strings.Fields("powerflow --network absent.json"), 2, "absent.json"},
 		{strings.Fields("generate network --feeders 4 --switches 5 -o n.json"), 2, "switch count is 5"},
 		{strings.Fields("generate network --feders 4"), 2, "--feders"},
+		{strings.Fields("generate network --feeders 4 -o new/directory/n.json"), 0, "4 feeders"},
+		{[]string{"powerflow", "--network", importSample}, 2, "fenmark import"},
+		{[]string{"report", "--profile", "absent.json", "--from", "2027-01-08", "--to", "2027-01-08 06:00:00"}, 2, "absent.json"},
+		{strings.Fields("report --profile absent.json --from yesterday"), 2, "YYYY-MM-DD"},
+		{strings.Fields("--version"), 0, "go1."},
+		{strings.Fields("help generate storm"), 0, "--min-passage"},
 		{strings.Fields("generate storm --help"), 0, "--min-passage"},
 	} {
 		var output bytes.Buffer

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -17,24 +16,6 @@ func init() {
 type generateCommand struct {
 	Network generateNetworkCommand `cmd:"" help:"Write a synthetic utility."`
 	Storm   generateStormCommand   `cmd:"" help:"Write a storm scenario for a network."`
-}
-
-// outputFileFlag is shared by the commands that write one file.
-type outputFileFlag struct {
-	Output string `short:"o" required:"" placeholder:"FILE" help:"File to write."`
-}
-
-func (f *outputFileFlag) writeOutput(console *Console, data []byte, description string) error {
-	if err := os.WriteFile(f.Output, data, 0o644); err != nil {
-		return usageError("--output: %w", err)
-	}
-	_, err := fmt.Fprintf(console.Err, "wrote %s: %s\n", f.Output, description)
-	return err
-}
-
-func describeNetwork(n *grid.Network) string {
-	return fmt.Sprintf("%d sources, %d feeders, %d switches, %d buses, %d lines",
-		len(n.Sources), len(n.Feeders), len(n.Switches), len(n.Buses), len(n.Lines))
 }
 
 type generateNetworkCommand struct {

@@ -20,7 +20,7 @@ func TestPlanAndStudyGiveExitStatusAndOutput(t *testing.T) {
 		{"plan --network n.json", 2, "--fault"},
 		{"study --network n.json --top 2 --csv study.csv", 0, "2 of "},
 		{"study --network n.json --csv -", 0, "fault_bus,feeder,"},
-		{"study --network n.json --csv absent/study.csv", 2, "absent/study.csv"},
+		{"study --network n.json --csv n.json/study.csv", 2, "--csv"},
 	} {
 		var output bytes.Buffer
 		status := Run(t.Context(), strings.Fields(c.arguments), &Console{Out: &output, Err: &output})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -28,10 +27,23 @@ type reportCommand struct {
 
 type clusterReportCommand struct {
 	remoteFlags
-	From   time.Time     `placeholder:"TIME" xor:"start" help:"Start of the period, such as 2027-01-08T06:00:00Z."`
+	From   timeValue     `placeholder:"TIME" xor:"start" help:"Start of the period, such as 2027-01-08 or '2027-01-08 06:00' in local time, or 2027-01-08T06:00:00Z."`
 	Last   time.Duration `placeholder:"DURATION" xor:"start" help:"Length of the period (default: 24h)."`
-	To     time.Time     `placeholder:"TIME" help:"End of the period (default: now)."`
+	To     timeValue     `placeholder:"TIME" help:"End of the period (default: now)."`
 	Output string        `short:"o" placeholder:"FILE" help:"Write the report to a .html or .csv file."`
+}
+
+// timeValue is a flag in RFC 3339, or in local time as the commands print it.
+type timeValue struct{ value time.Time }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *timeValue) UnmarshalText(text []byte) (err error) {
+	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
+		if t.value, err = time.ParseInLocation(layout, string(text), time.Local); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("time is %q, expected YYYY-MM-DD, 'YYYY-MM-DD HH:MM[:SS]' or RFC 3339", text)
 }
 
 var reportFormats = map[string]fenmarkv1.GetReportRequest_Format{".html": fenmarkv1.GetReportRequest_FORMAT_HTML, ".csv": fenmarkv1.GetReportRequest_FORMAT_CSV}
@@ -42,11 +54,11 @@ func (c *clusterReportCommand) Run(ctx context.Context, console *Console) error 
 		return usageError("--output is %q, expected a name that ends in .html or .csv", c.Output)
 	}
 	end := time.Now()
-	if !c.To.IsZero() {
-		end, request.ToUnixMs = c.To, c.To.UnixMilli()
+	if !c.To.value.IsZero() {
+		end, request.ToUnixMs = c.To.value, c.To.value.UnixMilli()
 	}
-	if !c.From.IsZero() {
-		request.FromUnixMs = c.From.UnixMilli()
+	if !c.From.value.IsZero() {
+		request.FromUnixMs = c.From.value.UnixMilli()
 	} else if c.Last != 0 {
 		request.FromUnixMs = end.Add(-c.Last).UnixMilli()
 	}
@@ -56,8 +68,8 @@ func (c *clusterReportCommand) Run(ctx context.Context, console *Console) error 
 			return err
 		}
 		if c.Output != "" {
-			if err := os.WriteFile(c.Output, []byte(response.Document), 0o644); err != nil {
-				return usageError("--output: %w", err)
+			if err := writeOutputFile("--output", c.Output, []byte(response.Document)); err != nil {
+				return err
 			}
 			response.Document = ""
 		}

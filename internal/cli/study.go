@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"context"
-	"os"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/study"
@@ -36,8 +35,8 @@ func (c *studyCommand) Run(ctx context.Context, console *Console) error {
 		if err := study.WriteCSV(&data, rows); err != nil {
 			return err
 		}
-		if err := os.WriteFile(c.CSV, data.Bytes(), 0o644); err != nil {
-			return usageError("--csv: %w", err)
+		if err := writeOutputFile("--csv", c.CSV, data.Bytes()); err != nil {
+			return err
 		}
 	}
 	return study.WriteTable(console.Out, rows, int(c.Top))

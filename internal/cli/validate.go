@@ -28,12 +28,9 @@ type validateCommand struct {
 	model *grid.Model
 }
 
-// The kind of a file is recognized by pattern, so that a file with a syntax
-// error still reaches the decoder that can describe it.
-var (
-	scenarioPattern   = regexp.MustCompile(`(?i)"fenmark-scenario/|"(duration_s|events)"\s*:`)
-	importablePattern = regexp.MustCompile(`(?im)"pandapowerNet"|"DataFrame"|^\s*mpc\.\w+\s*=`)
-)
+// scenarioPattern recognizes a scenario without decoding it, so that a file with
+// a syntax error still reaches the decoder that can describe it.
+var scenarioPattern = regexp.MustCompile(`(?i)"fenmark-scenario/|"(duration_s|events)"\s*:`)
 
 func (c *validateCommand) Run(_ context.Context, console *Console) error {
 	if c.Network == "" && c.Scenario == "" && len(c.Files) == 0 {
@@ -73,7 +70,7 @@ func (c *validateCommand) checkAnyKind(path string, data []byte) (string, error)
 			return "", usageError("%w", err)
 		}
 		return fmt.Sprintf("valid trace: %d records", len(records)), nil
-	case extension == ".m" || importablePattern.Match(text):
+	case extension == ".m" || grid.IsImportable(text):
 		result, err := importer.Import(path, text, importer.Options{})
 		if err != nil {
 			return "", err

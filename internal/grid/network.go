@@ -2,6 +2,7 @@ package grid
 
 import (
 	"math"
+	"regexp"
 
 	"fenmark.example/fenmark/internal/input"
 )
@@ -95,11 +96,20 @@ func Load(path string) (*Model, error) {
 	return Parse(path, data)
 }
 
+var importablePattern = regexp.MustCompile(`(?im)"pandapowerNet"|"DataFrame"|^\s*mpc\.\w+\s*=`)
+
+// IsImportable reports whether text looks like a pandapower file or a MATPOWER case.
+func IsImportable(text []byte) bool { return importablePattern.Match(text) }
+
 // Parse validates the contents of a network file; name prefixes its problems.
 func Parse(name string, data []byte) (*Model, error) {
 	problems := &input.Error{File: name}
 	var network Network
-	if !problems.DecodeJSON(data, &network) {
+	isDecoded := problems.DecodeJSON(data, &network)
+	if network.Format == "" && IsImportable(data) {
+		return nil, input.Errorf(name, "this is a pandapower or MATPOWER file; convert it with `fenmark import FILE -o network.json`")
+	}
+	if !isDecoded {
 		return nil, problems
 	}
 	return buildModel(&network, problems)

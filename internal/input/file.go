@@ -1,6 +1,8 @@
 package input
 
 import (
+	"cmp"
+	"errors"
 	"io"
 	"os"
 	"strings"
@@ -18,17 +20,22 @@ const MaxFileBytes = 512 << 20
 func ReadFile(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return nil, Errorf(path, "%v", err)
+		return nil, convertPathError(path, err)
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.LimitReader(file, MaxFileBytes+1))
 	if err != nil {
-		return nil, Errorf(path, "%v", err)
+		return nil, convertPathError(path, err)
 	}
 	if len(data) > MaxFileBytes {
 		return nil, Errorf(path, "file exceeds the size limit of %d MiB", MaxFileBytes>>20)
 	}
 	return data, nil
+}
+
+// convertPathError keeps only the cause of err, since an Error names the file itself.
+func convertPathError(path string, err error) error {
+	return Errorf(path, "%v", cmp.Or(errors.Unwrap(err), err))
 }
 
 // DecodeText returns data as UTF-8 without a byte-order mark.
