@@ -76,7 +76,7 @@ func (c *closeSwitchCommand) Run(ctx context.Context, console *Console) error {
 
 type markSwitchCommand struct {
 	switchWriteFlags
-	Mark string `arg:"" enum:"indicator-bad,indicator-good,fixed" help:"One of ${enum}."`
+	Mark string `arg:"" enum:"indicator-bad,indicator-good,fixed,open,closed" help:"One of ${enum}. The last two record a move by hand of a switch with no controller."`
 }
 
 func (c *markSwitchCommand) Run(ctx context.Context, console *Console) error {

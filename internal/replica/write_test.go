@@ -74,6 +74,7 @@ func listValidWrites(options *fenmarkv1.WriteOptions) []supervisor.WriteRequest 
 		&fenmarkv1.SetModeRequest{Options: options, Mode: fenmarkv1.Mode_MODE_DISABLED, Substation: "t2"},
 		&fenmarkv1.SetClosingStoppedRequest{Options: options, Stopped: true},
 		&fenmarkv1.MarkSwitchRequest{Options: options, Switch: "s1", Mark: fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD},
+		&fenmarkv1.MarkSwitchRequest{Options: options, Switch: "tie", Mark: fenmarkv1.MarkSwitchRequest_MARK_CLOSED},
 		&fenmarkv1.OperateSwitchRequest{Options: options, Switch: "s1", Position: fenmarkv1.Position_POSITION_OPEN},
 	}
 }
@@ -147,6 +148,7 @@ func TestRefusedWriteNamesItsCauseAndChangesNothing(t *testing.T) {
 		{&fenmarkv1.DecidePlanRequest{Id: 9, Decision: fenmarkv1.DecidePlanRequest_DECISION_APPROVE}, notFound, "id 9"},
 		{&fenmarkv1.ProbeSegmentRequest{Bus: "b2"}, unsafe, "not marked as faulted"},
 		{&fenmarkv1.MarkSwitchRequest{Switch: "s1"}, invalid, "mark"},
+		{&fenmarkv1.MarkSwitchRequest{Switch: "s1", Mark: fenmarkv1.MarkSwitchRequest_MARK_OPEN}, invalid, "has a controller"},
 		{&fenmarkv1.MarkSwitchRequest{Switch: "s9", Mark: fenmarkv1.MarkSwitchRequest_MARK_FIXED}, notFound, `"s9"`},
 	} {
 		if reason := g.callReplica(g.findLeader(), alice, c.request, c.code).Refusal.Reason; !strings.Contains(reason, c.reason) {

@@ -280,6 +280,11 @@ func (w writer) markSwitch(r *fenmarkv1.MarkSwitchRequest) (action, *fenmarkv1.R
 		return withoutID(func() { w.leader.MarkIndicator(sw, mark == fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD) }), refusal
 	case fenmarkv1.MarkSwitchRequest_MARK_FIXED:
 		return withoutID(func() { w.leader.MarkFixed(sw) }), refusal
+	case fenmarkv1.MarkSwitchRequest_MARK_OPEN, fenmarkv1.MarkSwitchRequest_MARK_CLOSED:
+		if refusal == nil && w.draft.Model.Switches[sw].Remote {
+			refusal = refuseInvalid("switch %q has a controller, which reports its position", r.GetSwitch())
+		}
+		return withoutID(func() { w.leader.MarkPosition(sw, mark == fenmarkv1.MarkSwitchRequest_MARK_CLOSED) }), refusal
 	}
-	return nil, refuseInvalid("mark is %v; expected indicator-bad, indicator-good or fixed", r.GetMark())
+	return nil, refuseInvalid("mark is %v; expected indicator-bad, indicator-good, fixed, open or closed", r.GetMark())
 }

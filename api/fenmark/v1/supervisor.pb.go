@@ -80,6 +80,9 @@ const (
 	MarkSwitchRequest_MARK_INDICATOR_BAD  MarkSwitchRequest_Mark = 1
 	MarkSwitchRequest_MARK_INDICATOR_GOOD MarkSwitchRequest_Mark = 2
 	MarkSwitchRequest_MARK_FIXED          MarkSwitchRequest_Mark = 3
+	// A crew has moved a switch that has no controller.
+	MarkSwitchRequest_MARK_OPEN   MarkSwitchRequest_Mark = 4
+	MarkSwitchRequest_MARK_CLOSED MarkSwitchRequest_Mark = 5
 )
 
 // Enum value maps for MarkSwitchRequest_Mark.
@@ -89,12 +92,16 @@ var (
 		1: "MARK_INDICATOR_BAD",
 		2: "MARK_INDICATOR_GOOD",
 		3: "MARK_FIXED",
+		4: "MARK_OPEN",
+		5: "MARK_CLOSED",
 	}
 	MarkSwitchRequest_Mark_value = map[string]int32{
 		"MARK_UNSPECIFIED":    0,
 		"MARK_INDICATOR_BAD":  1,
 		"MARK_INDICATOR_GOOD": 2,
 		"MARK_FIXED":          3,
+		"MARK_OPEN":           4,
+		"MARK_CLOSED":         5,
 	}
 )
 
@@ -1691,17 +1698,19 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\"Z\n" +
 	"\x12ReleaseHoldRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
-	"\x03bus\x18\x02 \x01(\tR\x03bus\"\xf6\x01\n" +
+	"\x03bus\x18\x02 \x01(\tR\x03bus\"\x96\x02\n" +
 	"\x11MarkSwitchRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06switch\x18\x02 \x01(\tR\x06switch\x126\n" +
-	"\x04mark\x18\x03 \x01(\x0e2\".fenmark.v1.MarkSwitchRequest.MarkR\x04mark\"]\n" +
+	"\x04mark\x18\x03 \x01(\x0e2\".fenmark.v1.MarkSwitchRequest.MarkR\x04mark\"}\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x10MARK_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARK_INDICATOR_BAD\x10\x01\x12\x17\n" +
 	"\x13MARK_INDICATOR_GOOD\x10\x02\x12\x0e\n" +
 	"\n" +
-	"MARK_FIXED\x10\x032\x98\n" +
+	"MARK_FIXED\x10\x03\x12\r\n" +
+	"\tMARK_OPEN\x10\x04\x12\x0f\n" +
+	"\vMARK_CLOSED\x10\x052\x98\n" +
 	"\n" +
 	"\x11SupervisorService\x12H\n" +
 	"\tGetStatus\x12\x1c.fenmark.v1.GetStatusRequest\x1a\x1d.fenmark.v1.GetStatusResponse\x12Z\n" +

@@ -35,6 +35,9 @@ func (d *drawer) drawStuckSwitches() {
 	d.addEvent(e)
 }
 
+// crewReportDelayS is how long a crew takes to report a move that no controller can.
+const crewReportDelayS = 0.3
+
 func (d *drawer) drawCrews() {
 	for range d.drawCount(3) {
 		if d.DrawBool(0.5) {
@@ -44,6 +47,12 @@ func (d *drawer) drawCrews() {
 		e := d.placeSwitchEvent(scenario.ManualSwitch, 1)
 		e.ForS, e.Position = 0, seeded.DrawElement(d, scenario.PositionOpen, scenario.PositionOpen, scenario.PositionClosed)
 		d.addEvent(e)
+		if !d.model.Switches[d.model.SwitchByID[e.Switches[0]]].Remote {
+			d.addEvent(scenario.Event{
+				Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: e.Switches, Mode: string(e.Position),
+				AtS: e.AtS + crewReportDelayS, After: e.After,
+			})
+		}
 	}
 }
 

@@ -62,6 +62,6 @@ var actionRules = map[string]eventRule{
 	ActionReturnToNormal: {optional: []string{"bus", "feeder"}},
 	ActionMarkSwitch: {
 		required: []string{"switches", "mode"},
-		keywords: map[string][]string{"mode": {"indicator_bad", "indicator_good", "fixed"}},
+		keywords: map[string][]string{"mode": {"indicator_bad", "indicator_good", "fixed", "open", "closed"}},
 	},
 }

@@ -21,7 +21,9 @@ func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt
 // IsUnlikelyEntry holds for a long-silent switch, unless it seems to have tripped for a fault in segment.
 func (e evidence) IsUnlikelyEntry(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	device, record, link := &e.model.Switches[sw], e.draft.Switch(sw), e.Links.Link(sw)
-	trippedElsewhere := link.Has(fieldpb.Flag_FLAG_TRIPPED) && !link.Terminal(device.SideOf(segment)).PassageIn
+	far := device.Across(segment)
+	trippedElsewhere := link.Has(fieldpb.Flag_FLAG_TRIPPED) && !link.Terminal(device.SideOf(segment)).PassageIn ||
+		e.draft.IsDead(far) && e.Links.LostAfter(segment) > e.Links.LostAfter(far)+e.Settings.CloseTime
 	mayHaveTripped := device.IsProtective() && !e.draft.IsInDoubt(sw) && (record.Closed || record.Tripped && !trippedElsewhere)
 	return !mayHaveTripped && (!device.Remote || e.now > e.getSilenceDeadline(sw)+lateReportTimeout)
 }

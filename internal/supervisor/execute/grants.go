@@ -49,7 +49,7 @@ func (l *Leader) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.Gr
 	for _, peer := range boundary {
 		device := &l.model.Switches[peer]
 		switch {
-		case device.Across(segment) == segment || !device.Remote && device.NormallyOpen:
+		case device.Across(segment) == segment || !device.Remote && device.NormallyOpen && !l.Committed.IsClosed(peer):
 		case !device.Remote || l.Committed.Switch(peer).IndicatorBad:
 			return nil
 		case peer != sw:

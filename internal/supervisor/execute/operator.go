@@ -186,6 +186,17 @@ func (l *Leader) MarkIndicator(sw grid.SwitchIndex, bad bool) {
 	l.wakeSwitch(sw)
 }
 
+// MarkPosition records where a crew has left a switch that has no controller.
+func (l *Leader) MarkPosition(sw grid.SwitchIndex, closed bool) {
+	wasClosed := l.draft.IsClosed(sw)
+	if closed == wasClosed {
+		return
+	}
+	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Closed, record.Held, record.Tripped = closed, !closed, false })
+	l.reissueGrants(sw)
+	l.updateSupply(sw, wasClosed)
+}
+
 // MarkFixed clears the stuck flag of sw.
 func (l *Leader) MarkFixed(sw grid.SwitchIndex) {
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Stuck = false })

@@ -159,6 +159,9 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		l.planTimers.schedule(id, l.now)
 	}
 	for _, sw := range l.model.Segments[segment].Switches {
+		if device := &l.model.Switches[sw]; !device.Remote && l.draft.Switch(sw).Tripped && !l.draft.IsDead(device.Across(segment)) {
+			l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Tripped = false }) // It says nothing about a later outage.
+		}
 		l.wakeSwitch(sw)
 	}
 	delete(l.transfers, segment)

@@ -66,6 +66,11 @@ function renderSwitchControls(context, device) {
         request: { switch: id, mark: indicatorBad ? "MARK_INDICATOR_GOOD" : "MARK_INDICATOR_BAD" },
         consequence: `Fault location will ${indicatorBad ? "use" : "ignore"} its fault passage.`,
       }),
+      !device.remote && renderControl(context, "Record a move by hand", {
+        title: `Record ${id} as ${lastKnownPosition === "POSITION_CLOSED" ? "open" : "closed"}`, method: "MarkSwitch",
+        request: { switch: id, mark: lastKnownPosition === "POSITION_CLOSED" ? "MARK_OPEN" : "MARK_CLOSED" },
+        consequence: "The switch has no controller, so every later plan relies on this position.",
+      }),
       stuck && renderControl(context, "Mark as fixed", {
         title: `Mark ${id} as fixed`, method: "MarkSwitch", request: { switch: id, mark: "MARK_FIXED" }, consequence: "Its stuck flag is cleared, and plans rely on it again.",
       })));
