@@ -148,7 +148,10 @@ func NewLeader(config Config, now time.Duration) *Leader {
 func (l *Leader) Draft() *state.State { return l.draft.State }
 
 // HandleStatus notes that the telemetry table has a newer status for sw.
-func (l *Leader) HandleStatus(sw grid.SwitchIndex) { l.received = append(l.received, sw) }
+func (l *Leader) HandleStatus(sw grid.SwitchIndex) {
+	l.received = append(l.received, sw)
+	l.prefetchSwitch(sw)
+}
 
 // HandleCommit sends the commands that entry releases.
 func (l *Leader) HandleCommit(entry *statepb.Entry) {
