@@ -182,9 +182,10 @@ func (l *Leader) answerStatus(sw grid.SwitchIndex) {
 	if link.Has(fieldpb.Flag_FLAG_REPLY) && !link.Has(fieldpb.Flag_FLAG_EVENT) {
 		return
 	}
-	message := fieldpb.Downlink{AcknowledgedReading: link.Status.Reading, Grant: l.getMissingGrant(sw)}
+	message := &l.acknowledgement
+	*message = fieldpb.Downlink{AcknowledgedReading: link.Status.Reading, Grant: l.getMissingGrant(sw)}
 	message.Poll = message.Grant != nil || l.contacts[sw].wasSilent || l.now-link.SampledAfter > fieldlink.CommandLifetime
-	l.send(sw, &message)
+	l.send(sw, message)
 }
 
 func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {

@@ -98,6 +98,7 @@ type Leader struct {
 	inheritedVersion uint64
 
 	received          []grid.SwitchIndex
+	acknowledgement   fieldpb.Downlink // reused, so that answerStatus does not allocate
 	contacts          []contact
 	budgets           []pollBudget // by substation
 	verdicts          []locate.Verdict
