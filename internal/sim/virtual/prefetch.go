@@ -9,6 +9,7 @@ import "fenmark.example/fenmark/internal/prefetch"
 const (
 	firstStageSkipCount  = 4
 	secondStageSkipCount = 2
+	thirdStageSkipCount  = 0
 )
 
 func (s *simulation) prefetchDeliveries() {
@@ -36,6 +37,11 @@ func (s *simulation) prefetchTimers() {
 		if node := &s.controllers[*index]; node.deadline <= node.timerAt {
 			prefetch.LoadObject(node.core)
 			s.radio.PrefetchSender(*index)
+		}
+	}
+	if index := s.controllerTimers.PredictValue(thirdStageSkipCount); index != nil {
+		if node := &s.controllers[*index]; node.deadline <= node.timerAt && node.core != nil {
+			node.core.PrefetchHeartbeat()
 		}
 	}
 }
