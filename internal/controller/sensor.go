@@ -90,16 +90,13 @@ func (s *sensor) getFlags() uint32 {
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
 }
 
-// describeOutage adds to status the times of what happened at a dead side.
+// describeOutage adds to status each side's latest outage, and the times of what happened at a dead side.
 func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
-	for side, terminal := range s.Terminals {
+	status.FromLoss, status.FromDeadMs = describeLoss(now, s.Terminals[fromSide])
+	status.ToLoss, status.ToDeadMs = describeLoss(now, s.Terminals[toSide])
+	for _, terminal := range s.Terminals {
 		if terminal.Live {
 			continue
-		}
-		if side == fromSide {
-			status.FromLoss, status.FromDeadMs = terminal.LossNumber, toMilliseconds(now-terminal.LossTime)
-		} else {
-			status.ToLoss, status.ToDeadMs = terminal.LossNumber, toMilliseconds(now-terminal.LossTime)
 		}
 		if s.FailedTestEpoch != 0 && s.FailedTestTime >= terminal.LossTime {
 			status.FailedTestEpoch, status.FailedTestMs = s.FailedTestEpoch, toMilliseconds(now-s.FailedTestTime)
@@ -108,6 +105,14 @@ func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
 			status.MovedMs = max(1, toMilliseconds(now-s.MoveTime))
 		}
 	}
+}
+
+// describeLoss returns the reading number of a side's latest loss of voltage, and how long that outage has lasted.
+func describeLoss(now time.Duration, terminal switchio.Terminal) (lossNumber, deadMs uint64) {
+	if terminal.Live {
+		return terminal.LossNumber, toMilliseconds(terminal.OutageDuration)
+	}
+	return terminal.LossNumber, toMilliseconds(now - terminal.LossTime)
 }
 
 func selectFlag(isSet bool, flag fieldpb.Flag) uint32 {

@@ -55,6 +55,8 @@ type Terminal struct {
 	LossNumber uint64
 	// LossTime is the cabinet clock at that loss.
 	LossTime time.Duration
+	// OutageDuration is how long the side was dead when its voltage last returned.
+	OutageDuration time.Duration
 }
 
 // Reading is the state of the switch. All of it outlives the controller.

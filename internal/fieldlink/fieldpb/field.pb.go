@@ -191,7 +191,8 @@ type Status struct {
 	// The version of the stored grant; 0 with none.
 	GrantVersion uint64 `protobuf:"varint,12,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
 	CurrentA     uint32 `protobuf:"varint,13,opt,name=current_a,json=currentA,proto3" json:"currentA,omitempty"`
-	// For a dead side: the reading number of its loss of voltage, and the time since.
+	// The reading number of each side's latest loss of voltage, or 0, and how long the
+	// side has been dead or, if it is live again, was dead.
 	FromLoss   uint64 `protobuf:"varint,14,opt,name=from_loss,json=fromLoss,proto3" json:"fromLoss,omitempty"`
 	ToLoss     uint64 `protobuf:"varint,15,opt,name=to_loss,json=toLoss,proto3" json:"toLoss,omitempty"`
 	FromDeadMs uint64 `protobuf:"varint,16,opt,name=from_dead_ms,json=fromDeadMs,proto3" json:"fromDeadMs,omitempty"`

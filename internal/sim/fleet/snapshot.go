@@ -74,6 +74,7 @@ func (s *snapshot) restoreReading(id string, reading *switchio.Reading) {
 	reading.MoveTime = min(saved.MoveTime, now)
 	reading.FailedTestEpoch, reading.FailedTestTime = saved.FailedTestEpoch, min(saved.FailedTestTime, now)
 	for side, terminal := range saved.Terminals {
+		reading.Terminals[side].OutageDuration = terminal.OutageDuration
 		reading.Terminals[side].LossNumber, reading.Terminals[side].LossTime = terminal.LossNumber, min(terminal.LossTime, now)
 	}
 }

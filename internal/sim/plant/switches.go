@@ -193,6 +193,9 @@ func (h *hostedSwitch) updateSensors(now time.Duration, number uint64, sense Sen
 				passage = h.getFalsePassage(grid.Side(side))
 			}
 		}
+		if live && !terminal.Live && terminal.LossNumber != 0 {
+			terminal.OutageDuration = now - terminal.LossTime
+		}
 		terminal.Live = live
 	}
 	if passage != switchio.NoPassage {

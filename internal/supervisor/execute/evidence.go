@@ -101,18 +101,6 @@ func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex)
 		link.SampledAfter > max(l.draft.SegmentTimes(segment).EnergizedBefore, l.reviews[segment].supplyLostAt)
 }
 
-// getLossTime returns a lower bound on when a dead segment lost supply.
-func (l *Leader) getLossTime(segment grid.SegmentIndex) time.Duration {
-	bound := l.Links.LostAfter(segment)
-	for _, sw := range l.model.Segments[segment].Switches {
-		link := l.Links.Link(sw)
-		if link.Terminal(l.model.Switches[sw].SideOf(segment)).Live && link.ReceivedAt < l.draft.SegmentTimes(segment).DiedBefore {
-			bound = max(bound, link.SampledAfter)
-		}
-	}
-	return bound
-}
-
 // holdsFault reports that the log marks segment as suspect, doubtful or faulted.
 func (l *Leader) holdsFault(segment grid.SegmentIndex) bool {
 	condition := l.draft.Segment(segment).Condition

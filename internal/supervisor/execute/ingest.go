@@ -70,6 +70,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 		l.updateSupply(sw, previous.Closed)
 	}
 	l.recordVoltages(sw, link)
+	l.reviseColdLoads(sw)
 	if !previous.Closed && !previous.Pending.GetClose() && (closed || l.hasMovedUnseen(sw)) {
 		l.recordUnplannedClose(sw)
 	}

@@ -258,9 +258,9 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 	}
 	command.Energizes = state.ConvertIndexes[int32](energized)
 	for _, segment := range energized {
-		factor := l.getPickupFactor(segment)
+		factor, losses := l.getPickupFactor(segment), l.findLosses(segment)
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-			record.AdmittedColdFactor = factor
+			record.AdmittedColdFactor, record.Losses = factor, losses
 			record.Probed = record.Probed || command.Probe
 		})
 	}

@@ -151,7 +151,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
-		record.ColdLoads, record.AdmittedColdFactor = coldLoads, 0
+		record.ColdLoads, record.AdmittedColdFactor, record.Losses = coldLoads, 0, nil
 		record.TestedMs, record.PassedTests = 0, passedTests
 		record.Generation++
 	})

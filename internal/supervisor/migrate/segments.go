@@ -47,6 +47,11 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 	}
 	// A generation above 0 voids the statuses sampled before the change as evidence.
 	merged.Generation++
+	// The controllers of one predecessor did not measure the outages of the others.
+	merged.Losses = nil
+	for i, cold := range merged.ColdLoads {
+		merged.ColdLoads[i] = &statepb.ColdLoad{Factor: cold.Factor, UntilMs: cold.UntilMs}
+	}
 	if merged.Condition == statepb.Condition_CONDITION_SUSPECT {
 		// Indications can withdraw a suspicion, but those of the new boundary are not about this fault.
 		merged.Condition = statepb.Condition_CONDITION_FAULTED

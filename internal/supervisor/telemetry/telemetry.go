@@ -47,8 +47,9 @@ type Terminal struct {
 	Live bool
 	// PassageIn and PassageOut tell that fault current entered or left that side's segment.
 	PassageIn, PassageOut bool
-	LossNumber            uint64
-	DeadFor               time.Duration
+	// LossNumber and DeadFor describe the latest outage, which on a live side has ended.
+	LossNumber uint64
+	DeadFor    time.Duration
 }
 
 // Terminal returns the status of one side.

@@ -631,6 +631,8 @@ type ColdLoad struct {
 	unknownFields []byte
 	Factor        float64 `protobuf:"fixed64,1,opt,name=factor,proto3" json:"factor,omitempty"`
 	UntilMs       uint64  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"untilMs,omitempty"`
+	// The outage that caused it. Only the last record of a segment has them.
+	Losses []*Loss `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
 }
 
 func (x *ColdLoad) Reset() {
@@ -653,6 +655,42 @@ func (x *ColdLoad) GetUntilMs() uint64 {
 	return 0
 }
 
+func (x *ColdLoad) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+// Loss identifies an outage of a segment in the statuses of one boundary controller.
+type Loss struct {
+	unknownFields []byte
+	// The controller's address, which outlives a model change.
+	Address uint32 `protobuf:"varint,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The reading number of the loss of voltage.
+	Reading uint64 `protobuf:"varint,2,opt,name=reading,proto3" json:"reading,omitempty"`
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *Loss) GetReading() uint64 {
+	if x != nil {
+		return x.Reading
+	}
+	return 0
+}
+
 type Segment struct {
 	unknownFields []byte
 	Index         int32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -666,10 +704,12 @@ type Segment struct {
 	DeadSinceWallMs int64 `protobuf:"varint,6,opt,name=dead_since_wall_ms,json=deadSinceWallMs,proto3" json:"deadSinceWallMs,omitempty"`
 	// Counts energizations.
 	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Descending by factor and ascending by until_ms.
+	// Ascending by until_ms.
 	ColdLoads []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// The highest cold-load factor that a close released in this outage can cause.
 	AdmittedColdFactor float64 `protobuf:"fixed64,9,opt,name=admitted_cold_factor,json=admittedColdFactor,proto3" json:"admittedColdFactor,omitempty"`
+	// This outage, as the boundary controllers reported it when that close was released.
+	Losses []*Loss `protobuf:"bytes,20,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Measured load over forecast load, when above 1; otherwise 0.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
 	// The last repair report, on both clocks. repaired_wall_ms is 0 once the segment has been seen live after it.
@@ -752,6 +792,13 @@ func (x *Segment) GetAdmittedColdFactor() float64 {
 		return x.AdmittedColdFactor
 	}
 	return 0
+}
+
+func (x *Segment) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
 }
 
 func (x *Segment) GetMeasuredFactor() float64 {
@@ -1466,6 +1513,7 @@ func (m *ColdLoad) CloneVT() *ColdLoad {
 	r := new(ColdLoad)
 	r.Factor = m.Factor
 	r.UntilMs = m.UntilMs
+	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1473,6 +1521,23 @@ func (m *ColdLoad) CloneVT() *ColdLoad {
 }
 
 func (m *ColdLoad) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Loss) CloneVT() *Loss {
+	if m == nil {
+		return (*Loss)(nil)
+	}
+	r := new(Loss)
+	r.Address = m.Address
+	r.Reading = m.Reading
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Loss) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1496,6 +1561,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.RepairedVersion = m.RepairedVersion
 	r.TestedMs = m.TestedMs
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
+	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
 	r.PassedTests = protobuf_go_lite.CloneSlice(m.PassedTests)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2140,6 +2206,18 @@ func (m *ColdLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Losses) > 0 {
+		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.UntilMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UntilMs))
 		i--
@@ -2149,6 +2227,48 @@ func (m *ColdLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.Factor))))
 		i--
 		dAtA[i] = 0x9
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Loss) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Loss) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Reading != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reading))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Address != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Address))
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2181,6 +2301,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Losses) > 0 {
+		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.PassedTests) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.PassedTests)
@@ -2937,6 +3071,22 @@ func (m *ColdLoad) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Factor)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UntilMs)
+	for _, e := range m.Losses {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Loss) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reading)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2966,6 +3116,10 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedMs)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.PassedTests)
+	for _, e := range m.Losses {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3883,6 +4037,79 @@ func (m *ColdLoad) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Losses = append(m.Losses, &Loss{})
+			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Loss) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Loss: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Loss: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			m.Address, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
+			}
+			m.Reading = 0
+			m.Reading, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4105,6 +4332,19 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedTests", wireType)
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Losses = append(m.Losses, &Loss{})
+			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,108 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+const (
+	// outageTolerance is the most by which a switch may understate the duration of an outage.
+	outageTolerance = 20 * time.Millisecond
+	// minColdFactorRevision is the smallest decrease of a cold-load factor that is worth a log record.
+	minColdFactorRevision = 0.001
+)
+
+func (l *Leader) getColdFactor(deadFor time.Duration) float64 {
+	cold := l.Settings.ColdLoad
+	if deadFor >= cold.Ramp {
+		return max(1, cold.Factor)
+	}
+	return max(1, 1+(cold.Factor-1)*float64(deadFor)/float64(cold.Ramp))
+}
+
+// getPickupFactor bounds the cold-load factor of a dead segment for a close released now.
+func (l *Leader) getPickupFactor(segment grid.SegmentIndex) float64 {
+	return max(l.draft.Segment(segment).AdmittedColdFactor, l.getColdFactor(l.getDeadTime(segment)+l.getCloseDelay()))
+}
+
+// getHeldColdFactor returns the factor that earlier outages still cause at logTime.
+func (l *Leader) getHeldColdFactor(segment grid.SegmentIndex, logTime time.Duration) float64 {
+	factor := 1.0
+	for _, cold := range l.draft.Segment(segment).ColdLoads {
+		if isHolding(cold, logTime) {
+			factor = max(factor, cold.Factor)
+		}
+	}
+	return factor
+}
+
+func isHolding(cold *statepb.ColdLoad, logTime time.Duration) bool {
+	return logTime < telemetry.FromMilliseconds(cold.UntilMs)
+}
+
+// getLastColdLoad returns the record of the segment's last ended outage, or nil.
+func (l *Leader) getLastColdLoad(segment grid.SegmentIndex) *statepb.ColdLoad {
+	if coldLoads := l.draft.Segment(segment).ColdLoads; len(coldLoads) > 0 {
+		return coldLoads[len(coldLoads)-1]
+	}
+	return nil
+}
+
+// addColdLoad returns the cold loads of a dead segment that has just been energized.
+func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
+	record, logTime := l.draft.Segment(segment), l.draft.LogTime(l.now)
+	// The admitted factor allowed for a close as late as its expiry. The time since the
+	// loss is usually shorter, unless a later loss of voltage has replaced its start.
+	factor := l.getColdFactor(l.getDeadTime(segment))
+	if admitted := record.AdmittedColdFactor; admitted > 0 && (admitted < factor || l.hasLostSupplyAgain(segment)) {
+		factor = admitted
+	}
+	// reviseColdLoads may lower the new factor, so only the previous record supersedes others.
+	var coldLoads []*statepb.ColdLoad
+	previous := l.getLastColdLoad(segment)
+	for _, cold := range record.ColdLoads {
+		if isHolding(cold, logTime) && (cold == previous || cold.Factor > previous.Factor) {
+			coldLoads = append(coldLoads, &statepb.ColdLoad{Factor: cold.Factor, UntilMs: cold.UntilMs})
+		}
+	}
+	until := logTime + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin
+	return append(coldLoads, &statepb.ColdLoad{
+		Factor: min(factor, l.getMeasuredColdFactor(segment, record.Losses)), UntilMs: uint64(until.Milliseconds()), Losses: record.Losses,
+	})
+}
+
+// getMeasuredColdFactor returns the factor for the duration that a boundary switch
+// measured for the outage that losses identify, or the highest factor without one.
+func (l *Leader) getMeasuredColdFactor(segment grid.SegmentIndex, losses []*statepb.Loss) float64 {
+	duration := l.Settings.ColdLoad.Ramp
+	for _, sw := range l.model.Segments[segment].Switches {
+		terminal := l.getTerminal(sw, segment)
+		if terminal.Live && l.containsLoss(losses, sw, terminal) && l.Links.Link(sw).ReceivedAt > l.Links.LostAfter(segment) {
+			duration = min(duration, telemetry.Lengthen(terminal.DeadFor)+outageTolerance)
+		}
+	}
+	return l.getColdFactor(duration)
+}
+
+// reviseColdLoads lowers the last cold-load factor on each side of sw, once a status
+// gives the duration of an outage whose end the leader had inferred or learned late.
+func (l *Leader) reviseColdLoads(sw grid.SwitchIndex) {
+	for _, segment := range l.model.Switches[sw].Segments {
+		last := l.getLastColdLoad(segment)
+		if last == nil || !isHolding(last, l.draft.LogTime(l.now)) {
+			continue
+		}
+		factor := l.getMeasuredColdFactor(segment, last.Losses)
+		if factor > last.Factor-minColdFactorRevision {
+			continue
+		}
+		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			record.ColdLoads = slices.Clone(record.ColdLoads)
+			record.ColdLoads[len(record.ColdLoads)-1] = &statepb.ColdLoad{Factor: factor, UntilMs: last.UntilMs, Losses: last.Losses}
+		})
+	}
+}
