@@ -12,11 +12,16 @@ import (
 // loadView gives each segment's load multiplier at the highest forecast load.
 type loadView struct {
 	*Leader
+	// logTime decides which forecast steps and cold loads are past.
+	logTime   time.Duration
 	peakScale float64
 }
 
-func (l *Leader) newLoadView() loadView {
-	view := loadView{l, l.Settings.PeakScale}
+func (l *Leader) newLoadView() loadView { return l.newLoadViewAt(l.now) }
+
+// newLoadViewAt returns the view that bounds the load from a local time on.
+func (l *Leader) newLoadViewAt(since time.Duration) loadView {
+	view := loadView{l, l.draft.LogTime(since), l.Settings.PeakScale}
 	if scales := view.ForecastScales(); len(scales) > 0 {
 		view.peakScale = slices.Max(scales)
 	}
@@ -26,10 +31,10 @@ func (l *Leader) newLoadView() loadView {
 // ForecastScales returns the scales of the forecast steps that are not yet past.
 // Log time never runs ahead, so no step is dropped early.
 func (v loadView) ForecastScales() []float64 {
-	forecast, logTime := v.draft.Policy().Forecast, v.draft.LogTime(v.now)
+	forecast := v.draft.Policy().Forecast
 	var scales []float64
 	for i, step := range forecast {
-		if i == len(forecast)-1 || logTime < telemetry.FromMilliseconds(forecast[i+1].FromMs) {
+		if i == len(forecast)-1 || v.logTime < telemetry.FromMilliseconds(forecast[i+1].FromMs) {
 			scales = append(scales, step.Scale)
 		}
 	}
@@ -43,7 +48,7 @@ func (v loadView) WarmScale(segment grid.SegmentIndex) float64 {
 
 // LoadScale includes cold load: for a dead segment, what a close released now could cause.
 func (v loadView) LoadScale(segment grid.SegmentIndex) float64 {
-	factor := v.getHeldColdFactor(segment, v.draft.LogTime(v.now))
+	factor := v.getHeldColdFactor(segment, v.logTime)
 	if v.draft.IsDead(segment) {
 		factor = max(factor, v.getPickupFactor(segment))
 	}
@@ -52,7 +57,7 @@ func (v loadView) LoadScale(segment grid.SegmentIndex) float64 {
 
 // InterruptedScale is LoadScale for a live segment after a transfer.
 func (v loadView) InterruptedScale(segment grid.SegmentIndex) float64 {
-	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment, v.draft.LogTime(v.now)), v.getColdFactor(v.getCloseDelay()+blockedTimeout))
+	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment, v.logTime), v.getColdFactor(v.getCloseDelay()+blockedTimeout))
 }
 
 // getCloseDelay is the longest time from the release of a close to its contacts closing.

@@ -38,9 +38,10 @@ func (l *Leader) reviewLoad(feeder grid.FeederIndex) {
 		return
 	}
 	isRaised := func(segment grid.SegmentIndex) bool { return l.draft.Segment(segment).MeasuredFactor > 1 }
-	view := admissionView{loadView: l.newLoadView(), opened: grid.None}
 	if link.Status.CurrentA != l.reviewedAmps[feeder] {
-		result, err := l.solver.Solve(l.model.Feeders[feeder].Source, view, powerflow.Options{})
+		// A cold load or a forecast step may have ended since the sample.
+		sampled := admissionView{loadView: l.newLoadViewAt(link.SampledAfter), opened: grid.None}
+		result, err := l.solver.Solve(l.model.Feeders[feeder].Source, sampled, powerflow.Options{})
 		if err != nil {
 			return
 		}
@@ -55,6 +56,7 @@ func (l *Leader) reviewLoad(feeder grid.FeederIndex) {
 	if !slices.ContainsFunc(segments, isRaised) {
 		return
 	}
+	view := admissionView{loadView: l.newLoadView(), opened: grid.None}
 	if violation := l.limits.Check(view, feeder, view.peakScale); violation != nil {
 		l.Counters["overload_measured"]++
 		l.Logger.Warn("measured load breaks a limit", "feeder", l.model.Feeders[feeder].ID, "limit", violation.String())
