@@ -12,14 +12,17 @@ import (
 
 // In each scenario a tag on b3 is confirmed while replica 2 is down. Replica 0 then
 // dies, replica 1 returns on an old disk, and the controllers that witnessed the tag
-// are cut off, so the tag is lost. A later fault on b1 leaves the tie as the only supply of b3.
+// are cut off or lose their disks, so the tag is lost. A later fault on b1 leaves the tie as the only supply of b3.
 func TestTagLostInUnseenRollbackIsNotEnergized(t *testing.T) {
 	const directory, seedCount = "testdata/rollback", 6
 	model, err := grid.Load(filepath.Join(directory, "network.json"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{"witnesses-return-late", "second-election", "operator-close", "earlier-unproved-election"} {
+	for _, name := range []string{
+		"witnesses-return-late", "second-election", "operator-close", "earlier-unproved-election",
+		"witness-on-empty-disk", "witness-on-old-disk", "doubt-outlives-election",
+	} {
 		t.Run(name, func(t *testing.T) {
 			played, err := scenario.Load(filepath.Join(directory, name+".json"), model)
 			if err != nil {

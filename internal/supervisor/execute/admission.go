@@ -76,7 +76,7 @@ var causeDetails = map[string]string{
 	causeLocating:   "the indications that would clear it have not arrived",
 	causeUnproved:   "a silent switch could hide a fault in it, and a switch that could energize it has no line test",
 	causeHeld:       "a person opened its switch or rejected its plan",
-	causeUnheard:    "log entries may have been lost, and none of its controllers has been heard since",
+	causeUnheard:    "log entries may have been lost, and a controller that may have witnessed its tag has not been heard since",
 	causeMode:       "its feeder's mode forbids automatic restoration",
 	causeStopped:    "automatic closing is stopped",
 	causeFailedTest: "a line test failed, and no operable switch divides the tested segments",
@@ -93,7 +93,7 @@ func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpo
 		return causeTagged
 	case !record.Dead:
 		return ""
-	case !l.isTagLossExcluded(segment):
+	case !l.isTagLossExcluded(segment, l.isWitnessChecked):
 		return causeUnheard
 	case purpose == statepb.Purpose_PURPOSE_PROBE && hasLineTest && !record.Probed:
 		return ""
@@ -112,14 +112,6 @@ func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpo
 	default:
 		return causeLocating
 	}
-}
-
-// isTagLossExcluded reports that the witness of a boundary controller of segment,
-// which has seen any tag confirmed on it, has been checked against the log.
-func (l *Leader) isTagLossExcluded(segment grid.SegmentIndex) bool {
-	boundary := l.model.Segments[segment].Switches
-	return slices.ContainsFunc(boundary, l.isWitnessChecked) ||
-		!slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return l.model.Switches[sw].Remote })
 }
 
 // checkClose runs the admission check, and returns the segments that the close energizes.

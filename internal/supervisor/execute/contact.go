@@ -205,7 +205,7 @@ func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 // the log since the last unproved election.
 func (l *Leader) isWitnessChecked(sw grid.SwitchIndex) bool {
 	link := l.Links.Link(sw)
-	return link.Status.WitnessTerm <= l.Term && (link.Status.WitnessTerm >= l.draft.Policy().UnprovedTerm || link.SampledAfter >= l.since)
+	return l.isWitnessRenewed(sw) || link.Status.WitnessTerm <= l.Term && link.SampledAfter >= l.since
 }
 
 // serviceSwitch sends what is due to one controller, and reacts to its silence.

@@ -17,6 +17,7 @@ func (l *Leader) ingestStatus(sw grid.SwitchIndex) {
 		l.wakeSwitch(sw)
 	}
 	l.recordStatus(sw, link)
+	l.recordBoot(sw, link.Status.Boot)
 	if feeder := l.model.Switches[sw].Heads; feeder != grid.None {
 		l.noteCurrent(feeder, link)
 	}

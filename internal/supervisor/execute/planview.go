@@ -59,7 +59,7 @@ func (v *planView) excludeUnsettled() {
 		if !v.holdsFault(segment) && (verdict == locate.Pending || verdict == locate.Provisional && !v.hasLineTests) {
 			unsettled = append(unsettled, segment)
 		}
-		if !v.isTagLossExcluded(segment) {
+		if !v.isTagLossExcluded(segment, v.isWitnessChecked) {
 			for _, sw := range v.model.Segments[segment].Switches {
 				if !v.isSilent(sw) {
 					v.requestStatus(sw, 0)

@@ -431,6 +431,11 @@ type Switch struct {
 	OpenEpoch uint64 `protobuf:"varint,11,opt,name=open_epoch,json=openEpoch,proto3" json:"openEpoch,omitempty"`
 	// Neighbours proved it closed, so a delayed status from before the close must not reopen it.
 	InferredClosed bool `protobuf:"varint,12,opt,name=inferred_closed,json=inferredClosed,proto3" json:"inferredClosed,omitempty"`
+	// The controller's latest boot.
+	Boot uint32 `protobuf:"fixed32,30,opt,name=boot,proto3" json:"boot,omitempty"`
+	// The controller restarted, perhaps on an empty or old disk, before the witnesses
+	// around it had been checked, so its own witness excludes no lost tag.
+	WitnessInDoubt bool `protobuf:"varint,31,opt,name=witness_in_doubt,json=witnessInDoubt,proto3" json:"witnessInDoubt,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -519,6 +524,20 @@ func (x *Switch) GetOpenEpoch() uint64 {
 func (x *Switch) GetInferredClosed() bool {
 	if x != nil {
 		return x.InferredClosed
+	}
+	return false
+}
+
+func (x *Switch) GetBoot() uint32 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Switch) GetWitnessInDoubt() bool {
+	if x != nil {
+		return x.WitnessInDoubt
 	}
 	return false
 }
@@ -1469,6 +1488,8 @@ func (m *Switch) CloneVT() *Switch {
 	r.Tripped = m.Tripped
 	r.OpenEpoch = m.OpenEpoch
 	r.InferredClosed = m.InferredClosed
+	r.Boot = m.Boot
+	r.WitnessInDoubt = m.WitnessInDoubt
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2021,6 +2042,20 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.WitnessInDoubt {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WitnessInDoubt)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Boot != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Boot))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf5
 	}
 	if m.InferredClosed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.InferredClosed)
@@ -3038,6 +3073,8 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Tripped)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenEpoch)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.InferredClosed)
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3807,6 +3844,27 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.InferredClosed = bool(v)
+		case 30:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Boot = uint32(_v32)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessInDoubt", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WitnessInDoubt = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
