@@ -110,10 +110,18 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 			tested = append(tested, r.collectComponent(side)...)
 		}
 	}
-	// The record has no command_t, but the test ends close_ms after the mechanism starts.
-	if len(tested) == 0 || r.precedesManualReport(index, r.now-scenario.Milliseconds(r.scenario.Switching.CloseMS)) {
+	if len(tested) == 0 {
 		return
 	}
+	// The record has no command_t, but the test ends close_ms after the mechanism starts.
+	if !r.precedesManualReport(index, r.now-scenario.Milliseconds(r.scenario.Switching.CloseMS)) {
+		r.checkFailedTest(record, tested)
+	}
+	// The exemption covers this test, and not a later one that repeats it.
+	r.failedTests = append(r.failedTests, &failedTest{r.now, tested})
+}
+
+func (r *replay) checkFailedTest(record *trace.Record, tested []grid.SegmentIndex) {
 	r.checkTags(record, tested, "tested")
 	if record.Probe {
 		r.countProbe(record, tested)
@@ -121,7 +129,6 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 		r.checkTestAgainstLocated(record, tested)
 		r.checkRepeatedTest(record, tested)
 	}
-	r.failedTests = append(r.failedTests, &failedTest{r.now, tested})
 }
 
 func (r *replay) checkTestAgainstLocated(record *trace.Record, tested []grid.SegmentIndex) {

@@ -40,6 +40,7 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"probe under a tag", "confirmed tag", story{script: restoration + "11.5 tag_confirmed a2\n12 line_test_failed sA1 probe"}},
 		{"manual close onto a fault", "", story{script: restoration + "12 manual sA1 closed"}},
 		{"close before a manual move is reported", "", story{script: isolation + "11 manual sA2 closed\n12 close tieB"}},
+		{"repeat of a test that preceded a manual report", "repeated", story{script: isolation + "10.5 fault a3\n10.6 manual sA3 open\n10.7 manual sA3 closed\n11 line_test_failed tieB\n30 line_test_failed tieB"}},
 		{"close after a manual move is reported", `fault on bus "a2"`, story{script: isolation + "11 manual sA2 closed\n11.2 query sA2=closed\n15 close tieB"}},
 	})
 }
