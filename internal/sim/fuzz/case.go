@@ -79,11 +79,16 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 // findOscillation detects plans that undo each other, which breaks no promise
 // but interrupts customers without end.
 func findOscillation(records []trace.Record, quietFrom time.Duration) *Failure {
-	closeCounts := map[string]int{}
+	closeCounts, resetBudget := map[string]int{}, 0
 	for i := range records {
 		r := &records[i]
-		if r.Cause == trace.CauseProtection {
-			clear(closeCounts) // Without line tests, each hidden fault takes one close to find.
+		if r.Type == trace.TypeFault {
+			resetBudget++
+		}
+		// Without line tests, each hidden fault takes one close to find. Further trips are a loop of closes onto a fault.
+		if r.Cause == trace.CauseProtection && r.T >= quietFrom && resetBudget > 0 {
+			resetBudget--
+			clear(closeCounts)
 		}
 		if r.T < quietFrom || r.Type != trace.TypeSwitch || r.Position != trace.Closed {
 			continue

@@ -87,6 +87,20 @@ func TestOscillationCountsOnlyQuietCloses(t *testing.T) {
 	}
 }
 
+func TestOscillationAllowsOneTripForEachFault(t *testing.T) {
+	for faultCount, isExpected := range map[int]bool{1: true, 2: false} {
+		records := slices.Repeat([]trace.Record{{Type: trace.TypeFault}}, faultCount)
+		for range 5 {
+			records = append(records,
+				trace.Record{Type: trace.TypeSwitch, Switch: "s1", Position: trace.Closed, Cause: trace.CauseCommand},
+				trace.Record{Type: trace.TypeSwitch, Switch: "s1", Position: trace.Open, Cause: trace.CauseProtection})
+		}
+		if failure := findOscillation(records, 0); (failure != nil) != isExpected {
+			t.Errorf("5 closes that each trip, with %d faults, give %v; expected a failure: %t", faultCount, failure, isExpected)
+		}
+	}
+}
+
 func TestEveryEventTypeIsDrawn(t *testing.T) {
 	types := map[string]bool{}
 	for seed := range uint64(1000) {
