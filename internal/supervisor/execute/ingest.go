@@ -157,6 +157,8 @@ func (l *Leader) finishCommand(sw grid.SwitchIndex, command *statepb.Command, re
 	case failed:
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		l.avoidSwitch(sw)
+	case result == fieldpb.Result_RESULT_UNKNOWN && l.mayBeWithdrawnAfterMove(command, link):
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller lost the result, and the switch is not in that position")
 	default:
 		l.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "")
 	}

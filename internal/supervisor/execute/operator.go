@@ -152,8 +152,11 @@ func (l *Leader) ApprovePlan(active *statepb.Plan) {
 }
 
 // AbortPlan cancels a plan, and holds the segments that it served so that it is not made again.
+// Isolation continues under a hold, and grants may already have done it, so a plan with only opens left runs on.
 func (l *Leader) AbortPlan(active *statepb.Plan, reason string) {
-	l.cancelPlan(active.Id, reason)
+	if !isOnlyIsolating(active) {
+		l.cancelPlan(active.Id, reason)
+	}
 	l.setHeld(slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), func(segment grid.SegmentIndex) bool {
 		return !l.draft.IsDead(segment)
 	}), true)

@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 func isWaitingStep(step *statepb.Step) bool {
@@ -161,6 +162,19 @@ func (l *Leader) withdrawStep(sw grid.SwitchIndex) {
 	index, changed := slices.Index(active.Steps, step), active.CloneVT()
 	changed.Steps = slices.Delete(changed.Steps, index, index+1)
 	l.putPlan(changed)
+}
+
+// mayBeWithdrawnAfterMove reports that the step of a command with a lost result must not wait again:
+// the switch may have moved and moved back, and a restoration plan drops waiting steps that it no longer needs.
+func (l *Leader) mayBeWithdrawnAfterMove(command *statepb.Command, link *telemetry.Link) bool {
+	// Each of the two moves and the reboot takes at least one reading.
+	return l.draft.ActivePlan(command.Plan).GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION && link.Status.Reading >= command.Reading+3
+}
+
+// isOnlyIsolating reports that a running restoration plan has no close left to release.
+func isOnlyIsolating(active *statepb.Plan) bool {
+	return active.Purpose == statepb.Purpose_PURPOSE_RESTORATION && active.State == statepb.PlanState_PLAN_STATE_RUNNING &&
+		!slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return step.Close && isWaitingStep(step) })
 }
 
 // cancelPlan fails the plan's waiting steps. Released ones run to their result.
