@@ -78,7 +78,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.relay = newRelay(r)
 	node, err := replication.NewNode(replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, Machine: machine{r},
-		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries,
+		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
 	}, now)
 	if err != nil {
 		return nil, err

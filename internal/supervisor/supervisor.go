@@ -91,6 +91,13 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 	return entry, nil
 }
 
+// IsReplaceable reports that a log entry holds no operator's write, so that a leader
+// that lacks it can derive the same from the controllers' statuses.
+func IsReplaceable(data []byte) bool {
+	entry, err := state.Decode(data)
+	return err == nil && len(entry.Receipts) == 0 && !entry.Policy.GetEntriesLost()
+}
+
 // Snapshot encodes the committed state.
 func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.Snapshot().MarshalVT() }
 

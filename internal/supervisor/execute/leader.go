@@ -120,6 +120,7 @@ type Leader struct {
 	reviewedAmps     []uint32 // by feeder
 	explanations     map[grid.SegmentIndex]explanation
 	conflictReported bool
+	witnessRounds    witnessRounds
 }
 
 // NewLeader starts a term. config.Committed must include an entry of that term.
@@ -201,6 +202,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 	l.planTimers.runDue(l.now, nil, l.advancePlan)
 	l.feederTimers.runDue(l.now, hasBudget, l.reviewFeeder)
 	l.tagTimers.runDue(l.now, nil, l.confirmTag)
+	l.spreadWitness()
 	if !force && !l.draft.HasChanges() && l.now < l.proposedAt+logTimeInterval {
 		return nil
 	}
@@ -211,7 +213,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 // NextDeadline returns when Step is next due.
 func (l *Leader) NextDeadline() time.Duration {
 	return min(l.switchTimers.getDeadline(), l.segmentTimers.getDeadline(), l.feederTimers.getDeadline(),
-		l.planTimers.getDeadline(), l.tagTimers.getDeadline(), l.proposedAt+logTimeInterval)
+		l.planTimers.getDeadline(), l.tagTimers.getDeadline(), l.witnessRounds.getDeadline(), l.proposedAt+logTimeInterval)
 }
 
 // resumeWork marks everything that the previous leader may have left unfinished.

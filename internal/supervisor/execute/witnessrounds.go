@@ -1,0 +1,83 @@
+package execute
+
+import (
+	"math"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// While a replica lags, one old disk and one unreachable replica can hide a committed
+// entry, unless a controller has witnessed it. Acknowledgements spread a witness only
+// as statuses arrive, so the leader also sends it to witnessCount controllers, at most
+// once in witnessInterval.
+const (
+	witnessCount    = 4
+	witnessInterval = 50 * time.Millisecond
+)
+
+// witnessRounds paces the messages that carry only a witness.
+type witnessRounds struct {
+	// coveredVersion is on every replica, or was sent to the controllers.
+	coveredVersion uint64
+	// dueVersion is sent at dueAt unless every replica holds it by then. It is 0 with none due.
+	dueVersion uint64
+	dueAt      time.Duration
+}
+
+func (w *witnessRounds) getDeadline() time.Duration {
+	if w.dueVersion == 0 {
+		return math.MaxInt64
+	}
+	return w.dueAt
+}
+
+// spreadWitness sends the committed position to a few controllers if a replica lacks it.
+func (l *Leader) spreadWitness() {
+	w := &l.witnessRounds
+	if w.coveredVersion = max(w.coveredVersion, l.progress.MinMatch); w.dueVersion <= w.coveredVersion {
+		w.dueVersion = 0
+	}
+	if w.dueVersion != 0 && l.now >= w.dueAt {
+		w.dueVersion = 0
+		if l.sendWitnesses() {
+			w.coveredVersion = l.Committed.Version
+		}
+	}
+	if w.dueVersion == 0 && w.coveredVersion < l.Committed.Version {
+		w.dueVersion, w.dueAt = l.Committed.Version, l.now+witnessInterval
+	}
+}
+
+// sendWitnesses reports false if a controller's earlier witness had to be requested first.
+func (l *Leader) sendWitnesses() bool {
+	isComplete := true
+	for _, sw := range l.chooseWitnesses() {
+		if l.isWitnessChecked(sw) {
+			l.send(sw, &fieldpb.Downlink{})
+			l.Counters["witness_sent"]++
+		} else {
+			l.requestStatus(sw, 0)
+			isComplete = false
+		}
+	}
+	return isComplete
+}
+
+// chooseWitnesses returns up to witnessCount controllers that are not silent, behind as many collectors as possible.
+func (l *Leader) chooseWitnesses() (chosen []grid.SwitchIndex) {
+	for rank, hasMore := 0, true; hasMore; rank++ {
+		hasMore = false
+		for i := range l.model.Substations {
+			switches := l.model.Substations[i].Switches
+			hasMore = hasMore || rank < len(switches)
+			if rank < len(switches) && !l.isSilent(switches[rank]) {
+				if chosen = append(chosen, switches[rank]); len(chosen) == witnessCount {
+					return chosen
+				}
+			}
+		}
+	}
+	return chosen
+}
