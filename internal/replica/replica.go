@@ -162,7 +162,8 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	}
 	if leader := r.getActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
-			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, HistoryConflict: r.status.HistoryConflict,
+			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
+			HistoryConflict: r.status.HistoryConflict,
 		})
 		if r.keysChanged {
 			leader.ReissueAllGrants()

@@ -47,6 +47,8 @@ type Supervisor struct {
 	grants grantCount
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel migrate.Version
+	// lastChangeIndex is the index of the last entry with records, or 0 if a snapshot hides it.
+	lastChangeIndex uint64
 	// Committed is replaced when a snapshot is installed, and Links too when the model changes.
 	Committed *state.State
 	Links     *telemetry.Table
@@ -72,6 +74,7 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 	if len(data) == 0 {
 		return nil, nil
 	}
+	s.lastChangeIndex = index
 	entry, err := state.Decode(data)
 	switch {
 	case err != nil:
@@ -103,6 +106,7 @@ func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.Snapshot().
 
 // Restore replaces the committed state with a snapshot taken at index.
 func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error {
+	s.lastChangeIndex = 0
 	snapshot, err := state.Decode(data)
 	if err == nil {
 		err = s.replaceState(now, index, snapshot)
@@ -117,7 +121,7 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool) {
 	s.Leader = execute.NewLeader(execute.Config{
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Tools: s.tools, Field: s.config.Field,
-		Counters: s.Counters, Logger: s.config.Logger, Term: term, UnprovedElection: unprovedElection,
+		Counters: s.Counters, Logger: s.config.Logger, Term: term, UnprovedElection: unprovedElection, LastChangeIndex: s.lastChangeIndex,
 	}, now)
 }
 
@@ -136,6 +140,7 @@ func PrepareRestore(data []byte) ([]byte, error) {
 	}
 	snapshot.Policy.ClosingStopped, snapshot.Policy.EntriesLost = true, true
 	snapshot.Policy.StopReason = "restored from a backup; check the tags before resuming"
+	snapshot.Policy.UnprovedFrom = 0
 	snapshot.LastId += restoredIDGap
 	for _, plan := range snapshot.Plans {
 		plan.Cancelled = plan.Cancelled || plan.State < statepb.PlanState_PLAN_STATE_APPLIED

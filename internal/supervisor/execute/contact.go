@@ -217,6 +217,7 @@ func (l *Leader) serviceSwitch(sw grid.SwitchIndex) {
 			l.Counters["controller_silent"]++
 			l.wakeSwitch(sw)
 		}
+		l.verifyByLog(sw)
 		l.resolveSilentSwitch(sw)
 	}
 	record := l.draft.Switch(sw)

@@ -71,6 +71,8 @@ type Config struct {
 	Term     uint64
 	// UnprovedElection means that committed entries may be missing from the log.
 	UnprovedElection bool
+	// LastChangeIndex is a lower bound on the index of the last inherited entry that holds records.
+	LastChangeIndex uint64
 }
 
 // Progress is the replication layer's view at the start of a Step.
@@ -79,6 +81,8 @@ type Progress struct {
 	NextIndex uint64
 	// MinMatch is the highest index that every replica holds.
 	MinMatch uint64
+	// DiscardedIndex is the highest index at which a replica discarded an entry that may have been committed.
+	DiscardedIndex uint64
 	// HistoryConflict reports proof that committed entries were lost.
 	HistoryConflict bool
 }
@@ -219,13 +223,10 @@ func (l *Leader) NextDeadline() time.Duration {
 // resumeWork marks everything that the previous leader may have left unfinished.
 func (l *Leader) resumeWork() {
 	if l.UnprovedElection {
-		l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.UnprovedTerm, policy.UnprovedVersion = l.Term, l.draft.Version })
+		l.recordUnprovedElection()
 	}
 	for i := range l.model.Switches {
 		sw := grid.SwitchIndex(i)
-		if l.UnprovedElection && !l.draft.IsClosed(sw) && l.model.Switches[sw].Remote {
-			l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified = true })
-		}
 		if link := l.Links.Link(sw); link.IsHeard() {
 			l.recordStatus(sw, link)
 		}

@@ -104,6 +104,7 @@ func (c *conversion) convertModes() {
 			policy.SubstationModes[later] = mode
 		}
 	}
+	policy.UnprovedFrom = 0 // A new switch is unverified whatever the log holds.
 	c.Entry.Policy = policy
 	for i := range c.next.Feeders {
 		feeder, record := &c.next.Feeders[i], &statepb.Feeder{}

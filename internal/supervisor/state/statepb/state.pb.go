@@ -1255,6 +1255,9 @@ type Policy struct {
 	EntriesLost bool `protobuf:"varint,8,opt,name=entries_lost,json=entriesLost,proto3" json:"entriesLost,omitempty"`
 	// The index of the first entry of unproved_term's leader.
 	UnprovedVersion uint64 `protobuf:"varint,9,opt,name=unproved_version,json=unprovedVersion,proto3" json:"unprovedVersion,omitempty"`
+	// The lowest index of an entry that may have been lost and may have closed a switch
+	// that is now unverified; 0 if that is not known, or a switch is unverified for another reason.
+	UnprovedFrom uint64 `protobuf:"varint,20,opt,name=unproved_from,json=unprovedFrom,proto3" json:"unprovedFrom,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -1322,6 +1325,13 @@ func (x *Policy) GetEntriesLost() bool {
 func (x *Policy) GetUnprovedVersion() uint64 {
 	if x != nil {
 		return x.UnprovedVersion
+	}
+	return 0
+}
+
+func (x *Policy) GetUnprovedFrom() uint64 {
+	if x != nil {
+		return x.UnprovedFrom
 	}
 	return 0
 }
@@ -1733,6 +1743,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.UnprovedTerm = m.UnprovedTerm
 	r.EntriesLost = m.EntriesLost
 	r.UnprovedVersion = m.UnprovedVersion
+	r.UnprovedFrom = m.UnprovedFrom
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	if len(m.unknownFields) > 0 {
@@ -2856,6 +2867,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.UnprovedFrom != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedFrom))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.UnprovedVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedVersion))
 		i--
@@ -3279,6 +3297,7 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedTerm)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnprovedFrom)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5243,6 +5262,15 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnprovedVersion = 0
 			m.UnprovedVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovedFrom", wireType)
+			}
+			m.UnprovedFrom = 0
+			m.UnprovedFrom, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
