@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/prefetch"
 	"fenmark.example/fenmark/internal/sim/scenario"
@@ -73,7 +72,6 @@ type Radio struct {
 	inFlight    schedule.Queue[*packet]
 	freePackets []*packet
 	delivered   []fieldlink.Datagram
-	status      fieldpb.Status
 	reportCount int
 	counters    Counters
 }
@@ -149,18 +147,6 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 		r.schedulePacket(sentAt, p)
 	} else {
 		r.counters.ControllerOverflow++
-	}
-}
-
-func (r *Radio) countReport(sender *controller, data []byte) {
-	r.status.Reset()
-	if r.status.UnmarshalVT(fieldlink.PeekPayload(data)) != nil {
-		return
-	}
-	isEvent := r.status.Flags&uint32(fieldpb.Flag_FLAG_EVENT|fieldpb.Flag_FLAG_SAG) != 0
-	if isEvent && r.status.Reading > sender.reportedReading {
-		sender.reportedReading = r.status.Reading
-		r.reportCount++
 	}
 }
 
@@ -250,13 +236,6 @@ func (r *Radio) Flush(now time.Duration) []fieldlink.Datagram {
 		}
 	}
 }
-
-// ReportCount returns the number of distinct event reports that controllers
-// have sent: the distinct readings in statuses that flag an event or a sag.
-func (r *Radio) ReportCount() int { return r.reportCount }
-
-// ResetReportCount discards the reports so far, such as the boots before time 0.
-func (r *Radio) ResetReportCount() { r.reportCount = 0 }
 
 // GetCounters returns the datagram counts since New.
 func (r *Radio) GetCounters() Counters { return r.counters }
