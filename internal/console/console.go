@@ -90,7 +90,7 @@ func (s *Service) getModel() (model *grid.Model) {
 	return model
 }
 
-func (s *Service) refuse(code fenmarkv1.Refusal_Code, format string, arguments ...any) error {
+func (s *Service) buildRefusal(code fenmarkv1.Refusal_Code, format string, arguments ...any) error {
 	return s.host.ConvertRefusal(supervisor.Refuse(code, format, arguments...))
 }
 
@@ -168,7 +168,7 @@ func (s *Service) GetSubstation(_ context.Context, request *fenmarkv1.GetSubstat
 	model := current.model
 	index, ok := model.SubstationByID[request.Substation]
 	if !ok {
-		return nil, s.refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no substation has the id %q", request.Substation)
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_NOT_FOUND, "no substation has the id %q", request.Substation)
 	}
 	response := &fenmarkv1.GetSubstationResponse{Version: current.overview.Version, Summary: findSummary(current.substations, index, request.Substation)}
 	for _, source := range model.Substations[index].Sources {

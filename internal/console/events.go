@@ -34,10 +34,10 @@ func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsReq
 		topics = append(topics, history.WritesTopic)
 	}
 	if len(topics) > 1 {
-		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "set at most one of incident, feeder and writes_only")
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "set at most one of incident, feeder and writes_only")
 	}
 	if request.Limit < 0 || request.Limit > maxEventLimit {
-		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "limit is %d; expected 1 to %d", request.Limit, maxEventLimit)
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "limit is %d; expected 1 to %d", request.Limit, maxEventLimit)
 	}
 	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.ListRetainedGaps()}
 	err := s.recorder.Store.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
@@ -89,7 +89,7 @@ func (s *Service) GetReport(_ context.Context, request *fenmarkv1.GetReportReque
 	toMS := min(cmp.Or(request.ToUnixMs, now), now)
 	from, to := time.UnixMilli(cmp.Or(request.FromUnixMs, toMS-defaultPeriod.Milliseconds())), time.UnixMilli(toMS)
 	if !from.Before(to) || to.Sub(from) > maxPeriod {
-		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "the period is %s to %s; expected a start in the past, and an end after it by at most 10 years",
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "the period is %s to %s; expected a start in the past, and an end after it by at most 10 years",
 			from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
 	}
 	built, gaps, err := s.recorder.BuildReport(from, to)

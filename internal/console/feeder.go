@@ -21,7 +21,7 @@ const maxFinishedPlans = 3
 func (s *Service) GetFeeder(_ context.Context, request *fenmarkv1.GetFeederRequest) (*fenmarkv1.GetFeederResponse, error) {
 	id := request.Feeder
 	if (id == "") == (request.Incident == 0) {
-		return nil, s.refuse(fenmarkv1.Refusal_CODE_INVALID, "set exactly one of feeder and incident")
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "set exactly one of feeder and incident")
 	}
 	if id == "" {
 		var err error
@@ -29,11 +29,11 @@ func (s *Service) GetFeeder(_ context.Context, request *fenmarkv1.GetFeederReque
 			return nil, err
 		}
 		if id == "" {
-			return nil, s.refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "the history has no incident with the id %d", request.Incident)
+			return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_NOT_FOUND, "the history has no incident with the id %d", request.Incident)
 		}
 	}
 	if _, ok := s.getModel().FeederByID[id]; !ok {
-		return nil, s.refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no feeder has the id %q", id)
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_NOT_FOUND, "no feeder has the id %q", id)
 	}
 	cached, _ := s.feeders.LoadOrStore(id, new(cache[*fenmarkv1.GetFeederResponse]))
 	return cached.(*cache[*fenmarkv1.GetFeederResponse]).getValue(refreshInterval/2, func(ctx context.Context) (*fenmarkv1.GetFeederResponse, error) {

@@ -22,8 +22,8 @@ const backupChunkBytes = 1 << 20
 type adminService struct{ *Server }
 
 func (s *Server) mountAdminService() {
-	path, handler := fenmarkv1connect.NewAdminServiceHandler(adminService{s}, HandlerOptions)
-	s.Mount(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
+	path, handler := fenmarkv1connect.NewAdminServiceHandler(adminService{s}, handlerOptions)
+	s.mountHandler(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
 }
 
 func (s adminService) GetCredentials(context.Context, *fenmarkv1.GetCredentialsRequest) (*fenmarkv1.GetCredentialsResponse, error) {
@@ -67,7 +67,7 @@ func (s adminService) Backup(ctx context.Context, _ *fenmarkv1.BackupRequest, st
 
 // finishCall logs who made a call, and gives err its Connect code.
 func (s adminService) finishCall(ctx context.Context, method string, err error) error {
-	s.logger.Info("administration", "method", method, "caller", GetCaller(ctx).Name, "error", err)
+	s.logger.Info("administration", "method", method, "caller", getCaller(ctx).Name, "error", err)
 	switch {
 	case errors.As(err, new(*input.Error)):
 		return connect.NewError(connect.CodeInvalidArgument, err)

@@ -18,20 +18,20 @@ type requestKey struct{}
 
 func (s *Server) mountConsole() {
 	service := console.NewService(console.Host{
-		Inspect: s.Inspect, GetCaller: GetCaller, ConvertRefusal: convertRefusal,
+		Inspect: s.Inspect, GetCaller: getCaller, ConvertRefusal: convertRefusal,
 		CheckCaller: func(ctx context.Context) error {
-			_, err := s.authenticate(ctx.Value(requestKey{}).(*http.Request), fenmarkv1.Role_ROLE_VIEWER)
+			_, err := s.authenticateRequest(ctx.Value(requestKey{}).(*http.Request), fenmarkv1.Role_ROLE_VIEWER)
 			return err
 		},
 	}, s.recorder)
-	path, handler := fenmarkv1connect.NewConsoleServiceHandler(service, HandlerOptions, connect.WithCodec(&overviewJSON{strictJSON: "json"}))
-	s.Mount(path, fenmarkv1.Role_ROLE_VIEWER, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+	path, handler := fenmarkv1connect.NewConsoleServiceHandler(service, handlerOptions, connect.WithCodec(&overviewJSON{strictJSON: "json"}))
+	s.mountHandler(path, fenmarkv1.Role_ROLE_VIEWER, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), requestKey{}, request)))
 	}))
-	s.Mount("POST "+leaderPrefix+"/{service}/{method}", fenmarkv1.Role_ROLE_VIEWER, http.StripPrefix(leaderPrefix, s.buildForwarder()))
+	s.mountHandler("POST "+leaderPrefix+"/{service}/{method}", fenmarkv1.Role_ROLE_VIEWER, http.StripPrefix(leaderPrefix, s.buildForwarder()))
 	assets := console.NewAssetHandler()
-	s.Mount("GET /{$}", fenmarkv1.Role_ROLE_UNSPECIFIED, assets)
-	s.Mount("GET /static/{file}", fenmarkv1.Role_ROLE_UNSPECIFIED, assets)
+	s.mountHandler("GET /{$}", fenmarkv1.Role_ROLE_UNSPECIFIED, assets)
+	s.mountHandler("GET /static/{file}", fenmarkv1.Role_ROLE_UNSPECIFIED, assets)
 }
 
 // overviewJSON encodes an Overview once, however many streams send it.

@@ -56,22 +56,22 @@ func (s *Server) serveAPI(ctx context.Context) error {
 // callerKey is the context key of the authenticated replica.Caller.
 type callerKey struct{}
 
-// GetCaller returns the caller of a handler that was mounted with a role.
-func GetCaller(ctx context.Context) replica.Caller {
+// getCaller returns the caller of a handler that was mounted with a role.
+func getCaller(ctx context.Context) replica.Caller {
 	caller, _ := ctx.Value(callerKey{}).(replica.Caller)
 	return caller
 }
 
-// Mount serves handler at an http.ServeMux pattern on the API address, to callers
+// mountHandler serves handler at an http.ServeMux pattern on the API address, to callers
 // whose token has at least role. With ROLE_UNSPECIFIED it needs no token.
-func (s *Server) Mount(pattern string, role fenmarkv1.Role, handler http.Handler) {
+func (s *Server) mountHandler(pattern string, role fenmarkv1.Role, handler http.Handler) {
 	if role == fenmarkv1.Role_ROLE_UNSPECIFIED {
 		s.mux.Handle(pattern, handler)
 		return
 	}
 	errorWriter := connect.NewErrorWriter()
 	s.mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := s.authenticate(request, role)
+		caller, err := s.authenticateRequest(request, role)
 		if err != nil {
 			s.counters.Add("requests_unauthorized", 1)
 			_ = errorWriter.Write(writer, request, err)
@@ -81,7 +81,7 @@ func (s *Server) Mount(pattern string, role fenmarkv1.Role, handler http.Handler
 	})
 }
 
-func (s *Server) authenticate(request *http.Request, role fenmarkv1.Role) (replica.Caller, error) {
+func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role) (replica.Caller, error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return replica.Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New(`the request has no "Authorization: Bearer TOKEN" header`))
@@ -100,8 +100,8 @@ func (s *Server) authenticate(request *http.Request, role fenmarkv1.Role) (repli
 	return caller, nil
 }
 
-// HandlerOptions are the limits and codecs of every Connect handler.
-var HandlerOptions = connect.WithHandlerOptions(
+// handlerOptions are the limits and codecs of every Connect handler.
+var handlerOptions = connect.WithHandlerOptions(
 	connect.WithReadMaxBytes(maxRequestBytes),
 	connect.WithCompressMinBytes(compressMinBytes),
 	connect.WithCodec(strictJSON("json")),

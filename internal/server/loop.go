@@ -77,7 +77,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		s.routineRelays.drain(relayBatchBytes, s.handleCoreMessage)
 		drainQueue(s.reads, readBatchSize, s.runTask)
 		flushStart := s.readClock()
-		if err := s.flush(); err != nil {
+		if err := s.flushCore(); err != nil {
 			return err
 		}
 		now := s.endTurn(flushStart)
@@ -145,7 +145,7 @@ func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
 	return installed
 }
 
-func (s *Server) flush() error {
+func (s *Server) flushCore() error {
 	output, err := s.core.Flush(s.readClock(), time.Now())
 	if err != nil {
 		return err

@@ -22,8 +22,8 @@ import (
 type modelService struct{ *Server }
 
 func (s *Server) mountModelService() {
-	path, handler := fenmarkv1connect.NewModelServiceHandler(modelService{s}, HandlerOptions, connect.WithReadMaxBytes(input.MaxFileBytes))
-	s.Mount(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
+	path, handler := fenmarkv1connect.NewModelServiceHandler(modelService{s}, handlerOptions, connect.WithReadMaxBytes(input.MaxFileBytes))
+	s.mountHandler(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
 }
 
 func (s modelService) getVersion(ctx context.Context) (migrate.Version, error) {
@@ -58,7 +58,7 @@ func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.Change
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	caller := GetCaller(ctx)
+	caller := getCaller(ctx)
 	message, err := s.awaitResponse(ctx, s.writes, func(now time.Duration, id uint64) {
 		s.core.HandleModelRequest(now, id, caller, supervisor.ModelRequest{Options: request.Options, ExpectedDigest: request.ExpectedDigest, Change: change})
 	})

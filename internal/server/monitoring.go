@@ -20,11 +20,11 @@ import (
 const statusTimeout = 2 * time.Second
 
 func (s *Server) mountMonitoring() {
-	s.Mount("GET /healthz", fenmarkv1.Role_ROLE_UNSPECIFIED, s.buildHealthCheck(false))
-	s.Mount("GET /readyz", fenmarkv1.Role_ROLE_UNSPECIFIED, s.buildHealthCheck(true))
-	s.Mount("GET /metrics", fenmarkv1.Role_ROLE_VIEWER, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
-	s.Mount("GET /debug/pprof/", fenmarkv1.Role_ROLE_ADMINISTRATOR, http.HandlerFunc(pprof.Index))
-	s.Mount("GET /debug/pprof/profile", fenmarkv1.Role_ROLE_ADMINISTRATOR, http.HandlerFunc(pprof.Profile))
+	s.mountHandler("GET /healthz", fenmarkv1.Role_ROLE_UNSPECIFIED, s.buildHealthCheck(false))
+	s.mountHandler("GET /readyz", fenmarkv1.Role_ROLE_UNSPECIFIED, s.buildHealthCheck(true))
+	s.mountHandler("GET /metrics", fenmarkv1.Role_ROLE_VIEWER, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
+	s.mountHandler("GET /debug/pprof/", fenmarkv1.Role_ROLE_ADMINISTRATOR, http.HandlerFunc(pprof.Index))
+	s.mountHandler("GET /debug/pprof/profile", fenmarkv1.Role_ROLE_ADMINISTRATOR, http.HandlerFunc(pprof.Profile))
 }
 
 func (s *Server) getStatus(ctx context.Context) (*fenmarkv1.GetStatusResponse, error) {

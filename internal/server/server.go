@@ -79,7 +79,7 @@ func New(directory *cluster.Replica, store replication.Store, logger *slog.Logge
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", directory.DataDirectory(), err), s.recorder.Store.Close())
 	}
-	if err := s.listen(); err != nil {
+	if err := s.bindAddresses(); err != nil {
 		return nil, errors.Join(err, s.recorder.Store.Close())
 	}
 	s.mountSupervisorService()
@@ -90,7 +90,7 @@ func New(directory *cluster.Replica, store replication.Store, logger *slog.Logge
 	return s, nil
 }
 
-func (s *Server) listen() (err error) {
+func (s *Server) bindAddresses() (err error) {
 	if s.apiListener, err = net.Listen("tcp", s.directory.GetListenEndpoints().API); err != nil {
 		return err
 	}

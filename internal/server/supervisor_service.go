@@ -45,7 +45,7 @@ func mountMethod[Request, Response any](s *Server, procedure string) {
 		if isWrite {
 			setDefaultIdempotencyKey(request, call.Header().Get(client.IdempotencyKeyHeader))
 		}
-		caller := GetCaller(ctx)
+		caller := getCaller(ctx)
 		response, err := s.Call(ctx, caller, request)
 		outcome := "ok"
 		if err != nil {
@@ -60,7 +60,7 @@ func mountMethod[Request, Response any](s *Server, procedure string) {
 		}
 		return connect.NewResponse(any(response).(*Response)), nil
 	}
-	s.Mount(procedure, fenmarkv1.Role_ROLE_VIEWER, connect.NewUnaryHandler(procedure, handle, HandlerOptions))
+	s.mountHandler(procedure, fenmarkv1.Role_ROLE_VIEWER, connect.NewUnaryHandler(procedure, handle, handlerOptions))
 }
 
 // setDefaultIdempotencyKey also creates the request's options if it has none.

@@ -116,7 +116,7 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 	var keys *fieldlink.Keyring
 	start := time.Now()
 	for ctx.Err() == nil {
-		count, err := s.udp.transfer(unix.SYS_RECVMMSG, messages.headers[:])
+		count, err := s.udp.transferMessages(unix.SYS_RECVMMSG, messages.headers[:])
 		if err != nil {
 			s.counters.Add("datagram_receive_errors", 1)
 		}
@@ -140,7 +140,7 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 }
 
 func (s *Socket) enqueueDatagram(now time.Duration, data []byte) {
-	urgent, dropReason := s.filter.classify(now, data)
+	urgent, dropReason := s.filter.classifyDatagram(now, data)
 	if dropReason == "" {
 		queue := s.Routine
 		if dropReason = "routine_queue_full"; urgent {
@@ -187,7 +187,7 @@ func (s *Socket) sendDatagrams(ctx context.Context) {
 
 func (s *Socket) sendBatch(ctx context.Context, pending []messageHeader) {
 	for len(pending) > 0 && ctx.Err() == nil {
-		switch sentCount, err := s.udp.transfer(unix.SYS_SENDMMSG, pending); {
+		switch sentCount, err := s.udp.transferMessages(unix.SYS_SENDMMSG, pending); {
 		case err != nil:
 			// One unreachable gateway must not cost the rest of the batch.
 			s.counters.Add("datagrams_dropped_send_error", 1)

@@ -114,7 +114,7 @@ func TestDestinationIsEncodedForEitherAddressFamily(t *testing.T) {
 			messages := new(batch)
 			messages.setBuffer(0, []byte("poll"))
 			messages.setDestination(0, newGateway(receiver.LocalAddr().(*net.UDPAddr)))
-			_, err = sender.transfer(unix.SYS_SENDMMSG, messages.headers[:1])
+			_, err = sender.transferMessages(unix.SYS_SENDMMSG, messages.headers[:1])
 			check(t, err)
 			if received := readDatagram(t, receiver); received != "poll" {
 				t.Errorf("received %q, expected %q", received, "poll")
@@ -130,11 +130,11 @@ func TestFloodLimitsOnlyItsSource(t *testing.T) {
 	replayed, admittedCount := sealStatus(t, keys, 1, &fieldpb.Status{Reading: 1}), 0
 	for i := range uint64(1000) {
 		now := time.Duration(i) * time.Millisecond
-		if _, reason := f.classify(now, sealStatus(t, keys, 0, &fieldpb.Status{TimeMs: i + 1})); reason == "" {
+		if _, reason := f.classifyDatagram(now, sealStatus(t, keys, 0, &fieldpb.Status{TimeMs: i + 1})); reason == "" {
 			admittedCount++
 		}
-		f.classify(now, replayed)
-		f.classify(now, sealStatus(t, otherKeys, 2, &fieldpb.Status{TimeMs: i + 1}))
+		f.classifyDatagram(now, replayed)
+		f.classifyDatagram(now, sealStatus(t, otherKeys, 2, &fieldpb.Status{TimeMs: i + 1}))
 	}
 	if expected := burstSize + 49; admittedCount != expected {
 		t.Errorf("admitted %d datagrams of the flood, expected %d", admittedCount, expected)
@@ -142,7 +142,7 @@ func TestFloodLimitsOnlyItsSource(t *testing.T) {
 	for _, index := range []int{1, 2} {
 		for reading := range uint64(10) {
 			data := sealStatus(t, keys, index, &fieldpb.Status{Reading: 2 + reading, Flags: eventFlags})
-			if urgent, reason := f.classify(time.Second, data); !urgent {
+			if urgent, reason := f.classifyDatagram(time.Second, data); !urgent {
 				t.Fatalf("controller %d: event was dropped as %q", index, reason)
 			}
 		}
@@ -164,7 +164,7 @@ func BenchmarkReceive(b *testing.B) {
 	socket.counters.Add("datagrams_received", 0)
 	received := socket.counters.Get("datagrams_received").(*expvar.Int)
 	for b.Loop() {
-		_, err := sender.transfer(unix.SYS_SENDMMSG, messages.headers[:])
+		_, err := sender.transferMessages(unix.SYS_SENDMMSG, messages.headers[:])
 		check(b, err)
 	}
 	b.ReportMetric(float64(received.Value())/b.Elapsed().Seconds(), "datagrams/s")

@@ -20,7 +20,7 @@ const (
 // bucket is a token bucket, stored as the time at which it is full again.
 type bucket time.Duration
 
-func (b *bucket) take(now time.Duration) bool {
+func (b *bucket) takeToken(now time.Duration) bool {
 	fullAt := max(time.Duration(*b), now) + datagramInterval
 	if fullAt-now > burstSize*datagramInterval {
 		return false
@@ -63,8 +63,8 @@ func (f *filter) growSenders(count int) {
 	f.senders.Store(&senders)
 }
 
-// classify returns the datagram's priority, or the reason to drop it.
-func (f *filter) classify(now time.Duration, data []byte) (urgent bool, dropReason string) {
+// classifyDatagram returns the datagram's priority, or the reason to drop it.
+func (f *filter) classifyDatagram(now time.Duration, data []byte) (urgent bool, dropReason string) {
 	senders := *f.senders.Load()
 	if from, _, ok := fieldlink.ParseHeader(data); ok && !from.IsReplica() && from.Index() >= len(senders) {
 		return false, fieldlink.NameError(fieldlink.ErrMisaddressed)
@@ -85,7 +85,7 @@ func (f *filter) classify(now time.Duration, data []byte) (urgent bool, dropReas
 	if status.Reading > sender.reading || status.Reading == sender.reading && status.TimeMs > sender.timeMS {
 		sender.reading, sender.timeMS, tokens = status.Reading, status.TimeMs, &sender.newer
 	}
-	if !tokens.take(now) {
+	if !tokens.takeToken(now) {
 		return false, "rate_limited"
 	}
 	return isUrgent(fieldpb.Flag(status.Flags)), ""

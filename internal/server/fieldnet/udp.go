@@ -68,9 +68,9 @@ func (s *udpSocket) waitFor(events int16) {
 	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: events}}, int(maxWaitTime.Milliseconds()))
 }
 
-// transfer calls recvmmsg or sendmmsg, and returns the number of messages transferred.
+// transferMessages calls recvmmsg or sendmmsg, and returns the number of messages transferred.
 // That is 0 if the call would block. A raw call does not wake the runtime's monitor thread.
-func (s *udpSocket) transfer(call uintptr, headers []messageHeader) (int, error) {
+func (s *udpSocket) transferMessages(call uintptr, headers []messageHeader) (int, error) {
 	count, _, errno := unix.RawSyscall6(call, uintptr(s.descriptor), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), unix.MSG_DONTWAIT, 0, 0)
 	switch errno {
 	case 0:
