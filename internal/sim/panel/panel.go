@@ -43,8 +43,6 @@ type Server struct {
 
 	server    http.Server
 	directory *cluster.Directory
-	profile   *client.Profile
-	roots     *x509.CertPool
 	simulator Simulator
 }
 
@@ -56,9 +54,8 @@ func Start(listener net.Listener, directory *cluster.Directory, simulator Simula
 	}
 	s := &Server{
 		URL:       fmt.Sprintf("http://%s/#token=%s", listener.Addr(), profile.Token),
-		directory: directory, profile: profile, roots: x509.NewCertPool(), simulator: simulator,
+		directory: directory, simulator: simulator,
 	}
-	s.roots.AppendCertsFromPEM([]byte(profile.CACertificate))
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /simulator", s.requireOperator(s.serveStatus))
 	routes.HandleFunc("POST /simulator/events", s.requireOperator(s.serveEvent))
@@ -81,15 +78,21 @@ func Start(listener net.Listener, directory *cluster.Directory, simulator Simula
 func (s *Server) Close() { s.server.Close() }
 
 // dialReplica connects to the leader or, failing that, to the next replica that answers.
+// It reads the profile each time, since the certificate authority can be rotated.
 func (s *Server) dialReplica(ctx context.Context, _, _ string) (connection net.Conn, err error) {
-	leader := s.simulator.GetLeader()
-	for offset := range s.profile.Replicas {
-		index := (leader + offset) % len(s.profile.Replicas)
+	profile, err := client.LoadProfile(s.directory.ProfilePath(cluster.AdminName))
+	if err != nil {
+		return nil, err
+	}
+	leader, roots := s.simulator.GetLeader(), x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(profile.CACertificate))
+	for offset := range profile.Replicas {
+		index := (leader + offset) % len(profile.Replicas)
 		dialer := tls.Dialer{
 			NetDialer: &net.Dialer{Timeout: connectTimeout},
-			Config:    &tls.Config{RootCAs: s.roots, ServerName: client.ServerName(index), MinVersion: tls.VersionTLS13},
+			Config:    &tls.Config{RootCAs: roots, ServerName: client.ServerName(index), MinVersion: tls.VersionTLS13},
 		}
-		if connection, err = dialer.DialContext(ctx, "tcp", s.profile.Replicas[index]); err == nil {
+		if connection, err = dialer.DialContext(ctx, "tcp", profile.Replicas[index]); err == nil {
 			break
 		}
 	}
