@@ -9,15 +9,21 @@ import (
 
 const modulePrefix = "fenmark.example/fenmark/"
 
-// listDependencies returns the project's packages that pattern imports, directly or not.
+// runGoList returns the words that `go list` prints.
+func runGoList(t *testing.T, arguments ...string) []string {
+	t.Helper()
+	output, err := exec.Command("go", append([]string{"list"}, arguments...)...).Output()
+	if err != nil {
+		t.Fatalf("go list %v: %v", arguments, err)
+	}
+	return strings.Fields(string(output))
+}
+
+// listDependencies returns the project's packages that patterns import, directly or not.
 func listDependencies(t *testing.T, patterns ...string) []string {
 	t.Helper()
-	output, err := exec.Command("go", append([]string{"list", "-deps"}, patterns...)...).Output()
-	if err != nil {
-		t.Fatalf("go list %v: %v", patterns, err)
-	}
 	var dependencies []string
-	for path := range strings.FieldsSeq(string(output)) {
+	for _, path := range runGoList(t, append([]string{"-deps"}, patterns...)...) {
 		if relative, ok := strings.CutPrefix(path, modulePrefix); ok {
 			dependencies = append(dependencies, relative)
 		}
@@ -36,8 +42,18 @@ func TestImportRules(t *testing.T) {
 	}{
 		{
 			"the product never sees the plant or the auditor",
-			[]string{"./api/...", "./cmd/fenmark-controller", "./internal/server/...", "./internal/supervisor/...", "./internal/replica/...", "./internal/replication/..."},
-			[]string{"internal/sim", "internal/audit", "internal/trace"},
+			[]string{"./api/...", "./cmd/fenmark-controller", "./internal/server/...", "./internal/supervisor/...", "./internal/replica/...", "./internal/replication/...", "./internal/importer/...", "./internal/study"},
+			[]string{"internal/sim", "internal/audit", "internal/trace", "internal/cli"},
+		},
+		{
+			"the replica's state machine does not depend on its runtime or its views",
+			[]string{"./internal/replica", "./internal/supervisor/..."},
+			[]string{"internal/server", "internal/cluster", "internal/console", "internal/history", "internal/replication/diskstore"},
+		},
+		{
+			"replication knows nothing of the grid",
+			[]string{"./internal/replication/..."},
+			[]string{"internal/grid", "internal/supervisor", "internal/fieldlink"},
 		},
 		{
 			"a controller knows only its own switch",
@@ -54,6 +70,17 @@ func TestImportRules(t *testing.T) {
 		for _, dependency := range listDependencies(t, rule.packages...) {
 			if slices.ContainsFunc(rule.forbidden, func(prefix string) bool { return strings.HasPrefix(dependency+"/", prefix+"/") }) {
 				t.Errorf("%s: %v imports %s", rule.name, rule.packages, dependency)
+			}
+		}
+	}
+}
+
+func TestStateMachinesImportNoIO(t *testing.T) {
+	forbidden := []string{"os", "net", "net/http", "syscall", "crypto/rand", "golang.org/x/sys/unix", modulePrefix + "internal/posix"}
+	for _, name := range []string{"controller", "supervisor/...", "replica", "replication", "sim/plant", "sim/radio", "sim/driver"} {
+		for _, path := range runGoList(t, "-f", `{{join .Imports " "}}`, "./internal/"+name) {
+			if slices.Contains(forbidden, path) {
+				t.Errorf("internal/%s imports %s, but must be a pure state machine", name, path)
 			}
 		}
 	}
