@@ -32,3 +32,17 @@ the old machines without a separate step.
 - Rotating the token `admin` overwrites the profile that the tool itself uses. It now first checks that a majority is reachable.
 - The replacement test expected the returning old machine to show in `peer_connections_refused`. It did not: it refused its peers' new
   certificates before they could refuse its own, and refusals were counted only by the accepting side. The dialer now counts and logs them too.
+
+## Rotating the authority
+
+The options were compared on paper.
+
+| option | why not |
+| --- | --- |
+| Stop all replicas and copy new files | It stops restoration, and a restart of all replicas is an unproved recovery. |
+| The old authority cross-signs the new one | Clients would go on trusting the old key, which is the one that may be stolen. |
+| **The manifest lists the trusted authorities** | Chosen. It reuses the manifest's distribution, and the field is absent until the first rotation, so older signatures stay valid. |
+
+A first sketch changed the signer and the list in one version. A crash between writing `ca.crt` and `manifest.json` then left a replica unable to verify its own manifest, in
+either order. With three versions (trust both; sign with the new one; trust only it), `ca.crt` can always be written first. The cost is that `retire` needs every replica.
+The console proxy of `up` and the forwarder to the leader had each kept the authority that they read at start.

@@ -30,3 +30,32 @@ Each has a test that failed before its fix.
 Raft's order of saving, sending and `Advance`; v3.7's counted ReadIndex acknowledgements; the configuration changes that reset a follower's
 progress; and Pebble's errors for a failed commit, a truncated table and a missing format marker. The store recognizes a truncated table by
 the text "object size mismatch", so check that string when Pebble is upgraded.
+
+## Second review
+
+Another model repeated the review. It read bbolt 1.5.1's `Open`, which the first had left out, pandapower's `build_bus.py`, `build_branch.py` and
+its JSON encoders, and MATPOWER's `makeYbus.m`. For Raft and Connect it reread the calling code, and found nothing new. Neither pandapower nor MATPOWER was
+run. For Pebble it used an experiment: one bit flipped, or the file cut, at up to 1,500 offsets of each file of a store. Each row has a test that failed before its fix.
+
+| subject | the code assumed | in fact | effect |
+| --- | --- | --- | --- |
+| Pebble | Damage is a corruption error, or "object size mismatch". | `OPTIONS` has no checksum, and a changed comparer or merger name is a plain error. | 22 of the damaged stores kept the replica from ever starting. The existing test's 14 trials a file had missed those bytes. |
+| bbolt | A damaged file gives `ErrInvalid`, `ErrChecksum` or a panic. | One that ends inside the second metadata page gives the text "file size too small". | The same, for the history file. |
+| pandapower | `xward` is a table that does not affect the result. | It has a constant-power and a constant-impedance load, as `ward` has. | That load was missing, with only the table's name in a note. |
+| pandapower | A shunt's power is its step times its rating. | With `step_dependency_table`, it comes from a table. | A silent misread. It is now named in a note, and the table is still not read. |
+| pandapower | Every table is a DataFrame in "split" form. | After `convert_geodata_to_gis`, `bus_geodata` is GeoJSON. | The file was refused. |
+| MATLAB | `function [` starts the several results of a version 1 case. | `function [mpc] = name` is a single result. | The file was refused. |
+
+Both storage libraries are now matched by error text, so check `corruptionPattern` and `isDamage` when either is upgraded.
+
+The conversion is also pinned by two generated files that power-grid-model solves from their own quantities, with its transformer model. Losses agree to the
+digits kept: 143.866 kW with a tap on either side, and 164.686 kW for a per-phase case with a capacitor.
+
+### The deployment tests' rare failure
+
+They had failed once in 12 runs under load, with the output lost. 26 runs on two cores all passed, so slowness alone was a wrong guess. In a network namespace with
+401 ephemeral ports, 20 of 80 tests failed with "address already in use", and so did 1 of 60 with the usual port range beside 12 busy loops. `fenmark init` releases the
+ports that it picks, and another process could bind one while its replica was down. The tests now hold the replicas' ports. Then none of 88 failed in the namespace, and none of 66 beside 16 busy loops.
+
+Reading those tests for other causes showed a fault in the client: it took one replica's rejection of a token as final, although a replica that was down or
+cut off lacks a new token. Now only a majority's rejection is.

@@ -36,3 +36,13 @@ It needs a baseline that no record holds. "Everyone waits for the repair" flatte
 the earlier of the repair and 60 minutes, which is an assumption with no source, cuts that at the end of the period, and says so beside the figure.
 
 The run's report replays the trace without the auditor's code. On a simulated storm of 60 faults, both gave 100,472 customer-minutes, and a test compares them on the demo's scenario.
+
+## Retention and backups
+
+The options were compared on paper.
+
+- **Deleted entries become a gap.** Leaving them in the coverage would have told a peer that they had no events, and a report that it was complete. A gap that ends
+  before the limit is not requested or listed, so no new stored field is needed, and a replaced replica learns the boundary from its first reply.
+- **Retention is off by default**, because the audit log cannot be recomputed.
+- **A backup's history is a second file.** The backup is read into memory under the 512 MiB input limit, which a long history would pass, and the restore would then fail when it is needed.
+- **It is copied through `WatchEvents`**, not as bbolt's own file: that verifies each event, ends at the backup's version, and holds no read transaction open, which would block the file's growth.
