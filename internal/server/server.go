@@ -132,7 +132,7 @@ func (s *Server) readClock() time.Duration { return time.Since(s.start) }
 func convertSettings(from cluster.Settings) supervisor.Settings {
 	convertSeconds := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	settings := supervisor.DefaultSettings()
-	settings.CloseTime = convertSeconds(from.CloseMS / 1000)
+	settings.CloseTime, settings.TripTime = convertSeconds(from.CloseMS/1000), convertSeconds(from.TripMS/1000)
 	settings.PeakScale = from.PeakScale
 	settings.CollectorKbitS = from.CollectorKbitS
 	settings.ColdLoad.Factor = from.ColdLoad.Factor

@@ -132,6 +132,8 @@ func (s *Supervisor) replaceState(now time.Duration, index uint64, snapshot *sta
 		s.Counters["model_changed"]++
 		s.config.Logger.Info("model changed", "index", index, "digest", migrate.FormatDigest(snapshot.ModelDigest))
 	}
-	s.Committed, s.Leader, s.proposedModel = state.Restore(model, now, index, snapshot), nil, migrate.Version{}
+	restored := state.Restore(model, now, index, snapshot)
+	restored.InheritTimes(s.Committed)
+	s.Committed, s.Leader, s.proposedModel = restored, nil, migrate.Version{}
 	return nil
 }

@@ -94,7 +94,7 @@ func (w *Workload) writeInputs(directory string) error {
 func (w *Workload) buildSettings() cluster.Settings {
 	s := w.Scenario
 	return cluster.Settings{
-		CloseMS: s.Switching.CloseMS, PeakScale: s.Load.PeakScaleFrom(0),
+		CloseMS: s.Switching.CloseMS, TripMS: s.Switching.TripMS, PeakScale: s.Load.PeakScaleFrom(0),
 		CollectorKbitS: s.Radio.CollectorKbitS, ColdLoad: cluster.ColdLoad(s.Load.ColdLoad),
 	}
 }

@@ -66,7 +66,7 @@ func (s *simulation) createReplicas() {
 
 func (s *simulation) createSettings() supervisor.Settings {
 	settings, coldLoad := supervisor.DefaultSettings(), s.scenario.Load.ColdLoad
-	settings.CloseTime = scenario.Milliseconds(s.scenario.Switching.CloseMS)
+	settings.CloseTime, settings.TripTime = scenario.Milliseconds(s.scenario.Switching.CloseMS), scenario.Milliseconds(s.scenario.Switching.TripMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS
 	settings.ColdLoad.Factor = coldLoad.Factor

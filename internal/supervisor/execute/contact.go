@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -39,6 +40,8 @@ type contact struct {
 	// refusal is why admission last refused a close of the switch.
 	refusal   error
 	refusedAt time.Duration
+	// unplannedClose is the last close by hand, or nil.
+	unplannedClose *unplannedClose
 }
 
 // pollBudget is a token bucket that keeps polls, and their replies, from crowding out reports.
@@ -182,7 +185,40 @@ func (l *Leader) answerStatus(sw grid.SwitchIndex) {
 	if link.Has(fieldpb.Flag_FLAG_REPLY) && !link.Has(fieldpb.Flag_FLAG_EVENT) {
 		return
 	}
-	message := &l.acknowledgement
+	// An event that only a deposed leader has heard of must be sent again.
+	if link.Has(fieldpb.Flag_FLAG_EVENT) && l.isUncommitted(sw) {
+		version := l.draft.Version
+		if !l.draft.HasChanges() {
+			version--
+		}
+		l.heldAnswers = append(l.heldAnswers, heldAnswer{sw, version})
+		return
+	}
+	l.sendAnswer(sw)
+}
+
+// isUncommitted reports that the position of sw, or the supply beside it, is not yet committed.
+func (l *Leader) isUncommitted(sw grid.SwitchIndex) bool {
+	return l.draft.IsClosed(sw) != l.Committed.IsClosed(sw) || slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
+		return l.draft.IsDead(segment) != l.Committed.IsDead(segment)
+	})
+}
+
+// heldAnswer is an acknowledgement that waits for a log version to commit.
+type heldAnswer struct {
+	sw      grid.SwitchIndex
+	version uint64
+}
+
+func (l *Leader) sendHeldAnswers() {
+	for len(l.heldAnswers) > 0 && l.heldAnswers[0].version <= l.Committed.Version {
+		l.sendAnswer(l.heldAnswers[0].sw)
+		l.heldAnswers = l.heldAnswers[1:]
+	}
+}
+
+func (l *Leader) sendAnswer(sw grid.SwitchIndex) {
+	link, message := l.Links.Link(sw), &l.acknowledgement
 	*message = fieldpb.Downlink{AcknowledgedReading: link.Status.Reading, Grant: l.getMissingGrant(sw)}
 	message.Poll = message.Grant != nil || l.contacts[sw].wasSilent || l.now-link.SampledAfter > fieldlink.CommandLifetime
 	l.send(sw, message)

@@ -73,7 +73,7 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	}, segment).Segments {
 		for _, sw := range e.model.Segments[member].Switches {
 			_, ok := e.getDeadTerminal(sw, member)
-			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-minTripTime < e.now-telemetry.Lengthen(sinceRepair) {
+			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-e.Settings.TripTime < e.now-telemetry.Lengthen(sinceRepair) {
 				return true
 			}
 		}
@@ -135,6 +135,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:
 			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
 			l.removeTestsExplainedByTrip(segment)
+			l.reviews[segment].suspectLosses = l.listLossNumbers(segment)
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
@@ -142,6 +143,8 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 		// Current that passed through in a later outage would only have masked the fault.
 		case verdict == locate.Traversed && condition == statepb.Condition_CONDITION_SUSPECT && !l.hasLostSupplyAgain(segment):
 			l.setCondition(segment, statepb.Condition_CONDITION_NONE)
+		case verdict.IsHealthy() && condition == statepb.Condition_CONDITION_SUSPECT && l.wasEvidenceMixed(segment):
+			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		}
 		for _, sw := range l.model.Segments[segment].Switches {
 			if l.isSilent(sw) && l.isNeededWhileSilent(sw) {
@@ -154,7 +157,28 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	l.reviewFailedTests(area)
 }
 
+// listLossNumbers returns, for each boundary switch, the loss number of its evidence about segment, or 0.
+func (l *Leader) listLossNumbers(segment grid.SegmentIndex) []uint64 {
+	numbers := make([]uint64, len(l.model.Segments[segment].Switches))
+	for i, sw := range l.model.Segments[segment].Switches {
+		if terminal, ok := l.getDeadTerminal(sw, segment); ok {
+			numbers[i] = terminal.LossNumber
+		}
+	}
+	return numbers
+}
+
+// wasEvidenceMixed reports that a segment was found suspect on statuses of two outages, which a
+// close by hand can put milliseconds apart: some switches have since shown a later loss, and others not.
+func (l *Leader) wasEvidenceMixed(segment grid.SegmentIndex) bool {
+	current, hasSame, hasLater := l.listLossNumbers(segment), false, false
+	for i, earlier := range l.reviews[segment].suspectLosses {
+		hasSame, hasLater = hasSame || earlier != 0 && current[i] == earlier, hasLater || earlier != 0 && current[i] > earlier
+	}
+	return hasSame && hasLater
+}
+
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
-	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition, record.TestedMs = condition, 0 })
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition, record.TestedWallMs = condition, 0 })
 	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)
 }

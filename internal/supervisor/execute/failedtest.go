@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -22,7 +24,7 @@ import (
 // the controller never reported, and the test may or may not have run.
 func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
 	test := &statepb.FailedTest{Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed}
-	test.TestedMs = l.estimateTestTime(test)
+	test.TestedWallMs = l.estimateTestTime(test)
 	energizes := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(other)
@@ -38,10 +40,12 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 		return
 	}
 	test.Certain = l.findCertain(test)
-	if slices.ContainsFunc(energizes, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(l.model.Segments[segment].Switches, func(other grid.SwitchIndex) bool { return l.widensTest(other, segment, test) })
-	}) {
-		test.Certain = nil
+	for _, segment := range tested.Segments[:len(test.Segments)] {
+		for _, other := range l.model.Segments[segment].Switches {
+			if c := &l.contacts[other]; c.unplannedClose != nil && c.unplannedClose.version > command.Epoch && l.widensTest(other, segment, test) {
+				test.Certain = nil
+			}
+		}
 	}
 	if !l.isTestExplained(test) {
 		test.Id = l.draft.AllocateID()
@@ -53,55 +57,61 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 func (l *Leader) getReportedTestTime(test *statepb.FailedTest) (time.Duration, bool) {
 	sw := grid.SwitchIndex(test.Switch)
 	status := &l.Links.Link(sw).Status
-	return l.Links.EstimateTime(sw, status.FailedTestMs), test.Epoch != 0 && status.FailedTestEpoch == test.Epoch
+	testedAt, isKnown := l.Links.EstimateTime(sw, status.FailedTestMs)
+	return testedAt, isKnown && test.Epoch != 0 && status.FailedTestEpoch == test.Epoch
 }
 
-// estimateTestTime returns the log time of test in milliseconds; for an assumed one, the earliest possible.
-func (l *Leader) estimateTestTime(test *statepb.FailedTest) uint64 {
+// estimateTestTime returns the wall time of test in milliseconds; for an assumed one, the earliest possible.
+func (l *Leader) estimateTestTime(test *statepb.FailedTest) int64 {
 	testedAt, isReported := l.getReportedTestTime(test)
 	if !isReported {
 		testedAt = l.draft.SwitchTimes(grid.SwitchIndex(test.Switch)).DoubtedBefore + l.Settings.CloseTime
 	}
-	return uint64(max(1, l.draft.LogTime(testedAt).Milliseconds()))
+	return l.wall.Add(testedAt - l.now).UnixMilli()
 }
 
-// followsTest reports that a local time is later than test. Log time is the
-// second choice, since it may have stopped in a failover.
-func (l *Leader) followsTest(at time.Duration, test *statepb.FailedTest) bool {
+// getTimeSinceTest returns how long after test a local time is. The wall clock is the
+// second choice. Log time would not do, since it stops in a failover.
+func (l *Leader) getTimeSinceTest(at time.Duration, test *statepb.FailedTest) time.Duration {
 	if testedAt, isReported := l.getReportedTestTime(test); isReported {
-		return at > testedAt
+		return at - testedAt
 	}
-	return l.draft.LogTime(at) > telemetry.FromMilliseconds(test.TestedMs)
+	return l.wall.Add(at - l.now).Sub(time.UnixMilli(test.TestedWallMs))
 }
 
-func (l *Leader) hasMovedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
+// getMoveTime estimates when the contacts of sw last moved, if its status tells.
+func (l *Leader) getMoveTime(sw grid.SwitchIndex) (time.Duration, bool) {
 	movedMs := l.Links.Link(sw).Status.MovedMs
-	return movedMs != 0 && l.isCurrent(sw) && l.followsTest(l.Links.EstimateTime(sw, movedMs), test)
+	movedAt, isKnown := l.Links.EstimateTime(sw, movedMs)
+	return movedAt, isKnown && movedMs != 0 && l.isCurrent(sw)
 }
 
-// wasOpenedAfter reports an open switch that was still closed during test. No open is released
-// into a close that may be under way, so a later epoch says so where the statuses cannot.
+// wasOpenedAfter reports an open switch that was still closed during test. No open is released into a
+// close that may be under way, so a later epoch says so, unless the switch had opened under its grant.
 func (l *Leader) wasOpenedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
-	record, link := l.draft.Switch(sw), l.Links.Link(sw)
-	_, isReported := l.getReportedTestTime(test)
-	showsOpen := link.Status.MovedMs != 0 && !link.Has(fieldpb.Flag_FLAG_CLOSED) && l.isCurrent(sw)
-	return !record.Closed && (showsOpen && l.hasMovedAfter(sw, test) || record.OpenEpoch > test.Epoch && !(showsOpen && isReported))
+	record := l.draft.Switch(sw)
+	movedAt, isKnown := l.getMoveTime(sw)
+	if record.Closed || !isKnown || l.Links.Link(sw).Has(fieldpb.Flag_FLAG_CLOSED) {
+		return !record.Closed && record.OpenEpoch > test.Epoch
+	}
+	if _, isReported := l.getReportedTestTime(test); record.OpenEpoch > test.Epoch {
+		return !isReported || l.getTimeSinceTest(movedAt, test) > -l.Links.RoundTrip(sw)
+	}
+	return l.getTimeSinceTest(movedAt, test) > 0
 }
 
-// widensTest reports that sw, which was logged as open when the close was
-// released, joined the tested segment to another during the test.
+// widensTest reports that a crew's close of sw joined a segment of test to an untested one during it.
 func (l *Leader) widensTest(sw grid.SwitchIndex, segment grid.SegmentIndex, test *statepb.FailedTest) bool {
-	link, far := l.Links.Link(sw), l.model.Switches[sw].Across(segment)
-	return link.Status.MovedMs != 0 && l.isCurrent(sw) && link.Has(fieldpb.Flag_FLAG_CLOSED) != l.hasMovedAfter(sw, test) && l.draft.IsDead(far) &&
-		slices.Contains(test.Segments, int32(segment)) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
+	unplanned, far := l.contacts[sw].unplannedClose, l.model.Switches[sw].Across(segment)
+	return unplanned != nil && l.getTimeSinceTest(unplanned.from, test) < l.Links.RoundTrip(sw)/2 && l.getTimeSinceTest(unplanned.until, test) > 0 &&
+		l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
 }
 
 // doubtTestsBeside follows a close by hand of sw. The fault of a test that ran
 // meanwhile may lie beyond it, so the tested segments need a test of their own.
 func (l *Leader) doubtTestsBeside(sw grid.SwitchIndex) {
 	for _, segment := range l.model.Switches[sw].Segments {
-		if testedMs := l.draft.Segment(segment).TestedMs; testedMs != 0 &&
-			l.widensTest(sw, segment, &statepb.FailedTest{Segments: []int32{int32(segment)}, TestedMs: testedMs}) {
+		if testedWallMs := l.draft.Segment(segment).TestedWallMs; testedWallMs != 0 && l.widensTest(sw, segment, &statepb.FailedTest{TestedWallMs: testedWallMs}) {
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
@@ -118,6 +128,7 @@ func (l *Leader) doubtTestsBeside(sw grid.SwitchIndex) {
 func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 	first := grid.SegmentIndex(test.Segments[0])
 	l.wakeSegment(first)
+	l.Logger.Debug("failed test logged", "id", test.Id, "segments", test.Segments, "certain", test.Certain, "assumed", test.Assumed)
 	if !test.Assumed && len(test.Certain) > 0 {
 		for _, earlier := range l.draft.FailedTestsOf(first) {
 			if earlier.Id != test.Id && isSubset(test.Segments, earlier.Segments) && (len(earlier.Certain) == 0 || isSubset(test.Segments, earlier.Certain)) {
@@ -127,7 +138,7 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 		if len(test.Segments) == 1 {
 			l.draft.Remove(test.Id)
 			l.setCondition(first, statepb.Condition_CONDITION_FAULTED)
-			l.draft.UpdateSegment(first, func(record *statepb.Segment) { record.TestedMs = test.TestedMs })
+			l.draft.UpdateSegment(first, func(record *statepb.Segment) { record.TestedWallMs = test.TestedWallMs })
 			return
 		}
 	}
@@ -143,18 +154,29 @@ func (l *Leader) walkJoins(test *statepb.FailedTest, wasClosed func(sw grid.Swit
 
 // findCertain extends test.Certain to all the segments that the close certainly tested, or
 // returns nil if one of them has passed since. A switch that has not answered an earlier
-// open may have carried it out, and a silent recloser may have tripped.
+// open may have carried it out.
 func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 	certain := l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(sw)
-		_, hasReported := l.getDeadTerminal(sw, far)
-		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch) && (hasReported || !l.mayHaveTripped(sw))
+		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch) && !l.mayHaveOpenedAlone(sw, far)
 		return slices.Contains(test.Certain, int32(far)) || wasClosed || l.wasOpenedAfter(sw, test)
 	})
 	if !isSubset(certain, test.Segments) {
 		return nil
 	}
 	return certain
+}
+
+// mayHaveOpenedAlone reports a switch that has not reported the outage of segment, and
+// may have tripped, or opened under its grant beside a fault that its peers could locate.
+func (l *Leader) mayHaveOpenedAlone(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	device := &l.model.Switches[sw]
+	if _, hasReported := l.getDeadTerminal(sw, segment); hasReported {
+		return false
+	}
+	return device.IsProtective() || device.Remote && slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+		return l.verdicts[side] == locate.Unproved || l.draft.Segment(side).Condition != statepb.Condition_CONDITION_NONE
+	})
 }
 
 // reviewFailedTests brings the tests of a dead area up to date with the switches, faults and repairs.
@@ -166,6 +188,7 @@ func (l *Leader) reviewFailedTests(area []grid.SegmentIndex) {
 			}
 			revised := l.narrowTest(test)
 			if len(revised.Segments) == 0 || l.isTestExplained(revised) {
+				l.Logger.Debug("failed test explained", "id", test.Id)
 				l.draft.Remove(test.Id)
 			} else if len(revised.Joins) != len(test.Joins) || len(revised.Certain) != len(test.Certain) {
 				l.putFailedTest(revised)
@@ -195,26 +218,27 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 	return slices.ContainsFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
 		record := l.draft.Segment(segment)
-		isRepaired := record.RepairedVersion > test.Epoch && record.RepairedMs+uint64(testTimeError.Milliseconds()) >= test.TestedMs
+		isRepaired := record.RepairedVersion > test.Epoch && record.RepairedWallMs >= test.TestedWallMs
 		if !isRepaired && !l.holdsKnownFault(segment) {
 			return false
 		}
 		return len(test.Certain) == 0 || len(test.Joins) == 0 || slices.Contains(l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 			// The boundary of an indicated fault opens under its grants.
-			if !isRepaired && far == segment {
-				return l.wasOpenedAfter(sw, test) || l.draft.IsClosed(sw) && l.followsTest(l.Links.Link(sw).SampledAfter, test)
+			isFound := isRepaired || record.Condition == statepb.Condition_CONDITION_FAULTED
+			if !isFound && far == segment {
+				return l.wasOpenedAfter(sw, test) || l.draft.IsClosed(sw) && l.getTimeSinceTest(l.Links.Link(sw).SampledAfter, test) > 0
 			}
-			// A fault that a crew found is a likelier cause than a second one behind a switch that opened unseen.
-			return slices.Contains(test.Certain, int32(far)) || isRepaired
+			// A fault that has been found is a likelier cause than a second one behind a switch that opened unseen.
+			return slices.Contains(test.Certain, int32(far)) || isFound && (l.draft.IsClosed(sw) && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test))
 		}), member)
 	})
 }
 
-// mayHaveTripped reports a protective switch whose two sides are not known to have lost supply together.
+// mayHaveTripped reports a protective switch whose two sides lost supply at different times.
 func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
 	segments := l.model.Switches[sw].Segments
 	from, to := l.Links.LostAfter(segments[grid.From]), l.Links.LostAfter(segments[grid.To])
-	return l.model.Switches[sw].IsProtective() && (min(from, to) == state.Never || (from-to).Abs() > l.Links.RoundTrip(sw)/2)
+	return l.model.Switches[sw].IsProtective() && min(from, to) != state.Never && (from-to).Abs() > l.Links.RoundTrip(sw)/2
 }
 
 // checkAssumedFailures settles the failures assumed for sw, now that its controller reports.
@@ -224,12 +248,13 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			continue
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
-			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || link.SampledAfter <= l.getSettledTime(sw) {
+			isOver := link.SampledAfter > l.getSettledTime(sw) && l.getTimeSinceTest(link.SampledAfter, test) > fieldlink.CommandLifetime
+			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || !isOver && link.Status.FailedTestEpoch != test.Epoch {
 				continue
 			}
 			if link.Status.FailedTestEpoch == test.Epoch {
 				confirmed := test.CloneVT()
-				confirmed.Assumed, confirmed.TestedMs = false, l.estimateTestTime(test)
+				confirmed.Assumed, confirmed.TestedWallMs = false, l.estimateTestTime(test)
 				if !l.isTestExplained(confirmed) {
 					l.putFailedTest(confirmed)
 					continue

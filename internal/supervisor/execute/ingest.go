@@ -72,7 +72,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	}
 	l.recordVoltages(sw, link)
 	l.reviseColdLoads(sw)
-	if !previous.Closed && !previous.Pending.GetClose() && (closed || l.hasMovedUnseen(sw)) {
+	if !previous.Closed && (closed && link.Has(fieldpb.Flag_FLAG_MANUAL) || !closed && !previous.Pending.GetClose() && l.hasMovedUnseen(sw)) {
 		l.recordUnplannedClose(sw)
 	}
 	l.checkAssumedFailures(sw, link)
@@ -85,12 +85,24 @@ func (l *Leader) hasMovedUnseen(sw grid.SwitchIndex) bool {
 	return link.IsTimed && link.Status.MovedMs != 0 && movedAfter > l.draft.SwitchTimes(sw).OpenedBefore
 }
 
+// unplannedClose estimates when a switch was closed by hand, and names the log version at which that became known.
+type unplannedClose struct {
+	from, until time.Duration
+	version     uint64
+}
+
 // recordUnplannedClose follows a close by hand, which may have been undone since.
 func (l *Leader) recordUnplannedClose(sw grid.SwitchIndex) {
+	movedAt, isKnown := l.getMoveTime(sw)
+	unplanned := &unplannedClose{from: movedAt, until: l.now + l.getCloseDelay(), version: l.draft.Version}
 	if !l.draft.IsClosed(sw) {
+		unplanned.from, unplanned.until = l.draft.SwitchTimes(sw).OpenedBefore, movedAt
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.OpenEpoch = l.draft.Version })
 	}
-	l.doubtTestsBeside(sw)
+	if isKnown {
+		l.contacts[sw].unplannedClose = unplanned
+		l.doubtTestsBeside(sw)
+	}
 	l.wakeSwitch(sw)
 }
 

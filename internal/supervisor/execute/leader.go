@@ -103,6 +103,7 @@ type Leader struct {
 
 	received          []grid.SwitchIndex
 	acknowledgement   fieldpb.Downlink // reused, so that answerStatus does not allocate
+	heldAnswers       []heldAnswer
 	contacts          []contact
 	budgets           []pollBudget // by substation
 	verdicts          []locate.Verdict
@@ -161,6 +162,9 @@ func (l *Leader) HandleStatus(sw grid.SwitchIndex) {
 
 // HandleCommit sends the commands that entry releases.
 func (l *Leader) HandleCommit(entry *statepb.Entry) {
+	if len(l.heldAnswers) > 0 {
+		l.switchTimers.schedule(l.heldAnswers[0].sw, l.now) // Begin sends them.
+	}
 	for _, record := range entry.Switches {
 		if record.Pending != nil {
 			l.switchTimers.schedule(grid.SwitchIndex(record.Index), l.now)
@@ -186,6 +190,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.EntriesLost = true })
 		l.Logger.Error("committed log entries were lost; all closing is stopped")
 	}
+	l.sendHeldAnswers()
 	for _, sw := range l.received {
 		l.ingestStatus(sw)
 		l.answerStatus(sw)

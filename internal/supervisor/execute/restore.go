@@ -21,6 +21,8 @@ type areaReview struct {
 	notBefore time.Duration
 	// liveAt is when a status first showed the segment live in spite of a known fault.
 	liveAt time.Duration
+	// suspectLosses are the boundary switches' loss numbers on which the segment was found suspect.
+	suspectLosses []uint64
 	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.
 	supplyLostAt time.Duration
 }

@@ -6,7 +6,9 @@ import "time"
 type Settings struct {
 	// CloseTime is the longest time that a mechanism takes to close.
 	CloseTime time.Duration
-	ColdLoad  ColdLoad
+	// TripTime is the shortest time that protection takes to clear a fault.
+	TripTime time.Duration
+	ColdLoad ColdLoad
 	// PeakScale is the load forecast until an operator sets one.
 	PeakScale float64
 	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
@@ -43,11 +45,8 @@ const (
 	lateReportTimeout = 3 * time.Second
 	// stallTime without a Step means that the leader was paused, and not that the controllers were silent.
 	stallTime = time.Second
-	// Protection takes from minTripTime, one cycle, to maxTripTime to clear a fault.
-	minTripTime = 20 * time.Millisecond
+	// maxTripTime is the longest that protection takes to clear a fault.
 	maxTripTime = 500 * time.Millisecond
-	// testTimeError is the typical error in the estimated time of a line test.
-	testTimeError = 20 * time.Millisecond
 	// expiryMargin covers clock drift and the delay of voltage sensing.
 	expiryMargin = 300 * time.Millisecond
 	// Bytes on the air, used to keep steady traffic within half of a collector.

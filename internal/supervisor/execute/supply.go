@@ -152,14 +152,14 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
 		record.ColdLoads, record.AdmittedColdFactor, record.Losses = coldLoads, 0, nil
-		record.TestedMs, record.PassedTests = 0, passedTests
+		record.TestedWallMs, record.PassedTests = 0, passedTests
 		record.Generation++
 	})
 	for _, id := range l.draft.PlansServing(segment) {
 		l.planTimers.schedule(id, l.now)
 	}
 	for _, sw := range l.model.Segments[segment].Switches {
-		if device := &l.model.Switches[sw]; !device.Remote && l.draft.Switch(sw).Tripped && !l.draft.IsDead(device.Across(segment)) {
+		if device := &l.model.Switches[sw]; l.draft.Switch(sw).Tripped && l.isSilent(sw) && !l.draft.IsDead(device.Across(segment)) {
 			l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Tripped = false }) // It says nothing about a later outage.
 		}
 		l.wakeSwitch(sw)

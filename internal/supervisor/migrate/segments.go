@@ -39,7 +39,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.AdmittedColdFactor = max(merged.AdmittedColdFactor, other.AdmittedColdFactor)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
 		merged.RepairedMs, merged.RepairedWallMs = min(merged.RepairedMs, other.RepairedMs), min(merged.RepairedWallMs, other.RepairedWallMs)
-		merged.TestedMs, merged.PassedTests = min(merged.TestedMs, other.TestedMs), nil
+		merged.TestedWallMs, merged.PassedTests = min(merged.TestedWallMs, other.TestedWallMs), nil
 		merged.RepairedVersion = min(merged.RepairedVersion, other.RepairedVersion)
 	}
 	if !c.isReshaped[segment] {

@@ -100,6 +100,31 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 	return s
 }
 
+// InheritTimes keeps the local time bounds of earlier, which may have another model, for
+// the records that have not changed since. Restore alone can only bound them by its own time.
+func (s *State) InheritTimes(earlier *State) {
+	for i := range s.switches {
+		sw, isKnown := earlier.Model.SwitchByID[s.Model.Switches[i].ID]
+		if !isKnown {
+			continue
+		}
+		if record, previous := &s.switches[i], earlier.Switch(sw); record.Reading == previous.Reading && record.Closed == previous.Closed &&
+			record.OpenEpoch == previous.OpenEpoch && record.Pending.GetEpoch() == previous.Pending.GetEpoch() && !record.Unverified && !record.InferredClosed {
+			s.switchTimes[i] = earlier.switchTimes[sw]
+		}
+	}
+	for i := range s.segments {
+		bus, isKnown := earlier.Model.BusByID[s.Model.SegmentID(grid.SegmentIndex(i))]
+		if !isKnown {
+			continue
+		}
+		segment := earlier.Model.Buses[bus].Segment
+		if record, previous := &s.segments[i], earlier.Segment(segment); record.Generation == previous.Generation && record.Dead == previous.Dead {
+			s.segmentTimes[i] = earlier.segmentTimes[segment]
+		}
+	}
+}
+
 func (s *State) putSwitch(now time.Duration, record *statepb.Switch) {
 	previous, times := &s.switches[record.Index], &s.switchTimes[record.Index]
 	if !record.Closed && (previous.Closed || record.OpenEpoch != previous.OpenEpoch) {

@@ -19,6 +19,9 @@ const (
 	medianStepShare  = 32
 )
 
+// maxEstimateRoundTrips is the most by which the bounds on a sampling time may differ for an estimate.
+const maxEstimateRoundTrips = 6
+
 // Link is what is known about one controller.
 type Link struct {
 	Status fieldpb.Status
@@ -155,15 +158,13 @@ func (t *Table) recordLosses(sw grid.SwitchIndex, previous *Link) {
 	}
 }
 
-// EstimateTime returns the likeliest local time of an event that preceded the status of sw by ageMs.
-// It is no bound. An echo is late only by the fastest downlink, so it is the better guide.
-func (t *Table) EstimateTime(sw grid.SwitchIndex, ageMs uint64) time.Duration {
-	link := &t.links[sw]
-	sampledAt := link.ReceivedAt - t.RoundTrip(sw)/2
-	if link.IsTimed {
-		sampledAt = link.SampledAfter + min((link.ReceivedAt-link.SampledAfter)/2, t.RoundTrip(sw)/4)
-	}
-	return sampledAt - FromMilliseconds(ageMs)
+// EstimateTime returns the likeliest local time of an event that preceded the status of sw
+// by ageMs, or false if the status was delayed too long for that. It is no bound.
+func (t *Table) EstimateTime(sw grid.SwitchIndex, ageMs uint64) (time.Duration, bool) {
+	link, roundTrip := &t.links[sw], t.RoundTrip(sw)
+	// An echo is late only by the fastest downlink, so it is a better guide than the arrival.
+	width := link.ReceivedAt - link.SampledAfter
+	return link.SampledAfter + min(width/2, roundTrip/4) - FromMilliseconds(ageMs), link.IsTimed && width < maxEstimateRoundTrips*roundTrip
 }
 
 func (t *Table) trackRoundTrip(sw grid.SwitchIndex, sample time.Duration) {

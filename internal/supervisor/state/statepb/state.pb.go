@@ -738,8 +738,8 @@ type Segment struct {
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The index of the entry that logged the last repair report.
 	RepairedVersion uint64 `protobuf:"varint,14,opt,name=repaired_version,json=repairedVersion,proto3" json:"repairedVersion,omitempty"`
-	// With CONDITION_FAULTED: the log time of the line test that failed.
-	TestedMs uint64 `protobuf:"varint,15,opt,name=tested_ms,json=testedMs,proto3" json:"testedMs,omitempty"`
+	// With CONDITION_FAULTED: the wall time of the line test that failed.
+	TestedWallMs int64 `protobuf:"varint,15,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
 	// The failed tests that the segment left when it was last energized.
 	PassedTests []uint64 `protobuf:"varint,16,rep,packed,name=passed_tests,json=passedTests,proto3" json:"passedTests,omitempty"`
 }
@@ -855,9 +855,9 @@ func (x *Segment) GetRepairedVersion() uint64 {
 	return 0
 }
 
-func (x *Segment) GetTestedMs() uint64 {
+func (x *Segment) GetTestedWallMs() int64 {
 	if x != nil {
-		return x.TestedMs
+		return x.TestedWallMs
 	}
 	return 0
 }
@@ -1148,8 +1148,8 @@ type FailedTest struct {
 	Joins []int32 `protobuf:"varint,6,rep,packed,name=joins,proto3" json:"joins,omitempty"`
 	// The epoch of the close.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The log time of the test; while it is assumed, the earliest possible.
-	TestedMs uint64 `protobuf:"varint,8,opt,name=tested_ms,json=testedMs,proto3" json:"testedMs,omitempty"`
+	// The wall time of the test; while it is assumed, the earliest possible.
+	TestedWallMs int64 `protobuf:"varint,8,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -1207,9 +1207,9 @@ func (x *FailedTest) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *FailedTest) GetTestedMs() uint64 {
+func (x *FailedTest) GetTestedWallMs() int64 {
 	if x != nil {
-		return x.TestedMs
+		return x.TestedWallMs
 	}
 	return 0
 }
@@ -1590,7 +1590,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.RepairedWallMs = m.RepairedWallMs
 	r.Probed = m.Probed
 	r.RepairedVersion = m.RepairedVersion
-	r.TestedMs = m.TestedMs
+	r.TestedWallMs = m.TestedWallMs
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
 	r.PassedTests = protobuf_go_lite.CloneSlice(m.PassedTests)
@@ -1700,7 +1700,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Assumed = m.Assumed
 	r.Switch = m.Switch
 	r.Epoch = m.Epoch
-	r.TestedMs = m.TestedMs
+	r.TestedWallMs = m.TestedWallMs
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
@@ -2369,8 +2369,8 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.TestedMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedMs))
+	if m.TestedWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedWallMs))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -2753,8 +2753,8 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.TestedMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedMs))
+	if m.TestedWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedWallMs))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -3169,7 +3169,7 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedWallMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedWallMs)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.PassedTests)
 	for _, e := range m.Losses {
 		l = e.SizeVT()
@@ -3262,7 +3262,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Joins)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedWallMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4372,10 +4372,10 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TestedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TestedWallMs", wireType)
 			}
-			m.TestedMs = 0
-			m.TestedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.TestedWallMs = 0
+			m.TestedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -5044,10 +5044,10 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TestedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TestedWallMs", wireType)
 			}
-			m.TestedMs = 0
-			m.TestedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.TestedWallMs = 0
+			m.TestedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
