@@ -68,6 +68,7 @@ type Controller struct {
 	storage   storage
 	actuator  actuator
 	isolation isolation
+	inhibit   inhibit
 
 	pacing   *Pacing
 	counters counters
@@ -162,6 +163,9 @@ func (c *Controller) Flush(now time.Duration) *Output {
 		return &c.output
 	}
 	c.advanceCommand(now)
+	if c.inhibit.effectiveVersion != c.durable.grant.GetVersion() {
+		c.updateInhibit()
+	}
 	c.isolateIfFaulted(now)
 	if now >= c.storage.saveAt {
 		c.saveState(now)

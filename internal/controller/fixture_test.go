@@ -78,7 +78,13 @@ func (f *fixture) rebootController() {
 
 func (f *fixture) collectOutput() {
 	output := f.Flush(f.now)
-	f.requests = append(f.requests, output.Requests...)
+	for _, request := range output.Requests {
+		if request.WritesInhibit {
+			f.reading.InhibitVersion = request.InhibitVersion // The controller sees it in the next reading.
+		} else {
+			f.requests = append(f.requests, request)
+		}
+	}
 	for _, datagram := range output.Datagrams {
 		if !datagram.To.IsReplica() {
 			f.peerReports = append(f.peerReports, datagram)

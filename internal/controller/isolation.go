@@ -164,7 +164,7 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	terminal := s.Terminals[side]
-	return view.mayIsolate && !view.hasActed && s.Closed && s.isDead() &&
+	return view.mayIsolate && !c.isInhibited() && !view.hasActed && s.Closed && s.isDead() &&
 		terminal.LossNumber > max(c.durable.commandReading, s.MoveNumber) &&
 		now-terminal.LossTime <= authorityWindow
 }

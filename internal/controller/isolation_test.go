@@ -147,6 +147,20 @@ func TestLeaderAnswerSettlesStoredGrant(t *testing.T) {
 	}
 }
 
+func TestRevocationIsReportedOnlyOnceTheSwitchHoldsIt(t *testing.T) {
+	f := createFixture(t, 0, true)
+	grantSegment(f)
+	f.sendDownlink(&fieldpb.Downlink{Grant: &fieldpb.Grant{Version: 2}})
+	for _, expected := range []uint64{1, 2} {
+		f.advanceTime(time.Second)
+		f.sendDownlink(&fieldpb.Downlink{Poll: true})
+		if actual := f.statuses[len(f.statuses)-1].GrantVersion; actual != expected || f.reading.InhibitVersion != 2 {
+			t.Fatalf("the status has grant version %d and the register %d, expected %d and 2", actual, f.reading.InhibitVersion, expected)
+		}
+		f.changeReading(func(*switchio.Reading) {})
+	}
+}
+
 func TestAuthorityEnds(t *testing.T) {
 	for name, end := range map[string]func(*fixture){
 		"voltage return": (*fixture).restoreVoltage,

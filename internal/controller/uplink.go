@@ -277,15 +277,15 @@ func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) fieldpb.St
 			selectFlag(c.actuator.isBusy(), fieldpb.Flag_FLAG_MOVING) |
 			selectFlag(c.uplink.eventReading != 0, fieldpb.Flag_FLAG_EVENT) |
 			selectFlag(c.uplink.sagReading != 0, fieldpb.Flag_FLAG_SAG),
-		Clock:          echo.clock,
-		EchoMs:         echoMs,
-		ContactMs:      uint32(min(echoMs-echo.newestMs, math.MaxUint32)),
-		Epoch:          c.durable.epoch,
-		Result:         c.actuator.result,
-		WitnessTerm:    c.durable.witnessTerm,
-		WitnessIndex:   c.durable.witnessIndex,
-		GrantVersion:   c.durable.grant.GetVersion(),
-		CurrentA:       uint32(max(s.CurrentA, 0) + 0.5),
+		Clock:        echo.clock,
+		EchoMs:       echoMs,
+		ContactMs:    uint32(min(echoMs-echo.newestMs, math.MaxUint32)),
+		Epoch:        c.durable.epoch,
+		Result:       c.actuator.result,
+		WitnessTerm:  c.durable.witnessTerm,
+		WitnessIndex: c.durable.witnessIndex,
+		GrantVersion: c.inhibit.effectiveVersion,
+		CurrentA:     uint32(max(s.CurrentA, 0) + 0.5),
 	}
 	s.describeOutage(now, &status)
 	return status

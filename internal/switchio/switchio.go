@@ -61,7 +61,7 @@ type Terminal struct {
 
 // Reading is the state of the switch. All of it outlives the controller.
 type Reading struct {
-	// Number increases with every change to a field other than CurrentA.
+	// Number increases with every change to a field other than CurrentA and InhibitVersion.
 	Number    uint64
 	Closed    bool
 	Moving    bool
@@ -87,6 +87,9 @@ type Reading struct {
 	// test, or 0, and FailedTestTime the cabinet clock at that test.
 	FailedTestEpoch uint64
 	FailedTestTime  time.Duration
+	// InhibitVersion is a retained register that only the controller writes: the
+	// version of the grant that forbids isolation, or 0.
+	InhibitVersion uint64
 }
 
 // Request asks the mechanism to move.
@@ -103,4 +106,8 @@ type Request struct {
 	Epoch uint64
 	Plan  uint64
 	Probe bool
+	// WritesInhibit makes this a write of Reading.InhibitVersion instead, which
+	// the switch never refuses, and which ignores the other fields.
+	WritesInhibit  bool
+	InhibitVersion uint64
 }

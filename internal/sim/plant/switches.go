@@ -108,7 +108,10 @@ func (s *Switches) Attach(index grid.SwitchIndex) { s.advanceReading(s.hosted[in
 func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, request switchio.Request) {
 	h := s.hosted[index]
 	r := &h.Reading
-	if r.Moving {
+	if request.WritesInhibit {
+		r.InhibitVersion = request.InhibitVersion
+	}
+	if request.WritesInhibit || r.Moving {
 		s.emitReading(h)
 		return
 	}

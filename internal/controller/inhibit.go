@@ -1,0 +1,34 @@
+package controller
+
+import "fenmark.example/fenmark/internal/switchio"
+
+// inhibit mirrors a grant that forbids isolation into the switch's register. The
+// register outlives the controller's disk, so an old disk cannot bring back a revoked grant.
+type inhibit struct {
+	// effectiveVersion is the newest grant version that the register has been seen to cover.
+	// Statuses report it, since a tag's confirmation rests on that.
+	effectiveVersion uint64
+	// requestedVersion is the grant version for which this boot last wrote the register.
+	requestedVersion uint64
+}
+
+// isInhibited reports whether the switch knows of a revocation that is newer than the stored grant.
+func (c *Controller) isInhibited() bool {
+	return c.sensor.InhibitVersion > c.durable.grant.GetVersion()
+}
+
+// updateInhibit writes the register if it disagrees with the stored grant, and is not newer.
+func (c *Controller) updateInhibit() {
+	version := c.durable.grant.GetVersion()
+	expected := version
+	if c.isolation.sides[fromSide].mayIsolate || c.isolation.sides[toSide].mayIsolate {
+		expected = 0
+	}
+	switch {
+	case c.isInhibited() || c.sensor.InhibitVersion == expected:
+		c.inhibit.effectiveVersion = version
+	case c.inhibit.requestedVersion != version:
+		c.inhibit.requestedVersion = version
+		c.output.Requests = append(c.output.Requests, switchio.Request{WritesInhibit: true, InhibitVersion: expected})
+	}
+}
