@@ -227,3 +227,17 @@ func TestIsolatedLeaderConfirmsNothingAndStopsAnswering(t *testing.T) {
 		t.Errorf("the tags are %v, expected one", tags)
 	}
 }
+
+func TestOnlyAChangedModeReissuesGrants(t *testing.T) {
+	g := startModelGroup(t, 0)
+	getGrantVersion := func() uint64 {
+		snapshot, err := state.Decode([]byte(g.encodeRecords()))
+		g.check(err)
+		return snapshot.Policy.GetGrantVersion()
+	}
+	first := g.commitWrite(alice, &fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_ADVISORY})
+	g.commitWrite(alice, &fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_ADVISORY})
+	if actual := getGrantVersion(); actual != first.Version {
+		t.Errorf("the grant version is %d after a repeated mode, expected %d", actual, first.Version)
+	}
+}

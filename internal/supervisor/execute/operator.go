@@ -54,10 +54,15 @@ func (l *Leader) SetForecast(steps []ForecastStep) {
 }
 
 // SetMode sets the mode of a feeder, of a substation, or with both grid.None, of the system.
+// Each new grant costs its controller a disk write, so only those that change are reissued.
 func (l *Leader) SetMode(feeder grid.FeederIndex, substation grid.SubstationIndex, mode state.Mode) {
+	previousSystemMode, previousModes := l.draft.SystemMode(), make([]state.Mode, len(l.model.Feeders))
+	for i := range previousModes {
+		previousModes[i] = l.draft.FeederMode(grid.FeederIndex(i))
+	}
 	switch {
 	case feeder != grid.None:
-		l.draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.Mode, record.GrantVersion = int32(mode), l.draft.Version })
+		l.draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.Mode = int32(mode) })
 	case substation != grid.None:
 		l.draft.UpdatePolicy(func(policy *statepb.Policy) {
 			for len(policy.SubstationModes) <= int(substation) {
@@ -65,12 +70,23 @@ func (l *Leader) SetMode(feeder grid.FeederIndex, substation grid.SubstationInde
 			}
 			policy.SubstationModes[substation] = int32(mode)
 		})
-		l.ReissueAllGrants()
 	default:
 		l.draft.UpdatePolicy(func(policy *statepb.Policy) { policy.Mode = int32(mode) })
-		l.ReissueAllGrants()
 	}
-	l.wakeAllAreas()
+	isChanged := l.draft.SystemMode() != previousSystemMode
+	if isChanged {
+		l.ReissueAllGrants()
+	} else {
+		for i, previous := range previousModes {
+			if feeder := grid.FeederIndex(i); l.draft.FeederMode(feeder) != previous {
+				isChanged = true
+				l.draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = l.draft.Version })
+			}
+		}
+	}
+	if isChanged {
+		l.wakeAllAreas()
+	}
 }
 
 // SetClosingStopped stops or resumes automatic closing. Isolation continues either way.
