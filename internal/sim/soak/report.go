@@ -103,8 +103,8 @@ type Recording struct {
 	Batches  []*EventBatch
 }
 
-// ReadRecording reads the output of Run or Merge.
-func ReadRecording(directory string) (r *Recording, err error) {
+// readRecording reads the output of Run or Merge.
+func readRecording(directory string) (r *Recording, err error) {
 	r, run := new(Recording), filepath.Join(directory, RunDirectoryName)
 	if r.Model, err = grid.Load(filepath.Join(run, audit.NetworkFileName)); err != nil {
 		return nil, err
@@ -125,7 +125,7 @@ func ReadRecording(directory string) (r *Recording, err error) {
 // CheckDirectory checks the output of Run or Merge. It writes the report, and the files
 // of a run that include the operators' tags, for `fenmark audit`.
 func CheckDirectory(directory string) (*Report, error) {
-	recording, err := ReadRecording(directory)
+	recording, err := readRecording(directory)
 	if err != nil {
 		return nil, err
 	}
