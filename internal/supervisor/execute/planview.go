@@ -110,6 +110,10 @@ func (v *planView) getReservedPosition(sw grid.SwitchIndex) (closed, reserved bo
 	if slices.Contains(v.ownPlans, active.Id) {
 		return step.Close, step.State == statepb.StepState_STEP_STATE_RELEASED
 	}
+	// A close that waits for an approval reserves capacity only against others that do.
+	if !v.allowsApproval && step.Close && active.State == statepb.PlanState_PLAN_STATE_PROPOSED && v.needsApproval(active, step) && isWaitingStep(step) {
+		return false, true
+	}
 	return step.Close, !planted.IsActive(planted.NoReservation)
 }
 
