@@ -101,9 +101,14 @@ func setUnacknowledgedTimeout(_, _ string, raw syscall.RawConn) error {
 	return errors.Join(err, optionErr)
 }
 
-func (s *sender) dialAndSend(ctx context.Context) error {
+// DialPeer opens a TCP connection that fails soon in a silent partition. A proxy between replicas needs the same.
+func DialPeer(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, Control: setUnacknowledgedTimeout}
-	plain, err := dialer.DialContext(ctx, "tcp", s.replica.GetPeerAddress(s.index))
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func (s *sender) dialAndSend(ctx context.Context) error {
+	plain, err := DialPeer(ctx, s.replica.GetPeerAddress(s.index))
 	if err != nil {
 		return err
 	}

@@ -5,10 +5,9 @@ import (
 	"io"
 	"net"
 	"sync"
-	"time"
-)
 
-const relayDialTimeout = time.Second
+	"fenmark.example/fenmark/internal/server/peernet"
+)
 
 // relay forwards the TCP connections that one replica makes to another, so
 // that a partition needs no support in the product.
@@ -49,7 +48,8 @@ func (r *relay) forwardConnection(inbound net.Conn) {
 	ctx, cancel := context.WithCancel(r.open)
 	r.mutex.Unlock()
 	defer cancel()
-	outbound, err := (&net.Dialer{Timeout: relayDialTimeout}).DialContext(ctx, "tcp", r.target)
+	// The relay acknowledges the replica's data itself, so it must time out on the replica's behalf.
+	outbound, err := peernet.DialPeer(ctx, r.target)
 	if err != nil {
 		return
 	}
