@@ -74,7 +74,7 @@ var causeDetails = map[string]string{
 	causeFaulted:    "it holds a fault",
 	causeZone:       "it lies in a fault zone that silent or manual switches keep from being divided",
 	causeLocating:   "the indications that would clear it have not arrived",
-	causeUnproved:   "a silent switch could hide a fault in it, and a switch that could energize it has no line test",
+	causeUnproved:   "a silent switch or conflicting indications could hide a fault in it, and a switch that could energize it has no line test",
 	causeHeld:       "a person opened its switch or rejected its plan",
 	causeUnheard:    "log entries may have been lost, and a controller that may have witnessed its tag has not been heard since",
 	causeMode:       "its feeder's mode forbids automatic restoration",

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
@@ -37,10 +38,22 @@ func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment)
 }
 
+// precedesClose reports that sw was open when segment lost supply, since another switch
+// shows that the outage is still the one for which the close of sw was released.
+func (e evidence) precedesClose(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	record := e.draft.Switch(sw)
+	return record.Pending.GetClose() && record.Pending.Energizes[0] == int32(segment) && !record.Unverified &&
+		e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) &&
+		slices.ContainsFunc(e.model.Segments[segment].Switches, func(other grid.SwitchIndex) bool {
+			terminal, ok := e.getDeadTerminal(other, segment)
+			return other != sw && ok && e.containsLoss(e.draft.Segment(segment).Losses, other, terminal)
+		})
+}
+
 func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) locate.Passage {
 	terminal, ok := e.getDeadTerminal(sw, segment)
 	// A switch logged as open shows passage if a crew closed it unseen.
-	if flagged := ok && (terminal.PassageIn || terminal.PassageOut); !flagged && !e.draft.IsInDoubt(sw) && e.wasOpen(sw, segment) {
+	if flagged := ok && (terminal.PassageIn || terminal.PassageOut); !flagged && (!e.draft.IsInDoubt(sw) && e.wasOpen(sw, segment) || e.precedesClose(sw, segment)) {
 		return locate.NoPassage
 	}
 	switch {
@@ -98,7 +111,7 @@ func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex)
 	// Without an echo, a status could show a loss later than that of the others unnoticed.
 	showsLatestLoss = showsLatestLoss && link.IsTimed && link.LostBefore[side] >= latestLoss
 	return terminal, !terminal.Live && l.isCurrent(sw) && showsLatestLoss &&
-		link.SampledAfter > max(l.draft.SegmentTimes(segment).EnergizedBefore, l.reviews[segment].supplyLostAt)
+		link.SampledAfter > max(l.draft.SegmentTimes(segment).EnergizedBefore, l.reviews[segment].supplyLostAt, l.Links.MayHaveLostBefore(segment))
 }
 
 // holdsFault reports that the log marks segment as suspect, doubtful or faulted.
@@ -131,6 +144,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	for _, segment := range area {
 		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition
 		l.verdicts[segment] = verdict
+		l.reviews[segment].isInZone = verdict == locate.InZone || verdict == locate.Pending && l.reviews[segment].isInZone
 		switch {
 		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:
 			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)

@@ -59,6 +59,9 @@ func (l *Leader) findRefusal(segment grid.SegmentIndex) string {
 
 // findCause returns the cause that takes precedence over the planner's, or "".
 func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored bool) string {
+	if l.holdsFault(segment) && !l.holdsKnownFault(segment) && !view.hasLineTests {
+		return causeUnproved
+	}
 	if l.holdsFault(segment) {
 		return causeFaulted
 	}

@@ -4,10 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
@@ -41,8 +39,9 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	}
 	test.Certain = l.findCertain(test)
 	for _, segment := range tested.Segments[:len(test.Segments)] {
+		test.FollowsFault = test.FollowsFault || l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE
 		for _, other := range l.model.Segments[segment].Switches {
-			if c := &l.contacts[other]; c.unplannedClose != nil && c.unplannedClose.version > command.Epoch && l.widensTest(other, segment, test) {
+			if unplanned := l.getUnplannedClose(other); unplanned != nil && unplanned.version >= command.Epoch && l.widensTest(other, segment, test) {
 				test.Certain = nil
 			}
 		}
@@ -102,7 +101,7 @@ func (l *Leader) wasOpenedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) b
 
 // widensTest reports that a crew's close of sw joined a segment of test to an untested one during it.
 func (l *Leader) widensTest(sw grid.SwitchIndex, segment grid.SegmentIndex, test *statepb.FailedTest) bool {
-	unplanned, far := l.contacts[sw].unplannedClose, l.model.Switches[sw].Across(segment)
+	unplanned, far := l.getUnplannedClose(sw), l.model.Switches[sw].Across(segment)
 	return unplanned != nil && l.getTimeSinceTest(unplanned.from, test) < l.Links.RoundTrip(sw)/2 && l.getTimeSinceTest(unplanned.until, test) > 0 &&
 		l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
 }
@@ -135,7 +134,7 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 				l.draft.Remove(earlier.Id)
 			}
 		}
-		if len(test.Segments) == 1 {
+		if len(test.Segments) == 1 && !l.isTestExplained(test) {
 			l.draft.Remove(test.Id)
 			l.setCondition(first, statepb.Condition_CONDITION_FAULTED)
 			l.draft.UpdateSegment(first, func(record *statepb.Segment) { record.TestedWallMs = test.TestedWallMs })
@@ -159,6 +158,10 @@ func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 	certain := l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(sw)
 		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch) && !l.mayHaveOpenedAlone(sw, far)
+		// The boundary of a fault opens under its grants, so an earlier status does not tell.
+		if slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.holdsFault) && l.model.Switches[sw].Remote {
+			wasClosed = wasClosed && l.getTimeSinceTest(l.Links.Link(sw).SampledAfter, test) > 0
+		}
 		return slices.Contains(test.Certain, int32(far)) || wasClosed || l.wasOpenedAfter(sw, test)
 	})
 	if !isSubset(certain, test.Segments) {
@@ -167,16 +170,10 @@ func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 	return certain
 }
 
-// mayHaveOpenedAlone reports a switch that has not reported the outage of segment, and
-// may have tripped, or opened under its grant beside a fault that its peers could locate.
+// mayHaveOpenedAlone reports a switch that can trip or open under a grant, and has not reported the outage of segment.
 func (l *Leader) mayHaveOpenedAlone(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	device := &l.model.Switches[sw]
-	if _, hasReported := l.getDeadTerminal(sw, segment); hasReported {
-		return false
-	}
-	return device.IsProtective() || device.Remote && slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
-		return l.verdicts[side] == locate.Unproved || l.draft.Segment(side).Condition != statepb.Condition_CONDITION_NONE
-	})
+	_, hasReported := l.getDeadTerminal(sw, segment)
+	return !hasReported && (l.model.Switches[sw].IsProtective() || l.model.Switches[sw].Remote)
 }
 
 // reviewFailedTests brings the tests of a dead area up to date with the switches, faults and repairs.
@@ -215,10 +212,15 @@ func (l *Leader) narrowTest(test *statepb.FailedTest) *statepb.FailedTest {
 
 // isTestExplained reports that a segment which test reached has since been repaired or found faulted.
 func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
+	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
+	repairedAfter := test.TestedWallMs - testTimeError.Milliseconds()
+	if slices.ContainsFunc(test.Joins, func(join int32) bool { return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck }) {
+		repairedAfter = test.TestedWallMs + testTimeError.Milliseconds()
+	}
 	return slices.ContainsFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
 		record := l.draft.Segment(segment)
-		isRepaired := record.RepairedVersion > test.Epoch && record.RepairedWallMs >= test.TestedWallMs
+		isRepaired := record.RepairedVersion > test.Epoch && record.RepairedWallMs > repairedAfter
 		if !isRepaired && !l.holdsKnownFault(segment) {
 			return false
 		}
@@ -229,7 +231,7 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 				return l.wasOpenedAfter(sw, test) || l.draft.IsClosed(sw) && l.getTimeSinceTest(l.Links.Link(sw).SampledAfter, test) > 0
 			}
 			// A fault that has been found is a likelier cause than a second one behind a switch that opened unseen.
-			return slices.Contains(test.Certain, int32(far)) || isFound && (l.draft.IsClosed(sw) && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test))
+			return slices.Contains(test.Certain, int32(far)) || isFound && (l.draft.IsClosed(sw) && !test.FollowsFault && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test))
 		}), member)
 	})
 }
@@ -248,7 +250,7 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			continue
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
-			isOver := link.SampledAfter > l.getSettledTime(sw) && l.getTimeSinceTest(link.SampledAfter, test) > fieldlink.CommandLifetime
+			isOver := link.SampledAfter > max(l.getSettledTime(sw), l.since)
 			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || !isOver && link.Status.FailedTestEpoch != test.Epoch {
 				continue
 			}

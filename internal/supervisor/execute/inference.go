@@ -43,10 +43,11 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 	})
 	if previous.Pending.GetClose() {
 		l.noteDoubtResolved(previous.Pending)
-		// Load that a transfer interrupted was healthy moments ago, and must be able to return.
+		// Load that a transfer interrupted was healthy moments ago, and may return unless the close is known to have begun.
+		hasBegun := l.Links.Link(sw).Status.Epoch == previous.Pending.Epoch
 		isTransfer := slices.ContainsFunc(l.draft.ActivePlan(previous.Pending.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch stayed open")
-		if l.model.Switches[sw].LineTest && !isTransfer {
+		if l.model.Switches[sw].LineTest && (hasBegun || !isTransfer) {
 			l.recordFailedTest(sw, previous.Pending, true)
 		}
 	} else if previous.Pending != nil {

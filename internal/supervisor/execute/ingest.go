@@ -91,18 +91,24 @@ type unplannedClose struct {
 	version     uint64
 }
 
+// getUnplannedClose returns the last close of sw by hand, or nil. An earlier leader may have logged it.
+func (l *Leader) getUnplannedClose(sw grid.SwitchIndex) *unplannedClose {
+	if movedAt, isKnown := l.getMoveTime(sw); isKnown && l.draft.IsClosed(sw) && l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MANUAL) {
+		return &unplannedClose{from: movedAt, until: l.now + l.getCloseDelay(), version: l.draft.Version}
+	}
+	return l.contacts[sw].unplannedClose
+}
+
 // recordUnplannedClose follows a close by hand, which may have been undone since.
 func (l *Leader) recordUnplannedClose(sw grid.SwitchIndex) {
-	movedAt, isKnown := l.getMoveTime(sw)
-	unplanned := &unplannedClose{from: movedAt, until: l.now + l.getCloseDelay(), version: l.draft.Version}
 	if !l.draft.IsClosed(sw) {
-		unplanned.from, unplanned.until = l.draft.SwitchTimes(sw).OpenedBefore, movedAt
+		if movedAt, isKnown := l.getMoveTime(sw); isKnown {
+			l.contacts[sw].unplannedClose = &unplannedClose{from: l.draft.SwitchTimes(sw).OpenedBefore, until: movedAt, version: l.draft.Version}
+		}
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.OpenEpoch = l.draft.Version })
 	}
-	if isKnown {
-		l.contacts[sw].unplannedClose = unplanned
-		l.doubtTestsBeside(sw)
-	}
+	l.contacts[sw].unplannedClose = l.getUnplannedClose(sw)
+	l.doubtTestsBeside(sw)
 	l.wakeSwitch(sw)
 }
 

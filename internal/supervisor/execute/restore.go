@@ -21,6 +21,8 @@ type areaReview struct {
 	notBefore time.Duration
 	// liveAt is when a status first showed the segment live in spite of a known fault.
 	liveAt time.Duration
+	// isInZone means that the last conclusive verdict was locate.InZone.
+	isInZone bool
 	// suspectLosses are the boundary switches' loss numbers on which the segment was found suspect.
 	suspectLosses []uint64
 	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.
@@ -125,6 +127,7 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 		return view, plan.Result{}
 	}
 	testZones := l.divideFailedTests(view)
+	l.encloseUnreportedSwitches(view)
 	result := l.runPlanner(view, plan.Options{})
 	view.addSteps(result.Steps...)
 	// What can be restored without an approval does not wait for one.
@@ -165,17 +168,24 @@ func (l *Leader) isolateFaults(view *planView) {
 	faults := slices.DeleteFunc(slices.Clone(view.area), func(segment grid.SegmentIndex) bool {
 		return !l.holdsFault(segment) && l.verdicts[segment] != locate.InZone
 	})
+	for _, segment := range l.encloseSegments(view, faults) {
+		view.excluded[segment] = true
+	}
+}
+
+// encloseSegments opens, in view, the nearest operable switches around seeds, and returns the enclosed segments.
+func (l *Leader) encloseSegments(view *planView, seeds []grid.SegmentIndex) []grid.SegmentIndex {
 	zone := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return l.draft.IsDead(far) && view.IsClosed(sw) && !view.CanOpen(sw)
-	}, faults...).Segments
+	}, seeds...).Segments
 	for _, segment := range zone {
-		view.excluded[segment] = true
 		for _, sw := range l.model.Segments[segment].Switches {
 			if view.IsClosed(sw) && view.CanOpen(sw) {
 				view.addOpen(sw)
 			}
 		}
 	}
+	return zone
 }
 
 // findBackupSources returns the sources of the live segments that border area.

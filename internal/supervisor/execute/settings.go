@@ -47,6 +47,8 @@ const (
 	stallTime = time.Second
 	// maxTripTime is the longest that protection takes to clear a fault.
 	maxTripTime = 500 * time.Millisecond
+	// testTimeError is the usual bound on the error in the estimated time of a line test.
+	testTimeError = 40 * time.Millisecond
 	// expiryMargin covers clock drift and the delay of voltage sensing.
 	expiryMargin = 300 * time.Millisecond
 	// Bytes on the air, used to keep steady traffic within half of a collector.

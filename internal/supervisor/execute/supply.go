@@ -21,11 +21,15 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 		switch {
 		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && l.hasLostSupplyAgain(segment):
 			// It was energized and lost supply again, unseen, so nothing concluded about it holds.
+			wasInZone := l.reviews[segment].isInZone
 			l.markLive(segment)
 			l.markDead(segment)
+			if wasInZone { // A second fault may now mask the one that the first trip showed.
+				l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+			}
 		case live != l.draft.IsDead(segment) || l.model.Segments[segment].Source != grid.None:
 		case live && link.SampledAfter > times.DiedBefore:
-			if l.holdsKnownFault(segment) && !l.hasStayedLive(segment, sw) {
+			if (l.holdsKnownFault(segment) || l.reviews[segment].isInZone) && !l.hasStayedLive(segment, sw) {
 				continue
 			}
 			l.markLive(segment)
@@ -164,6 +168,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		}
 		l.wakeSwitch(sw)
 	}
+	l.reviews[segment].isInZone = false
 	delete(l.transfers, segment)
 	if feeder := l.model.Segments[segment].Feeder; l.draft.Feeder(feeder).ReturnRequested {
 		l.feederTimers.schedule(feeder, l.now)
@@ -174,7 +179,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 // that was live after liveAfter. Only its own voltage clears a segment that holds a fault.
 func (l *Leader) spreadSupply(live grid.SegmentIndex, liveAfter time.Duration) {
 	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far) && l.draft.SegmentTimes(far).DiedBefore <= liveAfter
+		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far) && !l.reviews[far].isInZone && l.draft.SegmentTimes(far).DiedBefore <= liveAfter
 	}, live)
 	for _, segment := range component.Segments[1:] {
 		l.markLive(segment)

@@ -63,6 +63,8 @@ func (c *conversion) convertSwitches() {
 		device, record := &c.next.Switches[i], &statepb.Switch{}
 		earlier, exists := c.base.SwitchByID[device.ID]
 		switch {
+		case !device.Remote && exists && !c.base.Switches[earlier].Remote && c.base.Switches[earlier].NormallyOpen == device.NormallyOpen:
+			record = c.current.Switch(earlier).CloneVT() // It may have tripped, or been moved by hand.
 		case !device.Remote:
 			record.Closed = !device.NormallyOpen
 		case exists && c.base.Switches[earlier].Remote:

@@ -4,6 +4,7 @@
 package telemetry
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
@@ -72,12 +73,14 @@ func FromMilliseconds(milliseconds uint64) time.Duration {
 
 // Table holds the links of all controllers.
 type Table struct {
-	Clocks     Clocks
-	model      *grid.Model
-	links      []Link
-	lostAfter  []time.Duration // by segment
-	roundTrips []time.Duration // by substation
-	heardCount int
+	Clocks    Clocks
+	model     *grid.Model
+	links     []Link
+	lostAfter []time.Duration // by segment
+	// untimedLosses bounds from above, by segment, the latest loss that a status without an echo has shown.
+	untimedLosses []time.Duration
+	roundTrips    []time.Duration // by substation
+	heardCount    int
 }
 
 // NewTable returns an empty table for a replica whose clock has the id localClock.
@@ -95,6 +98,7 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 	for i := range t.lostAfter {
 		t.lostAfter[i] = state.Never
 	}
+	t.untimedLosses = slices.Clone(t.lostAfter)
 	for i := range t.roundTrips {
 		t.roundTrips[i] = initialRoundTrip
 	}
@@ -114,6 +118,11 @@ func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
 
 // LostAfter returns a lower bound on the time of the segment's latest reported loss of voltage.
 func (t *Table) LostAfter(segment grid.SegmentIndex) time.Duration { return t.lostAfter[segment] }
+
+// MayHaveLostBefore returns an upper bound on the segment's latest loss of voltage that LostAfter may not reflect.
+func (t *Table) MayHaveLostBefore(segment grid.SegmentIndex) time.Duration {
+	return t.untimedLosses[segment]
+}
 
 // Record stores status if it is newer than the stored one, in the switch's own
 // order. It returns false for a duplicate, a replay or a reordered status.
@@ -153,6 +162,9 @@ func (t *Table) recordLosses(sw grid.SwitchIndex, previous *Link) {
 			before = min(before, previous.LostBefore[side])
 		} else {
 			after = max(after, previous.SampledAfter)
+			if !link.IsTimed {
+				t.untimedLosses[segment] = max(t.untimedLosses[segment], before)
+			}
 		}
 		t.lostAfter[segment], link.LostBefore[side] = max(t.lostAfter[segment], after), before
 	}

@@ -1150,6 +1150,8 @@ type FailedTest struct {
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The wall time of the test; while it is assumed, the earliest possible.
 	TestedWallMs int64 `protobuf:"varint,8,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
+	// A tested segment held an earlier fault of this outage, for which a silent switch may have opened.
+	FollowsFault bool `protobuf:"varint,9,opt,name=follows_fault,json=followsFault,proto3" json:"followsFault,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -1212,6 +1214,13 @@ func (x *FailedTest) GetTestedWallMs() int64 {
 		return x.TestedWallMs
 	}
 	return 0
+}
+
+func (x *FailedTest) GetFollowsFault() bool {
+	if x != nil {
+		return x.FollowsFault
+	}
+	return false
 }
 
 type ForecastStep struct {
@@ -1701,6 +1710,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Switch = m.Switch
 	r.Epoch = m.Epoch
 	r.TestedWallMs = m.TestedWallMs
+	r.FollowsFault = m.FollowsFault
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
@@ -2753,6 +2763,11 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.FollowsFault {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.FollowsFault)
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.TestedWallMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedWallMs))
 		i--
@@ -3263,6 +3278,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Joins)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedWallMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.FollowsFault)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5051,6 +5067,16 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsFault", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FollowsFault = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
