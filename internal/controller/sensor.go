@@ -13,6 +13,9 @@ const (
 	toSide   = 1
 )
 
+// livePassageWindow is how long statuses report a passage that caused no loss of voltage. It outlasts a failover.
+const livePassageWindow = time.Minute
+
 // sensor is the latest reading and its interpretation.
 type sensor struct {
 	switchio.Reading
@@ -104,6 +107,19 @@ func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
 		if s.MoveNumber != 0 {
 			status.MovedMs = max(1, toMilliseconds(now-s.MoveTime))
 		}
+	}
+}
+
+// describeLivePassage adds to status a recent passage of fault current that protection further from the source cleared.
+func (s *sensor) describeLivePassage(now time.Duration, status *fieldpb.Status) {
+	age := now - s.PassageTime
+	if age > livePassageWindow || s.PassageNumber <= max(s.MoveNumber, s.Terminals[fromSide].LossNumber, s.Terminals[toSide].LossNumber) {
+		return
+	}
+	if ageMs := uint32(max(1, toMilliseconds(age))); s.Passage == switchio.Forward {
+		status.ToPassageMs = ageMs
+	} else {
+		status.FromPassageMs = ageMs
 	}
 }
 

@@ -288,5 +288,6 @@ func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) fieldpb.St
 		CurrentA:     uint32(max(s.CurrentA, 0) + 0.5),
 	}
 	s.describeOutage(now, &status)
+	s.describeLivePassage(now, &status)
 	return status
 }

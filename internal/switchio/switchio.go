@@ -73,6 +73,8 @@ type Reading struct {
 	// side's loss of voltage when PassageNumber equals that side's LossNumber.
 	Passage       Direction
 	PassageNumber uint64
+	// PassageTime is the cabinet clock at that passage.
+	PassageTime time.Duration
 	// MoveNumber is the Reading.Number at which the contacts last moved, or 0.
 	MoveNumber uint64
 	// MoveTime is the cabinet clock at that move.

@@ -203,6 +203,10 @@ type Status struct {
 	FailedTestMs    uint64 `protobuf:"varint,20,opt,name=failed_test_ms,json=failedTestMs,proto3" json:"failedTestMs,omitempty"`
 	// While a side is dead: the time since the contacts last moved, at least 1; 0 if they never have.
 	MovedMs uint64 `protobuf:"varint,21,opt,name=moved_ms,json=movedMs,proto3" json:"movedMs,omitempty"`
+	// For a minute after fault current passed toward that side, if the switch has stayed
+	// closed and live: the time since, at least 1.
+	FromPassageMs uint32 `protobuf:"varint,30,opt,name=from_passage_ms,json=fromPassageMs,proto3" json:"fromPassageMs,omitempty"`
+	ToPassageMs   uint32 `protobuf:"varint,31,opt,name=to_passage_ms,json=toPassageMs,proto3" json:"toPassageMs,omitempty"`
 }
 
 func (x *Status) Reset() {
@@ -347,6 +351,20 @@ func (x *Status) GetFailedTestMs() uint64 {
 func (x *Status) GetMovedMs() uint64 {
 	if x != nil {
 		return x.MovedMs
+	}
+	return 0
+}
+
+func (x *Status) GetFromPassageMs() uint32 {
+	if x != nil {
+		return x.FromPassageMs
+	}
+	return 0
+}
+
+func (x *Status) GetToPassageMs() uint32 {
+	if x != nil {
+		return x.ToPassageMs
 	}
 	return 0
 }
@@ -769,6 +787,8 @@ func (m *Status) CloneVT() *Status {
 	r.FailedTestEpoch = m.FailedTestEpoch
 	r.FailedTestMs = m.FailedTestMs
 	r.MovedMs = m.MovedMs
+	r.FromPassageMs = m.FromPassageMs
+	r.ToPassageMs = m.ToPassageMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -935,6 +955,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ToPassageMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ToPassageMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.FromPassageMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FromPassageMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MovedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MovedMs))
@@ -1484,6 +1518,8 @@ func (m *Status) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FailedTestEpoch)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FailedTestMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MovedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.FromPassageMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ToPassageMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1804,6 +1840,24 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MovedMs = 0
 			m.MovedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromPassageMs", wireType)
+			}
+			m.FromPassageMs = 0
+			m.FromPassageMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToPassageMs", wireType)
+			}
+			m.ToPassageMs = 0
+			m.ToPassageMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -72,6 +72,7 @@ func (s *snapshot) restoreReading(id string, reading *switchio.Reading) {
 	}
 	now := posix.ReadClock() // The monotonic clock restarts with the host.
 	reading.MoveTime = min(saved.MoveTime, now)
+	reading.PassageTime = now - time.Hour // Its age is unknown, so it must not count as recent.
 	reading.FailedTestEpoch, reading.FailedTestTime = saved.FailedTestEpoch, min(saved.FailedTestTime, now)
 	for side, terminal := range saved.Terminals {
 		reading.Terminals[side].OutageDuration = terminal.OutageDuration

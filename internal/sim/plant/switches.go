@@ -202,7 +202,7 @@ func (h *hostedSwitch) updateSensors(now time.Duration, number uint64, sense Sen
 		terminal.Live = live
 	}
 	if passage != switchio.NoPassage {
-		r.Passage, r.PassageNumber = passage, number
+		r.Passage, r.PassageNumber, r.PassageTime = passage, number, now
 	}
 	r.Closed, h.flow = sense.State.Closed, sense.State.Flow
 }

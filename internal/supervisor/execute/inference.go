@@ -33,6 +33,12 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		return
 	}
 	l.Counters["open_proved_by_neighbours"]++
+	l.recordInferredOpen(sw)
+}
+
+// recordInferredOpen logs as open a silent switch that was closed or in doubt.
+func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
+	previous := *l.draft.Switch(sw)
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Pending, record.Unverified, record.InferredClosed = false, nil, false, false
 		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)

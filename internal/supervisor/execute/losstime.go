@@ -34,13 +34,18 @@ func (l *Leader) containsLoss(losses []*statepb.Loss, sw grid.SwitchIndex, termi
 	})
 }
 
+// hasNoNewLoss reports that sw shows segment live, with no outage after the last one that the log has ended.
+func (l *Leader) hasNoNewLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	terminal := l.getTerminal(sw, segment)
+	return terminal.Live && (terminal.LossNumber == 0 || l.containsLoss(l.getLastColdLoad(segment).GetLosses(), sw, terminal))
+}
+
 // getLossTime returns a lower bound on when a dead segment lost supply. A live status
-// may follow the outage, so it counts only if its latest loss is none or the previous outage's.
+// counts only if it precedes the outage, which its time of receipt cannot show.
 func (l *Leader) getLossTime(segment grid.SegmentIndex) time.Duration {
 	bound := l.Links.LostAfter(segment)
 	for _, sw := range l.model.Segments[segment].Switches {
-		terminal := l.getTerminal(sw, segment)
-		if terminal.Live && (terminal.LossNumber == 0 || l.containsLoss(l.getLastColdLoad(segment).GetLosses(), sw, terminal)) {
+		if l.hasNoNewLoss(sw, segment) {
 			bound = max(bound, l.Links.Link(sw).SampledAfter)
 		}
 	}

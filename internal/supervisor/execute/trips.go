@@ -1,0 +1,84 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// Fault current that passes a switch and leaves it live was cleared by a recloser beyond it. If
+// that recloser is silent and nothing measures behind it, the passage is the only sign of the outage.
+
+// livePassage bounds the local time of such a passage.
+type livePassage struct{ after, before time.Duration }
+
+// inferSilentTrip logs the trip of a silent recloser that alone can explain a passage in the status of sw.
+func (l *Leader) inferSilentTrip(sw grid.SwitchIndex, link *telemetry.Link) {
+	for side, ageMs := range [2]uint32{link.Status.FromPassageMs, link.Status.ToPassageMs} {
+		if ageMs == 0 {
+			continue
+		}
+		age := telemetry.FromMilliseconds(uint64(ageMs))
+		passage := livePassage{link.SampledAfter - telemetry.Lengthen(age) - expiryMargin, link.ReceivedAt - telemetry.Shorten(age) + expiryMargin}
+		if recloser := l.findSilentTrip(sw, l.model.Switches[sw].Segments[side], passage); recloser != grid.None {
+			l.Counters["trip_proved_by_passage"]++
+			l.recordInferredOpen(recloser)
+		}
+	}
+}
+
+// findSilentTrip returns the only recloser that can have cleared the fault current that entered
+// start through entry, or grid.None. Nothing beyond entry may have been switched since.
+func (l *Leader) findSilentTrip(entry grid.SwitchIndex, start grid.SegmentIndex, passage livePassage) grid.SwitchIndex {
+	region := l.walker.WalkClosed(func(sw grid.SwitchIndex) bool { return sw != entry && l.draft.IsClosed(sw) }, start)
+	if region.IsSupplied() || region.HasLoop {
+		return grid.None
+	}
+	candidate := grid.SwitchIndex(grid.None)
+	for _, segment := range region.Segments {
+		if l.draft.SegmentTimes(segment).EnergizedBefore > passage.after {
+			return grid.None
+		}
+		for _, sw := range l.model.Segments[segment].Switches {
+			switch {
+			case l.draft.IsInDoubt(sw) || l.draft.Switch(sw).Pending != nil || l.draft.SwitchTimes(sw).OpenedBefore > passage.after:
+				return grid.None
+			case sw == entry || sw == candidate || !l.model.Switches[sw].IsProtective() || l.isTripExcluded(sw, passage):
+			case candidate != grid.None || !l.isSilent(sw) || !l.draft.IsClosed(sw):
+				return grid.None
+			default:
+				candidate = sw
+			}
+		}
+	}
+	if candidate == grid.None || l.isLiveBehind(candidate, passage.before) {
+		return grid.None
+	}
+	return candidate
+}
+
+// isTripExcluded reports that the protective switch sw did not trip at the passage.
+func (l *Leader) isTripExcluded(sw grid.SwitchIndex, passage livePassage) bool {
+	link, segments := l.Links.Link(sw), l.model.Switches[sw].Segments
+	if link.SampledAfter <= passage.before {
+		return !l.draft.IsClosed(sw) && l.isSilent(sw)
+	}
+	if link.Has(fieldpb.Flag_FLAG_CLOSED) {
+		// One that was dead on both sides lies behind the switch that tripped.
+		return link.Terminal(grid.From).Live == l.hasNoNewLoss(sw, segments[grid.From]) && link.Terminal(grid.To).Live == l.hasNoNewLoss(sw, segments[grid.To])
+	}
+	// A crew may have closed it onto the fault.
+	return !link.Has(fieldpb.Flag_FLAG_TRIPPED) || link.ReceivedAt-telemetry.Shorten(telemetry.FromMilliseconds(link.Status.MovedMs)) < passage.after
+}
+
+// isLiveBehind reports that a segment which sw supplies was measured live after a time.
+func (l *Leader) isLiveBehind(sw grid.SwitchIndex, after time.Duration) bool {
+	return slices.ContainsFunc(l.findInterrupted(sw), func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(l.model.Segments[segment].Switches, func(boundary grid.SwitchIndex) bool {
+			return l.Links.Link(boundary).SampledAfter > after && l.getTerminal(boundary, segment).Live
+		})
+	})
+}
