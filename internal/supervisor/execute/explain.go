@@ -49,8 +49,8 @@ func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason {
 func (l *Leader) findRefusal(segment grid.SegmentIndex) string {
 	for _, member := range l.findDeadComponent(segment) {
 		for _, sw := range l.model.Segments[member].Switches {
-			if c := &l.contacts[sw]; c.refusal != nil && l.now-c.refusedAt < transferInterval {
-				return fmt.Sprintf("the close of %s was not admitted: %v", l.model.Switches[sw].ID, c.refusal)
+			if l.wasRefused(sw) {
+				return fmt.Sprintf("the close of %s was not admitted: %v", l.model.Switches[sw].ID, l.contacts[sw].refusal)
 			}
 		}
 	}

@@ -158,7 +158,7 @@ func (l *Leader) runPlanner(view *planView, options plan.Options) plan.Result {
 	}
 	l.Counters["planner_run"]++
 	options.PeakScale = view.peakScale
-	result := l.planner.Plan(view, view.area, options)
+	result := l.planner.Plan(l.selectPlannerView(view), view.area, options)
 	l.workInStep += result.Work
 	return result
 }
