@@ -90,8 +90,11 @@ func (l *Leader) getMoveTime(sw grid.SwitchIndex) (time.Duration, bool) {
 func (l *Leader) wasOpenedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
 	record := l.draft.Switch(sw)
 	movedAt, isKnown := l.getMoveTime(sw)
-	if record.Closed || !isKnown || l.Links.Link(sw).Has(fieldpb.Flag_FLAG_CLOSED) {
+	if record.Closed || l.Links.Link(sw).Has(fieldpb.Flag_FLAG_CLOSED) || l.Links.Link(sw).Status.MovedMs == 0 {
 		return !record.Closed && record.OpenEpoch > test.Epoch
+	}
+	if !isKnown { // The estimate is then early, if anything.
+		return record.OpenEpoch > test.Epoch || l.getTimeSinceTest(movedAt, test) > 0
 	}
 	if _, isReported := l.getReportedTestTime(test); record.OpenEpoch > test.Epoch {
 		return !isReported || l.getTimeSinceTest(movedAt, test) > -l.Links.RoundTrip(sw)

@@ -51,6 +51,9 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 			if closed != previous.Closed {
 				record.Held, record.Tripped = !closed && byPerson, !closed && link.Has(fieldpb.Flag_FLAG_TRIPPED)
 				record.OpenEpoch = previous.Pending.GetEpoch()
+				if link.Status.Boot == previous.Pending.GetBoot() && link.Status.Epoch < record.OpenEpoch {
+					record.OpenEpoch = 0 // It moved before the command arrived.
+				}
 				// A lost entry may have opened it, and another may be about to close it.
 				record.Unverified = record.Unverified || !closed && l.UnprovedElection && link.SampledAfter < l.since+l.getCloseDelay()
 			}
