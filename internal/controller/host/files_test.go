@@ -20,7 +20,7 @@ func check(t *testing.T, err error) {
 func TestStateFileSurvivesTornSave(t *testing.T) {
 	path := GetStatePath(t.TempDir(), 3)
 	loadState := func() (*stateFile, []byte) {
-		file := &stateFile{path: path, diskSlots: make(chan struct{}, 1)}
+		file := &stateFile{path: path, diskSlots: make(chan struct{}, 1), gate: new(effectGate)}
 		state, err := file.Load()
 		check(t, err)
 		return file, state
@@ -53,6 +53,21 @@ func TestStateFileSurvivesTornSave(t *testing.T) {
 	}
 	if err := file.Save(make([]byte, slotBytes)); err == nil {
 		t.Fatal("an oversized state was saved")
+	}
+}
+
+func TestStopNeitherWaitsForASaveNorLetsItWrite(t *testing.T) {
+	s, i := new(slot), newInstance(nil, Identity{})
+	s.running.Store(i)
+	file := &stateFile{path: GetStatePath(t.TempDir(), 3), diskSlots: make(chan struct{}, 1), gate: &i.gate}
+	file.diskSlots <- struct{}{} // The disk is busy.
+	saved := make(chan error)
+	go func() { saved <- file.Save([]byte("state")) }()
+	stopController(s)
+	<-file.diskSlots
+	check(t, <-saved)
+	if state, err := file.Load(); state != nil || err != nil {
+		t.Fatalf("the file holds %q with error %v, expected no write after the stop", state, err)
 	}
 }
 

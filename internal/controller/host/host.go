@@ -95,11 +95,12 @@ func (h *Host) startController(s *slot) {
 	}
 }
 
-// stopController discards the controller's memory, and waits for any save to end.
+// stopController discards the controller's memory, and ends its effects. Like
+// SIGKILL, it does not wait for the disk to finish a save.
 func stopController(s *slot) {
 	if i := s.running.Swap(nil); i != nil {
+		i.gate.close()
 		i.updateInput(func() { i.stopped = true })
-		<-i.done
 	}
 }
 

@@ -27,7 +27,7 @@ type instance struct {
 	identity Identity
 	boot     uint32
 	wake     chan struct{}
-	done     chan struct{}
+	gate     effectGate
 
 	mutex           sync.Mutex
 	readings        []switchio.Reading
@@ -38,7 +38,7 @@ type instance struct {
 func newInstance(host *Host, identity Identity) *instance {
 	// The global generator is seeded by the operating system in each process.
 	boot := 1 + rand.Uint32N(math.MaxUint32)
-	return &instance{host: host, identity: identity, boot: boot, wake: make(chan struct{}, 1), done: make(chan struct{})}
+	return &instance{host: host, identity: identity, boot: boot, wake: make(chan struct{}, 1)}
 }
 
 // updateInput changes the guarded fields, and wakes the goroutine.
@@ -59,18 +59,17 @@ func (i *instance) sendFrame(frame switchio.ControllerFrame) error {
 
 // runController returns when the instance is stopped or its switch link fails.
 func (i *instance) runController() error {
-	defer close(i.done)
 	config := &i.host.config
 	machine, err := controller.New(controller.Config{
 		Address: fieldlink.ControllerAddress(i.identity.Switch), Key: i.identity.Key, ReplicaCount: config.ReplicaCount,
 		Boot: i.boot, Seed: rand.Uint64(), WitnessSaveDelay: time.Duration(len(config.Controllers)) * witnessSaveSpacing,
 		Logger: config.Logger.With("switch", i.identity.Switch),
-		Store:  &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots},
+		Store:  &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots, gate: &i.gate},
 	}, posix.ReadClock())
 	if err != nil {
 		return err
 	}
-	if err := i.sendFrame(switchio.ControllerFrame{Attach: true}); err != nil {
+	if err := i.gate.runEffect(func() error { return i.sendFrame(switchio.ControllerFrame{Attach: true}) }); err != nil {
 		return err
 	}
 	timer := time.NewTimer(time.Hour)
@@ -110,18 +109,22 @@ func (i *instance) stepController(machine *controller.Controller) error {
 			datagrams = datagrams[1:]
 		}
 		output := machine.Flush(now)
-		for _, request := range output.Requests {
-			if err := i.sendFrame(switchio.ControllerFrame{Request: request}); err != nil {
-				return err
-			}
-		}
-		for _, datagram := range output.Datagrams {
-			i.host.sendDatagram(datagram.Data)
-		}
-		if len(datagrams) == 0 {
-			return nil
+		if err := i.gate.runEffect(func() error { return i.sendOutput(output) }); err != nil || len(datagrams) == 0 {
+			return err
 		}
 	}
+}
+
+func (i *instance) sendOutput(output *controller.Output) error {
+	for _, request := range output.Requests {
+		if err := i.sendFrame(switchio.ControllerFrame{Request: request}); err != nil {
+			return err
+		}
+	}
+	for _, datagram := range output.Datagrams {
+		i.host.sendDatagram(datagram.Data)
+	}
+	return nil
 }
 
 // catchUpWithSwitch returns a time at which the machine holds the switch's

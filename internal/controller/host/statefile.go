@@ -32,6 +32,7 @@ type stateFile struct {
 	sequence uint64
 	// diskSlots bounds the concurrent loads and saves of a process, each of which occupies a thread.
 	diskSlots chan struct{}
+	gate      *effectGate
 }
 
 // Load returns the newest intact state, or nil if there is no file. If no slot
@@ -82,7 +83,7 @@ func (f *stateFile) Save(state []byte) error {
 	binary.LittleEndian.PutUint64(content[8:], f.sequence+1)
 	copy(content[slotHeaderBytes:], state)
 	binary.LittleEndian.PutUint32(content, crc32.ChecksumIEEE(content[4:slotBytes]))
-	if err := writeDurably(f.path, content, int64(f.sequence%slotCount)*slotBytes); err != nil {
+	if err := f.writeDurably(content, int64(f.sequence%slotCount)*slotBytes); err != nil {
 		return err
 	}
 	if isFirst {
@@ -94,13 +95,19 @@ func (f *stateFile) Save(state []byte) error {
 	return nil
 }
 
-func writeDurably(path string, content []byte, offset int64) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
+func (f *stateFile) writeDurably(content []byte, offset int64) error {
+	var file *os.File
+	err := f.gate.runEffect(func() (err error) {
+		if file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+			_, err = file.WriteAt(content, offset)
+		}
+		return err
+	})
+	if file == nil {
 		return err
 	}
-	if _, err = file.WriteAt(content, offset); err == nil {
-		err = os.NewSyscallError("fdatasync "+path, syscall.Fdatasync(int(file.Fd())))
+	if err == nil {
+		err = os.NewSyscallError("fdatasync "+f.path, syscall.Fdatasync(int(file.Fd())))
 	}
 	return errors.Join(err, file.Close())
 }
