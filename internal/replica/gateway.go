@@ -60,6 +60,15 @@ func (r *Replica) takeStatus(address uint32, payload []byte) (status fieldpb.Sta
 	return status, true
 }
 
+// checkStoredWitnesses compares the statuses that arrived before this replica led with its log.
+func (r *Replica) checkStoredWitnesses() {
+	for sw := range r.Model().Switches {
+		status := &r.supervisor.Links.Link(grid.SwitchIndex(sw)).Status
+		r.node.CheckWitness(status.WitnessTerm, status.WitnessIndex)
+	}
+	r.status = r.node.Status()
+}
+
 // Send implements execute.Field.
 func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	message.Clock, message.StampMs = g.supervisor.Links.Clocks.Local, uint64(g.now.Milliseconds())

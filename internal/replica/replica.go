@@ -74,6 +74,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.gateway = &gateway{Replica: r, endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(config.Index), config.Keys)}
 	r.supervisor = supervisor.New(supervisor.Config{
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
+		MinRecoveryTime: replication.WitnessWindow,
 	}, now)
 	r.relay = newRelay(r)
 	node, err := replication.NewNode(replication.Config{
@@ -201,6 +202,9 @@ func (r *Replica) flushNode() error {
 	r.status = r.node.Status()
 	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {
 		r.stepDown()
+	}
+	if r.status.Leading && r.supervisor.Leader == nil {
+		r.checkStoredWitnesses() // It can end the term.
 	}
 	if r.status.Leading && r.supervisor.Leader == nil {
 		r.suspendedLeader = nil

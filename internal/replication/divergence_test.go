@@ -87,3 +87,32 @@ func TestLeadersOwnUncommittedEntriesDoNotCountAsDiscarded(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderPassesForgottenTermOfWitness(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		status := c.getStatus(order[0])
+		c.replicas[order[0]].node.CheckWitness(status.Term+100, status.Applied)
+		c.commitEntries(1, time.Second)
+		if term := c.getStatus(c.findLeader()).Term; term <= status.Term+100 {
+			failf("leader has term %d, expected more than %d", term, status.Term+100)
+		}
+	})
+}
+
+func TestWitnessInOldStatusBlocksRollback(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		old := c.replicas[order[1]].store.Clone()
+		c.hasWitnesses = false
+		c.crashReplica(order[2])
+		c.commitEntries(3, time.Second)
+		lost := c.getStatus(order[0])
+		c.crashReplica(order[0])
+		c.restartOnStore(order[1], old)
+		c.startReplica(order[2])
+		c.replicas[order[1]].node.CheckWitness(lost.AppliedTerm, lost.Applied)
+		c.runFor(5 * time.Second)
+		if leader := c.findLeader(); leader >= 0 {
+			failf("replica %d leads, expected no leader", leader)
+		}
+	})
+}

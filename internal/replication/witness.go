@@ -2,8 +2,11 @@ package replication
 
 import "time"
 
-// witnessWindow is how long a replica that peers cannot prove listens to controllers.
-const witnessWindow = time.Second
+// WitnessWindow is how long a replica that peers cannot prove listens to controllers.
+const WitnessWindow = time.Second
+
+// maxWitnessedTerm keeps a false witness from exhausting the terms.
+const maxWitnessedTerm = 1 << 53
 
 type witnessPhase int
 
@@ -13,31 +16,39 @@ const (
 	witnessesCollected
 )
 
-// ObserveWitness takes the last committed position that a controller has heard
-// from any leader, or zeros if it has heard none. Call it for every status.
+// ObserveWitness takes the last committed position that a controller has heard from any
+// leader, or zeros if it has heard none. Call it for every status sampled since this boot.
 func (n *Node) ObserveWitness(now time.Duration, term, index uint64) {
 	n.now = now
-	witness, r := position{term, index}, &n.recovery
-	if !r.isTrusted && r.provedFrom == never {
+	if r := &n.recovery; !r.isTrusted && r.provedFrom == never {
 		r.hasWitness = true
-		r.committed.advanceTo(witness)
 	}
 	n.CheckWitness(term, index)
 }
 
-// CheckWitness only compares a controller's position with the log, which a status of any age allows.
+// CheckWitness takes the position in a status of any age. It proves that
+// the entry was committed, but does not count as a controller's answer.
 func (n *Node) CheckWitness(term, index uint64) {
 	witness := position{term, index}
+	if r := &n.recovery; !r.isTrusted && r.provedFrom == never {
+		r.committed.advanceTo(witness)
+	}
 	// A leader's log holds every entry committed in its own or an earlier term.
 	isMissing := n.status.Leading && term < n.log.term && index > n.log.commit
-	if isMissing || n.log.contradictsCommitted(witness) {
-		n.reportHistoryConflict("controller", witness)
+	if !isMissing && !n.log.contradictsCommitted(witness) {
+		return
+	}
+	n.reportHistoryConflict("controller", witness)
+	if n.status.Leading && term > n.log.term && term < maxWitnessedTerm {
+		// The controller ignores leaders below the forgotten term, so the next election must pass it.
+		n.log.term, n.log.vote, n.disk.isStateChanged = term, toRaftID(n.config.Index), true
+		n.restartRaft()
 	}
 }
 
 func (n *Node) openWitnessWindow() {
 	if r := &n.recovery; r.witnessPhase == witnessesNotRequested {
-		r.witnessPhase, r.witnessDeadline, r.provedFrom = witnessesCollecting, n.now+witnessWindow, never
+		r.witnessPhase, r.witnessDeadline, r.provedFrom = witnessesCollecting, n.now+WitnessWindow, never
 	}
 }
 

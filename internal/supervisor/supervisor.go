@@ -38,6 +38,8 @@ type Config struct {
 	Clock  uint32
 	Field  execute.Field
 	Logger *slog.Logger
+	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
+	MinRecoveryTime time.Duration
 }
 
 // Supervisor holds one replica's state.
@@ -121,7 +123,8 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool) {
 	s.Leader = execute.NewLeader(execute.Config{
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Tools: s.tools, Field: s.config.Field,
-		Counters: s.Counters, Logger: s.config.Logger, Term: term, UnprovedElection: unprovedElection, LastChangeIndex: s.lastChangeIndex,
+		Counters: s.Counters, Logger: s.config.Logger, Term: term, UnprovedElection: unprovedElection,
+		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime,
 	}, now)
 }
 

@@ -238,10 +238,11 @@ func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 }
 
 // isWitnessChecked reports that a leader has compared the controller's witness with
-// the log since the last unproved election.
+// the log since the last unproved election. An entry is lost only if it was proposed
+// before the restart of a voter, so a status from that voter's recovery is late enough.
 func (l *Leader) isWitnessChecked(sw grid.SwitchIndex) bool {
 	link := l.Links.Link(sw)
-	return l.isWitnessRenewed(sw) || link.Status.WitnessTerm <= l.Term && link.SampledAfter >= l.since
+	return l.isWitnessRenewed(sw) || link.Status.WitnessTerm <= l.Term && link.SampledAfter >= l.since-l.MinRecoveryTime
 }
 
 // serviceSwitch sends what is due to one controller, and reacts to its silence.

@@ -71,6 +71,8 @@ type Config struct {
 	Term     uint64
 	// UnprovedElection means that committed entries may be missing from the log.
 	UnprovedElection bool
+	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
+	MinRecoveryTime time.Duration
 	// LastChangeIndex is a lower bound on the index of the last inherited entry that holds records.
 	LastChangeIndex uint64
 }

@@ -10,20 +10,24 @@ import (
 
 // While a replica lags, one old disk and one unreachable replica can hide a committed
 // entry, unless a controller has witnessed it. Acknowledgements spread a witness only
-// as statuses arrive, so the leader also sends it to witnessCount controllers, at most
-// once in witnessInterval.
+// as statuses arrive, so the leader also sends it to witnessCount controllers once a replica
+// has lagged for witnessDelay: witnessCopies times, and at most once in witnessInterval.
 const (
 	witnessCount    = 4
+	witnessCopies   = 3
+	witnessDelay    = 5 * time.Millisecond
 	witnessInterval = 50 * time.Millisecond
 )
 
 // witnessRounds paces the messages that carry only a witness.
 type witnessRounds struct {
-	// coveredVersion is on every replica, or was sent to the controllers.
-	coveredVersion uint64
-	// dueVersion is sent at dueAt unless every replica holds it by then. It is 0 with none due.
+	// sentVersion has been sent in copyCount rounds.
+	sentVersion uint64
+	copyCount   int
+	// A round is due at dueAt unless every replica then holds dueVersion, which is 0 with none due.
 	dueVersion uint64
 	dueAt      time.Duration
+	notBefore  time.Duration
 }
 
 func (w *witnessRounds) getDeadline() time.Duration {
@@ -35,18 +39,21 @@ func (w *witnessRounds) getDeadline() time.Duration {
 
 // spreadWitness sends the committed position to a few controllers if a replica lacks it.
 func (l *Leader) spreadWitness() {
-	w := &l.witnessRounds
-	if w.coveredVersion = max(w.coveredVersion, l.progress.MinMatch); w.dueVersion <= w.coveredVersion {
+	w, version := &l.witnessRounds, l.Committed.Version
+	if w.sentVersion != version {
+		w.sentVersion, w.copyCount = version, 0
+	}
+	if w.dueVersion <= l.progress.MinMatch {
 		w.dueVersion = 0
 	}
 	if w.dueVersion != 0 && l.now >= w.dueAt {
-		w.dueVersion = 0
+		w.dueVersion, w.notBefore = 0, l.now+witnessInterval
 		if l.sendWitnesses() {
-			w.coveredVersion = l.Committed.Version
+			w.copyCount++
 		}
 	}
-	if w.dueVersion == 0 && w.coveredVersion < l.Committed.Version {
-		w.dueVersion, w.dueAt = l.Committed.Version, l.now+witnessInterval
+	if w.dueVersion == 0 && l.progress.MinMatch < version && w.copyCount < witnessCopies {
+		w.dueVersion, w.dueAt = version, max(l.now+witnessDelay, w.notBefore)
 	}
 }
 
