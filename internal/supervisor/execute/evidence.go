@@ -19,14 +19,14 @@ func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClos
 
 func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt(sw) }
 
-// IsUnlikelyEntry holds for a long-silent switch, unless it seems to have tripped for a fault in segment.
+// IsUnlikelyEntry holds for a long-silent switch that was open, or that tripped for a fault on
+// its other side. One that opened by itself otherwise points to a fault beside it.
 func (e evidence) IsUnlikelyEntry(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	device, record, link := &e.model.Switches[sw], e.draft.Switch(sw), e.Links.Link(sw)
-	far := device.Across(segment)
-	trippedElsewhere := link.Has(fieldpb.Flag_FLAG_TRIPPED) && !link.Terminal(device.SideOf(segment)).PassageIn ||
+	device, far := &e.model.Switches[sw], e.model.Switches[sw].Across(segment)
+	trippedElsewhere := e.Links.Link(sw).Has(fieldpb.Flag_FLAG_TRIPPED) && !e.getTerminal(sw, segment).PassageIn ||
 		e.draft.IsDead(far) && e.Links.LostAfter(segment) > e.Links.LostAfter(far)+e.Settings.CloseTime
-	mayHaveTripped := device.IsProtective() && !e.draft.IsInDoubt(sw) && (record.Closed || record.Tripped && !trippedElsewhere)
-	return !mayHaveTripped && (!device.Remote || e.now > e.getSilenceDeadline(sw)+lateReportTimeout)
+	return (e.draft.IsInDoubt(sw) || e.isAdmittedOutage(segment, sw) || e.draft.Switch(sw).Tripped && trippedElsewhere) &&
+		(!device.Remote || e.now > e.getSilenceDeadline(sw)+lateReportTimeout)
 }
 
 // IsBarrier includes a tripped switch, whose passage is no indicator's error.
@@ -38,16 +38,19 @@ func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment)
 }
 
-// precedesClose reports that sw was open when segment lost supply, since another switch
-// shows that the outage is still the one for which the close of sw was released.
+// precedesClose reports that sw was open when segment lost supply, and has only been commanded to close since.
 func (e evidence) precedesClose(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	record := e.draft.Switch(sw)
 	return record.Pending.GetClose() && record.Pending.Energizes[0] == int32(segment) && !record.Unverified &&
-		e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) &&
-		slices.ContainsFunc(e.model.Segments[segment].Switches, func(other grid.SwitchIndex) bool {
-			terminal, ok := e.getDeadTerminal(other, segment)
-			return other != sw && ok && e.containsLoss(e.draft.Segment(segment).Losses, other, terminal)
-		})
+		e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) && e.isAdmittedOutage(segment, sw)
+}
+
+// isAdmittedOutage reports that a switch other than except shows segment still in the outage for which a close was admitted.
+func (e evidence) isAdmittedOutage(segment grid.SegmentIndex, except grid.SwitchIndex) bool {
+	return slices.ContainsFunc(e.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		terminal, ok := e.getDeadTerminal(sw, segment)
+		return sw != except && ok && e.containsLoss(e.draft.Segment(segment).Losses, sw, terminal)
+	})
 }
 
 func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) locate.Passage {
@@ -154,11 +157,8 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
 			l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)
-		// Current that passed through in a later outage would only have masked the fault.
-		case verdict == locate.Traversed && condition == statepb.Condition_CONDITION_SUSPECT && !l.hasLostSupplyAgain(segment):
-			l.setCondition(segment, statepb.Condition_CONDITION_NONE)
-		case verdict.IsHealthy() && condition == statepb.Condition_CONDITION_SUSPECT && l.wasEvidenceMixed(segment):
-			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+		case verdict.IsHealthy() && condition == statepb.Condition_CONDITION_SUSPECT:
+			l.reviewSuspicion(segment, verdict)
 		}
 		for _, sw := range l.model.Segments[segment].Switches {
 			if l.isSilent(sw) && l.isNeededWhileSilent(sw) {
@@ -182,14 +182,20 @@ func (l *Leader) listLossNumbers(segment grid.SegmentIndex) []uint64 {
 	return numbers
 }
 
-// wasEvidenceMixed reports that a segment was found suspect on statuses of two outages, which a
-// close by hand can put milliseconds apart: some switches have since shown a later loss, and others not.
-func (l *Leader) wasEvidenceMixed(segment grid.SegmentIndex) bool {
+// reviewSuspicion follows indications that clear a suspect segment. Those of a later outage do not
+// count, since another fault may mask this one. But if only some switches show a later loss, the suspicion
+// rested on statuses of two outages, which a close by hand can put milliseconds apart.
+func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdict) {
 	current, hasSame, hasLater := l.listLossNumbers(segment), false, false
 	for i, earlier := range l.reviews[segment].suspectLosses {
 		hasSame, hasLater = hasSame || earlier != 0 && current[i] == earlier, hasLater || earlier != 0 && current[i] > earlier
 	}
-	return hasSame && hasLater
+	switch {
+	case hasSame && hasLater:
+		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+	case hasSame && verdict == locate.Traversed:
+		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
+	}
 }
 
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {

@@ -60,11 +60,17 @@ func (l *Leader) getReportedTestTime(test *statepb.FailedTest) (time.Duration, b
 	return testedAt, isKnown && test.Epoch != 0 && status.FailedTestEpoch == test.Epoch
 }
 
-// estimateTestTime returns the wall time of test in milliseconds; for an assumed one, the earliest possible.
+// estimateTestTime returns the wall time of test in milliseconds; for an assumed one, the likeliest.
 func (l *Leader) estimateTestTime(test *statepb.FailedTest) int64 {
 	testedAt, isReported := l.getReportedTestTime(test)
 	if !isReported {
-		testedAt = l.draft.SwitchTimes(grid.SwitchIndex(test.Switch)).DoubtedBefore + l.Settings.CloseTime
+		sw := grid.SwitchIndex(test.Switch)
+		status := &l.Links.Link(sw).Status
+		releasedAt := l.draft.SwitchTimes(sw).DoubtedBefore
+		if testedAt = releasedAt + l.Links.RoundTrip(sw)/2 + l.Settings.CloseTime; status.FailedTestEpoch == test.Epoch {
+			// A restart has reset the time of the release, or a pause has loosened the status's bounds.
+			testedAt = min(testedAt, l.Links.Link(sw).ReceivedAt-telemetry.FromMilliseconds(status.FailedTestMs))
+		}
 	}
 	return l.wall.Add(testedAt - l.now).UnixMilli()
 }
@@ -88,18 +94,17 @@ func (l *Leader) getMoveTime(sw grid.SwitchIndex) (time.Duration, bool) {
 // wasOpenedAfter reports an open switch that was still closed during test. No open is released into a
 // close that may be under way, so a later epoch says so, unless the switch had opened under its grant.
 func (l *Leader) wasOpenedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
-	record := l.draft.Switch(sw)
-	movedAt, isKnown := l.getMoveTime(sw)
-	if record.Closed || l.Links.Link(sw).Has(fieldpb.Flag_FLAG_CLOSED) || l.Links.Link(sw).Status.MovedMs == 0 {
+	record, link := l.draft.Switch(sw), l.Links.Link(sw)
+	showsMove := l.isCurrent(sw) && !link.Has(fieldpb.Flag_FLAG_CLOSED) && (!link.Terminal(grid.From).Live || !link.Terminal(grid.To).Live)
+	if record.Closed || !showsMove {
 		return !record.Closed && record.OpenEpoch > test.Epoch
 	}
-	if !isKnown { // The estimate is then early, if anything.
-		return record.OpenEpoch > test.Epoch || l.getTimeSinceTest(movedAt, test) > 0
+	movedBefore := link.ReceivedAt - telemetry.FromMilliseconds(link.Status.MovedMs)
+	if _, isReported := l.getReportedTestTime(test); link.Status.MovedMs == 0 || isReported && l.getTimeSinceTest(movedBefore, test) < -l.Links.RoundTrip(sw) {
+		return false
 	}
-	if _, isReported := l.getReportedTestTime(test); record.OpenEpoch > test.Epoch {
-		return !isReported || l.getTimeSinceTest(movedAt, test) > -l.Links.RoundTrip(sw)
-	}
-	return l.getTimeSinceTest(movedAt, test) > 0
+	movedAt, _ := l.getMoveTime(sw) // An estimate from a delayed status is early, if anything.
+	return record.OpenEpoch > test.Epoch || l.getTimeSinceTest(movedAt, test) > 0
 }
 
 // widensTest reports that a crew's close of sw joined a segment of test to an untested one during it.

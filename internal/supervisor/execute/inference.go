@@ -14,11 +14,11 @@ import (
 
 // resolveSilentSwitch logs the position of a switch that cannot report, once other switches prove it.
 func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
-	previous := *l.draft.Switch(sw)
-	if (previous.Pending != nil || previous.Unverified) && l.now < l.getSettledTime(sw) {
+	previous, settledAt := *l.draft.Switch(sw), l.getSettledTime(sw)
+	if (previous.Pending != nil || previous.Unverified) && l.now < settledAt {
 		return
 	}
-	if previous.Pending.GetClose() && l.isProvedClosed(sw, previous.Pending) {
+	if previous.Pending.GetClose() && l.isProvedClosed(sw) {
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 			record.Closed, record.Pending, record.Unverified, record.Tripped, record.Held = true, nil, false, false, false
 			record.InferredClosed = true
@@ -27,6 +27,11 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		l.noteDoubtResolved(previous.Pending)
 		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 		l.contacts[sw].requested = true
+		for _, segment := range l.model.Switches[sw].Segments {
+			if !l.draft.IsDead(segment) && l.model.Segments[segment].Source == grid.None {
+				l.spreadSupply(segment, settledAt)
+			}
+		}
 		return
 	}
 	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) {
@@ -114,13 +119,14 @@ func (l *Leader) mayHaveReopened(sw grid.SwitchIndex) bool {
 	})
 }
 
-// isProvedClosed reports that the side which command energizes is measured live, and has no other supply.
-func (l *Leader) isProvedClosed(sw grid.SwitchIndex, command *statepb.Command) bool {
-	segment := grid.SegmentIndex(command.Energizes[0])
-	if l.draft.IsDead(segment) || !slices.Contains(l.findInterrupted(sw), segment) {
-		return false
+// isProvedClosed reports that a segment which only sw can supply is measured live.
+func (l *Leader) isProvedClosed(sw grid.SwitchIndex) bool {
+	var sensors []sensor
+	for _, segment := range l.findInterrupted(sw) {
+		if !l.draft.IsDead(segment) {
+			sensors = append(sensors, l.findSensors(segment, sw)...)
+		}
 	}
-	sensors := l.findSensors(segment, sw)
 	if slices.ContainsFunc(sensors, func(s sensor) bool {
 		link := l.Links.Link(s.sw)
 		return link.SampledAfter > l.getSettledTime(sw) && link.Terminal(s.side).Live

@@ -163,9 +163,6 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		l.planTimers.schedule(id, l.now)
 	}
 	for _, sw := range l.model.Segments[segment].Switches {
-		if device := &l.model.Switches[sw]; l.draft.Switch(sw).Tripped && l.isSilent(sw) && !l.draft.IsDead(device.Across(segment)) {
-			l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Tripped = false }) // It says nothing about a later outage.
-		}
 		l.wakeSwitch(sw)
 	}
 	l.reviews[segment].isInZone = false

@@ -96,6 +96,8 @@ type tally struct {
 	// blindSpots counts silent switches that may have moved, and so may hide a fault that tripped by itself.
 	blindSpots int
 	repaired   bool
+	// bordersRepair means that an in-doubt switch may join a repaired segment to this one.
+	bordersRepair bool
 }
 
 func (t *tally) add(other tally) {
@@ -104,7 +106,7 @@ func (t *tally) add(other tally) {
 	t.unseenEntries += other.unseenEntries
 	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
 	t.blindSpots, t.silentControllers = t.blindSpots+other.blindSpots, t.silentControllers+other.silentControllers
-	t.repaired = t.repaired || other.repaired
+	t.repaired = t.repaired || other.repaired || other.bordersRepair
 }
 
 func (t tally) isComplete() bool { return t.awaited+t.unavailable == 0 }
@@ -167,6 +169,8 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		}
 		if passage == Unavailable && evidence.IsInDoubt(sw) {
 			counts.unreportedCloses++
+			far := l.model.Switches[sw].Across(segment)
+			counts.bordersRepair = counts.bordersRepair || evidence.IsDead(far) && evidence.IsRepaired(far)
 		}
 		device := &l.model.Switches[sw]
 		switch far := device.Across(segment); {

@@ -1148,7 +1148,7 @@ type FailedTest struct {
 	Joins []int32 `protobuf:"varint,6,rep,packed,name=joins,proto3" json:"joins,omitempty"`
 	// The epoch of the close.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The wall time of the test; while it is assumed, the earliest possible.
+	// The wall time of the test; while it is assumed, the likeliest.
 	TestedWallMs int64 `protobuf:"varint,8,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
 	// A tested segment held an earlier fault of this outage, for which a silent switch may have opened.
 	FollowsFault bool `protobuf:"varint,9,opt,name=follows_fault,json=followsFault,proto3" json:"followsFault,omitempty"`
