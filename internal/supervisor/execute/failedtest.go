@@ -222,7 +222,9 @@ func (l *Leader) narrowTest(test *statepb.FailedTest) *statepb.FailedTest {
 func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
 	repairedAfter := test.TestedWallMs - testTimeError.Milliseconds()
-	if slices.ContainsFunc(test.Joins, func(join int32) bool { return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck }) {
+	if slices.ContainsFunc(test.Joins, func(join int32) bool {
+		return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck
+	}) {
 		repairedAfter = test.TestedWallMs + testTimeError.Milliseconds()
 	}
 	return slices.ContainsFunc(test.Segments, func(member int32) bool {

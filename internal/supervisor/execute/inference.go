@@ -75,6 +75,10 @@ func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
 	if l.draft.IsInDoubt(sw) {
 		after = max(after, l.getSettledTime(sw))
 	}
+	// Voltages from before a close by hand say nothing about the position since.
+	if link := l.Links.Link(sw); link.Has(fieldpb.Flag_FLAG_CLOSED) && link.Has(fieldpb.Flag_FLAG_MANUAL) {
+		after = max(after, link.ReceivedAt-telemetry.Shorten(telemetry.FromMilliseconds(link.Status.MovedMs)))
+	}
 	for side, dead := range segments {
 		if other := segments[grid.Side(side).Opposite()]; l.draft.IsDead(dead) && l.wasDeadBesideLive(sw, dead, other, after) {
 			return true

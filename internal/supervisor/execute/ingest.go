@@ -35,7 +35,9 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	previous := *l.draft.Switch(sw)
 	closed, local := link.Has(fieldpb.Flag_FLAG_CLOSED), link.Has(fieldpb.Flag_FLAG_LOCAL)
 	isOutdated := previous.InferredClosed && link.SampledAfter <= l.draft.SwitchTimes(sw).DoubtedBefore
-	if link.Status.Reading == previous.Reading || isOutdated {
+	// A switch's own status overrides what its neighbours proved earlier.
+	isNewer := closed && link.SampledAfter > l.draft.SwitchTimes(sw).OpenedBefore
+	if link.Status.Reading == previous.Reading && !isNewer || isOutdated {
 		closed = previous.Closed // Neighbours may have proved a later position.
 	}
 	result, resolved := getResult(previous.Pending, link)
