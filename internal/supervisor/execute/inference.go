@@ -19,13 +19,21 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		return
 	}
 	if previous.Pending.GetClose() && l.isProvedClosed(sw) {
+		isOnlySupply, isKnown := l.checkOnlySupply(sw, previous.Pending)
+		if !isKnown {
+			return
+		}
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 			record.Closed, record.Pending, record.Unverified, record.Tripped, record.Held = true, nil, false, false, false
 			record.InferredClosed = true
 			record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
 		})
 		l.noteDoubtResolved(previous.Pending)
-		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+		if isOnlySupply {
+			l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+		} else {
+			l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the supply may come through a switch closed by hand")
+		}
 		l.contacts[sw].requested = true
 		for _, segment := range l.model.Switches[sw].Segments {
 			if !l.draft.IsDead(segment) && l.model.Segments[segment].Source == grid.None {
@@ -139,6 +147,26 @@ func (l *Leader) isProvedClosed(sw grid.SwitchIndex) bool {
 	}
 	l.pollSensors(sensors)
 	return false
+}
+
+// checkOnlySupply reports whether every other switch around the segments that sw supplies has shown itself
+// open since they became live. Otherwise a crew may have supplied them. Until isKnown, it polls.
+func (l *Leader) checkOnlySupply(sw grid.SwitchIndex, command *statepb.Command) (isOnlySupply, isKnown bool) {
+	isOnlySupply, isKnown = true, true
+	liveAt := l.draft.SegmentTimes(grid.SegmentIndex(command.Energizes[0])).EnergizedBefore
+	for _, segment := range l.findInterrupted(sw) {
+		for _, other := range l.model.Segments[segment].Switches {
+			switch {
+			case l.draft.MayBeClosed(other) || l.Links.Link(other).SampledAfter > liveAt:
+			case l.isSilent(other):
+				isOnlySupply = false
+			default:
+				l.requestStatus(other, 0)
+				isKnown = false
+			}
+		}
+	}
+	return isOnlySupply, isKnown
 }
 
 // isProvedOpenByRadiality reports that an unverified switch would close a loop with

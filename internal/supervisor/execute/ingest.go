@@ -181,8 +181,8 @@ func (l *Leader) finishCommand(sw grid.SwitchIndex, command *statepb.Command, re
 	case failed:
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		l.avoidSwitch(sw)
-	case result == fieldpb.Result_RESULT_UNKNOWN && l.mayBeWithdrawnAfterMove(command, link):
-		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller lost the result, and the switch is not in that position")
+	case l.mustStayInPlan(sw, command, result):
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller's answer was late or lost, and the switch is not in that position")
 	default:
 		l.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "")
 	}

@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sync"
 
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 func isWaitingStep(step *statepb.Step) bool {
@@ -164,11 +164,15 @@ func (l *Leader) withdrawStep(sw grid.SwitchIndex) {
 	l.putPlan(changed)
 }
 
-// mayBeWithdrawnAfterMove reports that the step of a command with a lost result must not wait again:
-// the switch may have moved and moved back, and a restoration plan drops waiting steps that it no longer needs.
-func (l *Leader) mayBeWithdrawnAfterMove(command *statepb.Command, link *telemetry.Link) bool {
+// mustStayInPlan reports that the step of an unsuccessful command must fail rather than wait again,
+// since a restoration plan drops the waiting steps that it no longer needs. The plan must
+// show a switch that may have moved and moved back, and one that has delayed it.
+func (l *Leader) mustStayInPlan(sw grid.SwitchIndex, command *statepb.Command, result fieldpb.Result) bool {
+	active, step := l.draft.FindStep(sw)
 	// Each of the two moves and the reboot takes at least one reading.
-	return l.draft.ActivePlan(command.Plan).GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION && link.Status.Reading >= command.Reading+3
+	mayHaveMoved := result == fieldpb.Result_RESULT_UNKNOWN && l.Links.Link(sw).Status.Reading >= command.Reading+3
+	wasLate := l.now > l.getSettledTime(sw) && !step.GetApproved()
+	return active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION && (mayHaveMoved || wasLate)
 }
 
 // isOnlyIsolating reports that a running restoration plan has no close left to release.
