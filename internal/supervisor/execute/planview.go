@@ -26,6 +26,8 @@ type planView struct {
 	testZone []grid.SegmentIndex
 	// allowsApproval admits closes that touch a feeder in advisory mode.
 	allowsApproval bool
+	// isAutomaticOnly leaves the feeders in advisory mode as they stand, since their steps may never be approved.
+	isAutomaticOnly bool
 	// hasLineTests means that every switch around the area has a line test.
 	hasLineTests bool
 }
@@ -118,7 +120,7 @@ func (v *planView) getReservedPosition(sw grid.SwitchIndex) (closed, reserved bo
 }
 
 func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
-	if closed, decided := v.positions[sw]; decided {
+	if closed, decided := v.positions[sw]; decided && !v.isLeftAlone(sw) {
 		return closed
 	}
 	if !v.draft.IsReserved(sw) && !v.draft.IsInDoubt(sw) {
@@ -135,6 +137,10 @@ func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
 	return (v.draft.IsClosed(sw) || v.draft.Switch(sw).Pending.GetClose() || v.draft.IsInDoubt(sw) && isBetweenDead && v.isSilent(sw)) && !v.isUnexplained(sw)
 }
 
+func (v *planView) isLeftAlone(sw grid.SwitchIndex) bool {
+	return v.isAutomaticOnly && v.draft.SwitchMode(sw) == state.Advisory
+}
+
 func (v *planView) isAvailable(sw grid.SwitchIndex) bool {
 	_, reserved := v.getReservedPosition(sw)
 	return !reserved && v.draft.Switch(sw).Pending == nil && v.isOperable(sw)
@@ -146,7 +152,7 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 	if v.draft.SwitchMode(sw) == state.Advisory && (v.draft.Segment(segments[grid.From]).Held || v.draft.Segment(segments[grid.To]).Held) {
 		return false // An operator rejected the plan, its opens included.
 	}
-	return !decided && v.draft.IsDead(segments[grid.From]) && v.draft.IsDead(segments[grid.To]) &&
+	return !decided && !v.isLeftAlone(sw) && v.draft.IsDead(segments[grid.From]) && v.draft.IsDead(segments[grid.To]) &&
 		v.isAvailable(sw) && v.draft.SwitchMode(sw) <= state.Advisory
 }
 
@@ -168,6 +174,9 @@ func (v *planView) CanEnergize(segment grid.SegmentIndex) bool {
 		return !v.draft.IsSegmentTagged(segment) && v.draft.SegmentMode(segment) == state.Automatic
 	}
 	if v.findObstacle(segment, v.hasLineTests || v.testZone != nil, statepb.Purpose_PURPOSE_RESTORATION) != "" || v.draft.SegmentMode(segment) > state.Advisory {
+		return false
+	}
+	if v.isAutomaticOnly && v.draft.SegmentMode(segment) == state.Advisory {
 		return false
 	}
 	if v.testZone != nil {

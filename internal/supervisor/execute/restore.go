@@ -128,10 +128,11 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 	}
 	testZones := l.divideFailedTests(view)
 	l.encloseUnreportedSwitches(view)
+	// What can be restored without an approval does not wait for one.
+	view.isAutomaticOnly = true
 	result := l.runPlanner(view, plan.Options{})
 	view.addSteps(result.Steps...)
-	// What can be restored without an approval does not wait for one.
-	view.allowsApproval = true
+	view.isAutomaticOnly, view.allowsApproval = false, true
 	if slices.ContainsFunc(area, l.bordersAdvisoryFeeder) {
 		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
 	}
