@@ -2,6 +2,7 @@ package execute
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
@@ -28,6 +29,8 @@ type witnessRounds struct {
 	dueVersion uint64
 	dueAt      time.Duration
 	notBefore  time.Duration
+	// choiceCount rotates the choice of controllers.
+	choiceCount int
 }
 
 func (w *witnessRounds) getDeadline() time.Duration {
@@ -72,17 +75,21 @@ func (l *Leader) sendWitnesses() bool {
 	return isComplete
 }
 
-// chooseWitnesses returns up to witnessCount controllers that are not silent, behind as many collectors as possible.
+// chooseWitnesses returns up to witnessCount controllers that are not silent. Radios fail by substation
+// or by feeder, so they come from as many substations as possible, and from other feeders in each round.
 func (l *Leader) chooseWitnesses() (chosen []grid.SwitchIndex) {
-	for rank, hasMore := 0, true; hasMore; rank++ {
-		hasMore = false
-		for i := range l.model.Substations {
-			switches := l.model.Substations[i].Switches
-			hasMore = hasMore || rank < len(switches)
-			if rank < len(switches) && !l.isSilent(switches[rank]) {
-				if chosen = append(chosen, switches[rank]); len(chosen) == witnessCount {
-					return chosen
-				}
+	w, substations := &l.witnessRounds, l.model.Substations
+	for range max(witnessCount, len(substations)) * witnessCount {
+		w.choiceCount++
+		switches := substations[w.choiceCount%len(substations)].Switches
+		if len(switches) == 0 {
+			continue
+		}
+		// Multiples of the golden ratio spread evenly over any range.
+		_, fraction := math.Modf(float64(w.choiceCount/len(substations)) * math.Phi)
+		if sw := switches[int(fraction*float64(len(switches)))]; !l.isSilent(sw) && !slices.Contains(chosen, sw) {
+			if chosen = append(chosen, sw); len(chosen) == witnessCount {
+				break
 			}
 		}
 	}
