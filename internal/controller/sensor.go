@@ -16,6 +16,9 @@ const (
 // livePassageWindow is how long statuses report a passage that caused no loss of voltage. It outlasts a failover.
 const livePassageWindow = time.Minute
 
+// briefSupply is the longest that protection takes to clear a fault.
+const briefSupply = 500 * time.Millisecond
+
 // sensor is the latest reading and its interpretation.
 type sensor struct {
 	switchio.Reading
@@ -25,12 +28,23 @@ type sensor struct {
 	wasConducting [2]bool
 	// passages keeps what was latched at each side's loss of voltage, which a later passage replaces in the switch.
 	passages [2]switchio.Direction
+	// shown is what each side's latest outage indicated. earlier is what the first
+	// of a series of outages did, when only brief supply separates them.
+	shown, earlier [2]indication
 }
+
+// indication is one side's evidence about one outage.
+type indication struct{ isValid, isIn, isOut bool }
 
 func (s *sensor) update(reading switchio.Reading) {
 	for side, terminal := range reading.Terminals {
 		if s.isAttached && terminal.LossNumber == s.Terminals[side].LossNumber {
 			continue
+		}
+		if previous := s.Terminals[side]; !previous.Live || terminal.LossTime-previous.LossTime-previous.OutageDuration > briefSupply {
+			s.earlier[side] = indication{}
+		} else if !s.earlier[side].isValid {
+			s.earlier[side] = s.shown[side]
 		}
 		s.passages[side] = switchio.NoPassage
 		if reading.PassageNumber == terminal.LossNumber {
@@ -48,6 +62,12 @@ func (s *sensor) update(reading switchio.Reading) {
 		}
 	}
 	s.Reading, s.isAttached = reading, true
+	for side, terminal := range reading.Terminals {
+		if !terminal.Live {
+			isIn, isOut := s.getPassage(side)
+			s.shown[side] = indication{true, isIn, isOut}
+		}
+	}
 }
 
 // getPassage reports whether fault current entered or left the segment on that
@@ -89,8 +109,17 @@ func (s *sensor) getFlags() uint32 {
 		selectFlag(fromOut, fieldpb.Flag_FLAG_FROM_OUT) |
 		selectFlag(toIn, fieldpb.Flag_FLAG_TO_IN) |
 		selectFlag(toOut, fieldpb.Flag_FLAG_TO_OUT) |
+		s.getEarlierFlags(fromSide, fieldpb.Flag_FLAG_EARLIER_FROM_IN, fieldpb.Flag_FLAG_EARLIER_FROM_OUT) |
+		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
 		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
+}
+
+func (s *sensor) getEarlierFlags(side int, inFlag, outFlag fieldpb.Flag) uint32 {
+	if s.Terminals[side].Live {
+		return 0
+	}
+	return selectFlag(s.earlier[side].isIn, inFlag) | selectFlag(s.earlier[side].isOut, outFlag)
 }
 
 // describeOutage adds to status each side's latest outage, and the times of what happened at a dead side.

@@ -45,45 +45,59 @@ const (
 	Flag_FLAG_SAG Flag = 8192
 	// Only with FLAG_REPLY: the witness in this status is on disk.
 	Flag_FLAG_WITNESS_SAVED Flag = 16384
+	// As FLAG_FROM_IN to FLAG_TO_OUT, for the outage before the present one, if
+	// supply returned between them too briefly to prove the segment healthy.
+	Flag_FLAG_EARLIER_FROM_IN  Flag = 32768
+	Flag_FLAG_EARLIER_FROM_OUT Flag = 65536
+	Flag_FLAG_EARLIER_TO_IN    Flag = 131072
+	Flag_FLAG_EARLIER_TO_OUT   Flag = 262144
 )
 
 // Enum value maps for Flag.
 var (
 	Flag_name = map[int32]string{
-		0:     "FLAG_NONE",
-		1:     "FLAG_CLOSED",
-		2:     "FLAG_FROM_LIVE",
-		4:     "FLAG_TO_LIVE",
-		8:     "FLAG_MOVING",
-		16:    "FLAG_LOCAL",
-		32:    "FLAG_EVENT",
-		64:    "FLAG_REPLY",
-		128:   "FLAG_FROM_IN",
-		256:   "FLAG_FROM_OUT",
-		512:   "FLAG_TO_IN",
-		1024:  "FLAG_TO_OUT",
-		2048:  "FLAG_TRIPPED",
-		4096:  "FLAG_MANUAL",
-		8192:  "FLAG_SAG",
-		16384: "FLAG_WITNESS_SAVED",
+		0:      "FLAG_NONE",
+		1:      "FLAG_CLOSED",
+		2:      "FLAG_FROM_LIVE",
+		4:      "FLAG_TO_LIVE",
+		8:      "FLAG_MOVING",
+		16:     "FLAG_LOCAL",
+		32:     "FLAG_EVENT",
+		64:     "FLAG_REPLY",
+		128:    "FLAG_FROM_IN",
+		256:    "FLAG_FROM_OUT",
+		512:    "FLAG_TO_IN",
+		1024:   "FLAG_TO_OUT",
+		2048:   "FLAG_TRIPPED",
+		4096:   "FLAG_MANUAL",
+		8192:   "FLAG_SAG",
+		16384:  "FLAG_WITNESS_SAVED",
+		32768:  "FLAG_EARLIER_FROM_IN",
+		65536:  "FLAG_EARLIER_FROM_OUT",
+		131072: "FLAG_EARLIER_TO_IN",
+		262144: "FLAG_EARLIER_TO_OUT",
 	}
 	Flag_value = map[string]int32{
-		"FLAG_NONE":          0,
-		"FLAG_CLOSED":        1,
-		"FLAG_FROM_LIVE":     2,
-		"FLAG_TO_LIVE":       4,
-		"FLAG_MOVING":        8,
-		"FLAG_LOCAL":         16,
-		"FLAG_EVENT":         32,
-		"FLAG_REPLY":         64,
-		"FLAG_FROM_IN":       128,
-		"FLAG_FROM_OUT":      256,
-		"FLAG_TO_IN":         512,
-		"FLAG_TO_OUT":        1024,
-		"FLAG_TRIPPED":       2048,
-		"FLAG_MANUAL":        4096,
-		"FLAG_SAG":           8192,
-		"FLAG_WITNESS_SAVED": 16384,
+		"FLAG_NONE":             0,
+		"FLAG_CLOSED":           1,
+		"FLAG_FROM_LIVE":        2,
+		"FLAG_TO_LIVE":          4,
+		"FLAG_MOVING":           8,
+		"FLAG_LOCAL":            16,
+		"FLAG_EVENT":            32,
+		"FLAG_REPLY":            64,
+		"FLAG_FROM_IN":          128,
+		"FLAG_FROM_OUT":         256,
+		"FLAG_TO_IN":            512,
+		"FLAG_TO_OUT":           1024,
+		"FLAG_TRIPPED":          2048,
+		"FLAG_MANUAL":           4096,
+		"FLAG_SAG":              8192,
+		"FLAG_WITNESS_SAVED":    16384,
+		"FLAG_EARLIER_FROM_IN":  32768,
+		"FLAG_EARLIER_FROM_OUT": 65536,
+		"FLAG_EARLIER_TO_IN":    131072,
+		"FLAG_EARLIER_TO_OUT":   262144,
 	}
 )
 

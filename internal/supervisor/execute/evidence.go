@@ -146,6 +146,11 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	verdicts := l.locator.Locate(evidence{l}, area)
 	for _, segment := range area {
 		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition
+		if verdict.IsHealthy() && l.wasFaultShownEarlier(segment) {
+			if verdict = locate.Faulted; condition == statepb.Condition_CONDITION_DOUBTFUL {
+				condition = statepb.Condition_CONDITION_NONE
+			}
+		}
 		l.verdicts[segment] = verdict
 		l.reviews[segment].isInZone = verdict == locate.InZone || verdict == locate.Pending && l.reviews[segment].isInZone
 		switch {
@@ -169,6 +174,21 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 		}
 	}
 	l.reviewFailedTests(area)
+}
+
+// wasFaultShownEarlier reports a fault that one trip showed, before a close by hand and a second trip masked it.
+func (l *Leader) wasFaultShownEarlier(segment grid.SegmentIndex) bool {
+	hasEntered := false
+	for _, sw := range l.model.Segments[segment].Switches {
+		isIn, isOut := l.Links.Link(sw).EarlierPassage(l.model.Switches[sw].SideOf(segment))
+		if isOut || l.draft.Switch(sw).IndicatorBad || (evidence{l}).GetPassage(sw, segment) <= locate.Unavailable {
+			return false
+		}
+		hasEntered = hasEntered || isIn
+	}
+	// An admitted close followed a repair, or was itself the test.
+	wasAdmitted := len(l.getLastColdLoad(segment).GetLosses())+len(l.draft.Segment(segment).Losses) > 0
+	return hasEntered && !wasAdmitted && !(evidence{l}).IsRepaired(segment)
 }
 
 // listLossNumbers returns, for each boundary switch, the loss number of its evidence about segment, or 0.

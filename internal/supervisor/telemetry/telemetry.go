@@ -66,6 +66,14 @@ func (l *Link) Terminal(side grid.Side) Terminal {
 		l.Status.ToLoss, FromMilliseconds(l.Status.ToDeadMs)}
 }
 
+// EarlierPassage returns the passage of one side at an outage that brief supply separates from the present one.
+func (l *Link) EarlierPassage(side grid.Side) (isIn, isOut bool) {
+	if side == grid.From {
+		return l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_OUT)
+	}
+	return l.Has(fieldpb.Flag_FLAG_EARLIER_TO_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_OUT)
+}
+
 // FromMilliseconds converts a wire time. It saturates at about 35 years, so sums cannot overflow.
 func FromMilliseconds(milliseconds uint64) time.Duration {
 	return time.Duration(min(milliseconds, 1<<40)) * time.Millisecond
