@@ -19,7 +19,7 @@ type midstate [sha256.Size]byte
 
 // hmacKey is an HMAC-SHA256 key (RFC 2104) with both padded key blocks already
 // hashed. crypto/hmac holds the same state in five heap objects, each of which
-// is a cache miss with thousands of links: see journal/field-link.md.
+// is a cache miss with thousands of links: see journal/simulation-speed.md.
 type hmacKey struct{ inner, outer midstate }
 
 func newHMACKey(secret []byte) hmacKey {
@@ -32,10 +32,8 @@ func newHMACKey(secret []byte) hmacKey {
 }
 
 func (k *hmacKey) computeSum(message []byte) [sha256.Size]byte {
-	var sum [sha256.Size]byte
-	k.inner.resumeHash(&sum, message)
-	k.outer.resumeHash(&sum, sum[:])
-	return sum
+	inner := k.inner.resumeHash(message)
+	return k.outer.resumeHash(inner[:])
 }
 
 func computeMidstate(secret []byte, pad byte) midstate {
@@ -53,31 +51,16 @@ func computeMidstate(secret []byte, pad byte) midstate {
 	return midstate(state[len(stateMagic):])
 }
 
-// resumeHash sets sum to the SHA-256 of the block that gave m, followed by message.
-// It pads the message itself (FIPS 180-4, 5.1.1), which saves the copies that Sum makes.
-func (m *midstate) resumeHash(sum *[sha256.Size]byte, message []byte) {
-	const lengthBytes = 8
-	state := initialState
-	*(*midstate)(state[len(stateMagic):]) = *m
-	var tail [2 * sha256.BlockSize]byte
-	wholeBytes := len(message) &^ (sha256.BlockSize - 1)
-	restBytes := copy(tail[:], message[wholeBytes:])
-	tail[restBytes] = 0x80
-	tailBytes := (restBytes + lengthBytes + sha256.BlockSize) &^ (sha256.BlockSize - 1)
-	binary.BigEndian.PutUint64(tail[tailBytes-lengthBytes:], 8*uint64(sha256.BlockSize+len(message)))
-
+// resumeHash returns the SHA-256 of the block that gave m, followed by message.
+func (m *midstate) resumeHash(message []byte) (sum [sha256.Size]byte) {
+	var state [stateBytes]byte
+	copy(state[copy(state[:], stateMagic):], m[:])
+	binary.BigEndian.PutUint64(state[stateBytes-8:], sha256.BlockSize)
 	digest := sha256.New()
 	if err := digest.(encoding.BinaryUnmarshaler).UnmarshalBinary(state[:]); err != nil {
 		panic(fmt.Sprintf("fieldlink: decode a SHA-256 state: %v", err))
 	}
-	if wholeBytes > 0 {
-		digest.Write(message[:wholeBytes])
-	}
-	digest.Write(tail[:tailBytes])
-	if _, err := digest.(encoding.BinaryAppender).AppendBinary(state[:0]); err != nil {
-		panic(fmt.Sprintf("fieldlink: encode a SHA-256 state: %v", err))
-	}
-	*sum = [sha256.Size]byte(state[len(stateMagic):])
+	digest.Write(message)
+	digest.Sum(sum[:0])
+	return sum
 }
-
-var initialState = [stateBytes]byte{'s', 'h', 'a', 3, stateBytes - 1: sha256.BlockSize}
