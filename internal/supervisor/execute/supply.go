@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -48,8 +49,13 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 }
 
 // hasLostSupplyAgain reports that a dead segment has lost voltage since it was logged as dead.
+// The local times start anew with each boot, but the losses logged with a close do not.
 func (l *Leader) hasLostSupplyAgain(segment grid.SegmentIndex) bool {
-	return l.Links.LostAfter(segment) > l.draft.SegmentTimes(segment).DiedBefore
+	return l.Links.LostAfter(segment) > l.draft.SegmentTimes(segment).DiedBefore ||
+		slices.ContainsFunc(l.draft.Segment(segment).Losses, func(loss *statepb.Loss) bool {
+			sw := l.model.FindSwitchAt(int(loss.Address))
+			return sw != grid.None && !l.getTerminal(sw, segment).Live && l.getTerminal(sw, segment).LossNumber > loss.Reading
+		})
 }
 
 // hasStayedLive reports that a segment with a known fault, which the status of sw
