@@ -32,8 +32,42 @@ After an election that may have lost entries, a silent tie may be closed, while 
 Fenmark proves it open where it can: by a live and a dead side, or because both sides have proved supply paths
 and no leader admits a loop. Otherwise it waits.
 
-## What is left
+## Ordering events on the switches' own clocks
 
-A switch latches only its latest passage. If a crew closes by hand onto the outage before the first reports
-have reached a majority, the second trip overwrites the evidence, and can mask a fault that the first showed.
-That was 2 seeds in about 92,000. A history of passages in the switch would close the gap.
+177 shrunk failures from 200,000 seeds showed that most remaining faults were errors of order: the leader knew what had
+happened, but not before or after what. Statuses now carry the age of the last move and of the last failed test.
+
+| Counterexample | Change |
+| --- | --- |
+| A crew closed a switch during a line test, and the healthy side was marked faulted (about 40 of the 177) | A test that a hand close overlapped is doubted, and run again by itself. |
+| A controller that lost its disk reported the previous test's failure as this one's | The switch keeps the failed test's epoch. |
+| A repair of a segment with only silent controllers was lost (about 15) | Neighbours across silent sectionalizers date the outage. A repair stops covering outages once the segment is seen live, so an unproved election need not void it. |
+| A rebooted controller's status, with no echo, was mixed with a neighbour's from the outage before | Such a status is no evidence, and voids older ones. |
+| A switch with no line test energized the hidden fault for 80 ms, which counted as a pass | A trip within 500 ms of the pass explains the test. |
+| A tripped recloser with no controller was never proved open: each poll's answer made the other sample too old | Dead times prove an overlap without new samples. |
+| A model change put every switch with no controller back in its normal position, and reset all time bounds | Both are carried over. |
+| A deposed leader acknowledged an outage that it could not commit; isolation took 3.1 s | Events are acknowledged after their commit. |
+| A second trip, 80 ms after a close by hand, masked the fault that the first had shown | Controllers keep the first outage's passage across up to 500 ms of supply. |
+| A test through a silent switch was repeated after the far side was divided | Operable switches around a silent one open before the first test. |
+
+What I got wrong, each found by the next sweep:
+
+- I ordered moves and tests by log time, which stops in a failover, so later opens looked earlier and healthy segments were marked
+  faulted (4 of 4,000 seeds). Statuses are now compared directly, with the wall clock as the second choice.
+- I estimated times from any status. After a pause or a reboot the estimate was seconds off, and tests were repeated, in one case
+  without end. Repeats rose from 4 to 14 in 100,000 seeds. An estimate now needs bounds within six round trips.
+- I took a silent recloser as closed if both sides lost supply together. Two faults in one instant trip two devices together.
+- I line-tested any zone that only a long-silent switch could have fed. On the slow mesh that tested a located fault in 3 of 128
+  full-size storms, and in none of the small cases. A switch that opened by itself now keeps its zone suspect.
+
+## Two worlds that look the same
+
+In each pair every reachable node sees the same, and the promises ask for opposite actions. Fenmark's choice is in bold.
+
+| What the leader sees | World A | World B |
+| --- | --- | --- |
+| A close is sent, its controller falls silent, and the segment stays dead | **The test ran and failed; another would be a repeat.** | The command never ran, or the switch is stuck; promise 6 wants another path. |
+| A test across a silent switch fails, and the far side is repaired. An indicated fault lay there earlier. | **The switch had opened, and the near side has a fault of its own.** | It was closed, and the repair explains the failure. |
+| The same, with no indicated fault | The switch had opened; the retest is a repeat. | **It was closed.** Waiting stranded load in about 12 of 200,000 seeds, and retesting repeats in about 2 of 150,000. |
+| Fault current enters a segment and leaves through no switch that reports | **It holds a fault.** | A crew has closed a tie whose controller is silent, and the current left there. |
+| A segment with a located fault is live for under 500 ms after a close by hand, then another fault trips | **The first fault is still there.** | It was temporary. |
