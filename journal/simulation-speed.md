@@ -42,7 +42,7 @@ That is 17% less, and still 12% over the target.
 
 The storm has 37 million statuses and 71 million datagrams, so the first round ended at about 9 µs a
 status. Sixteen SHA-256 compressions were about 1 µs of that, and only eight are needed. Cache misses were
-spread over a dozen tables, and each heartbeat allocated about 700 bytes, which evicted those tables again.
+spread over a dozen tables, and each heartbeat allocated about 500 bytes, which evicted those tables again.
 
 Each build adds one change to the row above. The figures are wall seconds for the 210-second storm, with
 about 1.3 s of loading and writing. The builds ran one after another, in six rounds, on an otherwise idle
