@@ -153,14 +153,7 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 		return false // An operator rejected the plan, its opens included.
 	}
 	return !decided && !v.isLeftAlone(sw) && v.draft.IsDead(segments[grid.From]) && v.draft.IsDead(segments[grid.To]) &&
-		v.isAvailable(sw) && (v.draft.SwitchMode(sw) <= state.Advisory || v.isSupplyOnlyTie(sw))
-}
-
-// isSupplyOnlyTie reports a switch between a supply-only feeder and an automatic one, which may cut itself free.
-func (v *planView) isSupplyOnlyTie(sw grid.SwitchIndex) bool {
-	segments := v.model.Switches[sw].Segments
-	return v.draft.SwitchMode(sw) == state.SupplyOnly &&
-		min(v.draft.SegmentMode(segments[grid.From]), v.draft.SegmentMode(segments[grid.To])) == state.Automatic
+		v.isAvailable(sw) && v.draft.SwitchMode(sw) <= state.Advisory
 }
 
 func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
