@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica/relaypb"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -33,6 +34,8 @@ type relay struct {
 	// urgent holds events and replies, and routine the other statuses, which are due at flushAt.
 	urgent, routine relaypb.Relay
 	flushAt         time.Duration
+	// resentTerm is the last term whose leader got the statuses of resendPending.
+	resentTerm uint64
 	// receivedStatuses is the array that decoding reuses.
 	receivedStatuses [][]byte
 }
@@ -67,7 +70,27 @@ func (r *relay) getDeadline() time.Duration {
 	return r.flushAt
 }
 
+// resendPending gives each new leader the stored statuses of the switches with an unresolved
+// command. The leader may have restarted since, and a controller that is now silent cannot repeat its result.
+func (r *relay) resendPending() {
+	if r.resentTerm == r.status.AppliedTerm {
+		return
+	}
+	r.resentTerm = r.status.AppliedTerm
+	for i := range r.Model().Switches {
+		sw := grid.SwitchIndex(i)
+		link := r.supervisor.Links.Link(sw)
+		if r.status.Leading || !link.IsHeard() || r.supervisor.Committed.Switch(sw).Pending == nil {
+			continue
+		}
+		if payload, err := link.Status.MarshalVT(); err == nil {
+			r.add(uint32(r.Model().GetAddress(sw)), payload, true)
+		}
+	}
+}
+
 func (r *relay) flush() {
+	r.resendPending()
 	if len(r.urgent.Switches) > 0 {
 		r.sendBatch(&r.urgent, kindUrgentRelay)
 	}
