@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
@@ -110,6 +111,9 @@ func parseManifest(name string, data []byte, authorities *authoritySet) (*Manife
 	}
 	if !authorities.hasSigned(m.encodeSignedPart(), m.Signature) {
 		return nil, input.Errorf(name, "the signature is invalid: the manifest was edited, or belongs to another cluster")
+	}
+	if err := cmp.Or(m.FieldKeys, &fieldlink.Keyring{}).Validate(); err != nil {
+		return nil, input.Errorf(name, "field_keys: %v", err)
 	}
 	return m, nil
 }

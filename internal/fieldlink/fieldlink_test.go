@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -138,7 +139,7 @@ func TestRotationKeepsBothGenerationsUntilRetired(t *testing.T) {
 		expectOpen(t, "status", replica, controller.SealStatus(replicaOne, testStatus).Data, nil)
 		expectOpen(t, "downlink", controller, replica.Seal(address, &fieldpb.Downlink{}).Data, nil)
 	}
-	retired := keys.Clone()
+	retired := &Keyring{Secrets: maps.Clone(keys.Secrets), RevokedThrough: maps.Clone(keys.RevokedThrough)}
 	if retired.RetireGeneration(2) == nil || retired.RetireGeneration(1) != nil {
 		t.Fatal("expected that only generation 1 can be retired")
 	}

@@ -43,11 +43,6 @@ func (k *Keyring) Validate() error {
 	return nil
 }
 
-// Clone returns an independent copy.
-func (k *Keyring) Clone() *Keyring {
-	return &Keyring{Secrets: maps.Clone(k.Secrets), RevokedThrough: maps.Clone(k.RevokedThrough)}
-}
-
 // ListGenerations returns the accepted generations in ascending order.
 func (k *Keyring) ListGenerations() []uint32 { return slices.Sorted(maps.Keys(k.Secrets)) }
 
