@@ -55,12 +55,6 @@ func (l *Leader) getLastColdLoad(segment grid.SegmentIndex) *statepb.ColdLoad {
 // addColdLoad returns the cold loads of a dead segment that has just been energized.
 func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 	record, logTime := l.draft.Segment(segment), l.draft.LogTime(l.now)
-	// The admitted factor allowed for a close as late as its expiry. The time since the
-	// loss is usually shorter, unless a later loss of voltage has replaced its start.
-	factor := l.getColdFactor(l.getDeadTime(segment))
-	if admitted := record.AdmittedColdFactor; admitted > 0 && (admitted < factor || l.hasLostSupplyAgain(segment)) {
-		factor = admitted
-	}
 	// reviseColdLoads may lower the new factor, so only the previous record supersedes others.
 	var coldLoads []*statepb.ColdLoad
 	previous := l.getLastColdLoad(segment)
@@ -70,9 +64,26 @@ func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 		}
 	}
 	until := logTime + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin
-	return append(coldLoads, &statepb.ColdLoad{
-		Factor: min(factor, l.getMeasuredColdFactor(segment, record.Losses)), UntilMs: uint64(until.Milliseconds()), Losses: record.Losses,
-	})
+	return append(coldLoads, &statepb.ColdLoad{Factor: l.getEnergizedFactor(segment), UntilMs: uint64(until.Milliseconds()), Losses: record.Losses})
+}
+
+// getEnergizedFactor bounds the cold-load factor of a dead segment that has just been energized.
+func (l *Leader) getEnergizedFactor(segment grid.SegmentIndex) float64 {
+	record := l.draft.Segment(segment)
+	// The admitted factor allowed for a close as late as its expiry. The time since the
+	// loss is usually shorter, unless a later loss of voltage has replaced its start.
+	factor, admitted := l.getColdFactor(l.getDeadTime(segment)), record.AdmittedColdFactor
+	if admitted > 0 && (admitted < factor || !l.precedesEnergization(segment, l.getPickupLossTime(segment))) {
+		factor = admitted
+	}
+	factor = min(factor, l.getMeasuredColdFactor(segment, record.Losses))
+	// A crew may have energized it after an admitted close had failed.
+	for _, sw := range l.model.Segments[segment].Switches {
+		if terminal := l.getTerminal(sw, segment); terminal.Live && l.Links.Link(sw).SampledAfter > l.draft.SegmentTimes(segment).DiedBefore {
+			factor = max(factor, l.getColdFactor(terminal.DeadFor))
+		}
+	}
+	return factor
 }
 
 // getMeasuredColdFactor returns the factor for the duration that a boundary switch

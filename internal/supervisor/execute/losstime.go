@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
@@ -34,34 +35,62 @@ func (l *Leader) containsLoss(losses []*statepb.Loss, sw grid.SwitchIndex, termi
 	})
 }
 
-// hasNoNewLoss reports that sw shows segment live, with no outage after the last one that the log has ended.
-func (l *Leader) hasNoNewLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	terminal := l.getTerminal(sw, segment)
-	return terminal.Live && (terminal.LossNumber == 0 || l.containsLoss(l.getLastColdLoad(segment).GetLosses(), sw, terminal))
+// precedesEnergization reports that a local time is before any close that ends the outage of
+// segment. DiedBefore shows that only if this leader logged the outage: a state reload resets it.
+func (l *Leader) precedesEnergization(segment grid.SegmentIndex, at time.Duration) bool {
+	diedBefore := l.draft.SegmentTimes(segment).DiedBefore
+	return diedBefore > l.since && at < diedBefore
 }
 
 // getLossTime returns a lower bound on when a dead segment lost supply. A live status
-// counts only if it precedes the outage, which its time of receipt cannot show.
+// counts only if it precedes the outage.
 func (l *Leader) getLossTime(segment grid.SegmentIndex) time.Duration {
 	bound := l.Links.LostAfter(segment)
 	for _, sw := range l.model.Segments[segment].Switches {
-		if l.hasNoNewLoss(sw, segment) {
-			bound = max(bound, l.Links.Link(sw).SampledAfter)
+		link, terminal := l.Links.Link(sw), l.getTerminal(sw, segment)
+		if terminal.Live && (terminal.LossNumber == 0 || l.precedesEnergization(segment, link.ReceivedAt)) {
+			bound = max(bound, link.SampledAfter)
 		}
 	}
 	return bound
 }
 
-// getDeadTime returns an upper bound on how long a segment has been dead. One that no
-// controller borders lost supply with the segments that manual switches join to it.
-func (l *Leader) getDeadTime(segment grid.SegmentIndex) time.Duration {
-	lossTime := l.getLossTime(segment)
-	if !slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.Links.Link(sw).IsHeard() }) {
-		for _, joined := range l.walker.WalkClosed(func(sw grid.SwitchIndex) bool {
-			return l.draft.IsClosed(sw) && !l.model.Switches[sw].Remote && !l.model.Switches[sw].IsProtective()
-		}, segment).Segments {
-			lossTime = max(lossTime, l.Links.LostAfter(joined))
-		}
+// getPickupLossTime is getLossTime for a segment that is energized, or is about to be. One that no
+// controller measures is energized through a closed switch, and lost supply with the segment
+// beyond it. That may be any of the nearest measured segments, so the earliest loss counts.
+func (l *Leader) getPickupLossTime(segment grid.SegmentIndex) time.Duration {
+	bound := l.getLossTime(segment)
+	if l.isMeasured(segment) {
+		return bound
 	}
-	return telemetry.Lengthen(l.now - lossTime)
+	var losses []time.Duration
+	l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		switch {
+		case !l.draft.IsClosed(sw):
+		case l.draft.IsDead(far) && l.draft.Segment(far).Incident != l.draft.Segment(segment).Incident:
+			losses = append(losses, state.Never) // A crew may have joined two outages.
+		case l.isMeasured(far) || l.model.Segments[far].Source != grid.None:
+			losses = append(losses, l.Links.LostAfter(far))
+		default:
+			return true
+		}
+		return false
+	}, segment)
+	if len(losses) == 0 {
+		return bound
+	}
+	return max(bound, slices.Min(losses))
+}
+
+// isMeasured reports that a boundary controller of segment is in contact, or has reported its outage.
+func (l *Leader) isMeasured(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		_, isReported := l.getDeadTerminal(sw, segment)
+		return isReported || l.Links.Link(sw).IsHeard() && !l.isSilent(sw)
+	})
+}
+
+// getDeadTime returns an upper bound on how long a segment has been dead.
+func (l *Leader) getDeadTime(segment grid.SegmentIndex) time.Duration {
+	return telemetry.Lengthen(l.now - l.getPickupLossTime(segment))
 }

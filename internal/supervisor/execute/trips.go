@@ -67,11 +67,16 @@ func (l *Leader) isTripExcluded(sw grid.SwitchIndex, passage livePassage) bool {
 		return !l.draft.IsClosed(sw) && l.isSilent(sw)
 	}
 	if link.Has(fieldpb.Flag_FLAG_CLOSED) {
-		// One that was dead on both sides lies behind the switch that tripped.
-		return link.Terminal(grid.From).Live == l.hasNoNewLoss(sw, segments[grid.From]) && link.Terminal(grid.To).Live == l.hasNoNewLoss(sw, segments[grid.To])
+		return !l.hasUnloggedOutage(sw, segments[grid.From]) && !l.hasUnloggedOutage(sw, segments[grid.To])
 	}
 	// A crew may have closed it onto the fault.
 	return !link.Has(fieldpb.Flag_FLAG_TRIPPED) || link.ReceivedAt-telemetry.Shorten(telemetry.FromMilliseconds(link.Status.MovedMs)) < passage.after
+}
+
+// hasUnloggedOutage reports that sw shows segment live after an outage other than the log's last.
+func (l *Leader) hasUnloggedOutage(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	terminal := l.getTerminal(sw, segment)
+	return terminal.Live && terminal.LossNumber != 0 && !l.containsLoss(l.getLastColdLoad(segment).GetLosses(), sw, terminal)
 }
 
 // isLiveBehind reports that a segment which sw supplies was measured live after a time.
