@@ -115,6 +115,7 @@ func (l *Leader) recordUnplannedClose(sw grid.SwitchIndex) {
 	}
 	l.contacts[sw].unplannedClose = l.getUnplannedClose(sw)
 	l.doubtTestsBeside(sw)
+	l.discardMeasuredFactors(sw)
 	l.wakeSwitch(sw)
 }
 

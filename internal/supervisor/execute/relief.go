@@ -75,13 +75,39 @@ func (l *Leader) scaleSegments(segments []grid.SegmentIndex, ratio float64) {
 	}
 }
 
-// findFeederSegments returns the segments that the feeder's breaker supplies now.
+// findFeederSegments returns the segments that the feeder's breaker supplies now, or nil
+// if a loop or a second supply keeps its current from measuring their load.
 func (l *Leader) findFeederSegments(feeder grid.FeederIndex) []grid.SegmentIndex {
 	breaker := l.model.Feeders[feeder].Breaker
 	if !l.draft.IsClosed(breaker) {
 		return nil
 	}
-	return l.walker.WalkClosed(l.draft.IsClosed, l.model.Switches[breaker].Segments[:]...).Segments
+	component := l.walker.WalkClosed(l.draft.IsClosed, l.model.Switches[breaker].Segments[:]...)
+	if component.HasLoop || len(component.Breakers) > 1 {
+		return nil
+	}
+	return component.Segments
+}
+
+// discardMeasuredFactors follows a close by hand. The currents of the feeders that
+// sw joins may have been measured with it closed, and credited to the wrong segments.
+func (l *Leader) discardMeasuredFactors(sw grid.SwitchIndex) {
+	for _, side := range l.model.Switches[sw].Segments {
+		feeder := l.model.Segments[side].Feeder
+		if feeder == grid.None {
+			continue
+		}
+		joined := l.walker.WalkClosed(l.draft.IsClosed, side)
+		for _, segment := range slices.Concat(l.model.Feeders[feeder].Segments, joined.Segments) {
+			if l.draft.Segment(segment).MeasuredFactor > 0 {
+				l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredFactor = 0 })
+			}
+		}
+		l.reviewedAmps[feeder] = 0
+		for _, breaker := range joined.Breakers {
+			l.reviewedAmps[l.model.Switches[breaker].Heads] = 0
+		}
+	}
 }
 
 // isSteady reports that segments are live, and that none of their switches has moved since a time or is about to.
