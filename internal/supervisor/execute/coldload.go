@@ -64,7 +64,9 @@ func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 		}
 	}
 	until := logTime + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin
-	return append(coldLoads, &statepb.ColdLoad{Factor: l.getEnergizedFactor(segment), UntilMs: uint64(until.Milliseconds()), Losses: record.Losses})
+	return append(coldLoads, &statepb.ColdLoad{
+		Factor: l.getEnergizedFactor(segment), UntilMs: uint64(until.Milliseconds()), Losses: record.Losses, Admitted: record.AdmittedColdFactor > 0,
+	})
 }
 
 // getEnergizedFactor bounds the cold-load factor of a dead segment that has just been energized.
@@ -111,9 +113,11 @@ func (l *Leader) reviseColdLoads(sw grid.SwitchIndex) {
 		if factor > last.Factor-minColdFactorRevision {
 			continue
 		}
+		revised := last.CloneVT()
+		revised.Factor = factor
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 			record.ColdLoads = slices.Clone(record.ColdLoads)
-			record.ColdLoads[len(record.ColdLoads)-1] = &statepb.ColdLoad{Factor: factor, UntilMs: last.UntilMs, Losses: last.Losses}
+			record.ColdLoads[len(record.ColdLoads)-1] = revised
 		})
 	}
 }

@@ -47,7 +47,7 @@ func (e evidence) precedesClose(sw grid.SwitchIndex, segment grid.SegmentIndex) 
 
 // isAdmittedOutage reports that a switch other than except shows segment still in the outage for which a close was admitted.
 func (e evidence) isAdmittedOutage(segment grid.SegmentIndex, except grid.SwitchIndex) bool {
-	return slices.ContainsFunc(e.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+	return e.draft.Segment(segment).AdmittedColdFactor > 0 && slices.ContainsFunc(e.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		terminal, ok := e.getDeadTerminal(sw, segment)
 		return sw != except && ok && e.containsLoss(e.draft.Segment(segment).Losses, sw, terminal)
 	})
@@ -187,7 +187,7 @@ func (l *Leader) wasFaultShownEarlier(segment grid.SegmentIndex) bool {
 		hasEntered = hasEntered || isIn
 	}
 	// An admitted close followed a repair, or was itself the test.
-	wasAdmitted := len(l.getLastColdLoad(segment).GetLosses())+len(l.draft.Segment(segment).Losses) > 0
+	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || l.draft.Segment(segment).AdmittedColdFactor > 0
 	return hasEntered && !wasAdmitted && !(evidence{l}).IsRepaired(segment)
 }
 

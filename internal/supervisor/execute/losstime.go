@@ -28,6 +28,22 @@ func (l *Leader) findLosses(segment grid.SegmentIndex) (losses []*statepb.Loss) 
 	return losses
 }
 
+// recordLosses identifies the outages of an area in the log, for a crew's close that
+// no leader sees. It adds only to an entry that is due anyway.
+func (l *Leader) recordLosses(area []grid.SegmentIndex) {
+	if !l.draft.HasChanges() {
+		return
+	}
+	for _, segment := range area {
+		if len(l.draft.Segment(segment).Losses) > 0 {
+			continue
+		}
+		if losses := l.findLosses(segment); len(losses) > 0 {
+			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Losses = losses })
+		}
+	}
+}
+
 // containsLoss reports that the latest outage at a terminal of sw is the one that losses identify.
 func (l *Leader) containsLoss(losses []*statepb.Loss, sw grid.SwitchIndex, terminal telemetry.Terminal) bool {
 	return slices.ContainsFunc(losses, func(loss *statepb.Loss) bool {

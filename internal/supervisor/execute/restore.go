@@ -49,6 +49,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 		}
 	}
 	l.amendPlans(view)
+	l.recordLosses(view.area)
 	if l.Logger.Enabled(context.Background(), slog.LevelDebug) {
 		l.logArea(view)
 	}

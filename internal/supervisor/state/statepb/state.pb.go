@@ -652,6 +652,8 @@ type ColdLoad struct {
 	UntilMs       uint64  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"untilMs,omitempty"`
 	// The outage that caused it. Only the last record of a segment has them.
 	Losses []*Loss `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
+	// A close was admitted during that outage.
+	Admitted bool `protobuf:"varint,4,opt,name=admitted,proto3" json:"admitted,omitempty"`
 }
 
 func (x *ColdLoad) Reset() {
@@ -679,6 +681,13 @@ func (x *ColdLoad) GetLosses() []*Loss {
 		return x.Losses
 	}
 	return nil
+}
+
+func (x *ColdLoad) GetAdmitted() bool {
+	if x != nil {
+		return x.Admitted
+	}
+	return false
 }
 
 // Loss identifies an outage of a segment in the statuses of one boundary controller.
@@ -727,7 +736,7 @@ type Segment struct {
 	ColdLoads []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// The highest cold-load factor that a close released in this outage can cause.
 	AdmittedColdFactor float64 `protobuf:"fixed64,9,opt,name=admitted_cold_factor,json=admittedColdFactor,proto3" json:"admittedColdFactor,omitempty"`
-	// This outage, as the boundary controllers reported it when that close was released.
+	// This outage, as the boundary controllers have reported it.
 	Losses []*Loss `protobuf:"bytes,20,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Measured load over forecast load, when above 1; otherwise 0.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
@@ -1553,6 +1562,7 @@ func (m *ColdLoad) CloneVT() *ColdLoad {
 	r := new(ColdLoad)
 	r.Factor = m.Factor
 	r.UntilMs = m.UntilMs
+	r.Admitted = m.Admitted
 	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2261,6 +2271,11 @@ func (m *ColdLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Admitted {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Admitted)
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Losses) > 0 {
 		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
@@ -3145,6 +3160,7 @@ func (m *ColdLoad) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Admitted)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4143,6 +4159,16 @@ func (m *ColdLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Admitted", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Admitted = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
