@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // Fault current that passes a switch and leaves it live was cleared by a recloser beyond it. If
@@ -23,20 +24,24 @@ func (l *Leader) inferSilentTrip(sw grid.SwitchIndex, link *telemetry.Link) {
 		}
 		age := telemetry.FromMilliseconds(uint64(ageMs))
 		passage := livePassage{link.SampledAfter - telemetry.Lengthen(age) - expiryMargin, link.ReceivedAt - telemetry.Shorten(age) + expiryMargin}
-		if recloser := l.findSilentTrip(sw, l.model.Switches[sw].Segments[side], passage); recloser != grid.None {
+		region := l.walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && l.draft.IsClosed(other) }, l.model.Switches[sw].Segments[side])
+		if region.IsSupplied() || region.HasLoop {
+			continue
+		}
+		recloser := l.findTripByExclusion(sw, region, passage)
+		if recloser == grid.None {
+			recloser = l.findTripByLoss(region, passage)
+		}
+		if recloser != grid.None && !l.isLiveBehind(recloser, passage.before) {
 			l.Counters["trip_proved_by_passage"]++
 			l.recordInferredOpen(recloser)
 		}
 	}
 }
 
-// findSilentTrip returns the only recloser that can have cleared the fault current that entered
-// start through entry, or grid.None. Nothing beyond entry may have been switched since.
-func (l *Leader) findSilentTrip(entry grid.SwitchIndex, start grid.SegmentIndex, passage livePassage) grid.SwitchIndex {
-	region := l.walker.WalkClosed(func(sw grid.SwitchIndex) bool { return sw != entry && l.draft.IsClosed(sw) }, start)
-	if region.IsSupplied() || region.HasLoop {
-		return grid.None
-	}
+// findTripByExclusion returns the only recloser that can have cleared the fault current that entered
+// region through entry, or grid.None. Nothing beyond entry may have been switched since.
+func (l *Leader) findTripByExclusion(entry grid.SwitchIndex, region topology.Component, passage livePassage) grid.SwitchIndex {
 	candidate := grid.SwitchIndex(grid.None)
 	for _, segment := range region.Segments {
 		if l.draft.SegmentTimes(segment).EnergizedBefore > passage.after {
@@ -54,10 +59,30 @@ func (l *Leader) findSilentTrip(entry grid.SwitchIndex, start grid.SegmentIndex,
 			}
 		}
 	}
-	if candidate == grid.None || l.isLiveBehind(candidate, passage.before) {
-		return grid.None
-	}
 	return candidate
+}
+
+// findTripByLoss returns the only recloser on the path to a segment of region that
+// lost voltage at the passage, if it is silent, or grid.None.
+func (l *Leader) findTripByLoss(region topology.Component, passage livePassage) grid.SwitchIndex {
+	for index, segment := range region.Segments {
+		if !l.draft.IsDead(segment) || l.Links.LostAfter(segment) < passage.after || l.Links.LostAfter(segment) > passage.before {
+			continue
+		}
+		var reclosers []grid.SwitchIndex
+		isUnswitched := true
+		for ; index > 0; index = slices.Index(region.Segments, l.model.Switches[region.Parents[index]].Across(region.Segments[index])) {
+			sw := region.Parents[index]
+			isUnswitched = isUnswitched && l.draft.Switch(sw).Pending == nil && l.draft.SegmentTimes(region.Segments[index]).EnergizedBefore < passage.after
+			if l.model.Switches[sw].IsProtective() {
+				reclosers = append(reclosers, sw)
+			}
+		}
+		if isUnswitched && len(reclosers) == 1 && l.isSilent(reclosers[0]) {
+			return reclosers[0]
+		}
+	}
+	return grid.None
 }
 
 // isTripExcluded reports that the protective switch sw did not trip at the passage.
