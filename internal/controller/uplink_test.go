@@ -133,3 +133,35 @@ func TestRepliesAreRateLimited(t *testing.T) {
 		t.Errorf("1,000 polls in 100 ms got %d replies, expected 1 to %d", len(f.statuses), limit)
 	}
 }
+
+func TestLiveSideReportsItsLastOutage(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.loseVoltage(switchio.NoPassage, fromSide, toSide)
+	lossNumber := f.reading.Number
+	f.restoreVoltage()
+	f.changeReading(func(r *switchio.Reading) { r.Terminals[toSide].OutageDuration = 700 * time.Millisecond })
+	f.advanceTime(5 * time.Second)
+	if status := f.pollStatus(); status.ToLoss != lossNumber || status.ToDeadMs != 700 {
+		t.Errorf("to_loss is %d and to_dead_ms %d, expected %d and 700", status.ToLoss, status.ToDeadMs, lossNumber)
+	}
+}
+
+func TestLivePassageIsReportedUntilLossOrWindowEnd(t *testing.T) {
+	for name, end := range map[string]func(*fixture){
+		"loss of voltage": func(f *fixture) { f.loseVoltage(switchio.NoPassage, fromSide, toSide) },
+		"window":          func(f *fixture) { f.advanceTime(livePassageWindow) },
+	} {
+		f := createFixture(t, 0, true)
+		f.changeReading(func(r *switchio.Reading) {
+			r.Passage, r.PassageNumber, r.PassageTime = switchio.Reverse, r.Number, f.now
+		})
+		f.advanceTime(time.Second)
+		if status := f.pollStatus(); status.FromPassageMs < 1000 || status.ToPassageMs != 0 {
+			t.Errorf("%s: from_passage_ms is %d and to_passage_ms %d, expected at least 1000 and 0", name, status.FromPassageMs, status.ToPassageMs)
+		}
+		end(f)
+		if status := f.pollStatus(); status.FromPassageMs != 0 {
+			t.Errorf("%s: from_passage_ms is %d after the end, expected 0", name, status.FromPassageMs)
+		}
+	}
+}
