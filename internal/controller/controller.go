@@ -19,7 +19,6 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
-	"fenmark.example/fenmark/internal/knob"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -186,12 +185,6 @@ func (c *Controller) NextDeadline() time.Duration {
 	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
 }
 
-var minorRetryScale, quietReturn = knob.Get("MINOR_RETRY_SCALE", 1), knob.Get("QUIET_RETURN", 0) > 0
-var lossCopies = knob.Get("LOSS_COPIES", 0) > 0
-var echoAge = time.Duration(knob.Get("ECHO_AGE_S", 0)) * time.Second
-var congestedCopies = knob.Get("CONGESTED_COPIES", 0)
-var noOpenReply = knob.Get("NO_OPEN_REPLY", 0) > 0
-
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.Downlink) {
 	if m.WitnessTerm == 0 {
 		if m.Poll {
@@ -205,7 +198,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 	}
 	c.observeWitness(now, m)
 	if c.echo.observeStamp(now, m.Clock, m.StampMs) {
-		c.uplink.followLeader(now, replica, m)
+		c.uplink.followLeader(replica, m)
 	}
 	c.uplink.acknowledge(m.AcknowledgedReading)
 	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)
@@ -216,7 +209,6 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 	needsCommandReply := m.Command != nil && (m.Command.Epoch != c.durable.epoch || now >= c.uplink.commandReplyAfter)
 	if needsCommandReply {
 		c.uplink.commandReplyAfter = now + c.pacing.CommandReplyGap
-		needsCommandReply = !(noOpenReply && !m.Command.Close && m.Command.Epoch > c.durable.epoch && m.Command.Boot == c.boot)
 	}
 	if m.Command != nil {
 		c.handleCommand(now, m.Command)

@@ -24,7 +24,7 @@ func (e *clockEcho) observeStamp(now time.Duration, clock uint32, stampMs uint64
 		return false
 	}
 	isExpired := now-e.receivedAt > maxEchoAge && stampMs > e.newestMs
-	if clock != e.clock || stampMs > e.getBoundMs(now) || isExpired && echoAge == 0 || now-e.receivedAt > echoAge && isExpired {
+	if clock != e.clock || stampMs > e.getBoundMs(now) || isExpired {
 		e.clock, e.stampMs, e.receivedAt = clock, stampMs, now
 	}
 	e.newestMs = stampMs

@@ -25,12 +25,11 @@ const (
 
 // uplink schedules the statuses that go to the replicas.
 type uplink struct {
-	leader                     int
-	cursor                     int // the replica that got the last scheduled status
-	reachable                  uint32
-	roundTrip                  time.Duration
-	idleRoundTrip, announcedAt time.Duration
-	unanswered                 int // statuses sent since the last acknowledgement
+	leader     int
+	cursor     int // the replica that got the last scheduled status
+	reachable  uint32
+	roundTrip  time.Duration
+	unanswered int // statuses sent since the last acknowledgement
 
 	heartbeatAt      time.Duration
 	heartbeatRetryAt time.Duration
@@ -86,16 +85,10 @@ func (c *Controller) getEvidenceCopies() int {
 }
 
 // followLeader takes the routing hints of the leader's newest Downlink.
-func (u *uplink) followLeader(now time.Duration, replica int, m *fieldpb.Downlink) {
+func (u *uplink) followLeader(replica int, m *fieldpb.Downlink) {
 	u.leader, u.reachable = replica, m.ReachableReplicas
 	if m.RoundTripMs != 0 {
 		u.roundTrip = time.Duration(m.RoundTripMs) * time.Millisecond
-		if u.idleRoundTrip == 0 || u.roundTrip <= u.idleRoundTrip {
-			u.idleRoundTrip = u.roundTrip
-		} else {
-			u.idleRoundTrip += time.Duration(float64(u.roundTrip-u.idleRoundTrip) * min(1, float64(now-u.announcedAt)/float64(5*time.Second)))
-		}
-		u.announcedAt = now
 	}
 	if m.AcknowledgedReading != 0 {
 		u.unanswered, u.heartbeatRetryAt = 0, Never
@@ -130,14 +123,7 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	case hasLost && (!s.Closed || s.hasPassage()):
 		c.reportEvent(now, c.getEvidenceCopies())
 	case hasLost || s.Local != previous.Local:
-		copies := 1
-		if lossCopies {
-			copies = c.getEvidenceCopies()
-		}
-		c.reportEvent(now+c.drawDelay(0, p.LossJitter), copies)
-		c.uplink.retryWait *= time.Duration(minorRetryScale)
-	case hasReturned && quietReturn:
-		c.reportEvent(Never, 0)
+		c.reportEvent(now+c.drawDelay(0, p.LossJitter), 1)
 	case hasReturned:
 		c.reportEvent(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter), 1)
 	case hasSagged || s.PassageNumber != previous.PassageNumber:
@@ -153,9 +139,6 @@ func (c *Controller) reportEvent(at time.Duration, copies int) {
 	u.eventReading = c.sensor.Number
 	if copies == 0 {
 		return
-	}
-	if congestedCopies > 0 && u.roundTrip > u.idleRoundTrip*3/2 && u.roundTrip > u.idleRoundTrip+100*time.Millisecond {
-		copies = min(copies, congestedCopies)
 	}
 	u.eventAt, u.copiesLeft = min(u.eventAt, at), max(u.copiesLeft, copies)
 	u.retryWait = c.scaleByRoundTrip(c.pacing.Retry)

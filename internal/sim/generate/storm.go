@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knob"
 	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
@@ -84,7 +83,6 @@ func Storm(model *grid.Model, options StormOptions) (*scenario.Scenario, error) 
 	s := scenario.Default()
 	s.Name = fmt.Sprintf("storm-%d-faults-seed-%d", len(faults), options.Seed)
 	s.DurationS, s.Replicas, s.QueriesPerS = (options.Duration + options.Tail).Seconds(), options.ReplicaCount, options.QueriesPerS
-	s.Radio.CollectorKbitS *= float64(knob.Get("BANDWIDTH_SCALE", 1))
 	if options.SlowMesh {
 		s.Radio.UplinkMS, s.Radio.Loss = scenario.Delay{Median: 400, P99: 2000}, 0.1
 	}

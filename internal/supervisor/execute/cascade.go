@@ -22,6 +22,7 @@ const (
 	// cascadeGap separates the starts of consecutive closes.
 	cascadeGap = 10 * time.Millisecond
 	// Within this share of a round trip, in percent, some copy of a command has almost always arrived.
+	arrivalPercent = 85
 )
 
 // findEnergizingClose returns the released close that is about to energize a dead segment, or nil.
@@ -50,9 +51,6 @@ func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex,
 		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap
 		if !ok || delay > fieldlink.CommandLifetime-cascadeGap {
 			l.requestStatus(sw, 0)
-			return false
-		}
-		if waitResult && delay+l.Settings.CloseTime < start {
 			return false
 		}
 		start, command.DelayMs = max(start, delay), uint32(max(0, delay).Milliseconds())

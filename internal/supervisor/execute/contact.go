@@ -29,9 +29,7 @@ type contact struct {
 	// savedWitness is the highest log index that the controller has reported as on its disk.
 	savedWitness uint64
 	// reading is the reading number last taken in.
-	reading             uint64
-	acknowledgedReading uint64
-	acknowledgedAt      time.Duration
+	reading uint64
 	// epoch is the command being sent, and copyCount how often it has gone out.
 	epoch     uint64
 	copyCount int
@@ -51,6 +49,7 @@ type pollBudget struct{ fullAt time.Duration }
 
 // Polls may use pollShare of a collector, in bursts of up to pollBurst of that rate.
 const (
+	pollShare = 0.35
 	pollBurst = 200 * time.Millisecond
 )
 
@@ -110,7 +109,7 @@ func (l *Leader) requestStatus(sw grid.SwitchIndex, delay time.Duration) {
 // to, and the controller has heard the leader within maxContactAge. Otherwise it polls.
 func (l *Leader) ensureStamp(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
 	link := l.Links.Link(sw)
-	stampLimit := l.getStampLimit(sw)
+	stampLimit := min(maxStampAge, fieldlink.CommandLifetime-l.Links.RoundTrip(sw))
 	if link.IsTimed && l.now-link.SampledAfter < stampLimit && l.now-link.ContactAt < maxContactAge && l.isCurrent(sw) {
 		return true
 	}
@@ -222,11 +221,6 @@ func (l *Leader) sendAnswer(sw grid.SwitchIndex) {
 	link, message := l.Links.Link(sw), &l.acknowledgement
 	*message = fieldpb.Downlink{AcknowledgedReading: link.Status.Reading, Grant: l.getMissingGrant(sw)}
 	message.Poll = message.Grant != nil || l.contacts[sw].wasSilent || l.now-link.SampledAfter > fieldlink.CommandLifetime
-	c := &l.contacts[sw]
-	if ackOnce && !message.Poll && c.acknowledgedReading == link.Status.Reading && link.SampledAfter < c.acknowledgedAt {
-		return
-	}
-	c.acknowledgedReading, c.acknowledgedAt = link.Status.Reading, l.now
 	l.send(sw, message)
 }
 
@@ -303,8 +297,6 @@ func (l *Leader) sendCommand(sw grid.SwitchIndex, command *statepb.Command) {
 	l.noteAsked(sw)
 	if c.copyCount++; c.copyCount < commandCopies {
 		c.sendAt = l.now + copyInterval
-	} else if !c.wasSilent {
-		c.sendAt = l.now + max(minPollInterval, l.Links.RoundTrip(sw)*retryPercent/100)
 	}
 }
 

@@ -169,20 +169,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			if l.isSilent(sw) && l.isNeededWhileSilent(sw) {
 				l.requestStatus(sw, 0)
 			} else if !l.isSilent(sw) && (evidence{l}).GetPassage(sw, segment) == locate.Awaited {
-				delay := l.Links.RoundTrip(sw) * evidencePollPercent / 100
-				if link := l.Links.Link(sw); pollUndated && !link.Terminal(l.model.Switches[sw].SideOf(segment)).Live && link.ReceivedAt >= l.Links.LostAfter(segment) {
-					delay = 0
-				} else if pollPending && verdict != locate.Pending {
-					delay *= 4
-				} else if pollPending {
-					if due := l.draft.SegmentTimes(segment).DiedBefore + delay; due > l.now {
-						l.pollDue = due
-						continue
-					}
-					delay = 0
-					l.contacts[sw].isUrgent = true
-				}
-				l.requestStatus(sw, delay) // Its own report is probably on the way.
+				l.requestStatus(sw, l.Links.RoundTrip(sw)) // Its own report is probably on the way.
 			}
 		}
 	}

@@ -25,14 +25,6 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 			}
 			// The opens are released one by one, as stamps arrive. The first must not withdraw the others.
 			sections := l.findSections(view, members)
-			if cutOnce && slices.ContainsFunc(members, func(member grid.SegmentIndex) bool {
-				return slices.ContainsFunc(l.model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
-					closed, reserved := view.getReservedPosition(sw)
-					return closed && reserved && slices.Contains(members, l.model.Switches[sw].Across(member))
-				})
-			}) {
-				continue
-			}
 			if len(sections) > 1 && len(test.Certain) == 0 || l.divideSections(view, sections) {
 				continue
 			}
@@ -49,6 +41,7 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 
 // maxTestSections bounds the sections into which one failed test is cut. More
 // sections need fewer rounds, and more operations and radio traffic.
+const maxTestSections = 12
 
 // findSections returns the parts into which the open switches of view cut members.
 func (l *Leader) findSections(view *planView, members []grid.SegmentIndex) (sections [][]grid.SegmentIndex) {

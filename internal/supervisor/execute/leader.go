@@ -119,7 +119,6 @@ type Leader struct {
 	tagTimers     timers[uint64]
 	proposedAt    time.Duration
 	workInStep    int
-	pollDue       time.Duration
 
 	// competitors lists, for each source, dead areas that have a use for its capacity.
 	competitors      map[grid.SourceIndex][]grid.SegmentIndex

@@ -9,7 +9,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // The reasons for which a step waits. They end by themselves or with a timeout of their own.
@@ -174,9 +173,7 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	if step.Close {
 		maxContactAge = l.getHeartbeatInterval(sw) + 3*l.Links.RoundTrip(sw)
 	}
-	_, hasReported := l.getDeadTerminal(sw, l.model.Switches[sw].Segments[grid.From])
-	extrapolates := openStamp && !step.Close && !step.UnderLoad && hasReported && l.now-link.ReceivedAt < l.getHeartbeatInterval(sw)
-	if !extrapolates && !l.ensureStamp(sw, maxContactAge) {
+	if !l.ensureStamp(sw, maxContactAge) {
 		return errAwaitingStatus
 	}
 	if link.Status.Epoch >= l.draft.Version {
@@ -186,9 +183,6 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 		Epoch: l.draft.Version, Boot: link.Status.Boot, TimeMs: link.Status.TimeMs, Reading: link.Status.Reading,
 		Close: step.Close, OnlyIfDead: !step.Close && !step.UnderLoad,
 		Plan: active.Id, Probe: active.Purpose == statepb.Purpose_PURPOSE_PROBE,
-	}
-	if extrapolates {
-		command.TimeMs += uint64(max(0, telemetry.Shorten(l.now-link.ReceivedAt)).Milliseconds())
 	}
 	if step.Close {
 		if err := l.admitClose(active, sw, command); err != nil {

@@ -27,7 +27,6 @@ type areaReview struct {
 	suspectLosses []uint64
 	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.
 	supplyLostAt time.Duration
-	cutAt        time.Duration
 }
 
 // The pause after planning an area is a few times the typical cost of doing so.
@@ -78,9 +77,6 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 // getReviewTime returns when the area is planned again if nothing happens.
 func (l *Leader) getReviewTime(area []grid.SegmentIndex) time.Duration {
 	due := l.now + reviewInterval
-	if l.pollDue > l.now {
-		due, l.pollDue = l.pollDue, 0
-	}
 	for _, segment := range area {
 		for _, sw := range l.model.Segments[segment].Switches {
 			if until := l.contacts[sw].avoidUntil; until > l.now {
@@ -128,7 +124,7 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 	l.locateFaults(area)
 	view := l.newPlanView(area)
 	l.isolateFaults(view)
-	if l.draft.Policy().ClosingStopped || !noTransferWait && l.isAwaitingTransfer(area) {
+	if l.draft.Policy().ClosingStopped || l.isAwaitingTransfer(area) {
 		return view, plan.Result{}
 	}
 	testZones := l.divideFailedTests(view)
@@ -151,8 +147,6 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
 	}
 	view.testZone = nil
-	l.precutPickups(view)
-	l.refreshStamps(view)
 	return view, result
 }
 

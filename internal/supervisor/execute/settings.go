@@ -25,7 +25,8 @@ type ColdLoad struct {
 // Timing of the exchanges with controllers. journal/radio-pacing.md has the measurements.
 const (
 	// A command is sent commandCopies times, copyInterval apart, and then once a round trip.
-	copyInterval = 10 * time.Millisecond
+	commandCopies = 3
+	copyInterval  = 10 * time.Millisecond
 	// From slowRoundTrip on, a poll that a command waits for is sent as often as a command,
 	// far enough apart that each copy gets its own reply.
 	slowRoundTrip    = 300 * time.Millisecond
