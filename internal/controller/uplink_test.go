@@ -105,6 +105,19 @@ func TestEchoIsLowerBoundOfLeaderClock(t *testing.T) {
 	}
 }
 
+func TestEchoKeepsFastestStampForOneToTwoWindows(t *testing.T) {
+	const delay = time.Second
+	var echo clockEcho
+	echo.observeStamp(0, testClock, 0)
+	for now := 2 * time.Second; now < 3*echoWindow; now += 2 * time.Second {
+		echo.observeStamp(now, testClock, toMilliseconds(now-delay))
+		isFastStampUsed := echo.getBoundMs(now) > toMilliseconds(now-delay)
+		if now < 2*echoWindow && !isFastStampUsed || now > 2*echoWindow+5*time.Second && isFastStampUsed {
+			t.Errorf("at %v, the stamp of time 0 is used: %t, expected %t", now, isFastStampUsed, !isFastStampUsed)
+		}
+	}
+}
+
 func TestOldTermIsIgnoredAndRecoveryPollChangesNothing(t *testing.T) {
 	f := createFixture(t, 0, true)
 	f.sendDownlink(&fieldpb.Downlink{WitnessIndex: 40, Poll: true, SaveWitness: true})
