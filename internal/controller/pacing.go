@@ -24,7 +24,8 @@ type Pacing struct {
 	CopyGap        time.Duration
 	// LossJitter bounds the delay of the report of any other loss of voltage.
 	LossJitter time.Duration
-	// A return of voltage is reported after ReturnDelay plus up to ReturnJitter.
+	// A return of voltage is reported after ReturnDelay plus up to ReturnJitter,
+	// which is after the next round of a search for a hidden fault, unless a heartbeat comes first.
 	ReturnDelay  time.Duration
 	ReturnJitter time.Duration
 	// Retry is the wait after an event's last copy. Each further wait is
@@ -63,7 +64,7 @@ func DefaultPacing() Pacing {
 		EvidenceCopies:   1,
 		CopyGap:          10 * time.Millisecond,
 		LossJitter:       30 * time.Millisecond,
-		ReturnDelay:      100 * time.Millisecond,
+		ReturnDelay:      1500 * time.Millisecond,
 		ReturnJitter:     300 * time.Millisecond,
 		Retry:            150 * time.Millisecond,
 		RetryBackoff:     1.6,

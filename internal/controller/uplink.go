@@ -75,13 +75,13 @@ func (c *Controller) scaleByRoundTrip(d time.Duration) time.Duration {
 	return time.Duration(float64(d) * min(max(scale, 1), maxRoundTripScale))
 }
 
-// getEvidenceCopies makes evidence urgent on a slow link, where the earliest of
+// getReportCopies makes a report urgent on a slow link, where the earliest of
 // several copies arrives much sooner than one (journal/radio-pacing.md).
-func (c *Controller) getEvidenceCopies() int {
+func (c *Controller) getReportCopies(copies int) int {
 	if c.uplink.roundTrip >= slowRoundTripScale*c.pacing.RoundTrip {
-		return max(c.pacing.EvidenceCopies, c.pacing.UrgentCopies)
+		return max(copies, c.pacing.UrgentCopies)
 	}
-	return c.pacing.EvidenceCopies
+	return copies
 }
 
 // followLeader takes the routing hints of the leader's newest Downlink.
@@ -121,9 +121,9 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	case s.Closed != previous.Closed || hasOutcome:
 		c.reportEvent(now, p.UrgentCopies)
 	case hasLost && (!s.Closed || s.hasPassage()):
-		c.reportEvent(now, c.getEvidenceCopies())
+		c.reportEvent(now, c.getReportCopies(p.EvidenceCopies))
 	case hasLost || s.Local != previous.Local:
-		c.reportEvent(now+c.drawDelay(0, p.LossJitter), 1)
+		c.reportEvent(now+c.drawDelay(0, p.LossJitter), c.getReportCopies(1))
 	case hasReturned:
 		c.reportEvent(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter), 1)
 	case hasSagged || s.PassageNumber != previous.PassageNumber:

@@ -30,6 +30,9 @@ type contact struct {
 	savedWitness uint64
 	// reading is the reading number last taken in.
 	reading uint64
+	// acknowledgedReading is the reading number of the last acknowledgement, sent at acknowledgedAt.
+	acknowledgedReading uint64
+	acknowledgedAt      time.Duration
 	// epoch is the command being sent, and copyCount how often it has gone out.
 	epoch     uint64
 	copyCount int
@@ -221,7 +224,12 @@ func (l *Leader) sendAnswer(sw grid.SwitchIndex) {
 	link, message := l.Links.Link(sw), &l.acknowledgement
 	*message = fieldpb.Downlink{AcknowledgedReading: link.Status.Reading, Grant: l.getMissingGrant(sw)}
 	message.Poll = message.Grant != nil || l.contacts[sw].wasSilent || l.now-link.SampledAfter > fieldlink.CommandLifetime
-	l.send(sw, message)
+	// The copies of an event share one acknowledgement. If that is lost, a retry gets another.
+	c := &l.contacts[sw]
+	if message.Poll || c.acknowledgedReading != link.Status.Reading || link.SampledAfter >= c.acknowledgedAt {
+		c.acknowledgedReading, c.acknowledgedAt = link.Status.Reading, l.now
+		l.send(sw, message)
+	}
 }
 
 func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
