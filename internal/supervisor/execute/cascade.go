@@ -53,6 +53,9 @@ func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex,
 			l.requestStatus(sw, 0)
 			return false
 		}
+		if delay+l.Settings.CloseTime < l.now-link.SampledAfter {
+			return false // The earlier close has ended. If it failed, this one would hold the switch for a close time in vain.
+		}
 		start, command.DelayMs = max(start, delay), uint32(max(0, delay).Milliseconds())
 	}
 	if terminal, ok := l.getDeadTerminal(sw, energized); ok {

@@ -20,7 +20,7 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 			if len(test.Certain) > 0 {
 				members = state.ConvertIndexes[grid.SegmentIndex](test.Certain)
 			}
-			if members[0] != segment {
+			if members[0] != segment || l.isRejoining(view, members) {
 				continue
 			}
 			// The opens are released one by one, as stamps arrive. The first must not withdraw the others.
@@ -37,6 +37,17 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 		}
 	}
 	return testZones
+}
+
+// isRejoining reports that a cascade is closing a switch between two members. The view counts
+// its sections as one, and cutting that again would hold up the closes that follow.
+func (l *Leader) isRejoining(view *planView, members []grid.SegmentIndex) bool {
+	return slices.ContainsFunc(members, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(l.model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
+			closed, reserved := view.getReservedPosition(sw)
+			return closed && reserved && slices.Contains(members, l.model.Switches[sw].Across(member))
+		})
+	})
 }
 
 // maxTestSections bounds the sections into which one failed test is cut. More
