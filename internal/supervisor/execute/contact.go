@@ -112,8 +112,7 @@ func (l *Leader) requestStatus(sw grid.SwitchIndex, delay time.Duration) {
 // to, and the controller has heard the leader within maxContactAge. Otherwise it polls.
 func (l *Leader) ensureStamp(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
 	link := l.Links.Link(sw)
-	stampLimit := min(maxStampAge, fieldlink.CommandLifetime-l.Links.RoundTrip(sw))
-	if link.IsTimed && l.now-link.SampledAfter < stampLimit && l.now-link.ContactAt < maxContactAge && l.isCurrent(sw) {
+	if link.IsTimed && l.now-link.SampledAfter < l.getMaxStampAge(sw) && l.now-link.ContactAt < maxContactAge && l.isCurrent(sw) {
 		return true
 	}
 	l.requestStatus(sw, 0)

@@ -128,8 +128,7 @@ func (l *Leader) holdsKnownFault(segment grid.SegmentIndex) bool {
 	return l.holdsFault(segment) && l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_DOUBTFUL
 }
 
-// locateFaults judges the segments of a dead area, logs those that are faulted,
-// and polls for the indications that are missing.
+// locateFaults judges the segments of a dead area, and logs those that are faulted.
 func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	for _, segment := range area {
 		for _, sw := range l.model.Segments[segment].Switches {
@@ -164,13 +163,6 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)
 		case verdict.IsHealthy() && condition == statepb.Condition_CONDITION_SUSPECT:
 			l.reviewSuspicion(segment, verdict)
-		}
-		for _, sw := range l.model.Segments[segment].Switches {
-			if l.isSilent(sw) && l.isNeededWhileSilent(sw) {
-				l.requestStatus(sw, 0)
-			} else if !l.isSilent(sw) && (evidence{l}).GetPassage(sw, segment) == locate.Awaited {
-				l.requestStatus(sw, l.Links.RoundTrip(sw)) // Its own report is probably on the way.
-			}
 		}
 	}
 	l.reviewFailedTests(area)

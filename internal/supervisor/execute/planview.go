@@ -52,13 +52,18 @@ func (l *Leader) newPlanView(area []grid.SegmentIndex) *planView {
 	return view
 }
 
+// isUnsettled reports that awaited indications keep segment from being energized.
+func (v *planView) isUnsettled(segment grid.SegmentIndex) bool {
+	verdict := v.verdicts[segment]
+	return !v.holdsFault(segment) && (verdict == locate.Pending || verdict == locate.Provisional && !v.hasLineTests)
+}
+
 // excludeUnsettled keeps out of the plan each closed region whose evidence is still
 // arriving. Planning around the gap would cost operations and a second close.
 func (v *planView) excludeUnsettled() {
 	var unsettled []grid.SegmentIndex
 	for _, segment := range v.area {
-		verdict := v.verdicts[segment]
-		if !v.holdsFault(segment) && (verdict == locate.Pending || verdict == locate.Provisional && !v.hasLineTests) {
+		if v.isUnsettled(segment) {
 			unsettled = append(unsettled, segment)
 		}
 		if !v.isTagLossExcluded(segment, v.isWitnessChecked) {

@@ -50,6 +50,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	}
 	l.amendPlans(view)
 	l.recordLosses(view.area)
+	pollDue := l.pollArea(view)
 	if l.Logger.Enabled(context.Background(), slog.LevelDebug) {
 		l.logArea(view)
 	}
@@ -67,7 +68,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	}
 	if slices.ContainsFunc(view.area, func(segment grid.SegmentIndex) bool { return !l.isIsolatedFault(segment) }) {
 		// Every member keeps a timer, since any of them may be restored before it fires.
-		due := l.getReviewTime(view.area)
+		due := min(pollDue, l.getReviewTime(view.area))
 		for _, segment := range view.area {
 			l.segmentTimers.schedule(segment, due)
 		}

@@ -37,8 +37,8 @@ const (
 	minPollInterval      = 60 * time.Millisecond
 	silentPollInterval   = 200 * time.Millisecond
 	minHeartbeatInterval = 2 * time.Second
-	// maxStampAge leaves a command time for retries before it expires.
-	maxStampAge = 1200 * time.Millisecond
+	// minCommandTime leaves a command time for retries before it expires.
+	minCommandTime = 400 * time.Millisecond
 	// maxAnswerDelay is the slowest answer that shows a usable link.
 	maxAnswerDelay = 1500 * time.Millisecond
 	// lateReportTimeout is how long the report of a silent controller is awaited before a line test replaces it.
