@@ -3,12 +3,14 @@ package execute
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // The reasons for which a step waits. They end by themselves or with a timeout of their own.
@@ -173,15 +175,19 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	if step.Close {
 		maxContactAge = l.getHeartbeatInterval(sw) + 3*l.Links.RoundTrip(sw)
 	}
-	if !l.ensureStamp(sw, maxContactAge) {
+	isDeadOpen := !step.Close && !step.UnderLoad
+	stampMs := link.Status.TimeMs
+	if isDeadOpen && l.canExtrapolateStamp(sw, maxContactAge) {
+		stampMs += uint64(max(0, telemetry.Shorten(l.now-link.ReceivedAt)).Milliseconds())
+	} else if !l.ensureStamp(sw, maxContactAge) {
 		return errAwaitingStatus
 	}
 	if link.Status.Epoch >= l.draft.Version {
 		return errors.New("the controller holds an epoch that the log has not reached")
 	}
 	command := &statepb.Command{
-		Epoch: l.draft.Version, Boot: link.Status.Boot, TimeMs: link.Status.TimeMs, Reading: link.Status.Reading,
-		Close: step.Close, OnlyIfDead: !step.Close && !step.UnderLoad,
+		Epoch: l.draft.Version, Boot: link.Status.Boot, TimeMs: stampMs, Reading: link.Status.Reading,
+		Close: step.Close, OnlyIfDead: isDeadOpen,
 		Plan: active.Id, Probe: active.Purpose == statepb.Purpose_PURPOSE_PROBE,
 	}
 	if step.Close {
@@ -203,6 +209,14 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	l.switchTimers.schedule(sw, l.now)
 	l.logRelease(active, sw, command)
 	return nil
+}
+
+// canExtrapolateStamp reports that the controller has lately reported the outage. The open of
+// a dead switch then needs no poll: a lower bound on the controller's clock serves as its stamp.
+func (l *Leader) canExtrapolateStamp(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
+	link := l.Links.Link(sw)
+	_, hasReported := l.getDeadTerminal(sw, l.model.Switches[sw].Segments[grid.From])
+	return hasReported && l.now-link.ReceivedAt < l.getHeartbeatInterval(sw) && l.now-link.ContactAt < maxContactAge
 }
 
 // checkOperable returns why no plan of that purpose may move sw now, or nil.
