@@ -125,7 +125,7 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 	l.locateFaults(area)
 	view := l.newPlanView(area)
 	l.isolateFaults(view)
-	if l.draft.Policy().ClosingStopped || l.isAwaitingTransfer(area) {
+	if l.draft.Policy().ClosingStopped || !l.excludeAwaitingTransfer(view) {
 		return view, plan.Result{}
 	}
 	testZones := l.divideFailedTests(view)
@@ -266,13 +266,20 @@ func (l *Leader) wakeCompetitors(source grid.SourceIndex) {
 	}
 }
 
-func (l *Leader) isAwaitingTransfer(area []grid.SegmentIndex) bool {
-	return slices.ContainsFunc(area, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
+// excludeAwaitingTransfer keeps out of the plan the segments for which a transfer is making
+// room. It reports whether the area has others, which need not wait for that.
+func (l *Leader) excludeAwaitingTransfer(view *planView) (hasOthers bool) {
+	for _, segment := range view.area {
+		if slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
 			active := l.draft.ActivePlan(id)
 			return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER && !l.isStalled(active)
-		})
-	})
+		}) {
+			view.excluded[segment] = true
+		} else {
+			hasOthers = true
+		}
+	}
+	return hasOthers
 }
 
 // isStalled reports that a plan waits for a silent controller.
