@@ -156,6 +156,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:
 			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
 			l.removeTestsExplainedByTrip(segment)
+			l.recordFaultTime(segment)
 			l.reviews[segment].suspectLosses = l.listLossNumbers(segment)
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)

@@ -124,7 +124,8 @@ type Leader struct {
 	competitors      map[grid.SourceIndex][]grid.SegmentIndex
 	blockedSince     map[uint64]time.Duration // by plan
 	transfers        map[grid.SegmentIndex]transferPace
-	reviewedAmps     []uint32 // by feeder
+	faultTimes       []time.Duration // the onsets of the latest located faults
+	reviewedAmps     []uint32        // by feeder
 	explanations     map[grid.SegmentIndex]explanation
 	conflictReported bool
 	witnessRounds    witnessRounds

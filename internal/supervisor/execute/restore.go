@@ -148,6 +148,7 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
 	}
 	view.testZone = nil
+	l.divideExposedPickups(view)
 	return view, result
 }
 
