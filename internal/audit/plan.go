@@ -98,7 +98,7 @@ func (p *planEvidence) checkStepsReached(d *runData, sighting *trace.Record) {
 }
 
 // wasUndoneUnseen excuses a step that may have been reached and undone before the
-// plan's first sighting: by a crew, or, if the plan moved nothing itself, by a later plan.
+// plan's first sighting: by or after a crew's move, or, if the plan moved nothing itself, by a later plan.
 func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, seenAt time.Duration) bool {
 	index := d.model.SwitchByID[step.Switch]
 	period := d.history.findPeriod(index, p.start)
@@ -107,7 +107,8 @@ func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, se
 	}
 	last := d.history.moves[index][period-1]
 	hasMoved := len(p.moves) > 0 && p.moves[0].T <= seenAt
-	return (last.Cause == trace.CauseCommand && !hasMoved || last.Cause == trace.CauseManual) &&
+	undoesManualMove := period > 1 && d.history.moves[index][period-2].Cause == trace.CauseManual
+	return (last.Cause == trace.CauseCommand && !hasMoved || last.Cause == trace.CauseManual || undoesManualMove) &&
 		d.timeline.majority.unreachable.findGapEnd(last.T, appliedLimit) >= p.start
 }
 
