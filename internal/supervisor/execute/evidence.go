@@ -42,6 +42,7 @@ func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 func (e evidence) precedesClose(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	record := e.draft.Switch(sw)
 	return record.Pending.GetClose() && record.Pending.Energizes[0] == int32(segment) && !record.Unverified &&
+		e.draft.SegmentTimes(segment).EnergizedBefore < e.draft.SwitchTimes(sw).DoubtedBefore &&
 		e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) && e.isAdmittedOutage(segment, sw)
 }
 
@@ -157,7 +158,8 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
 			l.removeTestsExplainedByTrip(segment)
 			l.recordFaultTime(segment)
-			l.reviews[segment].suspectLosses = l.listLossNumbers(segment)
+			losses := l.listReportedLosses(segment)
+			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.SuspectLosses = losses })
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
@@ -181,27 +183,22 @@ func (l *Leader) wasFaultShownEarlier(segment grid.SegmentIndex) bool {
 	}
 	// An admitted close followed a repair, or was itself the test.
 	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || l.draft.Segment(segment).AdmittedColdFactor > 0
-	return hasEntered && !wasAdmitted && !(evidence{l}).IsRepaired(segment)
-}
-
-// listLossNumbers returns, for each boundary switch, the loss number of its evidence about segment, or 0.
-func (l *Leader) listLossNumbers(segment grid.SegmentIndex) []uint64 {
-	numbers := make([]uint64, len(l.model.Segments[segment].Switches))
-	for i, sw := range l.model.Segments[segment].Switches {
-		if terminal, ok := l.getDeadTerminal(sw, segment); ok {
-			numbers[i] = terminal.LossNumber
-		}
-	}
-	return numbers
+	record := l.draft.Segment(segment)
+	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
+	return hasEntered && !wasAdmitted && !mayBeRepaired
 }
 
 // reviewSuspicion follows indications that clear a suspect segment. Those of a later outage do not
 // count, since another fault may mask this one. But if only some switches show a later loss, the suspicion
 // rested on statuses of two outages, which a close by hand can put milliseconds apart.
 func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdict) {
-	current, hasSame, hasLater := l.listLossNumbers(segment), false, false
-	for i, earlier := range l.reviews[segment].suspectLosses {
-		hasSame, hasLater = hasSame || earlier != 0 && current[i] == earlier, hasLater || earlier != 0 && current[i] > earlier
+	hasSame, hasLater := false, false
+	for _, current := range l.listReportedLosses(segment) {
+		for _, earlier := range l.draft.Segment(segment).SuspectLosses {
+			if earlier.Address == current.Address {
+				hasSame, hasLater = hasSame || current.Reading == earlier.Reading, hasLater || current.Reading > earlier.Reading
+			}
+		}
 	}
 	switch {
 	case hasSame && hasLater:
@@ -212,6 +209,6 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 }
 
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
-	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition, record.TestedWallMs = condition, 0 })
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition, record.TestedWallMs, record.SuspectLosses = condition, 0, nil })
 	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)
 }

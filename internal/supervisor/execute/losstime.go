@@ -15,17 +15,25 @@ func (l *Leader) getTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex) tel
 	return l.Links.Link(sw).Terminal(l.model.Switches[sw].SideOf(segment))
 }
 
-// findLosses identifies the outage of a dead segment at each boundary controller that has reported
-// it. An earlier close may have ended one outage unseen, so its losses can only be confirmed.
-func (l *Leader) findLosses(segment grid.SegmentIndex) (losses []*statepb.Loss) {
-	record := l.draft.Segment(segment)
+// listReportedLosses identifies the outage of a dead segment at each boundary controller that has reported it.
+func (l *Leader) listReportedLosses(segment grid.SegmentIndex) (losses []*statepb.Loss) {
 	for _, sw := range l.model.Segments[segment].Switches {
-		terminal, ok := l.getDeadTerminal(sw, segment)
-		if ok && terminal.LossNumber != 0 && (record.AdmittedColdFactor == 0 || l.containsLoss(record.Losses, sw, terminal)) {
+		if terminal, ok := l.getDeadTerminal(sw, segment); ok && terminal.LossNumber != 0 {
 			losses = append(losses, &statepb.Loss{Address: uint32(l.model.GetAddress(sw)), Reading: terminal.LossNumber})
 		}
 	}
 	return losses
+}
+
+// findLosses returns the reported losses of segment. An earlier close may have ended
+// one outage unseen, so its losses can only be confirmed.
+func (l *Leader) findLosses(segment grid.SegmentIndex) []*statepb.Loss {
+	record := l.draft.Segment(segment)
+	return slices.DeleteFunc(l.listReportedLosses(segment), func(loss *statepb.Loss) bool {
+		return record.AdmittedColdFactor > 0 && !slices.ContainsFunc(record.Losses, func(logged *statepb.Loss) bool {
+			return logged.Address == loss.Address && logged.Reading == loss.Reading
+		})
+	})
 }
 
 // recordLosses identifies the outages of an area in the log, for a crew's close that

@@ -23,8 +23,6 @@ type areaReview struct {
 	liveAt time.Duration
 	// isInZone means that the last conclusive verdict was locate.InZone.
 	isInZone bool
-	// suspectLosses are the boundary switches' loss numbers on which the segment was found suspect.
-	suspectLosses []uint64
 	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.
 	supplyLostAt time.Duration
 }

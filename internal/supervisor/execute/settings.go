@@ -48,7 +48,7 @@ const (
 	// maxTripTime is the longest that protection takes to clear a fault.
 	maxTripTime = 500 * time.Millisecond
 	// testTimeError is the usual bound on the error in the estimated time of a line test.
-	testTimeError = 40 * time.Millisecond
+	testTimeError = 25 * time.Millisecond
 	// expiryMargin covers clock drift and the delay of voltage sensing.
 	expiryMargin = 300 * time.Millisecond
 	// Bytes on the air, used to keep steady traffic within half of a collector.
@@ -69,6 +69,8 @@ const (
 	blockedTimeout = 1500 * time.Millisecond
 	// transferInterval spaces attempts to interrupt the same live customers.
 	transferInterval = 5 * time.Second
+	// repairWindow is how long before a loss of supply a repair may still explain the outage that preceded it.
+	repairWindow = 5 * time.Second
 	// incidentWindow groups neighbouring losses of supply into one incident.
 	incidentWindow = 3 * time.Second
 	// logTimeInterval bounds the log time that a restart of all replicas loses.

@@ -162,7 +162,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
 		record.ColdLoads, record.AdmittedColdFactor, record.Losses = coldLoads, 0, nil
-		record.TestedWallMs, record.PassedTests = 0, passedTests
+		record.TestedWallMs, record.SuspectLosses, record.PassedTests = 0, nil, passedTests
 		record.Generation++
 	})
 	for _, id := range l.draft.PlansServing(segment) {

@@ -47,6 +47,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 	}
 	// A generation above 0 voids the statuses sampled before the change as evidence.
 	merged.Generation++
+	merged.SuspectLosses = nil
 	// The controllers of one predecessor did not measure the outages of the others.
 	merged.Losses = nil
 	for i, cold := range merged.ColdLoads {

@@ -751,6 +751,8 @@ type Segment struct {
 	TestedWallMs int64 `protobuf:"varint,15,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
 	// The failed tests that the segment left when it was last energized.
 	PassedTests []uint64 `protobuf:"varint,16,rep,packed,name=passed_tests,json=passedTests,proto3" json:"passedTests,omitempty"`
+	// With CONDITION_SUSPECT: the losses of voltage whose indications placed the fault here.
+	SuspectLosses []*Loss `protobuf:"bytes,17,rep,name=suspect_losses,json=suspectLosses,proto3" json:"suspectLosses,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -874,6 +876,13 @@ func (x *Segment) GetTestedWallMs() int64 {
 func (x *Segment) GetPassedTests() []uint64 {
 	if x != nil {
 		return x.PassedTests
+	}
+	return nil
+}
+
+func (x *Segment) GetSuspectLosses() []*Loss {
+	if x != nil {
+		return x.SuspectLosses
 	}
 	return nil
 }
@@ -1613,6 +1622,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
 	r.PassedTests = protobuf_go_lite.CloneSlice(m.PassedTests)
+	r.SuspectLosses = protobuf_go_lite.CloneVTSlice(m.SuspectLosses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2385,6 +2395,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x1
 			i--
 			dAtA[i] = 0xa2
+		}
+	}
+	if len(m.SuspectLosses) > 0 {
+		for iNdEx := len(m.SuspectLosses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SuspectLosses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
 		}
 	}
 	if len(m.PassedTests) > 0 {
@@ -3202,6 +3226,10 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedWallMs)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.PassedTests)
+	for _, e := range m.SuspectLosses {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	for _, e := range m.Losses {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -4451,6 +4479,19 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PassedTests", wireType)
 			}
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectLosses", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SuspectLosses = append(m.SuspectLosses, &Loss{})
+			if err := m.SuspectLosses[len(m.SuspectLosses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
