@@ -30,7 +30,7 @@ func (l *Leader) listReportedLosses(segment grid.SegmentIndex) (losses []*statep
 func (l *Leader) findLosses(segment grid.SegmentIndex) []*statepb.Loss {
 	record := l.draft.Segment(segment)
 	return slices.DeleteFunc(l.listReportedLosses(segment), func(loss *statepb.Loss) bool {
-		return record.AdmittedColdFactor > 0 && !slices.ContainsFunc(record.Losses, func(logged *statepb.Loss) bool {
+		return (record.AdmittedColdFactor > 0 || l.hasLostSupplyAgain(segment)) && !slices.ContainsFunc(record.Losses, func(logged *statepb.Loss) bool {
 			return logged.Address == loss.Address && logged.Reading == loss.Reading
 		})
 	})
@@ -114,7 +114,15 @@ func (l *Leader) isMeasured(segment grid.SegmentIndex) bool {
 	})
 }
 
-// getDeadTime returns an upper bound on how long a segment has been dead.
+// getDeadTime returns an upper bound on how long a segment has been dead. If a crew's close
+// has interrupted the outage, the part before it counts too, since its cold load still holds.
 func (l *Leader) getDeadTime(segment grid.SegmentIndex) time.Duration {
-	return telemetry.Lengthen(l.now - l.getPickupLossTime(segment))
+	lossTime := l.getPickupLossTime(segment)
+	if l.draft.Segment(segment).AdmittedColdFactor == 0 && l.hasLostSupplyAgain(segment) {
+		lossTime = state.Never
+		if l.draft.SegmentTimes(segment).DiedBefore > l.since {
+			lossTime = l.reviews[segment].lostAfter
+		}
+	}
+	return telemetry.Lengthen(l.now - lossTime)
 }

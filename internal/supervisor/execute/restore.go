@@ -21,6 +21,8 @@ type areaReview struct {
 	notBefore time.Duration
 	// liveAt is when a status first showed the segment live in spite of a known fault.
 	liveAt time.Duration
+	// lostAfter bounds the start of the outage as known when this leader logged it.
+	lostAfter time.Duration
 	// isInZone means that the last conclusive verdict was locate.InZone.
 	isInZone bool
 	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.

@@ -139,7 +139,7 @@ func (l *Leader) markDead(segment grid.SegmentIndex) {
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, l.draft.WallMS()
 	})
-	l.verdicts[segment] = locate.Pending
+	l.verdicts[segment], l.reviews[segment].lostAfter = locate.Pending, l.getLossTime(segment)
 	l.wakeSegment(segment)
 }
 
