@@ -14,6 +14,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [silence-timeout](silence-timeout.md) | How long to wait for a controller before planning around it. |
 | [planner-search](planner-search.md) | The restoration search, against exhaustive search and the best known plans. |
 | [limit-check](limit-check.md) | A rating and voltage check that stays true when more switches open. |
+| [cold-load-bounds](cold-load-bounds.md) | Load bounds that are safe and within 2%: measured outages, and trips of silent reclosers. |
 | [model-change](model-change.md) | Replacing the network while the cluster runs. |
 
 ## Replication and the replica's runtime
