@@ -209,5 +209,5 @@ func (f *flow) findSourceExcess(excesses []measurement) []measurement {
 }
 
 func (c *Checker) describeExcess(m measurement) Violation {
-	return Violation{m.kind, m.index, m.getID(c.model), m.value, m.limit, c.flow.nodes[m.node].segment}
+	return Violation{m.kind, m.getID(c.model), m.value, m.limit, c.flow.nodes[m.node].segment}
 }

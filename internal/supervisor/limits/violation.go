@@ -9,7 +9,7 @@ import (
 // Kind identifies the type of limit that a state breaks.
 type Kind uint8
 
-// The limit types. The comment gives the type of Violation.Index.
+// The limit types. The comment gives the type of the element's index.
 const (
 	FeederRating Kind = iota + 1 // grid.FeederIndex
 	SourceRating                 // grid.SourceIndex
@@ -23,9 +23,8 @@ const (
 // Violation describes one broken limit.
 type Violation struct {
 	Kind Kind
-	// Index and ID identify the element; Kind gives its type.
-	Index int32
-	ID    string
+	// ID identifies the element; Kind gives its type.
+	ID string
 	// Value and Limit are in kVA for feeders and sources, in A for lines and
 	// switches, and in pu for buses.
 	Value, Limit float64
