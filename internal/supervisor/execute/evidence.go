@@ -35,7 +35,16 @@ func (e evidence) IsBarrier(sw grid.SwitchIndex, segment grid.SegmentIndex) bool
 }
 
 func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil && e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment)
+	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil &&
+		(e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) || e.showsEarlierOpen(sw, segment))
+}
+
+// showsEarlierOpen reports that the switch's own times put its open well before the loss of supply of segment.
+// That needs no echo, and survives a replica's restart, which forgets when the open was logged.
+func (e evidence) showsEarlierOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	link, terminal := e.Links.Link(sw), e.getTerminal(sw, segment)
+	return e.isCurrent(sw) && !link.Has(fieldpb.Flag_FLAG_CLOSED) && !terminal.Live &&
+		telemetry.FromMilliseconds(link.Status.MovedMs) > terminal.DeadFor+maxTripTime
 }
 
 // precedesClose reports that sw was open when segment lost supply, and has only been commanded to close since.
