@@ -198,7 +198,7 @@ func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Comman
 		return
 	}
 	// The segment's own outage may be a later one than the outage that the close ended.
-	if l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore {
+	if l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore || l.draft.Segment(segment).AdmittedColdFactor == 0 {
 		return
 	}
 	l.markLive(segment)
