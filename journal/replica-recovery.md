@@ -55,3 +55,25 @@ One synced 200-byte append; 500 writes a run, three alternating runs; AMD EPYC v
 Pebble is at the floor, has checksums, and has an in-memory file system for crash tests. Its cost is
 that it cannot continue after a failed write, so the store stops at a reserve of free space instead
 of running into the end of the disk. etcd's WAL was not measured.
+
+## What a restarted leader had forgotten
+
+The fuzzer was run with an old disk in most seeds and a majority's failure in half, 30,000 seeds at a
+time. After the changes above, two such runs had no failure from lost entries. They did show one pattern:
+the leader orders events by local times, and after a restart all of those are equal.
+
+| seed | forgotten | now taken from | failures in replays, before and after |
+| --- | --- | --- | --- |
+| 6227913 | that a loss of voltage was a second one, so a switch with no line test closed onto the new fault | the loss numbers logged with the close | 0 of 40 after |
+| 6302832 | that this outage had already been ended; exposed by the row above | the admitted cold-load factor, which an energization clears | 26 and 0 of 30 |
+| 6325854 | that a switch opened before the outage | the switch's own times of its move and of the loss | 8 and 0 of 30 |
+| 6226813 | that a close had expired, which only a follower had heard | followers resend the statuses of pending commands | 17 and 0 of 40 |
+
+## Plan states
+
+- A close whose result a reboot erased, at a switch that had opened again, went back to waiting, and the
+  next amendment dropped it (3026417, 3192469). Such a step now fails, as does one answered after its expiry.
+- An abort cancelled opens that a grant had just carried out (3007478). Waiting for a fresh status first
+  would only narrow that race. A hold plans the same opens again, so a plan with no close left now runs on.
+- A silent tie was inferred closed from a voltage that a crew had supplied through another (5052296).
+- Tried and reverted: opening the dead tie of a supply-only feeder (6217084). The mode forbids it by design.
