@@ -44,6 +44,7 @@ func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 func (e evidence) showsEarlierOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	link, terminal := e.Links.Link(sw), e.getTerminal(sw, segment)
 	return e.isCurrent(sw) && !link.Has(fieldpb.Flag_FLAG_CLOSED) && !terminal.Live &&
+		link.LostBefore[e.model.Switches[sw].SideOf(segment)] >= e.Links.LostAfter(segment) &&
 		telemetry.FromMilliseconds(link.Status.MovedMs) > terminal.DeadFor+maxTripTime
 }
 
