@@ -219,6 +219,8 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 }
 
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
-	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Condition, record.TestedWallMs, record.SuspectLosses = condition, 0, nil })
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Condition, record.TestedWallMs, record.SuspectLosses = condition, 0, nil
+	})
 	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)
 }

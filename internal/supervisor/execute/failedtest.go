@@ -47,7 +47,7 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 		}
 	}
 	if !l.isTestExplained(test) {
-		test.Id = l.draft.AllocateID()
+		test.Id, test.Version = l.draft.AllocateID(), l.draft.Version
 		l.putFailedTest(test)
 	}
 }
@@ -110,7 +110,7 @@ func (l *Leader) wasOpenedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) b
 // widensTest reports that a crew's close of sw joined a segment of test to an untested one during it.
 func (l *Leader) widensTest(sw grid.SwitchIndex, segment grid.SegmentIndex, test *statepb.FailedTest) bool {
 	unplanned, far := l.getUnplannedClose(sw), l.model.Switches[sw].Across(segment)
-	return unplanned != nil && l.getTimeSinceTest(unplanned.from, test) < l.Links.RoundTrip(sw)/2 && l.getTimeSinceTest(unplanned.until, test) > 0 &&
+	return unplanned != nil && l.getTimeSinceTest(unplanned.from, test) < 0 && l.getTimeSinceTest(unplanned.until, test) > 0 &&
 		l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
 }
 
@@ -230,7 +230,7 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 	return slices.ContainsFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
 		record := l.draft.Segment(segment)
-		isRepaired := record.RepairedVersion > test.Epoch && record.RepairedWallMs > repairedAfter
+		isRepaired := record.RepairedVersion > test.Epoch && (record.RepairedWallMs > repairedAfter || test.Version != 0 && record.RepairedVersion > test.Version)
 		if !isRepaired && !l.holdsKnownFault(segment) {
 			return false
 		}
@@ -241,9 +241,15 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 				return l.wasOpenedAfter(sw, test) || l.draft.IsClosed(sw) && l.getTimeSinceTest(l.Links.Link(sw).SampledAfter, test) > 0
 			}
 			// A fault that has been found is a likelier cause than a second one behind a switch that opened unseen.
-			return slices.Contains(test.Certain, int32(far)) || isFound && (l.draft.IsClosed(sw) && !test.FollowsFault && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test))
+			return slices.Contains(test.Certain, int32(far)) || isFound && l.wasProbablyClosed(sw, test)
 		}), member)
 	})
+}
+
+// wasProbablyClosed reports that nothing points to a join having opened before test.
+func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
+	mayHaveUsedGrant := test.FollowsFault && l.model.Switches[sw].Remote
+	return l.draft.IsClosed(sw) && !mayHaveUsedGrant && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test)
 }
 
 // mayHaveTripped reports a protective switch whose two sides lost supply at different times.

@@ -1170,6 +1170,8 @@ type FailedTest struct {
 	TestedWallMs int64 `protobuf:"varint,8,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
 	// A tested segment held an earlier fault of this outage, for which a silent switch may have opened.
 	FollowsFault bool `protobuf:"varint,9,opt,name=follows_fault,json=followsFault,proto3" json:"followsFault,omitempty"`
+	// The index of the entry that logged the test.
+	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -1239,6 +1241,13 @@ func (x *FailedTest) GetFollowsFault() bool {
 		return x.FollowsFault
 	}
 	return false
+}
+
+func (x *FailedTest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type ForecastStep struct {
@@ -1731,6 +1740,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Epoch = m.Epoch
 	r.TestedWallMs = m.TestedWallMs
 	r.FollowsFault = m.FollowsFault
+	r.Version = m.Version
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
@@ -2802,6 +2812,11 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FollowsFault {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.FollowsFault)
 		i--
@@ -3323,6 +3338,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedWallMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.FollowsFault)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5144,6 +5160,15 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.FollowsFault = bool(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
