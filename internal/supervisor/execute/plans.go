@@ -63,19 +63,53 @@ func (l *Leader) amendPlans(view *planView) {
 	}
 	// A switch that another plan still reserves waits until that plan lets it go.
 	missing = slices.DeleteFunc(missing, func(move plan.Step) bool { return l.draft.IsReserved(move.Switch) })
-	if len(missing) == 0 {
+	if len(view.area) <= maxJointSegments {
+		l.addMoves(carrier, missing, view.area)
+		return
+	}
+	for len(missing) > 0 {
+		part := l.findDeadPart(missing[0].Switch)
+		var moves []plan.Step
+		missing = slices.DeleteFunc(missing, func(move plan.Step) bool {
+			isInPart := len(moves) == 0 || slices.ContainsFunc(l.model.Switches[move.Switch].Segments[:], func(side grid.SegmentIndex) bool {
+				_, found := slices.BinarySearch(part, side)
+				return found
+			})
+			if isInPart {
+				moves = append(moves, move)
+			}
+			return isInPart
+		})
+		l.addMoves(nil, moves, part)
+	}
+}
+
+// maxJointSegments bounds the area that shared plans and competition for capacity make of
+// separate outages. In a dense blackout, each would otherwise absorb every outage that it touches.
+// Above it, each connected part gets its own plans. journal/runtime-overload.md has the measurements.
+const maxJointSegments = 256
+
+// findDeadPart returns the dead segments that any switches join to sw, in ascending order.
+func (l *Leader) findDeadPart(sw grid.SwitchIndex) []grid.SegmentIndex {
+	sides := l.model.Switches[sw].Segments
+	return l.findJoinedDead(slices.DeleteFunc(sides[:], func(side grid.SegmentIndex) bool { return !l.draft.IsDead(side) }))
+}
+
+// addMoves appends moves to carrier, or to a new plan, which then serves the given segments.
+func (l *Leader) addMoves(carrier *statepb.Plan, moves []plan.Step, served []grid.SegmentIndex) {
+	if len(moves) == 0 {
 		return
 	}
 	// A plan moves each switch once.
 	if carrier == nil || slices.ContainsFunc(carrier.Steps, func(step *statepb.Step) bool {
-		return slices.ContainsFunc(missing, func(move plan.Step) bool { return grid.SwitchIndex(step.Switch) == move.Switch })
+		return slices.ContainsFunc(moves, func(move plan.Step) bool { return grid.SwitchIndex(step.Switch) == move.Switch })
 	}) {
 		carrier = l.newPlan(statepb.Purpose_PURPOSE_RESTORATION)
 	}
-	for _, move := range missing {
+	for _, move := range moves {
 		carrier.Steps = append(carrier.Steps, newStep(move))
 	}
-	carrier.Segments = state.ConvertIndexes[int32](view.area)
+	carrier.Segments = state.ConvertIndexes[int32](served)
 	l.putPlan(carrier)
 }
 

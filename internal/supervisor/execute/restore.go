@@ -44,7 +44,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	sources := l.findBackupSources(view.area)
 	if result.Limited {
 		// Capacity that no released close holds yet goes to the outage that needs it most.
-		if area := l.findArea(slices.Concat(view.area, l.findCompetitors(sources, view.area))); len(area) > len(view.area) {
+		if area := l.findArea(slices.Concat(view.area, l.findCompetitors(sources, view.area))); len(area) > len(view.area) && len(area) <= maxJointSegments {
 			view, result = l.planArea(area)
 		}
 	}
@@ -94,11 +94,17 @@ func (l *Leader) isIsolatedFault(segment grid.SegmentIndex) bool {
 		!slices.ContainsFunc(l.model.Segments[segment].Switches, l.draft.MayBeClosed)
 }
 
+// findJoinedDead returns seeds and the dead segments that any switches join to them, in ascending order.
+func (l *Leader) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex {
+	segments := l.walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return l.draft.IsDead(far) }, seeds...).Segments
+	slices.Sort(segments)
+	return segments
+}
+
 // findArea returns the dead segments that any switches or a shared plan join to seeds, in ascending order.
 func (l *Leader) findArea(seeds []grid.SegmentIndex) []grid.SegmentIndex {
 	for {
-		area := l.walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return l.draft.IsDead(far) }, seeds...).Segments
-		slices.Sort(area)
+		area := l.findJoinedDead(seeds)
 		seeds = slices.Clone(area)
 		var seen []uint64
 		for _, segment := range area {
