@@ -33,7 +33,11 @@ func (v doubtView) IsClosed(sw grid.SwitchIndex) bool {
 
 // CanClose refuses a switch whose supply would come through a silent switch that may be open.
 func (v doubtView) CanClose(sw grid.SwitchIndex) bool {
-	return v.planView.CanClose(sw) && !slices.ContainsFunc(v.findDeadBoundary(sw), func(boundary grid.SwitchIndex) bool {
-		return v.isUnexplained(boundary) && v.isSilent(boundary)
-	})
+	deadSides := slices.DeleteFunc(slices.Clone(v.model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool { return !v.draft.IsDead(side) })
+	hasSilentSupply := false
+	v.walker.Walk(func(boundary grid.SwitchIndex, far grid.SegmentIndex) bool {
+		hasSilentSupply = hasSilentSupply || v.isUnexplained(boundary) && v.isSilent(boundary)
+		return v.draft.IsDead(far) && v.planView.IsClosed(boundary)
+	}, deadSides...)
+	return !hasSilentSupply && v.planView.CanClose(sw)
 }
