@@ -25,7 +25,7 @@ func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason {
 		return cached.reason
 	}
 	view := l.newPlanView(l.findArea([]grid.SegmentIndex{segment}))
-	view.allowsApproval = true
+	view.allowsApproval, view.avoidsStuck = true, true
 	l.isolateFaults(view)
 	l.divideFailedTests(view)
 	reasons := map[grid.SegmentIndex]plan.Reason{}

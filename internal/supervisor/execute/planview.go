@@ -28,6 +28,8 @@ type planView struct {
 	allowsApproval bool
 	// isAutomaticOnly leaves the feeders in advisory mode as they stand, since their steps may never be approved.
 	isAutomaticOnly bool
+	// avoidsStuck leaves out the closes that only retry a stuck mechanism.
+	avoidsStuck bool
 	// hasLineTests means that every switch around the area has a line test.
 	hasLineTests bool
 }
@@ -128,7 +130,7 @@ func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
 	if closed, decided := v.positions[sw]; decided && !v.isLeftAlone(sw) {
 		return closed
 	}
-	if !v.draft.IsReserved(sw) && !v.draft.IsInDoubt(sw) {
+	if !v.draft.IsReserved(sw) && !v.draft.IsInDoubt(sw) || v.avoidsStuck && v.draft.Switch(sw).Stuck {
 		return v.draft.IsClosed(sw) && !v.isUnexplained(sw)
 	}
 	if closed, reserved := v.getReservedPosition(sw); reserved {
@@ -169,7 +171,7 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.draft.Switch(sw)
-	return v.isAvailable(sw) && !record.Held && v.draft.SwitchMode(sw) != state.Disabled &&
+	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
 		(v.testZone == nil || v.model.Switches[sw].LineTest)
 }
