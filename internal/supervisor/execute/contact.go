@@ -38,8 +38,8 @@ type contact struct {
 	copyCount int
 	// wasSilent is the value of isSilent that the dead areas were last told.
 	wasSilent bool
-	// avoidUntil keeps a switch that failed a command, at failedAt, out of plans.
-	failedAt, avoidUntil time.Duration
+	// avoidUntil keeps a switch that failed a command out of plans.
+	avoidUntil time.Duration
 	// refusal is why admission last refused a close of the switch.
 	refusal   error
 	refusedAt time.Duration
@@ -91,19 +91,8 @@ func (l *Leader) isOperable(sw grid.SwitchIndex) bool {
 	return !l.isSilent(sw) && !l.draft.Switch(sw).Local && !l.draft.IsSwitchTagged(sw) && l.now >= l.contacts[sw].avoidUntil
 }
 
-// avoidSwitch leaves sw out of plans for a while. Others of its dead area stay out
-// as long, or two failing switches would take turns and no plan would avoid both.
 func (l *Leader) avoidSwitch(sw grid.SwitchIndex) {
-	until := l.now + retryInterval
-	sides := l.model.Switches[sw].Segments
-	for _, segment := range l.findArea(slices.DeleteFunc(sides[:], func(side grid.SegmentIndex) bool { return !l.draft.IsDead(side) })) {
-		for _, other := range l.model.Segments[segment].Switches {
-			if c := &l.contacts[other]; c.avoidUntil > l.now && l.draft.Switch(other).Stuck && c.failedAt+retryInterval > l.now {
-				c.avoidUntil = until
-			}
-		}
-	}
-	l.contacts[sw].failedAt, l.contacts[sw].avoidUntil = l.now, until
+	l.contacts[sw].avoidUntil = l.now + retryInterval
 	l.wakeSwitch(sw)
 }
 
