@@ -49,7 +49,7 @@ func (d *drawer) drawCrews() {
 		d.addEvent(e)
 		if !d.model.Switches[d.model.SwitchByID[e.Switches[0]]].Remote {
 			d.addEvent(scenario.Event{
-				Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: e.Switches, Mode: string(e.Position),
+				Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: e.Switches, Mode: e.Position,
 				AtS: e.AtS + crewReportDelayS, After: e.After,
 			})
 		}

@@ -128,25 +128,6 @@ func (l *Leader) checkClose(sw grid.SwitchIndex, purpose statepb.Purpose) ([]gri
 	return energized, nil
 }
 
-// checkTransfer checks that closing one switch would be admitted after opening another under load.
-func (l *Leader) checkTransfer(opened, closed grid.SwitchIndex) error {
-	view := admissionView{loadView: l.newLoadView(), opened: opened, interrupted: l.findInterrupted(opened)}
-	if !l.model.Switches[closed].LineTest && slices.ContainsFunc(view.interrupted, l.hasSilentRecloser) {
-		return errors.New(causeDetails[causeUnproved])
-	}
-	energized, err := l.admission.CheckClose(view, closed, view.peakScale)
-	if err == nil && (len(energized) != len(view.interrupted) || l.draft.IsDead(l.model.Switches[closed].Across(energized[0]))) {
-		return errors.New("the close would not energize exactly the interrupted segments")
-	}
-	return err
-}
-
-func (l *Leader) hasSilentRecloser(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return l.model.Switches[sw].IsProtective() && l.draft.IsClosed(sw) && l.isSilent(sw)
-	})
-}
-
 // findInterrupted returns the segments that lose their path to a source if sw opens.
 func (l *Leader) findInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex {
 	for _, segment := range l.model.Switches[sw].Segments {

@@ -2,9 +2,7 @@ package execute
 
 import (
 	"slices"
-	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -49,85 +47,6 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	if !l.isTestExplained(test) {
 		test.Id, test.Version = l.draft.AllocateID(), l.draft.Version
 		l.putFailedTest(test)
-	}
-}
-
-// getReportedTestTime returns the local time of test, if its switch's status has it.
-func (l *Leader) getReportedTestTime(test *statepb.FailedTest) (time.Duration, bool) {
-	sw := grid.SwitchIndex(test.Switch)
-	status := &l.Links.Link(sw).Status
-	testedAt, isKnown := l.Links.EstimateTime(sw, status.FailedTestMs)
-	return testedAt, isKnown && test.Epoch != 0 && status.FailedTestEpoch == test.Epoch
-}
-
-// estimateTestTime returns the wall time of test in milliseconds; for an assumed one, the likeliest.
-func (l *Leader) estimateTestTime(test *statepb.FailedTest) int64 {
-	testedAt, isReported := l.getReportedTestTime(test)
-	if !isReported {
-		sw := grid.SwitchIndex(test.Switch)
-		status := &l.Links.Link(sw).Status
-		releasedAt := l.draft.SwitchTimes(sw).DoubtedBefore
-		if testedAt = releasedAt + l.Links.RoundTrip(sw)/2 + l.Settings.CloseTime; status.FailedTestEpoch == test.Epoch {
-			// A restart has reset the time of the release, or a pause has loosened the status's bounds.
-			testedAt = min(testedAt, l.Links.Link(sw).ReceivedAt-telemetry.FromMilliseconds(status.FailedTestMs))
-		}
-	}
-	return l.wall.Add(testedAt - l.now).UnixMilli()
-}
-
-// getTimeSinceTest returns how long after test a local time is. The wall clock is the
-// second choice. Log time would not do, since it stops in a failover.
-func (l *Leader) getTimeSinceTest(at time.Duration, test *statepb.FailedTest) time.Duration {
-	if testedAt, isReported := l.getReportedTestTime(test); isReported {
-		return at - testedAt
-	}
-	return l.wall.Add(at - l.now).Sub(time.UnixMilli(test.TestedWallMs))
-}
-
-// getMoveTime estimates when the contacts of sw last moved, if its status tells.
-func (l *Leader) getMoveTime(sw grid.SwitchIndex) (time.Duration, bool) {
-	movedMs := l.Links.Link(sw).Status.MovedMs
-	movedAt, isKnown := l.Links.EstimateTime(sw, movedMs)
-	return movedAt, isKnown && movedMs != 0 && l.isCurrent(sw)
-}
-
-// wasOpenedAfter reports an open switch that was still closed during test. No open is released into a
-// close that may be under way, so a later epoch says so, unless the switch had opened under its grant.
-func (l *Leader) wasOpenedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
-	record, link := l.draft.Switch(sw), l.Links.Link(sw)
-	showsMove := l.isCurrent(sw) && !link.Has(fieldpb.Flag_FLAG_CLOSED) && (!link.Terminal(grid.From).Live || !link.Terminal(grid.To).Live)
-	if record.Closed || !showsMove {
-		return !record.Closed && record.OpenEpoch > test.Epoch
-	}
-	movedBefore := link.ReceivedAt - telemetry.FromMilliseconds(link.Status.MovedMs)
-	if _, isReported := l.getReportedTestTime(test); link.Status.MovedMs == 0 || isReported && l.getTimeSinceTest(movedBefore, test) < -l.Links.RoundTrip(sw) {
-		return false
-	}
-	movedAt, _ := l.getMoveTime(sw) // An estimate from a delayed status is early, if anything.
-	return record.OpenEpoch > test.Epoch || l.getTimeSinceTest(movedAt, test) > 0
-}
-
-// widensTest reports that a crew's close of sw joined a segment of test to an untested one during it.
-func (l *Leader) widensTest(sw grid.SwitchIndex, segment grid.SegmentIndex, test *statepb.FailedTest) bool {
-	unplanned, far := l.getUnplannedClose(sw), l.model.Switches[sw].Across(segment)
-	return unplanned != nil && l.getTimeSinceTest(unplanned.from, test) < 0 && l.getTimeSinceTest(unplanned.until, test) > 0 &&
-		l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
-}
-
-// doubtTestsBeside follows a close by hand of sw. The fault of a test that ran
-// meanwhile may lie beyond it, so the tested segments need a test of their own.
-func (l *Leader) doubtTestsBeside(sw grid.SwitchIndex) {
-	for _, segment := range l.model.Switches[sw].Segments {
-		if testedWallMs := l.draft.Segment(segment).TestedWallMs; testedWallMs != 0 && l.widensTest(sw, segment, &statepb.FailedTest{TestedWallMs: testedWallMs}) {
-			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
-		}
-		for _, test := range l.draft.FailedTestsOf(segment) {
-			if len(test.Certain) > 0 && l.widensTest(sw, segment, test) {
-				doubted := test.CloneVT()
-				doubted.Certain = nil
-				l.putFailedTest(doubted)
-			}
-		}
 	}
 }
 

@@ -84,41 +84,6 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	l.checkAssumedFailures(sw, link)
 }
 
-// hasMovedUnseen reports that the contacts of a switch logged as open have moved since it opened.
-func (l *Leader) hasMovedUnseen(sw grid.SwitchIndex) bool {
-	link := l.Links.Link(sw)
-	movedAfter := link.SampledAfter - telemetry.Lengthen(telemetry.FromMilliseconds(link.Status.MovedMs+1))
-	return link.IsTimed && link.Status.MovedMs != 0 && movedAfter > l.draft.SwitchTimes(sw).OpenedBefore
-}
-
-// unplannedClose estimates when a switch was closed by hand, and names the log version at which that became known.
-type unplannedClose struct {
-	from, until time.Duration
-	version     uint64
-}
-
-// getUnplannedClose returns the last close of sw by hand, or nil. An earlier leader may have logged it.
-func (l *Leader) getUnplannedClose(sw grid.SwitchIndex) *unplannedClose {
-	if movedAt, isKnown := l.getMoveTime(sw); isKnown && l.draft.IsClosed(sw) && l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MANUAL) {
-		return &unplannedClose{from: movedAt, until: l.now + l.getCloseDelay(), version: l.draft.Version}
-	}
-	return l.contacts[sw].unplannedClose
-}
-
-// recordUnplannedClose follows a close by hand, which may have been undone since.
-func (l *Leader) recordUnplannedClose(sw grid.SwitchIndex) {
-	if !l.draft.IsClosed(sw) {
-		if movedAt, isKnown := l.getMoveTime(sw); isKnown {
-			l.contacts[sw].unplannedClose = &unplannedClose{from: l.draft.SwitchTimes(sw).OpenedBefore, until: movedAt, version: l.draft.Version}
-		}
-		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.OpenEpoch = l.draft.Version })
-	}
-	l.contacts[sw].unplannedClose = l.getUnplannedClose(sw)
-	l.doubtTestsBeside(sw)
-	l.discardMeasuredFactors(sw)
-	l.wakeSwitch(sw)
-}
-
 // getResult reports whether the status shows that command can no longer move the
 // switch, and with what result. A timeout on the leader's side never does.
 func getResult(command *statepb.Command, link *telemetry.Link) (result fieldpb.Result, resolved bool) {

@@ -79,18 +79,3 @@ func (l *Leader) startReturn(closed grid.SwitchIndex, segment grid.SegmentIndex)
 	}
 	return true
 }
-
-// canTransfer reports whether a transfer of live load may be planned now.
-func (l *Leader) canTransfer(opened, closed grid.SwitchIndex, purpose statepb.Purpose) bool {
-	for _, sw := range []grid.SwitchIndex{opened, closed} {
-		if !l.isOperable(sw) || l.draft.IsReserved(sw) || l.draft.Switch(sw).Stuck || l.checkOperable(sw, sw == closed, purpose) != nil {
-			return false
-		}
-	}
-	for _, segment := range l.findInterrupted(opened) {
-		if slices.ContainsFunc(l.model.Segments[segment].Switches, l.draft.IsReserved) {
-			return false
-		}
-	}
-	return l.checkTransfer(opened, closed) == nil
-}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -65,4 +66,73 @@ func (l *Leader) refreshStamp(sw grid.SwitchIndex) {
 // getMaxStampAge is the age up to which a stamp leaves a command time to arrive.
 func (l *Leader) getMaxStampAge(sw grid.SwitchIndex) time.Duration {
 	return fieldlink.CommandLifetime - max(minCommandTime, l.Links.RoundTrip(sw)*2/3)
+}
+
+// pollBudget is a token bucket that keeps polls, and their replies, from crowding out reports.
+type pollBudget struct{ fullAt time.Duration }
+
+// Polls may use pollShare of a collector, in bursts of up to pollBurst of that rate.
+const (
+	pollShare = 0.35
+	pollBurst = 200 * time.Millisecond
+)
+
+// requestStatus polls the controller after delay, unless a status arrives first.
+func (l *Leader) requestStatus(sw grid.SwitchIndex, delay time.Duration) {
+	c := &l.contacts[sw]
+	if !l.model.Switches[sw].Remote || l.draft.Switch(sw).Pending != nil { // A repeated command serves as a poll.
+		return
+	}
+	if !c.requested || c.askedAt == state.Never && l.now+delay < c.sendAt {
+		c.requested, c.sendAt = true, l.now+delay
+		l.switchTimers.schedule(sw, c.sendAt)
+	}
+}
+
+// ensureStamp reports whether the newest status is recent enough to tie a command
+// to, and the controller has heard the leader within maxContactAge. Otherwise it polls.
+func (l *Leader) ensureStamp(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
+	link := l.Links.Link(sw)
+	if link.IsTimed && l.now-link.SampledAfter < l.getMaxStampAge(sw) && l.now-link.ContactAt < maxContactAge && l.isCurrent(sw) {
+		return true
+	}
+	l.requestStatus(sw, 0)
+	l.contacts[sw].isUrgent = true
+	return false
+}
+
+func (l *Leader) sendPoll(sw grid.SwitchIndex) {
+	c, budget := &l.contacts[sw], &l.budgets[l.model.Switches[sw].Substation]
+	burst := pollBurst
+	if c.wasSilent {
+		burst /= 2 // The other half is kept for controllers that are likely to answer.
+	}
+	if budget.fullAt > l.now+burst && (!c.isUrgent || c.wasSilent) {
+		c.sendAt = max(budget.fullAt-burst, l.now+copyInterval)
+		return
+	}
+	budget.fullAt = max(budget.fullAt, l.now) + time.Duration(float64(l.getAirTime(pollBytes))/pollShare)
+	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Poll: true, SaveWitness: c.needsWitness, Grant: l.getMissingGrant(sw)})
+	c.needsWitness = false
+	l.Counters["poll_sent"]++
+	l.noteAsked(sw)
+	// An answer that is late is usually in the collector's queue, which another poll would lengthen.
+	switch c.pollCount++; {
+	case c.wasSilent:
+	case c.pollCount < commandCopies && c.isUrgent && budget.fullAt <= l.now+burst && l.Links.RoundTrip(sw) >= slowRoundTrip:
+		c.sendAt = l.now + pollCopyInterval
+	case c.pollCount > 1:
+		c.sendAt += c.sendAt - l.now
+	}
+}
+
+// isNeededWhileSilent reports whether the controller's return could restore load
+// or shrink a fault zone, so that it is worth polling.
+func (l *Leader) isNeededWhileSilent(sw grid.SwitchIndex) bool {
+	for _, segment := range l.model.Switches[sw].Segments {
+		if l.draft.IsDead(segment) && (l.draft.MayBeClosed(sw) || !l.holdsFault(segment)) {
+			return true
+		}
+	}
+	return l.draft.Switch(sw).Unverified || l.draft.IsReserved(sw)
 }

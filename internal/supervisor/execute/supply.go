@@ -215,3 +215,8 @@ func (l *Leader) setHeld(segments []grid.SegmentIndex, held bool) {
 		l.wakeSegment(segment)
 	}
 }
+
+func (l *Leader) isDeadSwitch(sw grid.SwitchIndex) bool {
+	segments := l.model.Switches[sw].Segments
+	return l.draft.IsDead(segments[grid.From]) && l.draft.IsDead(segments[grid.To])
+}

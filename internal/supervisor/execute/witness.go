@@ -41,3 +41,11 @@ func (l *Leader) recordBoot(sw grid.SwitchIndex, boot uint32) {
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Boot, record.WitnessInDoubt = boot, isInDoubt })
 	}
 }
+
+// isWitnessChecked reports that a leader has compared the controller's witness with
+// the log since the last unproved election. An entry is lost only if it was proposed
+// before the restart of a voter, so a status from that voter's recovery is late enough.
+func (l *Leader) isWitnessChecked(sw grid.SwitchIndex) bool {
+	link := l.Links.Link(sw)
+	return l.isWitnessRenewed(sw) || link.Status.WitnessTerm <= l.Term && link.SampledAfter >= l.since-l.MinRecoveryTime
+}

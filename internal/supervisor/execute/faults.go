@@ -1,0 +1,105 @@
+package execute
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// holdsFault reports that the log marks segment as suspect, doubtful or faulted.
+func (l *Leader) holdsFault(segment grid.SegmentIndex) bool {
+	condition := l.draft.Segment(segment).Condition
+	return condition != statepb.Condition_CONDITION_NONE && condition != statepb.Condition_CONDITION_REPAIRED
+}
+
+// holdsKnownFault is holdsFault without the doubtful segments, which a line test may clear.
+func (l *Leader) holdsKnownFault(segment grid.SegmentIndex) bool {
+	return l.holdsFault(segment) && l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_DOUBTFUL
+}
+
+// locateFaults judges the segments of a dead area, and logs those that are faulted.
+func (l *Leader) locateFaults(area []grid.SegmentIndex) {
+	for _, segment := range area {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if device := &l.model.Switches[sw]; l.isSilent(sw) && (device.Remote || device.IsProtective()) {
+				l.resolveSilentSwitch(sw)
+			}
+			if pending := l.draft.Switch(sw).Pending; pending.GetClose() && pending.Energizes[0] != int32(segment) {
+				for _, energized := range pending.Energizes {
+					l.reviews[energized].supplyLostAt = max(l.reviews[energized].supplyLostAt, l.Links.LostAfter(segment))
+				}
+			}
+		}
+	}
+	verdicts := l.locator.Locate(evidence{l}, area)
+	for _, segment := range area {
+		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition
+		if verdict.IsHealthy() && l.wasFaultShownEarlier(segment) {
+			if verdict = locate.Faulted; condition == statepb.Condition_CONDITION_DOUBTFUL {
+				condition = statepb.Condition_CONDITION_NONE
+			}
+		}
+		l.verdicts[segment] = verdict
+		l.reviews[segment].isInZone = verdict == locate.InZone || verdict == locate.Pending && l.reviews[segment].isInZone
+		switch {
+		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:
+			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
+			l.removeTestsExplainedByTrip(segment)
+			l.recordFaultTime(segment)
+			losses := l.listReportedLosses(segment)
+			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.SuspectLosses = losses })
+		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
+			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
+			l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)
+		case verdict.IsHealthy() && condition == statepb.Condition_CONDITION_SUSPECT:
+			l.reviewSuspicion(segment, verdict)
+		}
+	}
+	l.reviewFailedTests(area)
+}
+
+// wasFaultShownEarlier reports a fault that one trip showed, before a close by hand and a second trip masked it.
+func (l *Leader) wasFaultShownEarlier(segment grid.SegmentIndex) bool {
+	hasEntered := false
+	for _, sw := range l.model.Segments[segment].Switches {
+		isIn, isOut := l.Links.Link(sw).EarlierPassage(l.model.Switches[sw].SideOf(segment))
+		if isOut || l.draft.Switch(sw).IndicatorBad || (evidence{l}).GetPassage(sw, segment) <= locate.Unavailable {
+			return false
+		}
+		hasEntered = hasEntered || isIn
+	}
+	// An admitted close followed a repair, or was itself the test.
+	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || l.draft.Segment(segment).AdmittedColdFactor > 0
+	record := l.draft.Segment(segment)
+	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
+	return hasEntered && !wasAdmitted && !mayBeRepaired
+}
+
+// reviewSuspicion follows indications that clear a suspect segment. Those of a later outage do not
+// count, since another fault may mask this one. But if only some switches show a later loss, the suspicion
+// rested on statuses of two outages, which a close by hand can put milliseconds apart.
+func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdict) {
+	hasSame, hasLater := false, false
+	for _, current := range l.listReportedLosses(segment) {
+		for _, earlier := range l.draft.Segment(segment).SuspectLosses {
+			if earlier.Address == current.Address {
+				hasSame, hasLater = hasSame || current.Reading == earlier.Reading, hasLater || current.Reading > earlier.Reading
+			}
+		}
+	}
+	switch {
+	case hasSame && hasLater:
+		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
+	case hasSame && verdict == locate.Traversed:
+		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
+	}
+}
+
+func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Condition, record.TestedWallMs, record.SuspectLosses = condition, 0, nil
+	})
+	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)
+}

@@ -1,0 +1,48 @@
+package execute
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
+)
+
+// isolateFaults opens the nearest operable switches around every fault in the area.
+func (l *Leader) isolateFaults(view *planView) {
+	faults := slices.DeleteFunc(slices.Clone(view.area), func(segment grid.SegmentIndex) bool {
+		return !l.holdsFault(segment) && l.verdicts[segment] != locate.InZone
+	})
+	for _, segment := range l.encloseSegments(view, faults) {
+		view.excluded[segment] = true
+	}
+}
+
+// encloseSegments opens, in view, the nearest operable switches around seeds, and returns the enclosed segments.
+func (l *Leader) encloseSegments(view *planView, seeds []grid.SegmentIndex) []grid.SegmentIndex {
+	zone := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.IsDead(far) && view.IsClosed(sw) && !view.CanOpen(sw)
+	}, seeds...).Segments
+	for _, segment := range zone {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if view.IsClosed(sw) && view.CanOpen(sw) {
+				view.addOpen(sw)
+			}
+		}
+	}
+	return zone
+}
+
+// encloseUnreportedSwitches opens, in view, the operable switches around each closed switch that
+// is silent and may have opened alone. A line test through it reaches an unknown set of segments. If
+// that test failed, no division of the far side could be tested without perhaps repeating it.
+func (l *Leader) encloseUnreportedSwitches(view *planView) {
+	var unreported []grid.SegmentIndex
+	for _, segment := range view.area {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if l.isSilent(sw) && l.isDeadSwitch(sw) && view.IsClosed(sw) && l.mayHaveOpenedAlone(sw, segment) && view.CanEnergize(segment) {
+				unreported = append(unreported, segment)
+			}
+		}
+	}
+	l.encloseSegments(view, unreported)
+}
