@@ -15,7 +15,26 @@ supervisor reviewed, by a model that wrote none of the product.
 | Thousands of unknown outcomes? | They return at infinity, and only the first for each key is kept, since it can take effect whenever a later one can. | Keeping all, which is exponential during an outage. |
 | Was a tag energized? | The tags become scenario events and trace records for the auditor. | A second model of supply. |
 
-Seventeen doctored histories each give the expected violation.
+Thirty doctored histories each give the expected violation.
+
+## What the first version did not check
+
+A second model, which also wrote none of the product, compared the docs with the checker.
+
+| promise | gap | now |
+| --- | --- | --- |
+| The same key with another request is refused. | Never sent. | Sent; `not_idempotent`. |
+| The event stream resumes without loss, and replicas agree. | Never read. | `events_differ` |
+| The audit log holds each committed write. | Never read. | `audit_log_wrong` |
+| After a crash, reported positions are the real ones. | A refused final sweep passed. | `final_state_wrong` |
+| A tag is confirmed in 10 s. | It applied only to a tag held for 10 s with no failure anywhere, which the storm hardly allows. | Each operator places a last tag after the last failure, and keeps it. |
+| A valid token is accepted. | `unauthenticated` counted as an unknown outcome. | `unexpected_refusal` |
+
+Still outside the soak: modes, stopped closing, approvals, probes, forecasts, model changes and credential changes.
+
+On several machines the operators run on the client host, so that their calls and the trace share one clock. Operators on
+several hosts were rejected without a trial: the clock error, up to 4 ms, is as long as a call. Their tokens moved from an
+installation at time 0 into the first manifest, because a replaced machine starts from the bundle.
 
 ## Runs
 
@@ -29,6 +48,20 @@ Seventeen doctored histories each give the expected violation.
 | `2a5e8dd` | `--duration 8m --replicas 5 --seed 8` | 317 faults, 81,522 calls, no violation |
 | `d803f60` | `--seed 2027`, on an 8-core machine | Aborted at 1,240 s with status 3: an event started 0.8 s late, at about the time that files were copied to the machine. Its 147,806 calls passed the history checks, except the one for progress at the end; the partial trace could not be audited. |
 | `6f2ca4e` | `--duration 12m`, seeds 3023 to 3026, each on an 8-core machine | 1,896 faults, 367,721 calls, no violation |
+| `22e1287` | `--seed 2027`, on an idle 8-core machine | Aborted at 805 s: a `controller_pause` started 0.58 s late. So copying files was probably the wrong guess for the previous abort. |
+| `c7e69b5` and the change of `d8de130` | `--seed 2027` | 1,188 faults, 216,817 calls, no violation. Events were at most 0.10 s late. |
+
+On separate virtual machines, 12 minutes each. The first two have a client and three replicas on 4 cores each, and 12,000 controllers on two
+8-core machines. Besides the scenario's failures, the replica machines had 16 power cuts (one, two and all three at once) and four real partitions
+(one from two, one from everything, one-way, and three ways).
+
+| commit | flags | result |
+| --- | --- | --- |
+| `959fa62` and the change of `2f2ca7a` | `--feeders 1500 --seed 7001` | Status 3: controller events started up to 4 s late. Audited anyway: 10 late isolations, 7 plans seen late, `restore_s` p50 3.5 and p99 26.0. The 105,099 calls passed. |
+| `a1bfe09` and the changes of `0b4d704`, `78bb959`, `f8b171a` | the same, and the same external failures | No violation. 2,383 faults, 108,757 calls, 131,854 events, 12,000 of 12,000 positions, `restore_s` p50 0.94 and p99 10.6, events at most 0.034 s late. |
+| `999e489` | `--feeders 750 --replicas 5 --seed 7002`, no external failures | No violation. 1,193 faults, 121,321 calls. |
+
+The three fixes between the first two rows were not measured one at a time.
 
 ## Findings
 
@@ -41,13 +74,48 @@ reached an unseen rollback of a confirmed tag; each of those scenarios was writt
 | A second, proved election dropped the checks of the unproved one. | 2 of 4 seeds | Fixed: they are in the log. |
 | After a detected loss, an operator could still close onto the lost tag. | scenario | Fixed: every close stops. |
 | The first fix added 1,000 to the term, and two unproved recoveries reached the same term. | 8 of 8 seeds | Fixed: the gap is random. |
-| A rollback, and an empty disk on the only boundary controller that answers. | 25 of 25 seeds | Open, and documented. |
-| A controller on an old disk opened a tagged switch under its revoked grant. | scenario, then twice in the soak | First taken to need a radio outage, and only documented. The soak showed that it does not. Fixed unless no leader answers for 2 s: 39 of 40 seeds of a small scenario before, 0 after. |
+| A rollback, and an empty disk on the only boundary controller that answers. | 25 of 25 seeds | Fixed, see below. |
+| A controller on an old disk opened a tagged switch under its revoked grant. | scenario, then twice in the soak | First taken to need a radio outage, and only documented. The soak showed that it does not. Fixed unless no leader answers for 2 s: 39 of 40 seeds of a small scenario before, 0 after. The rest is fixed below. |
 | An idempotency key reused for another bus printed "tag 1 is confirmed" for an untagged bus. | live cluster | Fixed. |
 | With all replicas down and wall clocks set back, an old repair cleared a new fault. | 3 of 3 seeds | Fixed. |
 | With no line test, a second fault behind a silent controller was energized again. | 1 of 4,000 fuzz seeds | Fixed. |
 | A switch tag was confirmed while the mechanism moved. A switch opened by a lost entry was not in doubt. | reading only | Fixed. |
 | Three of the fuzzer's excuses were too broad; one turned off restoration checks in 12% of seeds. | 3,000 seeds with no excuses: 18 failures of progress | Narrowed to the stated cause. |
+| Every `SetMode`, even one that changed nothing, reissued every grant. 6,000 packed controllers kept their disk at 1,200 flushes a second. | first run on separate machines | Fixed in `78bb959`. The soak's own writes had been causing this in every earlier run. |
+| Killing a packed controller waited for its queued save, and later controller events waited behind the kill. | the same, and probably the aborted runs | Fixed in `d8de130`. The 0.5 s limit is unchanged. |
+| No leader for 4.8 s after a real partition had healed. | the same | First blamed on the product. The launcher's relay acknowledged data on loopback, which hid the partition from the replicas' TCP timeout. Fixed in `f8b171a`. |
 
 Not found: 48 runs that raced a tag against a delayed close and a leader kill, 36 with a repair followed by an
 unseen second fault, and 24 simulations of the five-replica soak with its tags were all clean.
+
+## A witness that lost its disk
+
+| option | verdict |
+| --- | --- |
+| A controller with an empty disk is no witness. | Rejected on paper: an old disk does the same harm, and the controller cannot see it. |
+| Always hear every boundary controller. | Rejected on paper: after each restart of a majority, one silent controller would keep a segment dead. |
+| Log each controller's boot. One that has restarted counts only with all the others. | Chosen, in `5605395`. Three scenarios (empty disk, old disk, a second election) energized the tag in 75 of 75 seeds before, and in 0 after. |
+
+If every boundary controller has lost its disk too, only the unreachable replica knows of the tag. Waiting for it would break promise 6.
+
+## A revoked grant on an old disk
+
+With only its disk and its peers, the controller cannot be fixed. Take a fault on a segment whose only boundary switch is S, with no majority.
+In one run S was never tagged, and its controller restarts on an intact disk that has not changed since time 0. In the other, a tag was confirmed,
+and the controller restarts on its disk of time 0. Its disk, readings and messages are the same in both, and promise 6 makes it open in the first.
+
+So the revocation must be stored where the disk's loss does not reach. Peers would cover only segments that have some. The switch covers all,
+and its state already outlives the controller: `0b4d704` gives it one retained register. With a tag or a mode, the switch opened in 12 of 12 runs
+without the register's check, and in 0 with it. Once the restriction has ended, the old disk isolates as before. The costs are a register that real
+hardware must provide, one more poll before a switch tag is confirmed, and a register that stays set if a cluster is initialized anew over it.
+
+## Reviews of changes to the checks
+
+| change | verdict |
+| --- | --- |
+| The exemption for hand moves covers the same feeder. | Accepted: the contract exempts every close admitted before the report. But an exempt failed test was forgotten, which hid a later repeat. Fixed in `b35d84f`. |
+| Any trip resets the oscillation count. | Rejected: it hid endless closes onto a fault that was not shown, which the auditor excuses too. `0a41165` allows one reset for each fault. |
+| A step counts as reached by a crew's move that a trip undid. | Too wide: a move of any age counted. It must now be within the same 5 s. |
+| A supply-only feeder's tie is inoperable while closed. | Accepted. It also waives the 5 s rule for the plan that closes the tie. |
+
+The first two stricter checks failed none of 12,000 seeds.
