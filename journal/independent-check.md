@@ -50,6 +50,7 @@ installation at time 0 into the first manifest, because a replaced machine start
 | `6f2ca4e` | `--duration 12m`, seeds 3023 to 3026, each on an 8-core machine | 1,896 faults, 367,721 calls, no violation |
 | `22e1287` | `--seed 2027`, on an idle 8-core machine | Aborted at 805 s: a `controller_pause` started 0.58 s late. So copying files was probably the wrong guess for the previous abort. |
 | `c7e69b5` and the change of `d8de130` | `--seed 2027` | 1,188 faults, 216,817 calls, no violation. Events were at most 0.10 s late. |
+| the same | `--seed 2027`, on an 8-core machine | 1,188 faults, 215,043 calls, no violation. Events were at most 0.06 s late. |
 
 On separate virtual machines, 12 minutes each. The first two have a client and three replicas on 4 cores each, and 12,000 controllers on two
 8-core machines. Besides the scenario's failures, the replica machines had 16 power cuts (one, two and all three at once) and four real partitions
