@@ -37,12 +37,59 @@ at the same instant, so each one's "dead for" time relates their clocks to a mil
 stagger their starts. A switch that ends its travel with both sides dead stays open. So timing affects only
 speed, and each switch tests exactly its own section.
 
+## Cutting before the first close
+
+I expected this to be the way to 1.5 s: the first cascade then locates the fault, which removes a round. Commit 8792b78 holds it, behind
+`PRECUT_MIN` (the least pickup, in segments), `PRECUT_SIZE` (the largest section) and `PRECUT_AGE_MS`; 6246c97 removes it.
+`fenmark bench peak --mode simulate --seed 101 --runs 20`, pooled, on top of the [other changes](radio-pacing.md#the-waits-between-rounds):
+
+| Which pickups are cut | p50 | p99 | Worst run's p99 | Over 1.5 s | Operations |
+| --- | --- | --- | --- | --- | --- |
+| **Those dead for 6 s, from 4 segments, into pairs** | 0.691 | 2.02 | 2.52 | 3.68% | 1,887 |
+| All from 12 segments, into pairs | 0.815 | 1.93 | 2.24 | 3.92% | 3,069 |
+| All, at every switch | 1.046 | 2.32 | 3.47 | 9.09% | 6,048 |
+
+Cutting the large pickups buys 0.1 s at p99 for 63% more operations, and misses the median's target in the worst run (0.877). Cutting all loses everywhere. Each cut
+takes two commands with their copies, results and acknowledgements, and a cascade waits for the slowest of its read-backs.
+
+Cuts cannot be aimed at a fresh outage either. In nine storms, the share of samples that waited over 1.2 s behind a hidden fault was:
+
+| Predictor | Lowest class | Highest class |
+| --- | --- | --- |
+| Size of the outage | 1.2% (1 or 2 segments) | 5 to 7% (18 or more) |
+| Trips within two ties in the last 10 s | 1.6% (none) | 8.7% (8 or more) |
+| Trips anywhere in the last 3 s | 3.0% (under 5) | 6.6% (30 or more) |
+
+A cut costs about 0.25 s and saves about 0.6 s, so it needs a risk of about 40% to pay on average. Only a pickup that has lain dead through part of a storm, usually behind
+a failed collector, comes near that. Alone, cutting those took `burst` from 2.84 to 2.77 s at p99 and from 1.99 to 1.90 s at p97, for 1.4% more operations, and did nothing on `slow-mesh`.
+At 3 s of age it also caught ordinary restorations on the slow mesh, and delayed them. The product (`exposure.go`) also requires faults
+elsewhere since the loss of supply, so that a pickup after a repair on a calm day is not cut.
+
+The number of sections was measured again. 24 gave 2.05 on `peak` and 2.55 on `burst`, against 2.02 and 2.36 with 12. On a later base, 8 gave 2.13 and 2.42, against 2.08 and 2.47. 12 stays.
+
 ## Why p99 stays near 2 s
 
-A sample behind a hidden fault cannot beat the failed close (0.65 s), the opens (0.2 s) and one more close
-(0.55 s): 1.4 s. Sections beyond the fault need another close, at about 2.1 s. The generator puts 3 to 4% of
-samples there, so 1.5 s is out of reach on its storms. Cutting every large pickup into sections before the
-first close would remove a round, at about three times the operations; it was not built.
+`peak`, seeds 201 to 220, with all the changes. The first three rows are samples that were never blocked.
+
+| Failed rounds on the feeder during the wait | Share of samples | Median | Over 1.5 s | Over 2 s |
+| --- | --- | --- | --- | --- |
+| none | 92.6% | 0.69 | 0.81% | 0.14% |
+| one | 2.1% | 1.58 | 1.46% | 0.17% |
+| two or more | 0.4% | 2.34 | 0.42% | 0.41% |
+| any number, after a blocked spell | 5.0% | | 0.82% | 0.34% |
+
+One failed round cannot beat the failed close (0.65 s), the opens (0.2 s) and one more close (0.55 s): 1.4 s. Sections beyond the fault need another close.
+The samples with no failed test, and those after a blocked spell, already exceed the 1% that a p99 of 1.5 s allows. With 20 times the collector bandwidth, p99 was still 1.96 against 2.17.
+
+Not built, with my estimates:
+
+| Design | Why not |
+| --- | --- |
+| Every dead switch opens under its grant | It avoids the commands' delay, but not the closes' traffic or the tripled operations, and each radio failure would leave a switch open. |
+| One command that opens and recloses | The first close must still await one read-back, or it could repeat the failed test. About 0.08 s, and two epochs in one command. |
+| Cuts armed in advance, which abort if the line is live | About 0.1 s, for a command to every switch of every pickup. |
+| Searching from several ties | The planner already does, since it prefers fewer consecutive closes. |
+| A shorter expiry, for a close whose controller has just gone silent | It would cut such waits from about 3.5 to 2.4 s, which is still above p99, and expire more commands in a failover. |
 
 ## The rule against repeating a test
 

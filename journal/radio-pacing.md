@@ -110,6 +110,55 @@ Later commits, whose base already sends copies 10 ms apart and cuts 12 sections:
 Copies, a 2 s heartbeat, the fixes, and extra copies only where the round trip is long, since they gain nothing on the reference radio and lengthen its queues.
 The gain from copies rests on each datagram drawing its own delay. A real mesh whose delays are correlated would gain less.
 
-`min-passage` meets its p99 of 2.5 s in every run. `burst` misses 2.5 s, and `slow-mesh` misses 5 s. One failed test, one round of cuts and one pickup
+At that point `min-passage` met its p99 of 2.5 s in every run. `burst` missed 2.5 s, and `slow-mesh` missed 5 s. One failed test, one round of cuts and one pickup
 from the far side already take about 5 s on the slow mesh, so pacing cannot close that gap. It needs fewer uplink round trips for each round, which
 means testing sections under local control. That was not built. Nor was a burst on the slow mesh measured.
+
+## The waits between rounds
+
+I then read the leader's log for the slowest samples of `peak`, `burst` and `slow-mesh`. No single wait dominated. Each row is one change by itself,
+through the variables of 8792b78, on seeds 101 to 120. A cell gives p50 / p99 / the mean of the slowest 3%, which is steadier than p99; it clips samples at 4 s, or 12 s on `slow-mesh`.
+A difference of about 0.1 s on `burst`, or 0.3 s on `slow-mesh`, is noise.
+
+| wait | change | `burst` | `slow-mesh` |
+| --- | --- | --- | --- |
+| | base | 0.703 / 2.84 / 2.69 | 1.755 / 7.52 / 7.30 |
+| A report had arrived, but its echo was too late to assign it to this outage. The best stamp yielded to any other after 10 s. | Keep it longer (`ECHO_AGE_S=120`); the product uses two windows of 30 s. | 0.705 / 2.68 / 2.59 | 1.565 / 6.64 / 6.51 |
+| All missing reports were polled for alike. | At once for one that cannot be dated, urgently for one that blocks, late for the rest (`POLL_UNDATED`, `POLL_PENDING`). | 0.703 / 2.66 / 2.56 | 1.717 / 7.18 / 6.93 |
+| A tie's stamp had aged by the time of its close. | Poll it in advance (`PREFETCH=1`). | 0.706 / 2.68 / 2.57 | 1.730 / 7.04 / 6.92 |
+| So had the stamps of the cuts. | Accept 1.55 s, and extrapolate for a dead open (`LONG_STAMP`, `OPEN_STAMP`). | 0.704 / 2.73 / 2.61 | 1.683 / 7.00 / 6.88 |
+| A recloser without passage reported once, and its pickup waited for that. | Copies on a slow link (`LOSS_COPIES`). | | 1.478 / 7.47 / 7.29 |
+| Commands queued behind acknowledgements and retries. | One acknowledgement for an event's copies, later retries, no reply to an open (`ACK_ONCE`, `RETRY_PERCENT=200`, `NO_OPEN_REPLY`). | 0.702 / 2.63 / 2.53 | |
+| Reports of returned voltage coincided with the next round. | They ride a heartbeat (`QUIET_RETURN`); the product waits at most 1.8 s. | 0.703 / 2.63 / 2.55 | |
+| A close was chained behind one that had failed, and a cascade was cut again while it closed. | Neither (`WAIT_RESULT`, `CUT_ONCE`). | 0.703 / 2.56 / 2.53 | 1.772 / 7.79 / 7.47 |
+| A transfer stopped all planning for its area. | Plan the rest (`NO_TRANSFER_WAIT`). | 0.702 / 2.77 / 2.62 | |
+| | all, with [cuts of long-dead pickups](hidden-faults.md#cutting-before-the-first-close) | 0.700 / 2.47 / 2.37 | 1.387 / 5.78 / 5.70 |
+
+Every `burst` row beats the base by a similar amount, so the base was probably an unlucky draw, and only the sum is well established there. No row had a violation.
+Five had load dead at the end of a run. In the four on `slow-mesh`, it had waited under 3 s; the one on `burst` was not traced.
+
+The next table's figures come from earlier bases, so compare only within a row.
+
+| tried and dropped | result |
+| --- | --- |
+| Later retries, and no reply to an open | With a slow mechanism, one lost retry would make a working controller silent. The single acknowledgement was kept. |
+| `Retry=300ms`, with later polls | `burst` p99 2.38 against 2.49, but p90 1.12 against 1.03 (10 storms). |
+| Two copies, or one while the round trip is above its usual value | 2.50 against 2.49 (10 storms), and 2.43 against 2.36. |
+| Polls at 60% of a collector | 2.53 against 2.49 (10 storms). |
+| A cascade's margin at 55 or 65% of a round trip | No gain on `burst`. On `slow-mesh` one late command broke the chain, which cost a round. |
+| Urgent advance polls | 2.48 against 2.36 without any (10 storms): they bypass the poll budget when the queue is longest. |
+| Extrapolating for any switch that had been heard | An open went to a controller that had not reported the outage, and a close waited 2.7 s for its expiry. |
+| Extrapolating the stamp of a close | Not built. A close stays tied to a timestamp that a status carried. |
+
+The changes as committed, on seeds 201 to 220, which played no part in choosing them. The base is 8115b09. The changed code is 8d646f1 with the [bound on joined outages](runtime-overload.md#joined-outages), so it also holds a few unrelated fixes.
+
+| workload | base: p50 / p99 / worst run | changed | runs within the p99 target | operations |
+| --- | --- | --- | --- | --- |
+| `peak` | 0.696 / 2.13 / 2.47 | 0.695 / 2.04 / 2.70 | 0, then 0 of 20 | +1.2% |
+| `leader-kill` | 0.699 / 2.13 / 2.45 | 0.700 / 2.05 / 2.73 | 10, then 10 | +1.2% |
+| `burst` | 0.701 / 2.66 / 3.46 | 0.699 / 2.36 / 3.34 | 9, then 13 | +0.4% |
+| `slow-mesh` | 1.767 / 7.16 / 8.26 | 1.384 / 5.47 / 7.47 | 0, then 5 | +0.2% |
+
+No run had a violation, and none of the changed runs stranded load. The gain on `peak` and `leader-kill` is within the noise, and the worst of three runs will usually still miss all four targets.
+One `peak` run on real processes (seed 472578636) gave 0.70 / 1.68, with no violation and nothing stranded.
+With 20 times the collector bandwidth, `burst` fell from 2.53 to 2.14 (10 storms), so its queues remain the largest cost after the rounds themselves.

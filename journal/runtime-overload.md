@@ -29,11 +29,33 @@ one, which has a single large plan. One Step then took up to 15 s. Its leader wa
 The fixed rows are eb92ae7 with those two changes. Switching ended about 30 s after the last fault in both long runs.
 Repeated at d803f60, 3,000 in 20 s gave 1.10 / 9.5 / 23.5 s, 2 elections, nothing stranded and no violation.
 
-What remains is that the joined area is planned as a whole, in one Step: 0.1 to 0.6 s, which spends the budget of [busy notices](runtime-stalls.md) and
-causes the elections. That cost grows with the area, so a blackout of this density at 120,000 controllers would probably livelock again; it was not run.
-Ending an area at an isolated fault would remove the cause. It changes which plan owns which step, and was not tried.
-
 A storm of 1,500 faults in 2 s gave no result: the simulated plant tripped over 250 ms late, which fails the run.
+
+## Joined outages
+
+The joined area was still planned as a whole, in one Step: 0.1 to 0.6 s, which spent the budget of [busy notices](runtime-stalls.md) and caused the elections.
+I blamed the ties, and was wrong. Switches often joined fewer than a hundred segments of an area of thousands. The rest came from a shared plan, which never ended because
+it was always amended, and from competitors for capacity, which were registered as one list.
+
+One `simulate` of 3,000 faults in 20 s, seed 1, with a timer around the planning of an area:
+
+| change | largest area | time in plannings over 10 ms | longest |
+| --- | --- | --- | --- |
+| none | 4,443 | 118 s | 159 ms |
+| End an area at an isolated fault (stopped early) | 3,700 by 20 s, against 3,722 | | |
+| In a large area, separate plans for each connected part (stopped early) | 2,474 | over 156 s | 121 ms |
+| **That, and no competitors if the joint area would exceed 256 segments** | 1,438 | 16 s | 90 ms |
+
+Separate plans alone made it worse, since each small area then pulled in the whole list of competitors.
+On real processes (`bench peak --seed 3 --faults 3000 --duration 20s --tail 45s`, one run each, no violation, nothing stranded):
+
+| code | `restore_s` p50 / p99 / max | elections | leader's memory |
+| --- | --- | --- | --- |
+| before | 1.19 / 7.8 / 16.2 | 2 | 239 MiB |
+| after | 1.04 / 6.7 / 11.8 | 0 | 191 MiB |
+
+The cost: above 256 segments, capacity goes to the outage that was planned first, and not to the one with the most weight.
+Segments that switches do join are still planned in one Step, 1,292 of them here. That size has no bound, and such a blackout was not run at 120,000 controllers.
 
 ## Too little CPU
 
