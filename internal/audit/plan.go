@@ -107,9 +107,15 @@ func (p *planEvidence) wasUndoneUnseen(d *runData, step trace.SwitchPosition, se
 	}
 	last := d.history.moves[index][period-1]
 	hasMoved := len(p.moves) > 0 && p.moves[0].T <= seenAt
-	undoesManualMove := period > 1 && d.history.moves[index][period-2].Cause == trace.CauseManual
-	return (last.Cause == trace.CauseCommand && !hasMoved || last.Cause == trace.CauseManual || undoesManualMove) &&
-		d.timeline.majority.unreachable.findGapEnd(last.T, appliedLimit) >= p.start
+	mayBeDuringPlan := func(t time.Duration) bool {
+		return d.timeline.majority.unreachable.findGapEnd(t, appliedLimit) >= p.start
+	}
+	if period > 1 {
+		if reaching := d.history.moves[index][period-2]; reaching.Cause == trace.CauseManual && mayBeDuringPlan(reaching.T) {
+			return true
+		}
+	}
+	return (last.Cause == trace.CauseCommand && !hasMoved || last.Cause == trace.CauseManual) && mayBeDuringPlan(last.T)
 }
 
 // checkAppliedInTime applies the 5 s rule to the plan's latest steps.

@@ -89,6 +89,8 @@ func TestPromise4AppliedMeansDone(t *testing.T) {
 		{"applied early", "had not reached", story{script: moved + "10.8 plan 1 applied" + steps}},
 		{"reclose missing", `"cbA" had not reached`, story{script: isolation + "11 plan 1 applied cbA=closed"}},
 		{"undone before it was seen", "", story{script: "5 open sA3\n6 close sA3\n6.1 plan 1 applied sA3=open"}},
+		{"reached by a crew, then tripped", "", story{script: "8 manual cbA open\n9 manual cbA closed" + isolation + "11 plan 1 applied cbA=closed"}},
+		{"reached by a crew long before", `"cbA" had not reached`, story{script: "1 manual cbA open\n2 manual cbA closed" + isolation + "11 plan 1 applied cbA=closed"}},
 		{"regressed", "running after it was applied", story{script: moved + "12 plan 1 applied" + steps + "13 plan 1 running" + steps}},
 		{"lost", "lost", story{script: moved + "12 plan 1 applied" + steps + "13 plan 1 lost"}},
 		{"no plan id", "names no plan", story{script: "5 open sA3 plan="}},
