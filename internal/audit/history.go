@@ -55,3 +55,17 @@ func (h history) findFirstMove(index grid.SwitchIndex, position trace.Position) 
 	}
 	return forever
 }
+
+// findClosedWithin returns the parts of span during which the switch is closed.
+func (h history) findClosedWithin(index grid.SwitchIndex, span interval) (closed []interval) {
+	for period := range len(h.moves[index]) + 1 {
+		part := interval{max(span.start, h.getPeriodStart(index, period)), span.end}
+		if period < len(h.moves[index]) {
+			part.end = min(part.end, h.moves[index][period].T)
+		}
+		if h.getPosition(index, period) == trace.Closed && part.start < part.end {
+			closed = append(closed, part)
+		}
+	}
+	return closed
+}

@@ -97,6 +97,8 @@ func (t *timeline) addMode(d *runData, event *scenario.Event, period interval) {
 				isTieToOtherFeeder := other != grid.None && other != grid.FeederIndex(index)
 				if event.Mode != modeSupplyOnly || !isTieToOtherFeeder {
 					t.switches[boundary].addRestriction(period)
+				} else { // A supply-only feeder's tie may be closed, but not opened.
+					t.switches[boundary].addRestriction(d.history.findClosedWithin(boundary, period)...)
 				}
 			}
 		}
