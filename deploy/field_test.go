@@ -92,7 +92,11 @@ func (f *field) handleFrame(frame switchio.ControllerFrame) switchio.SwitchFrame
 	defer f.mutex.Unlock()
 	reading := &f.readings[frame.Switch]
 	reading.Number++
-	if !frame.Attach {
+	switch {
+	case frame.Attach:
+	case frame.Request.WritesInhibit:
+		reading.InhibitVersion = frame.Request.InhibitVersion
+	default:
 		reading.Closed, reading.Cause, reading.MoveNumber = frame.Request.Close, frame.Request.Cause, reading.Number
 		reading.RequestID, reading.Outcome = frame.Request.ID, switchio.OutcomeDone
 	}

@@ -389,7 +389,8 @@ type Command struct {
 	// The index of the log entry that released the command.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Copied from the status that the log entry holds. The mechanism must start
-	// within fieldlink.CommandLifetime of time_ms.
+	// within fieldlink.CommandLifetime of time_ms. For the open of a dead switch, time_ms
+	// may be advanced by the time for which the leader has held that status.
 	Boot       uint32 `protobuf:"fixed32,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	TimeMs     uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
 	Close      bool   `protobuf:"varint,4,opt,name=close,proto3" json:"close,omitempty"`
