@@ -91,21 +91,26 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 || record.RepairedWallMs > e.draft.WallMS() {
 		return record.Condition == statepb.Condition_CONDITION_REPAIRED
 	}
-	// Log time can stop and a wall clock can jump, so both must agree.
-	sinceRepair := max(e.draft.LogTime(e.now)-telemetry.FromMilliseconds(record.RepairedMs),
-		time.Duration(e.draft.WallMS()-record.RepairedWallMs)*time.Millisecond)
 	// Segments that silent sectionalizers join lost supply together.
 	for _, member := range e.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return e.draft.IsClosed(sw) && e.draft.IsDead(far) && e.isSilent(sw) && !e.model.Switches[sw].IsProtective()
 	}, segment).Segments {
 		for _, sw := range e.model.Segments[member].Switches {
 			_, ok := e.getDeadTerminal(sw, member)
-			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-e.Settings.TripTime < e.now-telemetry.Lengthen(sinceRepair) {
+			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-e.Settings.TripTime < e.getRepairTime(segment) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// getRepairTime returns a lower bound on the local time of the segment's last repair
+// report. Log time can stop and a wall clock can jump, so the earlier of the two counts.
+func (l *Leader) getRepairTime(segment grid.SegmentIndex) time.Duration {
+	record := l.draft.Segment(segment)
+	return l.now - telemetry.Lengthen(max(l.draft.LogTime(l.now)-telemetry.FromMilliseconds(record.RepairedMs),
+		time.Duration(l.draft.WallMS()-record.RepairedWallMs)*time.Millisecond))
 }
 
 func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {

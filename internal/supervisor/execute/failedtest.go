@@ -140,16 +140,17 @@ func (l *Leader) narrowTest(test *statepb.FailedTest) *statepb.FailedTest {
 // isTestExplained reports that a segment which test reached has since been repaired or found faulted.
 func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
-	repairedAfter := test.TestedWallMs - testTimeError.Milliseconds()
+	minDelay := -testTimeError
 	if slices.ContainsFunc(test.Joins, func(join int32) bool {
 		return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck
 	}) {
-		repairedAfter = test.TestedWallMs + testTimeError.Milliseconds()
+		minDelay = testTimeError
 	}
 	return slices.ContainsFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
 		record := l.draft.Segment(segment)
-		isRepaired := record.RepairedVersion > test.Epoch && (record.RepairedWallMs > repairedAfter || test.Version != 0 && record.RepairedVersion > test.Version)
+		isRepaired := record.RepairedVersion > test.Epoch &&
+			(l.getTimeSinceTest(l.getRepairTime(segment), test) > minDelay || test.Version != 0 && record.RepairedVersion > test.Version)
 		if !isRepaired && !l.holdsKnownFault(segment) {
 			return false
 		}

@@ -35,8 +35,8 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	verdicts := l.locator.Locate(evidence{l}, area)
 	for _, segment := range area {
 		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition
-		if verdict.IsHealthy() && l.wasFaultShownEarlier(segment) {
-			if verdict = locate.Faulted; condition == statepb.Condition_CONDITION_DOUBTFUL {
+		if verdict.IsHealthy() {
+			if verdict = l.judgeEarlierOutage(segment, verdict); verdict == locate.Faulted && condition == statepb.Condition_CONDITION_DOUBTFUL {
 				condition = statepb.Condition_CONDITION_NONE
 			}
 		}
@@ -60,21 +60,30 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	l.reviewFailedTests(area)
 }
 
-// wasFaultShownEarlier reports a fault that one trip showed, before a close by hand and a second trip masked it.
-func (l *Leader) wasFaultShownEarlier(segment grid.SegmentIndex) bool {
-	hasEntered := false
+// judgeEarlierOutage returns the verdict for a healthy segment, given what one trip
+// showed before a close by hand and a second trip replaced the indications.
+func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Verdict) locate.Verdict {
+	hasEntered, isComplete := false, true
 	for _, sw := range l.model.Segments[segment].Switches {
 		isIn, isOut := l.Links.Link(sw).EarlierPassage(l.model.Switches[sw].SideOf(segment))
-		if isOut || l.draft.Switch(sw).IndicatorBad || (evidence{l}).GetPassage(sw, segment) <= locate.Unavailable {
-			return false
+		if isOut {
+			return verdict
 		}
 		hasEntered = hasEntered || isIn
+		isComplete = isComplete && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
 	}
 	// An admitted close followed a repair, or was itself the test.
 	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || l.draft.Segment(segment).AdmittedColdFactor > 0
 	record := l.draft.Segment(segment)
 	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
-	return hasEntered && !wasAdmitted && !mayBeRepaired
+	switch {
+	case !hasEntered || wasAdmitted || mayBeRepaired:
+		return verdict
+	case isComplete:
+		return locate.Faulted
+	default:
+		return locate.Unproved
+	}
 }
 
 // reviewSuspicion follows indications that clear a suspect segment. Those of a later outage do not

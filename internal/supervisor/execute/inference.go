@@ -29,6 +29,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 			record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
 		})
 		l.noteDoubtResolved(previous.Pending)
+		l.Logger.Debug("switch inferred closed", "switch", l.model.Switches[sw].ID)
 		if isOnlySupply {
 			l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 		} else {
@@ -51,6 +52,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 
 // recordInferredOpen logs as open a silent switch that was closed or in doubt.
 func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
+	l.Logger.Debug("switch inferred open", "switch", l.model.Switches[sw].ID)
 	previous := *l.draft.Switch(sw)
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Pending, record.Unverified, record.InferredClosed = false, nil, false, false
@@ -82,6 +84,8 @@ func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
 	after := max(l.draft.SegmentTimes(segments[grid.From]).EnergizedBefore, l.draft.SegmentTimes(segments[grid.To]).EnergizedBefore)
 	if l.draft.IsInDoubt(sw) {
 		after = max(after, l.getSettledTime(sw))
+	} else if l.draft.Switch(sw).InferredClosed {
+		after = max(after, l.draft.SwitchTimes(sw).DoubtedBefore)
 	}
 	// Voltages from before a close by hand say nothing about the position since.
 	if link := l.Links.Link(sw); link.Has(fieldpb.Flag_FLAG_CLOSED) && link.Has(fieldpb.Flag_FLAG_MANUAL) {
@@ -133,6 +137,10 @@ func (l *Leader) mayHaveReopened(sw grid.SwitchIndex) bool {
 
 // isProvedClosed reports that a segment which only sw can supply is measured live.
 func (l *Leader) isProvedClosed(sw grid.SwitchIndex) bool {
+	// With no supply on either side, a live segment shows only that the log is wrong elsewhere.
+	if !l.walker.WalkClosed(l.draft.MayBeClosed, l.model.Switches[sw].Segments[:]...).IsSupplied() {
+		return false
+	}
 	var sensors []sensor
 	for _, segment := range l.findInterrupted(sw) {
 		if !l.draft.IsDead(segment) {
