@@ -72,9 +72,9 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 		hasEntered = hasEntered || isIn
 		isComplete = isComplete && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
 	}
-	// An admitted close followed a repair, or was itself the test.
-	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || l.draft.Segment(segment).AdmittedColdFactor > 0
+	// An admitted close followed a repair, or was itself the test, unless it never reached the segment.
 	record := l.draft.Segment(segment)
+	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || record.AdmittedColdFactor > 0 && !(evidence{l}).isAdmittedOutage(segment, grid.None)
 	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
 	switch {
 	case !hasEntered || wasAdmitted || mayBeRepaired:
