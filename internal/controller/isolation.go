@@ -188,6 +188,18 @@ func (c *Controller) sumEvidence(side int) (isIn, isOut, isComplete bool) {
 	return isIn, isOut, isComplete
 }
 
+// isFaulted reports that fault current entered the side's segment and left it through no boundary switch.
+func (c *Controller) isFaulted(side int) bool {
+	isIn, isOut, isComplete := c.sumEvidence(side)
+	return isIn && !isOut && isComplete
+}
+
+// mayPeersOpen tells the leader whether a peer that it cannot hear may have opened for the side's outage.
+func (c *Controller) mayPeersOpen(side int) bool {
+	terminal := &c.sensor.Terminals[side]
+	return !terminal.Live && (c.isolation.sides[side].liveReading >= terminal.LossNumber || c.isFaulted(side))
+}
+
 // isolateIfFaulted opens the switch once fault current is known to have entered
 // an adjacent segment and left it through no boundary switch.
 func (c *Controller) isolateIfFaulted(now time.Duration) {
@@ -198,10 +210,7 @@ func (c *Controller) isolateIfFaulted(now time.Duration) {
 		return
 	}
 	for side := range c.isolation.sides {
-		if !c.hasAuthority(now, side) {
-			continue
-		}
-		if isIn, isOut, isComplete := c.sumEvidence(side); isIn && !isOut && isComplete {
+		if c.hasAuthority(now, side) && c.isFaulted(side) {
 			c.isolation.sides[side].hasActed = true
 			c.counters.add(grantOpens)
 			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)

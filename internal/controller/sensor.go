@@ -109,17 +109,17 @@ func (s *sensor) getFlags() uint32 {
 		selectFlag(fromOut, fieldpb.Flag_FLAG_FROM_OUT) |
 		selectFlag(toIn, fieldpb.Flag_FLAG_TO_IN) |
 		selectFlag(toOut, fieldpb.Flag_FLAG_TO_OUT) |
-		s.getEarlierFlags(fromSide, fieldpb.Flag_FLAG_EARLIER_FROM_IN, fieldpb.Flag_FLAG_EARLIER_FROM_OUT) |
-		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
+		s.getEarlierFlags(fromSide, fieldpb.Flag_FLAG_EARLIER_FROM_SEEN, fieldpb.Flag_FLAG_EARLIER_FROM_IN, fieldpb.Flag_FLAG_EARLIER_FROM_OUT) |
+		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_SEEN, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
 		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
 }
 
-func (s *sensor) getEarlierFlags(side int, inFlag, outFlag fieldpb.Flag) uint32 {
+func (s *sensor) getEarlierFlags(side int, seenFlag, inFlag, outFlag fieldpb.Flag) uint32 {
 	if s.Terminals[side].Live {
 		return 0
 	}
-	return selectFlag(s.earlier[side].isIn, inFlag) | selectFlag(s.earlier[side].isOut, outFlag)
+	return selectFlag(s.earlier[side].isValid, seenFlag) | selectFlag(s.earlier[side].isIn, inFlag) | selectFlag(s.earlier[side].isOut, outFlag)
 }
 
 // describeOutage adds to status each side's latest outage, and the times of what happened at a dead side.

@@ -51,53 +51,68 @@ const (
 	Flag_FLAG_EARLIER_FROM_OUT Flag = 65536
 	Flag_FLAG_EARLIER_TO_IN    Flag = 131072
 	Flag_FLAG_EARLIER_TO_OUT   Flag = 262144
+	// The controller observed such an earlier outage, so absent flags mean no passage.
+	Flag_FLAG_EARLIER_FROM_SEEN Flag = 524288
+	Flag_FLAG_EARLIER_TO_SEEN   Flag = 1048576
+	// The peers on that dead side may open under their grants: the reports of all of
+	// them place a fault there, or this controller has missed the start of the outage.
+	Flag_FLAG_FROM_PEERS_MAY_OPEN Flag = 2097152
+	Flag_FLAG_TO_PEERS_MAY_OPEN   Flag = 4194304
 )
 
 // Enum value maps for Flag.
 var (
 	Flag_name = map[int32]string{
-		0:      "FLAG_NONE",
-		1:      "FLAG_CLOSED",
-		2:      "FLAG_FROM_LIVE",
-		4:      "FLAG_TO_LIVE",
-		8:      "FLAG_MOVING",
-		16:     "FLAG_LOCAL",
-		32:     "FLAG_EVENT",
-		64:     "FLAG_REPLY",
-		128:    "FLAG_FROM_IN",
-		256:    "FLAG_FROM_OUT",
-		512:    "FLAG_TO_IN",
-		1024:   "FLAG_TO_OUT",
-		2048:   "FLAG_TRIPPED",
-		4096:   "FLAG_MANUAL",
-		8192:   "FLAG_SAG",
-		16384:  "FLAG_WITNESS_SAVED",
-		32768:  "FLAG_EARLIER_FROM_IN",
-		65536:  "FLAG_EARLIER_FROM_OUT",
-		131072: "FLAG_EARLIER_TO_IN",
-		262144: "FLAG_EARLIER_TO_OUT",
+		0:       "FLAG_NONE",
+		1:       "FLAG_CLOSED",
+		2:       "FLAG_FROM_LIVE",
+		4:       "FLAG_TO_LIVE",
+		8:       "FLAG_MOVING",
+		16:      "FLAG_LOCAL",
+		32:      "FLAG_EVENT",
+		64:      "FLAG_REPLY",
+		128:     "FLAG_FROM_IN",
+		256:     "FLAG_FROM_OUT",
+		512:     "FLAG_TO_IN",
+		1024:    "FLAG_TO_OUT",
+		2048:    "FLAG_TRIPPED",
+		4096:    "FLAG_MANUAL",
+		8192:    "FLAG_SAG",
+		16384:   "FLAG_WITNESS_SAVED",
+		32768:   "FLAG_EARLIER_FROM_IN",
+		65536:   "FLAG_EARLIER_FROM_OUT",
+		131072:  "FLAG_EARLIER_TO_IN",
+		262144:  "FLAG_EARLIER_TO_OUT",
+		524288:  "FLAG_EARLIER_FROM_SEEN",
+		1048576: "FLAG_EARLIER_TO_SEEN",
+		2097152: "FLAG_FROM_PEERS_MAY_OPEN",
+		4194304: "FLAG_TO_PEERS_MAY_OPEN",
 	}
 	Flag_value = map[string]int32{
-		"FLAG_NONE":             0,
-		"FLAG_CLOSED":           1,
-		"FLAG_FROM_LIVE":        2,
-		"FLAG_TO_LIVE":          4,
-		"FLAG_MOVING":           8,
-		"FLAG_LOCAL":            16,
-		"FLAG_EVENT":            32,
-		"FLAG_REPLY":            64,
-		"FLAG_FROM_IN":          128,
-		"FLAG_FROM_OUT":         256,
-		"FLAG_TO_IN":            512,
-		"FLAG_TO_OUT":           1024,
-		"FLAG_TRIPPED":          2048,
-		"FLAG_MANUAL":           4096,
-		"FLAG_SAG":              8192,
-		"FLAG_WITNESS_SAVED":    16384,
-		"FLAG_EARLIER_FROM_IN":  32768,
-		"FLAG_EARLIER_FROM_OUT": 65536,
-		"FLAG_EARLIER_TO_IN":    131072,
-		"FLAG_EARLIER_TO_OUT":   262144,
+		"FLAG_NONE":                0,
+		"FLAG_CLOSED":              1,
+		"FLAG_FROM_LIVE":           2,
+		"FLAG_TO_LIVE":             4,
+		"FLAG_MOVING":              8,
+		"FLAG_LOCAL":               16,
+		"FLAG_EVENT":               32,
+		"FLAG_REPLY":               64,
+		"FLAG_FROM_IN":             128,
+		"FLAG_FROM_OUT":            256,
+		"FLAG_TO_IN":               512,
+		"FLAG_TO_OUT":              1024,
+		"FLAG_TRIPPED":             2048,
+		"FLAG_MANUAL":              4096,
+		"FLAG_SAG":                 8192,
+		"FLAG_WITNESS_SAVED":       16384,
+		"FLAG_EARLIER_FROM_IN":     32768,
+		"FLAG_EARLIER_FROM_OUT":    65536,
+		"FLAG_EARLIER_TO_IN":       131072,
+		"FLAG_EARLIER_TO_OUT":      262144,
+		"FLAG_EARLIER_FROM_SEEN":   524288,
+		"FLAG_EARLIER_TO_SEEN":     1048576,
+		"FLAG_FROM_PEERS_MAY_OPEN": 2097152,
+		"FLAG_TO_PEERS_MAY_OPEN":   4194304,
 	}
 )
 

@@ -38,8 +38,6 @@ type contact struct {
 	// refusal is why admission last refused a close of the switch.
 	refusal   error
 	refusedAt time.Duration
-	// unplannedClose is the last close by hand, or nil.
-	unplannedClose *unplannedClose
 }
 
 func (l *Leader) getAirTime(byteCount int) time.Duration {

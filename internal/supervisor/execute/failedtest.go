@@ -39,7 +39,7 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	for _, segment := range tested.Segments[:len(test.Segments)] {
 		test.FollowsFault = test.FollowsFault || l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE
 		for _, other := range l.model.Segments[segment].Switches {
-			if unplanned := l.getUnplannedClose(other); unplanned != nil && unplanned.version >= command.Epoch && l.widensTest(other, segment, test) {
+			if l.widensTest(other, segment, test) {
 				test.Certain = nil
 			}
 		}
@@ -84,10 +84,14 @@ func (l *Leader) walkJoins(test *statepb.FailedTest, wasClosed func(sw grid.Swit
 func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 	certain := l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(sw)
-		wasClosed := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch) && !l.mayHaveOpenedAlone(sw, far)
+		isUnmoved := record.Closed && (record.Pending == nil || record.Pending.Epoch > test.Epoch)
+		wasClosed := isUnmoved && !l.mayHaveOpenedAlone(sw, far)
 		// The boundary of a fault opens under its grants, so an earlier status does not tell.
 		if slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.holdsFault) && l.model.Switches[sw].Remote {
 			wasClosed = wasClosed && l.getTimeSinceTest(l.Links.Link(sw).SampledAfter, test) > 0
+		}
+		if mayHaveOpened, isKnown := l.checkGrantUse(sw, test); isKnown && !mayHaveOpened && !l.model.Switches[sw].IsProtective() {
+			wasClosed = isUnmoved
 		}
 		return slices.Contains(test.Certain, int32(far)) || wasClosed || l.wasOpenedAfter(sw, test)
 	})
@@ -168,8 +172,34 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 
 // wasProbablyClosed reports that nothing points to a join having opened before test.
 func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
-	mayHaveUsedGrant := test.FollowsFault && l.model.Switches[sw].Remote
+	mayHaveUsedGrant, isKnown := l.checkGrantUse(sw, test)
+	if !isKnown || !mayHaveUsedGrant && l.model.Switches[sw].IsProtective() { // It may have tripped for that fault.
+		mayHaveUsedGrant = test.FollowsFault && l.model.Switches[sw].Remote
+	}
 	return l.draft.IsClosed(sw) && !mayHaveUsedGrant && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test)
+}
+
+// checkGrantUse reports whether a silent switch may have opened under its grant before test, as its peers
+// tell. It needs all of their reports to open, and they would then have drawn the same conclusion.
+func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) (mayHaveOpened, isKnown bool) {
+	if !l.model.Switches[sw].Remote || !l.isSilent(sw) {
+		return false, false
+	}
+	isKnown = true
+	for _, segment := range l.model.Switches[sw].Segments {
+		hasWitness := false
+		for _, peer := range l.model.Segments[segment].Switches {
+			link := l.Links.Link(peer)
+			if _, ok := l.getDeadTerminal(peer, segment); !ok || l.getTimeSinceTest(link.SampledAfter, test) < -l.Links.RoundTrip(peer) {
+				continue
+			}
+			if hasWitness = true; link.MayPeersOpen(l.model.Switches[peer].SideOf(segment)) {
+				return true, true
+			}
+		}
+		isKnown = isKnown && hasWitness
+	}
+	return false, isKnown
 }
 
 // mayHaveTripped reports a protective switch whose two sides lost supply at different times.

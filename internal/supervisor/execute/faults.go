@@ -65,12 +65,12 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Verdict) locate.Verdict {
 	hasEntered, isComplete := false, true
 	for _, sw := range l.model.Segments[segment].Switches {
-		isIn, isOut := l.Links.Link(sw).EarlierPassage(l.model.Switches[sw].SideOf(segment))
+		isIn, isOut, isSeen := l.Links.Link(sw).EarlierPassage(l.model.Switches[sw].SideOf(segment))
 		if isOut {
 			return verdict
 		}
 		hasEntered = hasEntered || isIn
-		isComplete = isComplete && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
+		isComplete = isComplete && (isSeen || (evidence{l}).wasOpen(sw, segment)) && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
 	}
 	// An admitted close followed a repair, or was itself the test, unless it never reached the segment.
 	record := l.draft.Segment(segment)

@@ -2,7 +2,6 @@ package execute
 
 import (
 	"slices"
-	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
@@ -19,38 +18,46 @@ func (l *Leader) hasMovedUnseen(sw grid.SwitchIndex) bool {
 	return link.IsTimed && link.Status.MovedMs != 0 && movedAfter > l.draft.SwitchTimes(sw).OpenedBefore
 }
 
-// unplannedClose estimates when a switch was closed by hand, and names the log version at which that became known.
-type unplannedClose struct {
-	from, until time.Duration
-	version     uint64
-}
-
-// getUnplannedClose returns the last close of sw by hand, or nil. An earlier leader may have logged it.
-func (l *Leader) getUnplannedClose(sw grid.SwitchIndex) *unplannedClose {
-	if movedAt, isKnown := l.getMoveTime(sw); isKnown && l.draft.IsClosed(sw) && l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MANUAL) {
-		return &unplannedClose{from: movedAt, until: l.now + l.getCloseDelay(), version: l.draft.Version}
-	}
-	return l.contacts[sw].unplannedClose
-}
-
-// recordUnplannedClose follows a close by hand, which may have been undone since.
-func (l *Leader) recordUnplannedClose(sw grid.SwitchIndex) {
-	if !l.draft.IsClosed(sw) {
-		if movedAt, isKnown := l.getMoveTime(sw); isKnown {
-			l.contacts[sw].unplannedClose = &unplannedClose{from: l.draft.SwitchTimes(sw).OpenedBefore, until: movedAt, version: l.draft.Version}
+// recordHandClose logs the start or the end of a close by hand that the status of sw shows.
+func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) {
+	isClosed := l.draft.IsClosed(sw)
+	isByHand := isClosed && l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MANUAL)
+	isUndone := !previous.Closed && !isClosed && !previous.Pending.GetClose() && l.hasMovedUnseen(sw)
+	isLoggedAsLasting := previous.HandClose != nil && previous.HandClose.UntilWallMs == 0
+	movedAt, isKnown := l.getMoveTime(sw)
+	handClose := previous.HandClose
+	switch {
+	case isLoggedAsLasting && !isByHand:
+		if handClose = handClose.CloneVT(); !isKnown {
+			movedAt = l.now
 		}
-		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.OpenEpoch = l.draft.Version })
+		handClose.UntilWallMs = l.getWallMs(movedAt)
+	case isKnown && isByHand && !isLoggedAsLasting:
+		handClose = &statepb.HandClose{FromWallMs: l.getWallMs(movedAt), Version: l.draft.Version}
+	case isKnown && isUndone:
+		handClose = &statepb.HandClose{FromWallMs: l.getWallMs(l.draft.SwitchTimes(sw).OpenedBefore), UntilWallMs: l.getWallMs(movedAt), Version: l.draft.Version}
 	}
-	l.contacts[sw].unplannedClose = l.getUnplannedClose(sw)
-	l.doubtTestsBeside(sw)
-	l.discardMeasuredFactors(sw)
-	l.wakeSwitch(sw)
+	if handClose != previous.HandClose || isUndone {
+		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+			if record.HandClose = handClose; isUndone {
+				record.OpenEpoch = l.draft.Version
+			}
+		})
+	}
+	if handClose.GetVersion() != previous.HandClose.GetVersion() {
+		l.doubtTestsBeside(sw)
+	}
+	if isUndone || isByHand && !previous.Closed {
+		l.discardMeasuredFactors(sw)
+		l.wakeSwitch(sw)
+	}
 }
 
 // widensTest reports that a crew's close of sw joined a segment of test to an untested one during it.
 func (l *Leader) widensTest(sw grid.SwitchIndex, segment grid.SegmentIndex, test *statepb.FailedTest) bool {
-	unplanned, far := l.getUnplannedClose(sw), l.model.Switches[sw].Across(segment)
-	return unplanned != nil && l.getTimeSinceTest(unplanned.from, test) < 0 && l.getTimeSinceTest(unplanned.until, test) > 0 &&
+	handClose, far := l.draft.Switch(sw).HandClose, l.model.Switches[sw].Across(segment)
+	return handClose != nil && handClose.Version >= test.Epoch && l.getTimeSinceTest(l.getLocalTime(handClose.FromWallMs), test) <= 0 &&
+		(handClose.UntilWallMs == 0 || l.getTimeSinceTest(l.getLocalTime(handClose.UntilWallMs), test) > 0) &&
 		l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
 }
 

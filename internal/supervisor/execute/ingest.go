@@ -78,9 +78,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	l.recordVoltages(sw, link)
 	l.reviseColdLoads(sw)
 	l.inferSilentTrip(sw, link)
-	if !previous.Closed && (closed && link.Has(fieldpb.Flag_FLAG_MANUAL) || !closed && !previous.Pending.GetClose() && l.hasMovedUnseen(sw)) {
-		l.recordUnplannedClose(sw)
-	}
+	l.recordHandClose(sw, &previous)
 	l.checkAssumedFailures(sw, link)
 }
 

@@ -32,7 +32,13 @@ func (l *Leader) estimateTestTime(test *statepb.FailedTest) int64 {
 			testedAt = min(testedAt, l.Links.Link(sw).ReceivedAt-telemetry.FromMilliseconds(status.FailedTestMs))
 		}
 	}
-	return l.wall.Add(testedAt - l.now).UnixMilli()
+	return l.getWallMs(testedAt)
+}
+
+func (l *Leader) getWallMs(at time.Duration) int64 { return l.wall.Add(at - l.now).UnixMilli() }
+
+func (l *Leader) getLocalTime(wallMs int64) time.Duration {
+	return l.now + time.UnixMilli(wallMs).Sub(l.wall)
 }
 
 // getTimeSinceTest returns how long after test a local time is. The wall clock is the
@@ -41,7 +47,7 @@ func (l *Leader) getTimeSinceTest(at time.Duration, test *statepb.FailedTest) ti
 	if testedAt, isReported := l.getReportedTestTime(test); isReported {
 		return at - testedAt
 	}
-	return l.wall.Add(at - l.now).Sub(time.UnixMilli(test.TestedWallMs))
+	return at - l.getLocalTime(test.TestedWallMs)
 }
 
 // getMoveTime estimates when the contacts of sw last moved, if its status tells.

@@ -269,7 +269,7 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 16, &statepb.Switch{}: 14, &statepb.Command{}: 11, &statepb.Segment{}: 18, &statepb.Feeder{}: 4,
+		&statepb.Entry{}: 16, &statepb.Switch{}: 15, &statepb.Command{}: 11, &statepb.Segment{}: 18, &statepb.Feeder{}: 4,
 		&statepb.Plan{}: 8, &statepb.Step{}: 7, &statepb.Tag{}: 8, &statepb.FailedTest{}: 10, &statepb.Policy{}: 10,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.

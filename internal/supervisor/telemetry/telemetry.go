@@ -66,12 +66,21 @@ func (l *Link) Terminal(side grid.Side) Terminal {
 		l.Status.ToLoss, FromMilliseconds(l.Status.ToDeadMs)}
 }
 
-// EarlierPassage returns the passage of one side at an outage that brief supply separates from the present one.
-func (l *Link) EarlierPassage(side grid.Side) (isIn, isOut bool) {
+// EarlierPassage returns the passage of one side at an outage that brief supply
+// separates from the present one, and whether the controller observed one.
+func (l *Link) EarlierPassage(side grid.Side) (isIn, isOut, isSeen bool) {
 	if side == grid.From {
-		return l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_OUT)
+		return l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_OUT), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_SEEN)
 	}
-	return l.Has(fieldpb.Flag_FLAG_EARLIER_TO_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_OUT)
+	return l.Has(fieldpb.Flag_FLAG_EARLIER_TO_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_OUT), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_SEEN)
+}
+
+// MayPeersOpen reports that the other controllers on one side may open under their grants.
+func (l *Link) MayPeersOpen(side grid.Side) bool {
+	if side == grid.From {
+		return l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN)
+	}
+	return l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN)
 }
 
 // FromMilliseconds converts a wire time. It saturates at about 35 years, so sums cannot overflow.
@@ -181,10 +190,35 @@ func (t *Table) recordLosses(sw grid.SwitchIndex, previous *Link) {
 // EstimateTime returns the likeliest local time of an event that preceded the status of sw
 // by ageMs, or false if the status was delayed too long for that. It is no bound.
 func (t *Table) EstimateTime(sw grid.SwitchIndex, ageMs uint64) (time.Duration, bool) {
-	link, roundTrip := &t.links[sw], t.RoundTrip(sw)
+	after, before := t.boundSampleTime(sw)
+	roundTrip, width := t.RoundTrip(sw), before-after
 	// An echo is late only by the fastest downlink, so it is a better guide than the arrival.
-	width := link.ReceivedAt - link.SampledAfter
-	return link.SampledAfter + min(width/2, roundTrip/4) - FromMilliseconds(ageMs), link.IsTimed && width < maxEstimateRoundTrips*roundTrip
+	return after + min(width/2, roundTrip/4) - FromMilliseconds(ageMs), width < maxEstimateRoundTrips*roundTrip
+}
+
+// boundSampleTime bounds when the status of sw was sampled, if it shows the latest loss on each dead side.
+// All switches around a segment saw it lose voltage at one instant, so the fastest of their statuses dates the others.
+func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duration) {
+	link := &t.links[sw]
+	after, before = link.SampledAfter, link.ReceivedAt
+	for _, segment := range t.model.Switches[sw].Segments {
+		if !t.showsLatestLoss(sw, segment) {
+			continue
+		}
+		deadFor := link.Terminal(t.model.Switches[sw].SideOf(segment)).DeadFor
+		after = max(after, t.lostAfter[segment]+Shorten(deadFor))
+		for _, other := range t.model.Segments[segment].Switches {
+			if t.showsLatestLoss(other, segment) {
+				before = min(before, t.links[other].LostBefore[t.model.Switches[other].SideOf(segment)]+Lengthen(deadFor))
+			}
+		}
+	}
+	return after, before
+}
+
+func (t *Table) showsLatestLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	link, side := &t.links[sw], t.model.Switches[sw].SideOf(segment)
+	return link.IsHeard() && !link.Terminal(side).Live && link.LostBefore[side] >= t.lostAfter[segment]
 }
 
 func (t *Table) trackRoundTrip(sw grid.SwitchIndex, sample time.Duration) {

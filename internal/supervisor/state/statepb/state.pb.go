@@ -431,6 +431,8 @@ type Switch struct {
 	OpenEpoch uint64 `protobuf:"varint,11,opt,name=open_epoch,json=openEpoch,proto3" json:"openEpoch,omitempty"`
 	// Neighbours proved it closed, so a delayed status from before the close must not reopen it.
 	InferredClosed bool `protobuf:"varint,12,opt,name=inferred_closed,json=inferredClosed,proto3" json:"inferredClosed,omitempty"`
+	// The last close by hand of the dead switch.
+	HandClose *HandClose `protobuf:"bytes,13,opt,name=hand_close,json=handClose,proto3" json:"handClose,omitempty"`
 	// The controller's latest boot.
 	Boot uint32 `protobuf:"fixed32,30,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
@@ -528,6 +530,13 @@ func (x *Switch) GetInferredClosed() bool {
 	return false
 }
 
+func (x *Switch) GetHandClose() *HandClose {
+	if x != nil {
+		return x.HandClose
+	}
+	return nil
+}
+
 func (x *Switch) GetBoot() uint32 {
 	if x != nil {
 		return x.Boot
@@ -540,6 +549,43 @@ func (x *Switch) GetWitnessInDoubt() bool {
 		return x.WitnessInDoubt
 	}
 	return false
+}
+
+// HandClose estimates when a crew kept a switch closed.
+type HandClose struct {
+	unknownFields []byte
+	FromWallMs    int64 `protobuf:"varint,1,opt,name=from_wall_ms,json=fromWallMs,proto3" json:"fromWallMs,omitempty"`
+	// 0 while the switch is closed.
+	UntilWallMs int64 `protobuf:"varint,2,opt,name=until_wall_ms,json=untilWallMs,proto3" json:"untilWallMs,omitempty"`
+	// The index of the entry that logged the close.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+}
+
+func (x *HandClose) Reset() {
+	*x = HandClose{}
+}
+
+func (*HandClose) ProtoMessage() {}
+
+func (x *HandClose) GetFromWallMs() int64 {
+	if x != nil {
+		return x.FromWallMs
+	}
+	return 0
+}
+
+func (x *HandClose) GetUntilWallMs() int64 {
+	if x != nil {
+		return x.UntilWallMs
+	}
+	return 0
+}
+
+func (x *HandClose) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Command struct {
@@ -1537,6 +1583,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
+	r.HandClose = protobuf_go_lite.CloneVTValue(m.HandClose)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1544,6 +1591,24 @@ func (m *Switch) CloneVT() *Switch {
 }
 
 func (m *Switch) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *HandClose) CloneVT() *HandClose {
+	if m == nil {
+		return (*HandClose)(nil)
+	}
+	r := new(HandClose)
+	r.FromWallMs = m.FromWallMs
+	r.UntilWallMs = m.UntilWallMs
+	r.Version = m.Version
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *HandClose) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2108,6 +2173,16 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
+	if m.HandClose != nil {
+		size, err := m.HandClose.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.InferredClosed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.InferredClosed)
 		i--
@@ -2170,6 +2245,53 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Index != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *HandClose) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *HandClose) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *HandClose) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.UntilWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UntilWallMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.FromWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FromWallMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3160,8 +3282,25 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Tripped)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenEpoch)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.InferredClosed)
+	if m.HandClose != nil {
+		l = m.HandClose.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *HandClose) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FromWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.UntilWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3939,6 +4078,21 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.InferredClosed = bool(v)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HandClose", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.HandClose == nil {
+				m.HandClose = &HandClose{}
+			}
+			if err := m.HandClose.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
@@ -3960,6 +4114,75 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.WitnessInDoubt = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *HandClose) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: HandClose: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: HandClose: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromWallMs", wireType)
+			}
+			m.FromWallMs = 0
+			m.FromWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilWallMs", wireType)
+			}
+			m.UntilWallMs = 0
+			m.UntilWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
