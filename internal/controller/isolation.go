@@ -43,7 +43,9 @@ type segmentView struct {
 	// than the segment's latest energization.
 	liveReading uint64
 	hasActed    bool
-	peers       []peer
+	// hasPeerTested means that a peer has reported a failed line test in this outage.
+	hasPeerTested bool
+	peers         []peer
 }
 
 // peer is another boundary controller of a segment.
@@ -96,7 +98,7 @@ func (c *Controller) resetIsolation(now time.Duration) {
 
 func (c *Controller) forgetOutage(side int) {
 	view := &c.isolation.sides[side]
-	view.liveReading, view.hasActed = c.sensor.Number, false
+	view.liveReading, view.hasActed, view.hasPeerTested = c.sensor.Number, false, false
 	for i := range view.peers {
 		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
 	}
@@ -106,6 +108,9 @@ func (c *Controller) forgetOutage(side int) {
 func (c *Controller) observeVoltage(now time.Duration, previous *switchio.Reading) {
 	for side, terminal := range c.sensor.Terminals {
 		before := previous.Terminals[side]
+		if !terminal.Live && c.sensor.FailedTestEpoch != previous.FailedTestEpoch {
+			c.scheduleTestReports(now, side)
+		}
 		if terminal.Live == before.Live && terminal.LossNumber == before.LossNumber {
 			continue
 		}
@@ -143,7 +148,8 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	default:
 		deadFor := time.Duration(min(report.DeadMs, toMilliseconds(2*authorityWindow))) * time.Millisecond
 		p.evidence = &evidence{isIn: report.PassageIn, isOut: report.PassageOut, lostBy: now - deadFor + computeDrift(deadFor)}
-		if !report.ReplyRequested {
+		c.isolation.sides[side].hasPeerTested = c.isolation.sides[side].hasPeerTested || report.TestFailed
+		if !report.ReplyRequested && !c.sensor.hasFailedTest(side) {
 			p.schedule.copiesLeft = 0
 		}
 	}
@@ -194,10 +200,14 @@ func (c *Controller) isFaulted(side int) bool {
 	return isIn && !isOut && isComplete
 }
 
-// mayPeersOpen tells the leader whether a peer that it cannot hear may have opened for the side's outage.
-func (c *Controller) mayPeersOpen(side int) bool {
-	terminal := &c.sensor.Terminals[side]
-	return !terminal.Live && (c.isolation.sides[side].liveReading >= terminal.LossNumber || c.isFaulted(side))
+// getPeerFlags tells the leader what a peer that it cannot hear may have done in the side's outage.
+func (c *Controller) getPeerFlags(side int, openFlag, testFlag fieldpb.Flag) uint32 {
+	view, terminal := &c.isolation.sides[side], &c.sensor.Terminals[side]
+	if terminal.Live {
+		return 0
+	}
+	hasMissedStart := view.liveReading >= terminal.LossNumber
+	return selectFlag(hasMissedStart || c.isFaulted(side), openFlag) | selectFlag(hasMissedStart || view.hasPeerTested, testFlag)
 }
 
 // isolateIfFaulted opens the switch once fault current is known to have entered

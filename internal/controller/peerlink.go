@@ -12,6 +12,8 @@ const (
 	// takes one more round trip.
 	greetingDelay = 300 * time.Millisecond
 	maxGreetings  = 6
+	// testReportDelay leaves the radio to the statuses that report a failed line test.
+	testReportDelay = 50 * time.Millisecond
 	// Requests for evidence back off only after this long, which is the time
 	// limit for isolation.
 	eagerRequestWindow = 3 * time.Second
@@ -40,6 +42,15 @@ func (c *Controller) schedulePeerReports(now time.Duration, side int) {
 		}
 		peers[i].schedule = schedule
 		c.isolation.deadline = min(c.isolation.deadline, schedule.dueAt)
+	}
+}
+
+// scheduleTestReports tells the peers of a failed line test, in case the leader cannot hear this controller.
+func (c *Controller) scheduleTestReports(now time.Duration, side int) {
+	for i := range c.isolation.sides[side].peers {
+		s := &c.isolation.sides[side].peers[i].schedule
+		s.dueAt, s.copiesLeft = min(s.dueAt, now+testReportDelay), c.pacing.PeerCopies
+		c.isolation.deadline = min(c.isolation.deadline, s.dueAt)
 	}
 }
 
@@ -106,7 +117,7 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	}
 	deadFor := now - terminal.LossTime
 	if report.Dead {
-		report.DeadMs = toMilliseconds(deadFor)
+		report.DeadMs, report.TestFailed = toMilliseconds(deadFor), c.sensor.hasFailedTest(side)
 		report.PassageIn, report.PassageOut = c.sensor.getPassage(side)
 	}
 	datagram, hasLink := c.endpoint.SealPeerReport(p.address, report)

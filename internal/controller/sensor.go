@@ -31,6 +31,8 @@ type sensor struct {
 	// shown is what each side's latest outage indicated. earlier is what the first
 	// of a series of outages did, when only brief supply separates them.
 	shown, earlier [2]indication
+	// suppliedFor is how long each side had supply before its latest outage, if earlier is valid.
+	suppliedFor [2]time.Duration
 }
 
 // indication is one side's evidence about one outage.
@@ -41,7 +43,8 @@ func (s *sensor) update(reading switchio.Reading) {
 		if s.isAttached && terminal.LossNumber == s.Terminals[side].LossNumber {
 			continue
 		}
-		if previous := s.Terminals[side]; !previous.Live || terminal.LossTime-previous.LossTime-previous.OutageDuration > briefSupply {
+		previous := s.Terminals[side]
+		if s.suppliedFor[side] = terminal.LossTime - previous.LossTime - previous.OutageDuration; !previous.Live || s.suppliedFor[side] > briefSupply {
 			s.earlier[side] = indication{}
 		} else if !s.earlier[side].isValid {
 			s.earlier[side] = s.shown[side]
@@ -94,6 +97,11 @@ func (s *sensor) hasPassage() bool {
 	return fromIn || fromOut || toIn || toOut
 }
 
+// hasFailedTest reports a failed line test since the side lost voltage.
+func (s *sensor) hasFailedTest(side int) bool {
+	return s.FailedTestEpoch != 0 && s.FailedTestTime >= s.Terminals[side].LossTime
+}
+
 func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Terminals[toSide].Live }
 
 // getFlags returns the status flags that the reading alone determines.
@@ -109,28 +117,31 @@ func (s *sensor) getFlags() uint32 {
 		selectFlag(fromOut, fieldpb.Flag_FLAG_FROM_OUT) |
 		selectFlag(toIn, fieldpb.Flag_FLAG_TO_IN) |
 		selectFlag(toOut, fieldpb.Flag_FLAG_TO_OUT) |
-		s.getEarlierFlags(fromSide, fieldpb.Flag_FLAG_EARLIER_FROM_SEEN, fieldpb.Flag_FLAG_EARLIER_FROM_IN, fieldpb.Flag_FLAG_EARLIER_FROM_OUT) |
-		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_SEEN, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
+		s.getEarlierFlags(fromSide, fieldpb.Flag_FLAG_EARLIER_FROM_IN, fieldpb.Flag_FLAG_EARLIER_FROM_OUT) |
+		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
 		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
 }
 
-func (s *sensor) getEarlierFlags(side int, seenFlag, inFlag, outFlag fieldpb.Flag) uint32 {
+func (s *sensor) getEarlierFlags(side int, inFlag, outFlag fieldpb.Flag) uint32 {
 	if s.Terminals[side].Live {
 		return 0
 	}
-	return selectFlag(s.earlier[side].isValid, seenFlag) | selectFlag(s.earlier[side].isIn, inFlag) | selectFlag(s.earlier[side].isOut, outFlag)
+	return selectFlag(s.earlier[side].isIn, inFlag) | selectFlag(s.earlier[side].isOut, outFlag)
 }
 
 // describeOutage adds to status each side's latest outage, and the times of what happened at a dead side.
 func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
 	status.FromLoss, status.FromDeadMs = describeLoss(now, s.Terminals[fromSide])
 	status.ToLoss, status.ToDeadMs = describeLoss(now, s.Terminals[toSide])
-	for _, terminal := range s.Terminals {
-		if terminal.Live {
+	for side, supplyMs := range [2]*uint32{&status.FromSupplyMs, &status.ToSupplyMs} {
+		if s.Terminals[side].Live {
 			continue
 		}
-		if s.FailedTestEpoch != 0 && s.FailedTestTime >= terminal.LossTime {
+		if s.earlier[side].isValid {
+			*supplyMs = uint32(max(1, toMilliseconds(s.suppliedFor[side])))
+		}
+		if s.hasFailedTest(side) {
 			status.FailedTestEpoch, status.FailedTestMs = s.FailedTestEpoch, toMilliseconds(now-s.FailedTestTime)
 		}
 		if s.MoveNumber != 0 {

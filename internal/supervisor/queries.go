@@ -33,6 +33,8 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 	}
 	// A switch that has moved and moved back agrees with a lagging log by chance, under a version that predates both moves.
 	isLogged := link.Has(fieldpb.Flag_FLAG_CLOSED) == record.Closed && (link.MovedReading <= record.Reading || now-link.MovedAt > maxPositionAge)
+	// If this replica has missed the first move, the command of the second shows it.
+	isLogged = isLogged && link.Status.Epoch <= s.Committed.Version && (link.Status.Epoch != record.Pending.GetEpoch() || link.Status.Result != fieldpb.Result_RESULT_DONE)
 	if now-link.SampledAfter < maxPositionAge && isLogged || planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}

@@ -51,13 +51,14 @@ const (
 	Flag_FLAG_EARLIER_FROM_OUT Flag = 65536
 	Flag_FLAG_EARLIER_TO_IN    Flag = 131072
 	Flag_FLAG_EARLIER_TO_OUT   Flag = 262144
-	// The controller observed such an earlier outage, so absent flags mean no passage.
-	Flag_FLAG_EARLIER_FROM_SEEN Flag = 524288
-	Flag_FLAG_EARLIER_TO_SEEN   Flag = 1048576
 	// The peers on that dead side may open under their grants: the reports of all of
 	// them place a fault there, or this controller has missed the start of the outage.
-	Flag_FLAG_FROM_PEERS_MAY_OPEN Flag = 2097152
-	Flag_FLAG_TO_PEERS_MAY_OPEN   Flag = 4194304
+	Flag_FLAG_FROM_PEERS_MAY_OPEN Flag = 524288
+	Flag_FLAG_TO_PEERS_MAY_OPEN   Flag = 1048576
+	// A peer on that dead side has reported a failed line test in this outage, or
+	// this controller has missed the start of the outage.
+	Flag_FLAG_FROM_PEER_MAY_HAVE_TESTED Flag = 2097152
+	Flag_FLAG_TO_PEER_MAY_HAVE_TESTED   Flag = 4194304
 )
 
 // Enum value maps for Flag.
@@ -83,36 +84,36 @@ var (
 		65536:   "FLAG_EARLIER_FROM_OUT",
 		131072:  "FLAG_EARLIER_TO_IN",
 		262144:  "FLAG_EARLIER_TO_OUT",
-		524288:  "FLAG_EARLIER_FROM_SEEN",
-		1048576: "FLAG_EARLIER_TO_SEEN",
-		2097152: "FLAG_FROM_PEERS_MAY_OPEN",
-		4194304: "FLAG_TO_PEERS_MAY_OPEN",
+		524288:  "FLAG_FROM_PEERS_MAY_OPEN",
+		1048576: "FLAG_TO_PEERS_MAY_OPEN",
+		2097152: "FLAG_FROM_PEER_MAY_HAVE_TESTED",
+		4194304: "FLAG_TO_PEER_MAY_HAVE_TESTED",
 	}
 	Flag_value = map[string]int32{
-		"FLAG_NONE":                0,
-		"FLAG_CLOSED":              1,
-		"FLAG_FROM_LIVE":           2,
-		"FLAG_TO_LIVE":             4,
-		"FLAG_MOVING":              8,
-		"FLAG_LOCAL":               16,
-		"FLAG_EVENT":               32,
-		"FLAG_REPLY":               64,
-		"FLAG_FROM_IN":             128,
-		"FLAG_FROM_OUT":            256,
-		"FLAG_TO_IN":               512,
-		"FLAG_TO_OUT":              1024,
-		"FLAG_TRIPPED":             2048,
-		"FLAG_MANUAL":              4096,
-		"FLAG_SAG":                 8192,
-		"FLAG_WITNESS_SAVED":       16384,
-		"FLAG_EARLIER_FROM_IN":     32768,
-		"FLAG_EARLIER_FROM_OUT":    65536,
-		"FLAG_EARLIER_TO_IN":       131072,
-		"FLAG_EARLIER_TO_OUT":      262144,
-		"FLAG_EARLIER_FROM_SEEN":   524288,
-		"FLAG_EARLIER_TO_SEEN":     1048576,
-		"FLAG_FROM_PEERS_MAY_OPEN": 2097152,
-		"FLAG_TO_PEERS_MAY_OPEN":   4194304,
+		"FLAG_NONE":                      0,
+		"FLAG_CLOSED":                    1,
+		"FLAG_FROM_LIVE":                 2,
+		"FLAG_TO_LIVE":                   4,
+		"FLAG_MOVING":                    8,
+		"FLAG_LOCAL":                     16,
+		"FLAG_EVENT":                     32,
+		"FLAG_REPLY":                     64,
+		"FLAG_FROM_IN":                   128,
+		"FLAG_FROM_OUT":                  256,
+		"FLAG_TO_IN":                     512,
+		"FLAG_TO_OUT":                    1024,
+		"FLAG_TRIPPED":                   2048,
+		"FLAG_MANUAL":                    4096,
+		"FLAG_SAG":                       8192,
+		"FLAG_WITNESS_SAVED":             16384,
+		"FLAG_EARLIER_FROM_IN":           32768,
+		"FLAG_EARLIER_FROM_OUT":          65536,
+		"FLAG_EARLIER_TO_IN":             131072,
+		"FLAG_EARLIER_TO_OUT":            262144,
+		"FLAG_FROM_PEERS_MAY_OPEN":       524288,
+		"FLAG_TO_PEERS_MAY_OPEN":         1048576,
+		"FLAG_FROM_PEER_MAY_HAVE_TESTED": 2097152,
+		"FLAG_TO_PEER_MAY_HAVE_TESTED":   4194304,
 	}
 )
 
@@ -232,6 +233,10 @@ type Status struct {
 	FailedTestMs    uint64 `protobuf:"varint,20,opt,name=failed_test_ms,json=failedTestMs,proto3" json:"failedTestMs,omitempty"`
 	// While a side is dead: the time since the contacts last moved, at least 1; 0 if they never have.
 	MovedMs uint64 `protobuf:"varint,21,opt,name=moved_ms,json=movedMs,proto3" json:"movedMs,omitempty"`
+	// With an earlier outage that the controller has observed, as for FLAG_EARLIER_FROM_IN: how
+	// long that side last had supply, at least 1.
+	FromSupplyMs uint32 `protobuf:"varint,22,opt,name=from_supply_ms,json=fromSupplyMs,proto3" json:"fromSupplyMs,omitempty"`
+	ToSupplyMs   uint32 `protobuf:"varint,23,opt,name=to_supply_ms,json=toSupplyMs,proto3" json:"toSupplyMs,omitempty"`
 	// For a minute after fault current passed toward that side, if the switch has stayed
 	// closed and live: the time since, at least 1.
 	FromPassageMs uint32 `protobuf:"varint,30,opt,name=from_passage_ms,json=fromPassageMs,proto3" json:"fromPassageMs,omitempty"`
@@ -380,6 +385,20 @@ func (x *Status) GetFailedTestMs() uint64 {
 func (x *Status) GetMovedMs() uint64 {
 	if x != nil {
 		return x.MovedMs
+	}
+	return 0
+}
+
+func (x *Status) GetFromSupplyMs() uint32 {
+	if x != nil {
+		return x.FromSupplyMs
+	}
+	return 0
+}
+
+func (x *Status) GetToSupplyMs() uint32 {
+	if x != nil {
+		return x.ToSupplyMs
 	}
 	return 0
 }
@@ -714,6 +733,8 @@ type PeerReport struct {
 	// prove that the report was sampled after the receiver sent that reading.
 	EchoBoot    uint32 `protobuf:"fixed32,9,opt,name=echo_boot,json=echoBoot,proto3" json:"echoBoot,omitempty"`
 	EchoReading uint64 `protobuf:"varint,10,opt,name=echo_reading,json=echoReading,proto3" json:"echoReading,omitempty"`
+	// The sender's switch has failed a line test since the segment lost voltage.
+	TestFailed bool `protobuf:"varint,11,opt,name=test_failed,json=testFailed,proto3" json:"testFailed,omitempty"`
 }
 
 func (x *PeerReport) Reset() {
@@ -792,6 +813,13 @@ func (x *PeerReport) GetEchoReading() uint64 {
 	return 0
 }
 
+func (x *PeerReport) GetTestFailed() bool {
+	if x != nil {
+		return x.TestFailed
+	}
+	return false
+}
+
 func (m *Status) CloneVT() *Status {
 	if m == nil {
 		return (*Status)(nil)
@@ -817,6 +845,8 @@ func (m *Status) CloneVT() *Status {
 	r.FailedTestEpoch = m.FailedTestEpoch
 	r.FailedTestMs = m.FailedTestMs
 	r.MovedMs = m.MovedMs
+	r.FromSupplyMs = m.FromSupplyMs
+	r.ToSupplyMs = m.ToSupplyMs
 	r.FromPassageMs = m.FromPassageMs
 	r.ToPassageMs = m.ToPassageMs
 	if len(m.unknownFields) > 0 {
@@ -947,6 +977,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.ReplyRequested = m.ReplyRequested
 	r.EchoBoot = m.EchoBoot
 	r.EchoReading = m.EchoReading
+	r.TestFailed = m.TestFailed
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -999,6 +1030,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ToSupplyMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ToSupplyMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.FromSupplyMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FromSupplyMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MovedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MovedMs))
@@ -1469,6 +1514,11 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.TestFailed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.TestFailed)
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.EchoReading != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoReading))
 		i--
@@ -1548,6 +1598,8 @@ func (m *Status) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FailedTestEpoch)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FailedTestMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.MovedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.FromSupplyMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ToSupplyMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FromPassageMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ToPassageMs)
 	n += len(m.unknownFields)
@@ -1663,6 +1715,7 @@ func (m *PeerReport) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoBoot)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoReading)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.TestFailed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1870,6 +1923,24 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MovedMs = 0
 			m.MovedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromSupplyMs", wireType)
+			}
+			m.FromSupplyMs = 0
+			m.FromSupplyMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToSupplyMs", wireType)
+			}
+			m.ToSupplyMs = 0
+			m.ToSupplyMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -2530,6 +2601,16 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestFailed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.TestFailed = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -80,7 +80,7 @@ var causeDetails = map[string]string{
 	causeMode:       "its feeder's mode forbids automatic restoration",
 	causeStopped:    "automatic closing is stopped",
 	causeFailedTest: "a line test failed, and no operable switch divides the tested segments",
-	causeInDoubt:    "a switch toward a live segment may be closed, and its controller is silent",
+	causeInDoubt:    "a switch on its boundary may be closed, and its controller is silent",
 	causeRestoring:  "a plan is restoring it",
 	causeApproval:   "its plan waits for approval",
 }

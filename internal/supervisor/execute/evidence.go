@@ -19,6 +19,10 @@ func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClos
 
 func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt(sw) }
 
+func (e evidence) IsSupplyTraced(segment grid.SegmentIndex) bool {
+	return e.reviews[segment].isSupplyTraced
+}
+
 // IsUnlikelyEntry holds for a long-silent switch that was open, or that tripped for a fault on
 // its other side. One that opened by itself otherwise points to a fault beside it.
 func (e evidence) IsUnlikelyEntry(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
@@ -36,7 +40,7 @@ func (e evidence) IsBarrier(sw grid.SwitchIndex, segment grid.SegmentIndex) bool
 
 func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	return !e.draft.IsClosed(sw) && e.draft.Switch(sw).Pending == nil &&
-		(e.draft.SwitchTimes(sw).OpenedBefore <= e.getLossTime(segment) || e.showsEarlierOpen(sw, segment))
+		(e.draft.SwitchTimes(sw).OpenedBefore <= e.getPickupLossTime(segment) || e.showsEarlierOpen(sw, segment))
 }
 
 // showsEarlierOpen reports that the switch's own times put its open well before the loss of supply of segment.
@@ -88,7 +92,7 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 // outage, if a status proves that the fault began first.
 func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	record := e.draft.Segment(segment)
-	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 || record.RepairedWallMs > e.draft.WallMS() {
+	if record.Condition == statepb.Condition_CONDITION_REPAIRED || !record.RepairIsCurrent {
 		return record.Condition == statepb.Condition_CONDITION_REPAIRED
 	}
 	// Segments that silent sectionalizers join lost supply together.
@@ -105,12 +109,9 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	return false
 }
 
-// getRepairTime returns a lower bound on the local time of the segment's last repair
-// report. Log time can stop and a wall clock can jump, so the earlier of the two counts.
+// getRepairTime returns a lower bound on the local time of the segment's last repair report.
 func (l *Leader) getRepairTime(segment grid.SegmentIndex) time.Duration {
-	record := l.draft.Segment(segment)
-	return l.now - telemetry.Lengthen(max(l.draft.LogTime(l.now)-telemetry.FromMilliseconds(record.RepairedMs),
-		time.Duration(l.draft.WallMS()-record.RepairedWallMs)*time.Millisecond))
+	return l.now - telemetry.Lengthen(l.now-l.draft.FromEventMS(l.draft.Segment(segment).RepairedEventMs))
 }
 
 func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {

@@ -79,6 +79,10 @@ func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored
 		return causeFailedTest
 	case view.excluded[segment] && (l.verdicts[segment] == locate.Pending || l.verdicts[segment] == locate.Provisional):
 		return causeLocating
+	case unrestored && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return l.draft.IsInDoubt(sw) && l.isSilent(sw)
+	}):
+		return causeInDoubt
 	case view.excluded[segment]:
 		return causeZone
 	case unrestored && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.draft.Switch(sw).Held }):

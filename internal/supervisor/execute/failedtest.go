@@ -20,7 +20,7 @@ import (
 // the controller never reported, and the test may or may not have run.
 func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
 	test := &statepb.FailedTest{Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed}
-	test.TestedWallMs = l.estimateTestTime(test)
+	test.TestedEventMs = l.estimateTestTime(test)
 	energizes := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(other)
@@ -38,11 +38,9 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	test.Certain = l.findCertain(test)
 	for _, segment := range tested.Segments[:len(test.Segments)] {
 		test.FollowsFault = test.FollowsFault || l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE
-		for _, other := range l.model.Segments[segment].Switches {
-			if l.widensTest(other, segment, test) {
-				test.Certain = nil
-			}
-		}
+	}
+	if l.isTestWidened(test) {
+		test.Certain = nil
 	}
 	if !l.isTestExplained(test) {
 		test.Id, test.Version = l.draft.AllocateID(), l.draft.Version
@@ -64,7 +62,7 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 		if len(test.Segments) == 1 && !l.isTestExplained(test) {
 			l.draft.Remove(test.Id)
 			l.setCondition(first, statepb.Condition_CONDITION_FAULTED)
-			l.draft.UpdateSegment(first, func(record *statepb.Segment) { record.TestedWallMs = test.TestedWallMs })
+			l.draft.UpdateSegment(first, func(record *statepb.Segment) { record.TestedEventMs = test.TestedEventMs })
 			return
 		}
 	}
@@ -179,29 +177,6 @@ func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest
 	return l.draft.IsClosed(sw) && !mayHaveUsedGrant && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test)
 }
 
-// checkGrantUse reports whether a silent switch may have opened under its grant before test, as its peers
-// tell. It needs all of their reports to open, and they would then have drawn the same conclusion.
-func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) (mayHaveOpened, isKnown bool) {
-	if !l.model.Switches[sw].Remote || !l.isSilent(sw) {
-		return false, false
-	}
-	isKnown = true
-	for _, segment := range l.model.Switches[sw].Segments {
-		hasWitness := false
-		for _, peer := range l.model.Segments[segment].Switches {
-			link := l.Links.Link(peer)
-			if _, ok := l.getDeadTerminal(peer, segment); !ok || l.getTimeSinceTest(link.SampledAfter, test) < -l.Links.RoundTrip(peer) {
-				continue
-			}
-			if hasWitness = true; link.MayPeersOpen(l.model.Switches[peer].SideOf(segment)) {
-				return true, true
-			}
-		}
-		isKnown = isKnown && hasWitness
-	}
-	return false, isKnown
-}
-
 // mayHaveTripped reports a protective switch whose two sides lost supply at different times.
 func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
 	segments := l.model.Switches[sw].Segments
@@ -222,7 +197,10 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			}
 			if link.Status.FailedTestEpoch == test.Epoch {
 				confirmed := test.CloneVT()
-				confirmed.Assumed, confirmed.TestedWallMs = false, l.estimateTestTime(test)
+				confirmed.Assumed, confirmed.TestedEventMs = false, l.estimateTestTime(test)
+				if l.isTestWidened(confirmed) {
+					confirmed.Certain = nil
+				}
 				if !l.isTestExplained(confirmed) {
 					l.putFailedTest(confirmed)
 					continue

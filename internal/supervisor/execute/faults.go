@@ -1,10 +1,12 @@
 package execute
 
 import (
+	"slices"
+	"time"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // holdsFault reports that the log marks segment as suspect, doubtful or faulted.
@@ -32,6 +34,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			}
 		}
 	}
+	l.traceSupplyCuts(area)
 	verdicts := l.locator.Locate(evidence{l}, area)
 	for _, segment := range area {
 		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition
@@ -48,7 +51,9 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			l.removeTestsExplainedByTrip(segment)
 			l.recordFaultTime(segment)
 			losses := l.listReportedLosses(segment)
-			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.SuspectLosses = losses })
+			l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+				record.SuspectLosses, record.SuspectEventMs = losses, l.draft.ToEventMS(l.getLossTime(segment))
+			})
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
@@ -65,17 +70,17 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Verdict) locate.Verdict {
 	hasEntered, isComplete := false, true
 	for _, sw := range l.model.Segments[segment].Switches {
-		isIn, isOut, isSeen := l.Links.Link(sw).EarlierPassage(l.model.Switches[sw].SideOf(segment))
-		if isOut {
+		earlier := l.Links.Link(sw).EarlierOutage(l.model.Switches[sw].SideOf(segment))
+		if earlier.PassageOut {
 			return verdict
 		}
-		hasEntered = hasEntered || isIn
-		isComplete = isComplete && (isSeen || (evidence{l}).wasOpen(sw, segment)) && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
+		hasEntered = hasEntered || earlier.PassageIn
+		isComplete = isComplete && (earlier.SuppliedFor > 0 || (evidence{l}).wasOpen(sw, segment)) && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
 	}
 	// An admitted close followed a repair, or was itself the test, unless it never reached the segment.
 	record := l.draft.Segment(segment)
 	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || record.AdmittedColdFactor > 0 && !(evidence{l}).isAdmittedOutage(segment, grid.None)
-	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
+	mayBeRepaired := record.RepairedVersion != 0 && l.Links.LostAfter(segment) < l.draft.FromEventMS(record.RepairedEventMs)+repairWindow
 	switch {
 	case !hasEntered || wasAdmitted || mayBeRepaired:
 		return verdict
@@ -99,16 +104,25 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 		}
 	}
 	switch {
-	case hasSame && hasLater:
+	case hasSame && hasLater, hasLater && l.drewNoCurrent(segment):
 		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 	case hasSame && verdict == locate.Traversed:
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	}
 }
 
+// drewNoCurrent reports that segment had supply again for as long as a trip takes, and that no fault current then entered it.
+func (l *Leader) drewNoCurrent(segment grid.SegmentIndex) bool {
+	switches := l.model.Segments[segment].Switches
+	return !slices.ContainsFunc(switches, func(sw grid.SwitchIndex) bool { return (evidence{l}).GetPassage(sw, segment) != locate.NoPassage }) &&
+		slices.ContainsFunc(switches, func(sw grid.SwitchIndex) bool {
+			return l.Links.Link(sw).EarlierOutage(l.model.Switches[sw].SideOf(segment)).SuppliedFor+time.Millisecond >= l.Settings.TripTime
+		})
+}
+
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Condition, record.TestedWallMs, record.SuspectLosses = condition, 0, nil
+		record.Condition, record.TestedEventMs, record.SuspectLosses, record.SuspectEventMs = condition, 0, nil, 0
 	})
 	l.Logger.Debug("segment condition changed", "segment", l.model.SegmentID(segment), "condition", condition)
 }

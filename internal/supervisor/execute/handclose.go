@@ -2,9 +2,11 @@ package execute
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
@@ -23,7 +25,7 @@ func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) 
 	isClosed := l.draft.IsClosed(sw)
 	isByHand := isClosed && l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MANUAL)
 	isUndone := !previous.Closed && !isClosed && !previous.Pending.GetClose() && l.hasMovedUnseen(sw)
-	isLoggedAsLasting := previous.HandClose != nil && previous.HandClose.UntilWallMs == 0
+	isLoggedAsLasting := previous.HandClose != nil && previous.HandClose.UntilEventMs == 0
 	movedAt, isKnown := l.getMoveTime(sw)
 	handClose := previous.HandClose
 	switch {
@@ -31,11 +33,11 @@ func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) 
 		if handClose = handClose.CloneVT(); !isKnown {
 			movedAt = l.now
 		}
-		handClose.UntilWallMs = l.getWallMs(movedAt)
+		handClose.UntilEventMs = l.draft.ToEventMS(movedAt)
 	case isKnown && isByHand && !isLoggedAsLasting:
-		handClose = &statepb.HandClose{FromWallMs: l.getWallMs(movedAt), Version: l.draft.Version}
+		handClose = &statepb.HandClose{FromEventMs: l.draft.ToEventMS(movedAt), Version: l.draft.Version}
 	case isKnown && isUndone:
-		handClose = &statepb.HandClose{FromWallMs: l.getWallMs(l.draft.SwitchTimes(sw).OpenedBefore), UntilWallMs: l.getWallMs(movedAt), Version: l.draft.Version}
+		handClose = &statepb.HandClose{FromEventMs: l.draft.ToEventMS(l.draft.SwitchTimes(sw).OpenedBefore), UntilEventMs: l.draft.ToEventMS(movedAt), Version: l.draft.Version}
 	}
 	if handClose != previous.HandClose || isUndone {
 		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
@@ -45,7 +47,7 @@ func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) 
 		})
 	}
 	if handClose.GetVersion() != previous.HandClose.GetVersion() {
-		l.doubtTestsBeside(sw)
+		l.doubtFaultsBeside(sw)
 	}
 	if isUndone || isByHand && !previous.Closed {
 		l.discardMeasuredFactors(sw)
@@ -53,27 +55,50 @@ func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) 
 	}
 }
 
-// widensTest reports that a crew's close of sw joined a segment of test to an untested one during it.
-func (l *Leader) widensTest(sw grid.SwitchIndex, segment grid.SegmentIndex, test *statepb.FailedTest) bool {
-	handClose, far := l.draft.Switch(sw).HandClose, l.model.Switches[sw].Across(segment)
-	return handClose != nil && handClose.Version >= test.Epoch && l.getTimeSinceTest(l.getLocalTime(handClose.FromWallMs), test) <= 0 &&
-		(handClose.UntilWallMs == 0 || l.getTimeSinceTest(l.getLocalTime(handClose.UntilWallMs), test) > 0) &&
-		l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw))
+// isTestWidened reports that a crew's close joined a segment of test to an untested one during it.
+// The time of an assumed test is too uncertain for that.
+func (l *Leader) isTestWidened(test *statepb.FailedTest) bool {
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](test.Segments) {
+		for _, sw := range l.model.Segments[segment].Switches {
+			handClose, far := l.draft.Switch(sw).HandClose, l.model.Switches[sw].Across(segment)
+			if !test.Assumed && handClose != nil && handClose.Version >= test.Epoch && l.wasClosedByHand(sw, l.getTestTime(test)) &&
+				l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
-// doubtTestsBeside follows a close by hand of sw. The fault of a test that ran
-// meanwhile may lie beyond it, so the tested segments need a test of their own.
-func (l *Leader) doubtTestsBeside(sw grid.SwitchIndex) {
+// wasClosedByHand reports that a crew kept sw closed at a local time.
+func (l *Leader) wasClosedByHand(sw grid.SwitchIndex, at time.Duration) bool {
+	handClose, eventMs := l.draft.Switch(sw).HandClose, l.draft.ToEventMS(at)
+	return handClose.FromEventMs <= eventMs && (handClose.UntilEventMs == 0 || handClose.UntilEventMs > eventMs)
+}
+
+// doubtFaultsBeside follows the report of a close by hand of sw. The current of a trip or a line test
+// may have left through it meanwhile, so the segments beside it need a test of their own.
+func (l *Leader) doubtFaultsBeside(sw grid.SwitchIndex) {
 	for _, segment := range l.model.Switches[sw].Segments {
-		if testedWallMs := l.draft.Segment(segment).TestedWallMs; testedWallMs != 0 && l.widensTest(sw, segment, &statepb.FailedTest{TestedWallMs: testedWallMs}) {
+		record := l.draft.Segment(segment)
+		if record.TestedEventMs != 0 && l.isTestWidened(&statepb.FailedTest{TestedEventMs: record.TestedEventMs, Segments: []int32{int32(segment)}}) ||
+			record.Condition == statepb.Condition_CONDITION_SUSPECT && l.wasUnseenExit(sw, segment) {
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
-			if len(test.Certain) > 0 && l.widensTest(sw, segment, test) {
+			if len(test.Certain) > 0 && l.isTestWidened(test) {
 				doubted := test.CloneVT()
 				doubted.Certain = nil
 				l.putFailedTest(doubted)
 			}
 		}
 	}
+}
+
+// wasUnseenExit reports that a crew had closed sw before the trip that made segment
+// suspect, and that the switch no longer shows whether the current left through it.
+func (l *Leader) wasUnseenExit(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	record := l.draft.Segment(segment)
+	isCounted := slices.ContainsFunc(record.SuspectLosses, func(loss *statepb.Loss) bool { return int(loss.Address) == l.model.GetAddress(sw) })
+	return !isCounted && !l.getTerminal(sw, segment).PassageIn && l.wasClosedByHand(sw, l.draft.FromEventMS(record.SuspectEventMs))
 }

@@ -43,7 +43,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		}
 		return
 	}
-	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) {
+	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) && !l.isProvedOpenByOutage(sw) {
 		return
 	}
 	l.Counters["open_proved_by_neighbours"]++
@@ -54,6 +54,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
 	l.Logger.Debug("switch inferred open", "switch", l.model.Switches[sw].ID)
 	previous := *l.draft.Switch(sw)
+	mayHaveFailedTest := previous.Pending.GetClose() && l.mayHaveFailedTest(sw, previous.Pending)
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Pending, record.Unverified, record.InferredClosed = false, nil, false, false
 		record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
@@ -64,11 +65,8 @@ func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
 	})
 	if previous.Pending.GetClose() {
 		l.noteDoubtResolved(previous.Pending)
-		// Load that a transfer interrupted was healthy moments ago, and may return unless the close is known to have begun.
-		hasBegun := l.Links.Link(sw).Status.Epoch == previous.Pending.Epoch
-		isTransfer := slices.ContainsFunc(l.draft.ActivePlan(previous.Pending.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch stayed open")
-		if l.model.Switches[sw].LineTest && (hasBegun || !isTransfer) {
+		if mayHaveFailedTest {
 			l.recordFailedTest(sw, previous.Pending, true)
 		}
 	} else if previous.Pending != nil {
@@ -125,6 +123,20 @@ func (l *Leader) wasDeadBesideLive(sw grid.SwitchIndex, dead, other grid.Segment
 		l.pollSensors(slices.Concat(deadSensors, otherSensors))
 	}
 	return false
+}
+
+// isProvedOpenByOutage reports that the segment for which a close of sw was admitted has stayed
+// dead until after its expiry. A switch that finds both sides dead does not close.
+func (l *Leader) isProvedOpenByOutage(sw grid.SwitchIndex) bool {
+	pending := l.draft.Switch(sw).Pending
+	if !pending.GetClose() || l.draft.IsClosed(sw) {
+		return false
+	}
+	segment := grid.SegmentIndex(pending.Energizes[0])
+	return (evidence{l}).precedesClose(sw, segment) && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sensor grid.SwitchIndex) bool {
+		terminal, isReported := l.getDeadTerminal(sensor, segment)
+		return isReported && l.Links.Link(sensor).SampledAfter > l.getSettledTime(sw) && l.containsLoss(l.draft.Segment(segment).Losses, sensor, terminal)
+	})
 }
 
 // mayHaveReopened reports that an in-doubt switch, now open, may have closed and

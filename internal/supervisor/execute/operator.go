@@ -20,9 +20,8 @@ func (l *Leader) RecordReceipt(receipt *statepb.Receipt) { l.draft.PutReceipt(re
 
 // ReportRepair records that segment holds no fault.
 func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
-	logTime := l.draft.LogTime(l.now)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(logTime.Milliseconds()), l.draft.WallMS(), false
+		record.RepairedEventMs, record.RepairIsCurrent, record.Probed = l.draft.ToEventMS(l.now), true, false
 		record.RepairedVersion = l.draft.Version
 	})
 	if l.draft.IsDead(segment) {

@@ -24,6 +24,8 @@ type areaReview struct {
 	lostAfter time.Duration
 	// isInZone means that the last conclusive verdict was locate.InZone.
 	isInZone bool
+	// isSupplyTraced means that reporting switches lead to the one that cut the supply.
+	isSupplyTraced bool
 	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.
 	supplyLostAt time.Duration
 }
@@ -89,7 +91,7 @@ func (l *Leader) getReviewTime(area []grid.SegmentIndex) time.Duration {
 
 // isIsolatedFault excludes a fault that a later status could still order before a repair report.
 func (l *Leader) isIsolatedFault(segment grid.SegmentIndex) bool {
-	return l.holdsKnownFault(segment) && l.draft.Segment(segment).RepairedWallMs == 0 &&
+	return l.holdsKnownFault(segment) && !l.draft.Segment(segment).RepairIsCurrent &&
 		!slices.ContainsFunc(l.model.Segments[segment].Switches, l.draft.MayBeClosed)
 }
 

@@ -15,9 +15,9 @@ import (
 func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 	for side, segment := range l.model.Switches[sw].Segments {
 		live, times := link.Terminal(grid.Side(side)).Live, l.draft.SegmentTimes(segment)
-		if record := l.draft.Segment(segment); live && record.RepairedWallMs != 0 && l.draft.LogTime(link.SampledAfter) > telemetry.FromMilliseconds(record.RepairedMs) {
+		if record := l.draft.Segment(segment); live && record.RepairIsCurrent && link.SampledAfter > l.draft.FromEventMS(record.RepairedEventMs) {
 			// Any later outage follows the repair, whatever happens to the clocks.
-			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RepairedWallMs = 0 })
+			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RepairIsCurrent = false })
 		}
 		switch {
 		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && l.hasLostSupplyAgain(segment):
@@ -162,7 +162,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
 		record.ColdLoads, record.AdmittedColdFactor, record.Losses = coldLoads, 0, nil
-		record.TestedWallMs, record.SuspectLosses, record.PassedTests = 0, nil, passedTests
+		record.TestedEventMs, record.SuspectLosses, record.SuspectEventMs, record.PassedTests = 0, nil, 0, passedTests
 		record.Generation++
 	})
 	for _, id := range l.draft.PlansServing(segment) {
@@ -171,7 +171,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 	for _, sw := range l.model.Segments[segment].Switches {
 		l.wakeSwitch(sw)
 	}
-	l.reviews[segment].isInZone = false
+	l.reviews[segment].isInZone, l.reviews[segment].isSupplyTraced = false, false
 	delete(l.transfers, segment)
 	if feeder := l.model.Segments[segment].Feeder; l.draft.Feeder(feeder).ReturnRequested {
 		l.feederTimers.schedule(feeder, l.now)

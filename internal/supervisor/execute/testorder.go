@@ -20,7 +20,7 @@ func (l *Leader) getReportedTestTime(test *statepb.FailedTest) (time.Duration, b
 	return testedAt, isKnown && test.Epoch != 0 && status.FailedTestEpoch == test.Epoch
 }
 
-// estimateTestTime returns the wall time of test in milliseconds; for an assumed one, the likeliest.
+// estimateTestTime returns the event time of test in milliseconds; for an assumed one, the likeliest.
 func (l *Leader) estimateTestTime(test *statepb.FailedTest) int64 {
 	testedAt, isReported := l.getReportedTestTime(test)
 	if !isReported {
@@ -32,22 +32,20 @@ func (l *Leader) estimateTestTime(test *statepb.FailedTest) int64 {
 			testedAt = min(testedAt, l.Links.Link(sw).ReceivedAt-telemetry.FromMilliseconds(status.FailedTestMs))
 		}
 	}
-	return l.getWallMs(testedAt)
+	return l.draft.ToEventMS(testedAt)
 }
 
-func (l *Leader) getWallMs(at time.Duration) int64 { return l.wall.Add(at - l.now).UnixMilli() }
-
-func (l *Leader) getLocalTime(wallMs int64) time.Duration {
-	return l.now + time.UnixMilli(wallMs).Sub(l.wall)
-}
-
-// getTimeSinceTest returns how long after test a local time is. The wall clock is the
-// second choice. Log time would not do, since it stops in a failover.
-func (l *Leader) getTimeSinceTest(at time.Duration, test *statepb.FailedTest) time.Duration {
+// getTestTime estimates the local time of test.
+func (l *Leader) getTestTime(test *statepb.FailedTest) time.Duration {
 	if testedAt, isReported := l.getReportedTestTime(test); isReported {
-		return at - testedAt
+		return testedAt
 	}
-	return at - l.getLocalTime(test.TestedWallMs)
+	return l.draft.FromEventMS(test.TestedEventMs)
+}
+
+// getTimeSinceTest returns how long after test a local time is.
+func (l *Leader) getTimeSinceTest(at time.Duration, test *statepb.FailedTest) time.Duration {
+	return at - l.getTestTime(test)
 }
 
 // getMoveTime estimates when the contacts of sw last moved, if its status tells.

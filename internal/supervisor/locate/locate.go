@@ -34,6 +34,8 @@ type Evidence interface {
 	// IsUnlikelyEntry reports that nothing points to fault current entering the segment
 	// through the switch, whose indication is unavailable and no longer expected.
 	IsUnlikelyEntry(grid.SwitchIndex, grid.SegmentIndex) bool
+	// IsSupplyTraced reports that the segment was supplied through a switch that has reported the loss.
+	IsSupplyTraced(grid.SegmentIndex) bool
 	// IsBarrier reports that no wrong indication can have crossed the switch: it was
 	// open before the segment lost supply, or it tripped.
 	IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool
@@ -96,6 +98,8 @@ type tally struct {
 	// blindSpots counts silent switches that may have moved, and so may hide a fault that tripped by itself.
 	blindSpots int
 	repaired   bool
+	// isSupplyTraced means that the supply, and so any fault current, came through a reporting switch.
+	isSupplyTraced bool
 	// bordersRepair means that an in-doubt switch may join a repaired segment to this one.
 	bordersRepair bool
 }
@@ -106,6 +110,7 @@ func (t *tally) add(other tally) {
 	t.unseenEntries += other.unseenEntries
 	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
 	t.blindSpots, t.silentControllers = t.blindSpots+other.blindSpots, t.silentControllers+other.silentControllers
+	t.isSupplyTraced = t.isSupplyTraced || other.isSupplyTraced
 	t.repaired = t.repaired || other.repaired || other.bordersRepair
 }
 
@@ -141,7 +146,7 @@ func (l *Locator) Locate(evidence Evidence, area []grid.SegmentIndex) map[grid.S
 }
 
 func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex) tally {
-	counts := tally{repaired: evidence.IsRepaired(segment)}
+	counts := tally{repaired: evidence.IsRepaired(segment), isSupplyTraced: evidence.IsSupplyTraced(segment)}
 	for _, sw := range l.model.Segments[segment].Switches {
 		passage := evidence.GetPassage(sw, segment)
 		isOnEdge := passage > NoPassage && !l.joinsZone(evidence, sw, l.model.Switches[sw].Across(segment))
@@ -217,6 +222,9 @@ func (l *Locator) joinsZone(evidence Evidence, sw grid.SwitchIndex, far grid.Seg
 }
 
 func judgeSegment(own, zone tally) Verdict {
+	if zone.isSupplyTraced && zone.awaited == 0 {
+		zone.blindSpots, zone.unseenEntries = zone.blindSpots+zone.unseenEntries, 0
+	}
 	entered := zone.in+zone.unseenEntries+zone.out-zone.zoneExits > 0
 	isFaultZone := entered && zone.zoneExits < max(1, zone.zoneEntries)
 	switch {

@@ -38,10 +38,12 @@ func newTrip(t *testing.T, parents []int, recloser int) *trip {
 	return &trip{model: model, indications: slices.Repeat([]byte("n"), len(parents))}
 }
 
-func (e *trip) IsDead(segment grid.SegmentIndex) bool                    { return segment != 0 }
-func (e *trip) IsClosed(sw grid.SwitchIndex) bool                        { return sw != 0 }
-func (e *trip) IsInDoubt(grid.SwitchIndex) bool                          { return false }
-func (e *trip) IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool       { return false }
+func (e *trip) IsDead(segment grid.SegmentIndex) bool              { return segment != 0 }
+func (e *trip) IsClosed(sw grid.SwitchIndex) bool                  { return sw != 0 }
+func (e *trip) IsInDoubt(grid.SwitchIndex) bool                    { return false }
+func (e *trip) IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
+func (e *trip) IsSupplyTraced(grid.SegmentIndex) bool              { return false }
+
 func (e *trip) IsUnlikelyEntry(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsRepaired(segment grid.SegmentIndex) bool                { return segment == e.repaired }
 func (e *trip) LostTogether(_, _ grid.SegmentIndex) bool                 { return true }

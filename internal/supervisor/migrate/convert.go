@@ -29,7 +29,7 @@ func (change *Change) Convert(current *state.State, index uint64) Outcome {
 	snapshot := current.Snapshot()
 	c := &conversion{Change: change, base: change.Base.Model, next: change.Next.Model, current: current, index: index}
 	c.Entry = &statepb.Entry{
-		Format: state.Format, LogTimeMs: snapshot.LogTimeMs, WallMs: snapshot.WallMs, LastId: snapshot.LastId,
+		Format: state.Format, LogTimeMs: snapshot.LogTimeMs, WallMs: snapshot.WallMs, EventMs: snapshot.EventMs, LastId: snapshot.LastId,
 		PrunedVersion: snapshot.PrunedVersion, Receipts: slices.Clone(snapshot.Receipts),
 		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest,
 	}

@@ -38,8 +38,8 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.AdmittedColdFactor = max(merged.AdmittedColdFactor, other.AdmittedColdFactor)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
-		merged.RepairedMs, merged.RepairedWallMs = min(merged.RepairedMs, other.RepairedMs), min(merged.RepairedWallMs, other.RepairedWallMs)
-		merged.TestedWallMs, merged.PassedTests = min(merged.TestedWallMs, other.TestedWallMs), nil
+		merged.RepairedEventMs, merged.RepairIsCurrent = min(merged.RepairedEventMs, other.RepairedEventMs), merged.RepairIsCurrent && other.RepairIsCurrent
+		merged.TestedEventMs, merged.PassedTests = min(merged.TestedEventMs, other.TestedEventMs), nil
 		merged.RepairedVersion = min(merged.RepairedVersion, other.RepairedVersion)
 	}
 	if !c.isReshaped[segment] {

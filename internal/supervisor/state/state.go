@@ -53,6 +53,7 @@ type State struct {
 	logTime   time.Duration
 	logTimeAt time.Duration // the local time at which logTime was recorded
 	wallMS    int64
+	events    eventClock
 	lastID    uint64
 
 	switches     []statepb.Switch
@@ -84,6 +85,7 @@ func New(model *grid.Model, now time.Duration) *State {
 	s := &State{
 		Model:          model,
 		logTimeAt:      now,
+		events:         eventClock{createdAt: now, updatedAt: now, offset: Never},
 		switches:       make([]statepb.Switch, len(model.Switches)),
 		switchTimes:    make([]SwitchTimes, len(model.Switches)),
 		segments:       make([]statepb.Segment, len(model.Segments)),

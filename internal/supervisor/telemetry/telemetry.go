@@ -66,21 +66,30 @@ func (l *Link) Terminal(side grid.Side) Terminal {
 		l.Status.ToLoss, FromMilliseconds(l.Status.ToDeadMs)}
 }
 
-// EarlierPassage returns the passage of one side at an outage that brief supply
-// separates from the present one, and whether the controller observed one.
-func (l *Link) EarlierPassage(side grid.Side) (isIn, isOut, isSeen bool) {
-	if side == grid.From {
-		return l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_OUT), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_SEEN)
-	}
-	return l.Has(fieldpb.Flag_FLAG_EARLIER_TO_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_OUT), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_SEEN)
+// EarlierOutage is an outage of one side that only brief supply separates from the present one.
+type EarlierOutage struct {
+	PassageIn, PassageOut bool
+	// SuppliedFor is how long the supply lasted, or 0 if the controller has observed no such outage.
+	SuppliedFor time.Duration
 }
 
-// MayPeersOpen reports that the other controllers on one side may open under their grants.
-func (l *Link) MayPeersOpen(side grid.Side) bool {
+// EarlierOutage returns what the status says about one side's earlier outage.
+func (l *Link) EarlierOutage(side grid.Side) EarlierOutage {
 	if side == grid.From {
-		return l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN)
+		return EarlierOutage{l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_OUT), FromMilliseconds(uint64(l.Status.FromSupplyMs))}
 	}
-	return l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN)
+	return EarlierOutage{l.Has(fieldpb.Flag_FLAG_EARLIER_TO_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_OUT), FromMilliseconds(uint64(l.Status.ToSupplyMs))}
+}
+
+// PeerActions is what the other controllers on one side may have done in its present outage.
+type PeerActions struct{ MayHaveOpened, MayHaveFailedTest bool }
+
+// PeerActions returns what the status says about the peers on one side.
+func (l *Link) PeerActions(side grid.Side) PeerActions {
+	if side == grid.From {
+		return PeerActions{l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_FROM_PEER_MAY_HAVE_TESTED)}
+	}
+	return PeerActions{l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_TO_PEER_MAY_HAVE_TESTED)}
 }
 
 // FromMilliseconds converts a wire time. It saturates at about 35 years, so sums cannot overflow.

@@ -207,6 +207,8 @@ type Entry struct {
 	LogTimeMs uint64 `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
 	// The leader's wall clock.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wallMs,omitempty"`
+	// The event clock, which orders repairs, line tests and closes by hand. It neither stops nor follows a jump of a wall clock.
+	EventMs int64 `protobuf:"varint,15,opt,name=event_ms,json=eventMs,proto3" json:"eventMs,omitempty"`
 	// The last id given to an incident, plan, tag or failed test.
 	LastId      uint64        `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"lastId,omitempty"`
 	Switches    []*Switch     `protobuf:"bytes,5,rep,name=switches,proto3" json:"switches,omitempty"`
@@ -251,6 +253,13 @@ func (x *Entry) GetLogTimeMs() uint64 {
 func (x *Entry) GetWallMs() int64 {
 	if x != nil {
 		return x.WallMs
+	}
+	return 0
+}
+
+func (x *Entry) GetEventMs() int64 {
+	if x != nil {
+		return x.EventMs
 	}
 	return 0
 }
@@ -554,9 +563,9 @@ func (x *Switch) GetWitnessInDoubt() bool {
 // HandClose estimates when a crew kept a switch closed.
 type HandClose struct {
 	unknownFields []byte
-	FromWallMs    int64 `protobuf:"varint,1,opt,name=from_wall_ms,json=fromWallMs,proto3" json:"fromWallMs,omitempty"`
+	FromEventMs   int64 `protobuf:"varint,1,opt,name=from_event_ms,json=fromEventMs,proto3" json:"fromEventMs,omitempty"`
 	// 0 while the switch is closed.
-	UntilWallMs int64 `protobuf:"varint,2,opt,name=until_wall_ms,json=untilWallMs,proto3" json:"untilWallMs,omitempty"`
+	UntilEventMs int64 `protobuf:"varint,2,opt,name=until_event_ms,json=untilEventMs,proto3" json:"untilEventMs,omitempty"`
 	// The index of the entry that logged the close.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 }
@@ -567,16 +576,16 @@ func (x *HandClose) Reset() {
 
 func (*HandClose) ProtoMessage() {}
 
-func (x *HandClose) GetFromWallMs() int64 {
+func (x *HandClose) GetFromEventMs() int64 {
 	if x != nil {
-		return x.FromWallMs
+		return x.FromEventMs
 	}
 	return 0
 }
 
-func (x *HandClose) GetUntilWallMs() int64 {
+func (x *HandClose) GetUntilEventMs() int64 {
 	if x != nil {
-		return x.UntilWallMs
+		return x.UntilEventMs
 	}
 	return 0
 }
@@ -786,19 +795,22 @@ type Segment struct {
 	Losses []*Loss `protobuf:"bytes,20,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Measured load over forecast load, when above 1; otherwise 0.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
-	// The last repair report, on both clocks. repaired_wall_ms is 0 once the segment has been seen live after it.
-	RepairedMs     uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
-	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
+	// The event time of the last repair report.
+	RepairedEventMs int64 `protobuf:"varint,11,opt,name=repaired_event_ms,json=repairedEventMs,proto3" json:"repairedEventMs,omitempty"`
+	// The segment has not been seen live since that report, which may therefore cover its present outage.
+	RepairIsCurrent bool `protobuf:"varint,12,opt,name=repair_is_current,json=repairIsCurrent,proto3" json:"repairIsCurrent,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The index of the entry that logged the last repair report.
 	RepairedVersion uint64 `protobuf:"varint,14,opt,name=repaired_version,json=repairedVersion,proto3" json:"repairedVersion,omitempty"`
-	// With CONDITION_FAULTED: the wall time of the line test that failed.
-	TestedWallMs int64 `protobuf:"varint,15,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
+	// With CONDITION_FAULTED: the event time of the line test that failed.
+	TestedEventMs int64 `protobuf:"varint,15,opt,name=tested_event_ms,json=testedEventMs,proto3" json:"testedEventMs,omitempty"`
 	// The failed tests that the segment left when it was last energized.
 	PassedTests []uint64 `protobuf:"varint,16,rep,packed,name=passed_tests,json=passedTests,proto3" json:"passedTests,omitempty"`
 	// With CONDITION_SUSPECT: the losses of voltage whose indications placed the fault here.
 	SuspectLosses []*Loss `protobuf:"bytes,17,rep,name=suspect_losses,json=suspectLosses,proto3" json:"suspectLosses,omitempty"`
+	// With CONDITION_SUSPECT: the event time of that loss.
+	SuspectEventMs int64 `protobuf:"varint,18,opt,name=suspect_event_ms,json=suspectEventMs,proto3" json:"suspectEventMs,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -884,18 +896,18 @@ func (x *Segment) GetMeasuredFactor() float64 {
 	return 0
 }
 
-func (x *Segment) GetRepairedMs() uint64 {
+func (x *Segment) GetRepairedEventMs() int64 {
 	if x != nil {
-		return x.RepairedMs
+		return x.RepairedEventMs
 	}
 	return 0
 }
 
-func (x *Segment) GetRepairedWallMs() int64 {
+func (x *Segment) GetRepairIsCurrent() bool {
 	if x != nil {
-		return x.RepairedWallMs
+		return x.RepairIsCurrent
 	}
-	return 0
+	return false
 }
 
 func (x *Segment) GetProbed() bool {
@@ -912,9 +924,9 @@ func (x *Segment) GetRepairedVersion() uint64 {
 	return 0
 }
 
-func (x *Segment) GetTestedWallMs() int64 {
+func (x *Segment) GetTestedEventMs() int64 {
 	if x != nil {
-		return x.TestedWallMs
+		return x.TestedEventMs
 	}
 	return 0
 }
@@ -931,6 +943,13 @@ func (x *Segment) GetSuspectLosses() []*Loss {
 		return x.SuspectLosses
 	}
 	return nil
+}
+
+func (x *Segment) GetSuspectEventMs() int64 {
+	if x != nil {
+		return x.SuspectEventMs
+	}
+	return 0
 }
 
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
@@ -1212,8 +1231,8 @@ type FailedTest struct {
 	Joins []int32 `protobuf:"varint,6,rep,packed,name=joins,proto3" json:"joins,omitempty"`
 	// The epoch of the close.
 	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The wall time of the test; while it is assumed, the likeliest.
-	TestedWallMs int64 `protobuf:"varint,8,opt,name=tested_wall_ms,json=testedWallMs,proto3" json:"testedWallMs,omitempty"`
+	// The event time of the test; while it is assumed, the likeliest.
+	TestedEventMs int64 `protobuf:"varint,8,opt,name=tested_event_ms,json=testedEventMs,proto3" json:"testedEventMs,omitempty"`
 	// A tested segment held an earlier fault of this outage, for which a silent switch may have opened.
 	FollowsFault bool `protobuf:"varint,9,opt,name=follows_fault,json=followsFault,proto3" json:"followsFault,omitempty"`
 	// The index of the entry that logged the test.
@@ -1275,9 +1294,9 @@ func (x *FailedTest) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *FailedTest) GetTestedWallMs() int64 {
+func (x *FailedTest) GetTestedEventMs() int64 {
 	if x != nil {
-		return x.TestedWallMs
+		return x.TestedEventMs
 	}
 	return 0
 }
@@ -1520,6 +1539,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Format = m.Format
 	r.LogTimeMs = m.LogTimeMs
 	r.WallMs = m.WallMs
+	r.EventMs = m.EventMs
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
 	r.ModelDigest = m.ModelDigest
@@ -1599,8 +1619,8 @@ func (m *HandClose) CloneVT() *HandClose {
 		return (*HandClose)(nil)
 	}
 	r := new(HandClose)
-	r.FromWallMs = m.FromWallMs
-	r.UntilWallMs = m.UntilWallMs
+	r.FromEventMs = m.FromEventMs
+	r.UntilEventMs = m.UntilEventMs
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1688,11 +1708,12 @@ func (m *Segment) CloneVT() *Segment {
 	r.Generation = m.Generation
 	r.AdmittedColdFactor = m.AdmittedColdFactor
 	r.MeasuredFactor = m.MeasuredFactor
-	r.RepairedMs = m.RepairedMs
-	r.RepairedWallMs = m.RepairedWallMs
+	r.RepairedEventMs = m.RepairedEventMs
+	r.RepairIsCurrent = m.RepairIsCurrent
 	r.Probed = m.Probed
 	r.RepairedVersion = m.RepairedVersion
-	r.TestedWallMs = m.TestedWallMs
+	r.TestedEventMs = m.TestedEventMs
+	r.SuspectEventMs = m.SuspectEventMs
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
 	r.PassedTests = protobuf_go_lite.CloneSlice(m.PassedTests)
@@ -1803,7 +1824,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Assumed = m.Assumed
 	r.Switch = m.Switch
 	r.Epoch = m.Epoch
-	r.TestedWallMs = m.TestedWallMs
+	r.TestedEventMs = m.TestedEventMs
 	r.FollowsFault = m.FollowsFault
 	r.Version = m.Version
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
@@ -1930,6 +1951,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa1
+	}
+	if m.EventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EventMs))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.PrunedVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PrunedVersion))
@@ -2285,13 +2311,13 @@ func (m *HandClose) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.UntilWallMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UntilWallMs))
+	if m.UntilEventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UntilEventMs))
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.FromWallMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FromWallMs))
+	if m.FromEventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FromEventMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2529,6 +2555,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xa2
 		}
 	}
+	if m.SuspectEventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SuspectEventMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.SuspectLosses) > 0 {
 		for iNdEx := len(m.SuspectLosses) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.SuspectLosses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2550,8 +2583,8 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.TestedWallMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedWallMs))
+	if m.TestedEventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedEventMs))
 		i--
 		dAtA[i] = 0x78
 	}
@@ -2565,13 +2598,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.RepairedWallMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedWallMs))
+	if m.RepairIsCurrent {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RepairIsCurrent)
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.RepairedMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedMs))
+	if m.RepairedEventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedEventMs))
 		i--
 		dAtA[i] = 0x58
 	}
@@ -2944,8 +2977,8 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.TestedWallMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedWallMs))
+	if m.TestedEventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedEventMs))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -3231,6 +3264,7 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintPacked(1, m.RemovedIds)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PrunedVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EventMs)
 	n += protobuf_go_lite.SizeFixed64NonZero(2, m.ModelDigest)
 	if m.Model != nil {
 		l = m.Model.SizeVT()
@@ -3298,8 +3332,8 @@ func (m *HandClose) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.FromWallMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.UntilWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FromEventMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.UntilEventMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += len(m.unknownFields)
 	return n
@@ -3374,16 +3408,17 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.AdmittedColdFactor)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.MeasuredFactor)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedEventMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.RepairIsCurrent)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedEventMs)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.PassedTests)
 	for _, e := range m.SuspectLosses {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SuspectEventMs)
 	for _, e := range m.Losses {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -3475,7 +3510,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Joins)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedEventMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.FollowsFault)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += len(m.unknownFields)
@@ -3732,6 +3767,15 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PrunedVersion = 0
 			m.PrunedVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
+			}
+			m.EventMs = 0
+			m.EventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -4158,19 +4202,19 @@ func (m *HandClose) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FromWallMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FromEventMs", wireType)
 			}
-			m.FromWallMs = 0
-			m.FromWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			m.FromEventMs = 0
+			m.FromEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntilWallMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UntilEventMs", wireType)
 			}
-			m.UntilWallMs = 0
-			m.UntilWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			m.UntilEventMs = 0
+			m.UntilEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -4644,22 +4688,23 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			m.MeasuredFactor = float64(math.Float64frombits(v))
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepairedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedEventMs", wireType)
 			}
-			m.RepairedMs = 0
-			m.RepairedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.RepairedEventMs = 0
+			m.RepairedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepairedWallMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairIsCurrent", wireType)
 			}
-			m.RepairedWallMs = 0
-			m.RepairedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
+			m.RepairIsCurrent = bool(v)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probed", wireType)
@@ -4681,10 +4726,10 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 		case 15:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TestedWallMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TestedEventMs", wireType)
 			}
-			m.TestedWallMs = 0
-			m.TestedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			m.TestedEventMs = 0
+			m.TestedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -4731,6 +4776,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectEventMs", wireType)
+			}
+			m.SuspectEventMs = 0
+			m.SuspectEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
@@ -5366,10 +5420,10 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TestedWallMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TestedEventMs", wireType)
 			}
-			m.TestedWallMs = 0
-			m.TestedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			m.TestedEventMs = 0
+			m.TestedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

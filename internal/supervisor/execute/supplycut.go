@@ -1,0 +1,35 @@
+package execute
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// Fault current enters a segment where its supply does. If reporting switches lead from a
+// segment to the one that cut its supply, none entered through a silent switch beside it.
+
+// traceSupplyCuts notes the segments of area for which that holds. The note outlasts the next move of those switches.
+func (l *Leader) traceSupplyCuts(area []grid.SegmentIndex) {
+	traced := slices.DeleteFunc(slices.Clone(area), func(segment grid.SegmentIndex) bool {
+		return !l.reviews[segment].isSupplyTraced &&
+			!slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.hasCutSupply(sw, segment) })
+	})
+	for _, segment := range l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		status := &l.Links.Link(sw).Status
+		_, isReported := l.getDeadTerminal(sw, far)
+		return isReported && l.draft.IsDead(far) && status.FromLoss == status.ToLoss
+	}, traced...).Segments {
+		l.reviews[segment].isSupplyTraced = true
+	}
+}
+
+// hasCutSupply reports that sw opened as segment lost voltage, and that its other side did not.
+func (l *Leader) hasCutSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	link := l.Links.Link(sw)
+	terminal, isReported := l.getDeadTerminal(sw, segment)
+	return isReported && !link.Has(fieldpb.Flag_FLAG_CLOSED) && link.Status.MovedMs != 0 && link.Status.FromLoss != link.Status.ToLoss &&
+		(telemetry.FromMilliseconds(link.Status.MovedMs)-terminal.DeadFor).Abs() <= outageTolerance
+}
