@@ -43,8 +43,8 @@ type segmentView struct {
 	// than the segment's latest energization.
 	liveReading uint64
 	hasActed    bool
-	// hasPeerTested means that a peer has reported a failed line test in this outage.
-	hasPeerTested bool
+	// hasStartedClose and hasPeerStartedClose are about the present outage.
+	hasStartedClose, hasPeerStartedClose bool
 	peers         []peer
 }
 
@@ -98,7 +98,8 @@ func (c *Controller) resetIsolation(now time.Duration) {
 
 func (c *Controller) forgetOutage(side int) {
 	view := &c.isolation.sides[side]
-	view.liveReading, view.hasActed, view.hasPeerTested = c.sensor.Number, false, false
+	view.liveReading, view.hasActed = c.sensor.Number, false
+	view.hasStartedClose, view.hasPeerStartedClose = false, false
 	for i := range view.peers {
 		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
 	}
@@ -108,9 +109,6 @@ func (c *Controller) forgetOutage(side int) {
 func (c *Controller) observeVoltage(now time.Duration, previous *switchio.Reading) {
 	for side, terminal := range c.sensor.Terminals {
 		before := previous.Terminals[side]
-		if !terminal.Live && c.sensor.FailedTestEpoch != previous.FailedTestEpoch {
-			c.scheduleTestReports(now, side)
-		}
 		if terminal.Live == before.Live && terminal.LossNumber == before.LossNumber {
 			continue
 		}
@@ -139,7 +137,8 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	if (report.Dead || c.sensor.Terminals[side].Live) && (report.Boot != p.boot || report.Reading > p.reading) {
 		p.boot, p.reading = report.Boot, report.Reading
 	}
-	isFresh := report.EchoBoot == c.boot && report.EchoReading >= c.isolation.sides[side].liveReading
+	view := &c.isolation.sides[side]
+	isFresh := report.EchoBoot == c.boot && report.EchoReading >= view.liveReading
 	p.isEchoing = p.isEchoing || isFresh
 	switch {
 	case !report.Dead:
@@ -148,8 +147,8 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	default:
 		deadFor := time.Duration(min(report.DeadMs, toMilliseconds(2*authorityWindow))) * time.Millisecond
 		p.evidence = &evidence{isIn: report.PassageIn, isOut: report.PassageOut, lostBy: now - deadFor + computeDrift(deadFor)}
-		c.isolation.sides[side].hasPeerTested = c.isolation.sides[side].hasPeerTested || report.TestFailed
-		if !report.ReplyRequested && !c.sensor.hasFailedTest(side) {
+		view.hasPeerStartedClose = view.hasPeerStartedClose || report.CloseStarted
+		if !report.ReplyRequested && !view.hasStartedClose {
 			p.schedule.copiesLeft = 0
 		}
 	}
@@ -201,13 +200,12 @@ func (c *Controller) isFaulted(side int) bool {
 }
 
 // getPeerFlags tells the leader what a peer that it cannot hear may have done in the side's outage.
-func (c *Controller) getPeerFlags(side int, openFlag, testFlag fieldpb.Flag) uint32 {
-	view, terminal := &c.isolation.sides[side], &c.sensor.Terminals[side]
-	if terminal.Live {
+func (c *Controller) getPeerFlags(side int, openFlag, unheardFlag, closeFlag fieldpb.Flag) uint32 {
+	if c.sensor.Terminals[side].Live {
 		return 0
 	}
-	hasMissedStart := view.liveReading >= terminal.LossNumber
-	return selectFlag(hasMissedStart || c.isFaulted(side), openFlag) | selectFlag(hasMissedStart || view.hasPeerTested, testFlag)
+	_, _, isComplete := c.sumEvidence(side)
+	return selectFlag(c.isFaulted(side), openFlag) | selectFlag(!isComplete, unheardFlag) | selectFlag(c.isolation.sides[side].hasPeerStartedClose, closeFlag)
 }
 
 // isolateIfFaulted opens the switch once fault current is known to have entered

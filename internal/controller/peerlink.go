@@ -12,8 +12,6 @@ const (
 	// takes one more round trip.
 	greetingDelay = 300 * time.Millisecond
 	maxGreetings  = 6
-	// testReportDelay leaves the radio to the statuses that report a failed line test.
-	testReportDelay = 50 * time.Millisecond
 	// Requests for evidence back off only after this long, which is the time
 	// limit for isolation.
 	eagerRequestWindow = 3 * time.Second
@@ -35,7 +33,7 @@ func (c *Controller) schedulePeerReports(now time.Duration, side int) {
 		schedule := peerSchedule{dueAt: now, copiesLeft: c.pacing.PeerCopies}
 		if c.sensor.Terminals[side].Live {
 			schedule = peerSchedule{dueAt: now + c.drawDelay(greetingDelay, 2*greetingDelay)}
-		} else if _, isOut := c.sensor.getPassage(side); isOut {
+		} else if _, isOut := c.sensor.getPassage(side); isOut && !c.isolation.sides[side].hasStartedClose {
 			// This report only tells the peers to stop asking, so it can wait
 			// behind those about the other side.
 			schedule = peerSchedule{dueAt: now + c.pacing.CopyGap, copiesLeft: 1}
@@ -45,12 +43,13 @@ func (c *Controller) schedulePeerReports(now time.Duration, side int) {
 	}
 }
 
-// scheduleTestReports tells the peers of a failed line test, in case the leader cannot hear this controller.
-func (c *Controller) scheduleTestReports(now time.Duration, side int) {
-	for i := range c.isolation.sides[side].peers {
-		s := &c.isolation.sides[side].peers[i].schedule
-		s.dueAt, s.copiesLeft = min(s.dueAt, now+testReportDelay), c.pacing.PeerCopies
-		c.isolation.deadline = min(c.isolation.deadline, s.dueAt)
+// announceClose tells the peers on each dead side that a line test may follow, in case its result never reaches the leader.
+func (c *Controller) announceClose(now time.Duration) {
+	for side, terminal := range c.sensor.Terminals {
+		if !terminal.Live {
+			c.isolation.sides[side].hasStartedClose = true
+			c.schedulePeerReports(now, side)
+		}
 	}
 }
 
@@ -117,7 +116,7 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	}
 	deadFor := now - terminal.LossTime
 	if report.Dead {
-		report.DeadMs, report.TestFailed = toMilliseconds(deadFor), c.sensor.hasFailedTest(side)
+		report.DeadMs, report.CloseStarted = toMilliseconds(deadFor), c.isolation.sides[side].hasStartedClose
 		report.PassageIn, report.PassageOut = c.sensor.getPassage(side)
 	}
 	datagram, hasLink := c.endpoint.SealPeerReport(p.address, report)

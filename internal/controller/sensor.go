@@ -59,9 +59,8 @@ func (s *sensor) update(reading switchio.Reading) {
 		case reading.MoveNumber == terminal.LossNumber:
 			s.wasConducting[side] = reading.Cause == switchio.CauseProtection
 		default:
-			// The loss and a later move both precede this boot. Closed contacts
-			// lose voltage on both sides in one reading.
-			s.wasConducting[side] = !reading.Closed || reading.Terminals[1-side].LossNumber == terminal.LossNumber
+			// The loss and a later move both precede this boot, so the switch may have tripped.
+			s.wasConducting[side] = true
 		}
 	}
 	s.Reading, s.isAttached = reading, true
@@ -95,11 +94,6 @@ func (s *sensor) hasPassage() bool {
 	fromIn, fromOut := s.getPassage(fromSide)
 	toIn, toOut := s.getPassage(toSide)
 	return fromIn || fromOut || toIn || toOut
-}
-
-// hasFailedTest reports a failed line test since the side lost voltage.
-func (s *sensor) hasFailedTest(side int) bool {
-	return s.FailedTestEpoch != 0 && s.FailedTestTime >= s.Terminals[side].LossTime
 }
 
 func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Terminals[toSide].Live }
@@ -141,7 +135,7 @@ func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
 		if s.earlier[side].isValid {
 			*supplyMs = uint32(max(1, toMilliseconds(s.suppliedFor[side])))
 		}
-		if s.hasFailedTest(side) {
+		if s.FailedTestEpoch != 0 && s.FailedTestTime >= s.Terminals[side].LossTime {
 			status.FailedTestEpoch, status.FailedTestMs = s.FailedTestEpoch, toMilliseconds(now-s.FailedTestTime)
 		}
 		if s.MoveNumber != 0 {

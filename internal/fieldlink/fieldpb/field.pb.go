@@ -51,69 +51,74 @@ const (
 	Flag_FLAG_EARLIER_FROM_OUT Flag = 65536
 	Flag_FLAG_EARLIER_TO_IN    Flag = 131072
 	Flag_FLAG_EARLIER_TO_OUT   Flag = 262144
-	// The peers on that dead side may open under their grants: the reports of all of
-	// them place a fault there, or this controller has missed the start of the outage.
+	// The reports of all the peers on that dead side place a fault there, so they may open under their grants.
 	Flag_FLAG_FROM_PEERS_MAY_OPEN Flag = 524288
 	Flag_FLAG_TO_PEERS_MAY_OPEN   Flag = 1048576
-	// A peer on that dead side has reported a failed line test in this outage, or
-	// this controller has missed the start of the outage.
-	Flag_FLAG_FROM_PEER_MAY_HAVE_TESTED Flag = 2097152
-	Flag_FLAG_TO_PEER_MAY_HAVE_TESTED   Flag = 4194304
+	// A peer on that dead side has not reported this outage.
+	Flag_FLAG_FROM_PEER_UNHEARD Flag = 2097152
+	Flag_FLAG_TO_PEER_UNHEARD   Flag = 4194304
+	// A peer on that dead side has started a close in this outage.
+	Flag_FLAG_FROM_PEER_STARTED_CLOSE Flag = 8388608
+	Flag_FLAG_TO_PEER_STARTED_CLOSE   Flag = 16777216
 )
 
 // Enum value maps for Flag.
 var (
 	Flag_name = map[int32]string{
-		0:       "FLAG_NONE",
-		1:       "FLAG_CLOSED",
-		2:       "FLAG_FROM_LIVE",
-		4:       "FLAG_TO_LIVE",
-		8:       "FLAG_MOVING",
-		16:      "FLAG_LOCAL",
-		32:      "FLAG_EVENT",
-		64:      "FLAG_REPLY",
-		128:     "FLAG_FROM_IN",
-		256:     "FLAG_FROM_OUT",
-		512:     "FLAG_TO_IN",
-		1024:    "FLAG_TO_OUT",
-		2048:    "FLAG_TRIPPED",
-		4096:    "FLAG_MANUAL",
-		8192:    "FLAG_SAG",
-		16384:   "FLAG_WITNESS_SAVED",
-		32768:   "FLAG_EARLIER_FROM_IN",
-		65536:   "FLAG_EARLIER_FROM_OUT",
-		131072:  "FLAG_EARLIER_TO_IN",
-		262144:  "FLAG_EARLIER_TO_OUT",
-		524288:  "FLAG_FROM_PEERS_MAY_OPEN",
-		1048576: "FLAG_TO_PEERS_MAY_OPEN",
-		2097152: "FLAG_FROM_PEER_MAY_HAVE_TESTED",
-		4194304: "FLAG_TO_PEER_MAY_HAVE_TESTED",
+		0:        "FLAG_NONE",
+		1:        "FLAG_CLOSED",
+		2:        "FLAG_FROM_LIVE",
+		4:        "FLAG_TO_LIVE",
+		8:        "FLAG_MOVING",
+		16:       "FLAG_LOCAL",
+		32:       "FLAG_EVENT",
+		64:       "FLAG_REPLY",
+		128:      "FLAG_FROM_IN",
+		256:      "FLAG_FROM_OUT",
+		512:      "FLAG_TO_IN",
+		1024:     "FLAG_TO_OUT",
+		2048:     "FLAG_TRIPPED",
+		4096:     "FLAG_MANUAL",
+		8192:     "FLAG_SAG",
+		16384:    "FLAG_WITNESS_SAVED",
+		32768:    "FLAG_EARLIER_FROM_IN",
+		65536:    "FLAG_EARLIER_FROM_OUT",
+		131072:   "FLAG_EARLIER_TO_IN",
+		262144:   "FLAG_EARLIER_TO_OUT",
+		524288:   "FLAG_FROM_PEERS_MAY_OPEN",
+		1048576:  "FLAG_TO_PEERS_MAY_OPEN",
+		2097152:  "FLAG_FROM_PEER_UNHEARD",
+		4194304:  "FLAG_TO_PEER_UNHEARD",
+		8388608:  "FLAG_FROM_PEER_STARTED_CLOSE",
+		16777216: "FLAG_TO_PEER_STARTED_CLOSE",
 	}
 	Flag_value = map[string]int32{
-		"FLAG_NONE":                      0,
-		"FLAG_CLOSED":                    1,
-		"FLAG_FROM_LIVE":                 2,
-		"FLAG_TO_LIVE":                   4,
-		"FLAG_MOVING":                    8,
-		"FLAG_LOCAL":                     16,
-		"FLAG_EVENT":                     32,
-		"FLAG_REPLY":                     64,
-		"FLAG_FROM_IN":                   128,
-		"FLAG_FROM_OUT":                  256,
-		"FLAG_TO_IN":                     512,
-		"FLAG_TO_OUT":                    1024,
-		"FLAG_TRIPPED":                   2048,
-		"FLAG_MANUAL":                    4096,
-		"FLAG_SAG":                       8192,
-		"FLAG_WITNESS_SAVED":             16384,
-		"FLAG_EARLIER_FROM_IN":           32768,
-		"FLAG_EARLIER_FROM_OUT":          65536,
-		"FLAG_EARLIER_TO_IN":             131072,
-		"FLAG_EARLIER_TO_OUT":            262144,
-		"FLAG_FROM_PEERS_MAY_OPEN":       524288,
-		"FLAG_TO_PEERS_MAY_OPEN":         1048576,
-		"FLAG_FROM_PEER_MAY_HAVE_TESTED": 2097152,
-		"FLAG_TO_PEER_MAY_HAVE_TESTED":   4194304,
+		"FLAG_NONE":                    0,
+		"FLAG_CLOSED":                  1,
+		"FLAG_FROM_LIVE":               2,
+		"FLAG_TO_LIVE":                 4,
+		"FLAG_MOVING":                  8,
+		"FLAG_LOCAL":                   16,
+		"FLAG_EVENT":                   32,
+		"FLAG_REPLY":                   64,
+		"FLAG_FROM_IN":                 128,
+		"FLAG_FROM_OUT":                256,
+		"FLAG_TO_IN":                   512,
+		"FLAG_TO_OUT":                  1024,
+		"FLAG_TRIPPED":                 2048,
+		"FLAG_MANUAL":                  4096,
+		"FLAG_SAG":                     8192,
+		"FLAG_WITNESS_SAVED":           16384,
+		"FLAG_EARLIER_FROM_IN":         32768,
+		"FLAG_EARLIER_FROM_OUT":        65536,
+		"FLAG_EARLIER_TO_IN":           131072,
+		"FLAG_EARLIER_TO_OUT":          262144,
+		"FLAG_FROM_PEERS_MAY_OPEN":     524288,
+		"FLAG_TO_PEERS_MAY_OPEN":       1048576,
+		"FLAG_FROM_PEER_UNHEARD":       2097152,
+		"FLAG_TO_PEER_UNHEARD":         4194304,
+		"FLAG_FROM_PEER_STARTED_CLOSE": 8388608,
+		"FLAG_TO_PEER_STARTED_CLOSE":   16777216,
 	}
 )
 
@@ -733,8 +738,8 @@ type PeerReport struct {
 	// prove that the report was sampled after the receiver sent that reading.
 	EchoBoot    uint32 `protobuf:"fixed32,9,opt,name=echo_boot,json=echoBoot,proto3" json:"echoBoot,omitempty"`
 	EchoReading uint64 `protobuf:"varint,10,opt,name=echo_reading,json=echoReading,proto3" json:"echoReading,omitempty"`
-	// The sender's switch has failed a line test since the segment lost voltage.
-	TestFailed bool `protobuf:"varint,11,opt,name=test_failed,json=testFailed,proto3" json:"testFailed,omitempty"`
+	// The sender has started a close since the segment lost voltage.
+	CloseStarted bool `protobuf:"varint,11,opt,name=close_started,json=closeStarted,proto3" json:"closeStarted,omitempty"`
 }
 
 func (x *PeerReport) Reset() {
@@ -813,9 +818,9 @@ func (x *PeerReport) GetEchoReading() uint64 {
 	return 0
 }
 
-func (x *PeerReport) GetTestFailed() bool {
+func (x *PeerReport) GetCloseStarted() bool {
 	if x != nil {
-		return x.TestFailed
+		return x.CloseStarted
 	}
 	return false
 }
@@ -977,7 +982,7 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.ReplyRequested = m.ReplyRequested
 	r.EchoBoot = m.EchoBoot
 	r.EchoReading = m.EchoReading
-	r.TestFailed = m.TestFailed
+	r.CloseStarted = m.CloseStarted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1514,8 +1519,8 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.TestFailed {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.TestFailed)
+	if m.CloseStarted {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.CloseStarted)
 		i--
 		dAtA[i] = 0x58
 	}
@@ -1715,7 +1720,7 @@ func (m *PeerReport) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoBoot)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoReading)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.TestFailed)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.CloseStarted)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2603,14 +2608,14 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TestFailed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CloseStarted", wireType)
 			}
 			var v bool
 			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.TestFailed = bool(v)
+			m.CloseStarted = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -37,7 +38,8 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	}
 	test.Certain = l.findCertain(test)
 	for _, segment := range tested.Segments[:len(test.Segments)] {
-		test.FollowsFault = test.FollowsFault || l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE
+		peers, _ := l.getPeerActions(segment, state.Never)
+		test.FollowsFault = test.FollowsFault || l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE || peers.MayHaveOpened
 	}
 	if l.isTestWidened(test) {
 		test.Certain = nil
@@ -174,7 +176,11 @@ func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest
 	if !isKnown || !mayHaveUsedGrant && l.model.Switches[sw].IsProtective() { // It may have tripped for that fault.
 		mayHaveUsedGrant = test.FollowsFault && l.model.Switches[sw].Remote
 	}
-	return l.draft.IsClosed(sw) && !mayHaveUsedGrant && !l.mayHaveTripped(sw) || l.wasOpenedAfter(sw, test)
+	// If the switch was open, a segment that had just been repaired must have failed again.
+	isNearSideRepaired := !slices.ContainsFunc(test.Certain, func(segment int32) bool {
+		return l.draft.Segment(grid.SegmentIndex(segment)).Condition != statepb.Condition_CONDITION_REPAIRED
+	})
+	return l.draft.IsClosed(sw) && (!mayHaveUsedGrant && !l.mayHaveTripped(sw) || isNearSideRepaired) || l.wasOpenedAfter(sw, test)
 }
 
 // mayHaveTripped reports a protective switch whose two sides lost supply at different times.
@@ -212,9 +218,12 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 	}
 }
 
-// recordPassedTest takes a segment that is live again out of the failed tests, and returns their ids.
-func (l *Leader) recordPassedTest(segment grid.SegmentIndex) (ids []uint64) {
+// recordPassedTest takes a segment that has been live again out of the tests that failed earlier, and returns their ids.
+func (l *Leader) recordPassedTest(segment grid.SegmentIndex, liveBefore time.Duration) (ids []uint64) {
 	for _, test := range l.draft.FailedTestsOf(segment) {
+		if liveBefore < l.now && !test.Assumed && l.getTimeSinceTest(liveBefore, test) < 0 {
+			continue
+		}
 		test = test.CloneVT()
 		test.Segments = slices.DeleteFunc(test.Segments, func(member int32) bool { return member == int32(segment) })
 		if slices.Contains(test.Certain, int32(segment)) {

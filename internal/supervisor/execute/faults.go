@@ -23,6 +23,7 @@ func (l *Leader) holdsKnownFault(segment grid.SegmentIndex) bool {
 // locateFaults judges the segments of a dead area, and logs those that are faulted.
 func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	for _, segment := range area {
+		l.spreadLoss(segment)
 		for _, sw := range l.model.Segments[segment].Switches {
 			if device := &l.model.Switches[sw]; l.isSilent(sw) && (device.Remote || device.IsProtective()) {
 				l.resolveSilentSwitch(sw)
@@ -56,13 +57,23 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			})
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
-		case condition == statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
+		case condition <= statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
 			l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)
 		case verdict.IsHealthy() && condition == statepb.Condition_CONDITION_SUSPECT:
 			l.reviewSuspicion(segment, verdict)
 		}
 	}
 	l.reviewFailedTests(area)
+}
+
+// spreadLoss voids the older evidence of the dead segments that closed switches join to one that has lost supply again.
+func (l *Leader) spreadLoss(segment grid.SegmentIndex) {
+	lostAfter := l.Links.LostAfter(segment)
+	for _, joined := range l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && l.draft.SegmentTimes(far).DiedBefore < lostAfter
+	}, segment).Segments[1:] {
+		l.reviews[joined].supplyLostAt = max(l.reviews[joined].supplyLostAt, lostAfter)
+	}
 }
 
 // judgeEarlierOutage returns the verdict for a healthy segment, given what one trip

@@ -38,7 +38,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		l.contacts[sw].requested = true
 		for _, segment := range l.model.Switches[sw].Segments {
 			if !l.draft.IsDead(segment) && l.model.Segments[segment].Source == grid.None {
-				l.spreadSupply(segment, settledAt)
+				l.spreadSupply(segment, settledAt, l.now)
 			}
 		}
 		return

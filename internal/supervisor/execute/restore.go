@@ -26,7 +26,7 @@ type areaReview struct {
 	isInZone bool
 	// isSupplyTraced means that reporting switches lead to the one that cut the supply.
 	isSupplyTraced bool
-	// supplyLostAt is when the supply of an unreported close into the segment failed. Earlier statuses are no evidence.
+	// supplyLostAt is when a supply that may have reached the segment unseen failed. Earlier statuses are no evidence.
 	supplyLostAt time.Duration
 }
 

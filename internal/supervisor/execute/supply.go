@@ -23,7 +23,7 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && l.hasLostSupplyAgain(segment):
 			// It was energized and lost supply again, unseen, so nothing concluded about it holds.
 			wasInZone := l.reviews[segment].isInZone
-			l.markLive(segment)
+			l.markLive(segment, link.LostBefore[side])
 			l.markDead(segment)
 			if wasInZone { // A second fault may now mask the one that the first trip showed.
 				l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
@@ -33,8 +33,8 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 			if (l.holdsKnownFault(segment) || l.reviews[segment].isInZone) && !l.hasStayedLive(segment, sw) {
 				continue
 			}
-			l.markLive(segment)
-			l.spreadSupply(segment, link.SampledAfter)
+			l.markLive(segment, l.now)
+			l.spreadSupply(segment, link.SampledAfter, l.now)
 		case !live && link.SampledAfter > times.EnergizedBefore:
 			l.markDead(segment)
 			for _, boundary := range l.model.Segments[segment].Switches {
@@ -156,8 +156,9 @@ func (l *Leader) findIncident(segment grid.SegmentIndex) uint64 {
 }
 
 // markLive ends the outage of segment, and with it all that was concluded about it.
-func (l *Leader) markLive(segment grid.SegmentIndex) {
-	coldLoads, passedTests := l.addColdLoad(segment), l.recordPassedTest(segment)
+// liveBefore is the present, unless the segment has lost supply again.
+func (l *Leader) markLive(segment grid.SegmentIndex, liveBefore time.Duration) {
+	coldLoads, passedTests := l.addColdLoad(segment), l.recordPassedTest(segment, liveBefore)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Held, record.Probed = false, false, false
 		record.Condition, record.Incident = statepb.Condition_CONDITION_NONE, 0
@@ -180,12 +181,12 @@ func (l *Leader) markLive(segment grid.SegmentIndex) {
 
 // spreadSupply marks as live the dead segments that closed switches join to one
 // that was live after liveAfter. Only its own voltage clears a segment that holds a fault.
-func (l *Leader) spreadSupply(live grid.SegmentIndex, liveAfter time.Duration) {
+func (l *Leader) spreadSupply(live grid.SegmentIndex, liveAfter, liveBefore time.Duration) {
 	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far) && !l.reviews[far].isInZone && l.draft.SegmentTimes(far).DiedBefore <= liveAfter
 	}, live)
 	for _, segment := range component.Segments[1:] {
-		l.markLive(segment)
+		l.markLive(segment, liveBefore)
 	}
 }
 
@@ -201,8 +202,12 @@ func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Comman
 	if l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore || l.draft.Segment(segment).AdmittedColdFactor == 0 {
 		return
 	}
-	l.markLive(segment)
-	l.spreadSupply(segment, l.draft.SwitchTimes(sw).DoubtedBefore)
+	liveBefore := l.now
+	if !terminal.Live {
+		liveBefore = link.LostBefore[l.model.Switches[sw].SideOf(segment)]
+	}
+	l.markLive(segment, liveBefore)
+	l.spreadSupply(segment, l.draft.SwitchTimes(sw).DoubtedBefore, liveBefore)
 	l.markDeadIfUnsupplied(segment)
 	if !terminal.Live {
 		l.requestStatus(sw, 0)

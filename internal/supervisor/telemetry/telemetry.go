@@ -81,15 +81,15 @@ func (l *Link) EarlierOutage(side grid.Side) EarlierOutage {
 	return EarlierOutage{l.Has(fieldpb.Flag_FLAG_EARLIER_TO_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_OUT), FromMilliseconds(uint64(l.Status.ToSupplyMs))}
 }
 
-// PeerActions is what the other controllers on one side may have done in its present outage.
-type PeerActions struct{ MayHaveOpened, MayHaveFailedTest bool }
+// PeerActions is what a controller has heard from its peers on one side in the present outage.
+type PeerActions struct{ MayHaveOpened, IsAnyUnheard, HasStartedClose bool }
 
 // PeerActions returns what the status says about the peers on one side.
 func (l *Link) PeerActions(side grid.Side) PeerActions {
 	if side == grid.From {
-		return PeerActions{l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_FROM_PEER_MAY_HAVE_TESTED)}
+		return PeerActions{l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_FROM_PEER_UNHEARD), l.Has(fieldpb.Flag_FLAG_FROM_PEER_STARTED_CLOSE)}
 	}
-	return PeerActions{l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_TO_PEER_MAY_HAVE_TESTED)}
+	return PeerActions{l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_TO_PEER_UNHEARD), l.Has(fieldpb.Flag_FLAG_TO_PEER_STARTED_CLOSE)}
 }
 
 // FromMilliseconds converts a wire time. It saturates at about 35 years, so sums cannot overflow.
