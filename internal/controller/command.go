@@ -120,9 +120,6 @@ func (c *Controller) advanceCommand(now time.Duration) {
 	default:
 		a.queued = nil
 		c.actuate(request)
-		if request.Close {
-			c.announceClose(now)
-		}
 	}
 }
 

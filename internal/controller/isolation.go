@@ -43,9 +43,7 @@ type segmentView struct {
 	// than the segment's latest energization.
 	liveReading uint64
 	hasActed    bool
-	// hasStartedClose and hasPeerStartedClose are about the present outage.
-	hasStartedClose, hasPeerStartedClose bool
-	peers         []peer
+	peers       []peer
 }
 
 // peer is another boundary controller of a segment.
@@ -99,7 +97,6 @@ func (c *Controller) resetIsolation(now time.Duration) {
 func (c *Controller) forgetOutage(side int) {
 	view := &c.isolation.sides[side]
 	view.liveReading, view.hasActed = c.sensor.Number, false
-	view.hasStartedClose, view.hasPeerStartedClose = false, false
 	for i := range view.peers {
 		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
 	}
@@ -137,8 +134,7 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	if (report.Dead || c.sensor.Terminals[side].Live) && (report.Boot != p.boot || report.Reading > p.reading) {
 		p.boot, p.reading = report.Boot, report.Reading
 	}
-	view := &c.isolation.sides[side]
-	isFresh := report.EchoBoot == c.boot && report.EchoReading >= view.liveReading
+	isFresh := report.EchoBoot == c.boot && report.EchoReading >= c.isolation.sides[side].liveReading
 	p.isEchoing = p.isEchoing || isFresh
 	switch {
 	case !report.Dead:
@@ -147,8 +143,7 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	default:
 		deadFor := time.Duration(min(report.DeadMs, toMilliseconds(2*authorityWindow))) * time.Millisecond
 		p.evidence = &evidence{isIn: report.PassageIn, isOut: report.PassageOut, lostBy: now - deadFor + computeDrift(deadFor)}
-		view.hasPeerStartedClose = view.hasPeerStartedClose || report.CloseStarted
-		if !report.ReplyRequested && !view.hasStartedClose {
+		if !report.ReplyRequested {
 			p.schedule.copiesLeft = 0
 		}
 	}
@@ -199,13 +194,17 @@ func (c *Controller) isFaulted(side int) bool {
 	return isIn && !isOut && isComplete
 }
 
-// getPeerFlags tells the leader what a peer that it cannot hear may have done in the side's outage.
-func (c *Controller) getPeerFlags(side int, openFlag, unheardFlag, closeFlag fieldpb.Flag) uint32 {
-	if c.sensor.Terminals[side].Live {
+// getPeerFlags tells the leader whether a peer that it cannot hear may have opened in the side's outage.
+func (c *Controller) getPeerFlags(side int, openFlag, unheardFlag fieldpb.Flag) uint32 {
+	terminal := &c.sensor.Terminals[side]
+	if terminal.Live {
 		return 0
 	}
+	if c.isolation.sides[side].liveReading >= terminal.LossNumber { // A reboot or a new grant has discarded the reports.
+		return uint32(openFlag | unheardFlag)
+	}
 	_, _, isComplete := c.sumEvidence(side)
-	return selectFlag(c.isFaulted(side), openFlag) | selectFlag(!isComplete, unheardFlag) | selectFlag(c.isolation.sides[side].hasPeerStartedClose, closeFlag)
+	return selectFlag(c.isFaulted(side), openFlag) | selectFlag(!isComplete, unheardFlag)
 }
 
 // isolateIfFaulted opens the switch once fault current is known to have entered

@@ -33,23 +33,13 @@ func (c *Controller) schedulePeerReports(now time.Duration, side int) {
 		schedule := peerSchedule{dueAt: now, copiesLeft: c.pacing.PeerCopies}
 		if c.sensor.Terminals[side].Live {
 			schedule = peerSchedule{dueAt: now + c.drawDelay(greetingDelay, 2*greetingDelay)}
-		} else if _, isOut := c.sensor.getPassage(side); isOut && !c.isolation.sides[side].hasStartedClose {
+		} else if _, isOut := c.sensor.getPassage(side); isOut {
 			// This report only tells the peers to stop asking, so it can wait
 			// behind those about the other side.
 			schedule = peerSchedule{dueAt: now + c.pacing.CopyGap, copiesLeft: 1}
 		}
 		peers[i].schedule = schedule
 		c.isolation.deadline = min(c.isolation.deadline, schedule.dueAt)
-	}
-}
-
-// announceClose tells the peers on each dead side that a line test may follow, in case its result never reaches the leader.
-func (c *Controller) announceClose(now time.Duration) {
-	for side, terminal := range c.sensor.Terminals {
-		if !terminal.Live {
-			c.isolation.sides[side].hasStartedClose = true
-			c.schedulePeerReports(now, side)
-		}
 	}
 }
 
@@ -116,7 +106,7 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	}
 	deadFor := now - terminal.LossTime
 	if report.Dead {
-		report.DeadMs, report.CloseStarted = toMilliseconds(deadFor), c.isolation.sides[side].hasStartedClose
+		report.DeadMs = toMilliseconds(deadFor)
 		report.PassageIn, report.PassageOut = c.sensor.getPassage(side)
 	}
 	datagram, hasLink := c.endpoint.SealPeerReport(p.address, report)

@@ -19,6 +19,9 @@ const livePassageWindow = time.Minute
 // briefSupply is the longest that protection takes to clear a fault.
 const briefSupply = 500 * time.Millisecond
 
+// recentSupply is the longest supply between two outages that a status reports. A leader may have missed a shorter one.
+const recentSupply = time.Minute
+
 // sensor is the latest reading and its interpretation.
 type sensor struct {
 	switchio.Reading
@@ -31,7 +34,7 @@ type sensor struct {
 	// shown is what each side's latest outage indicated. earlier is what the first
 	// of a series of outages did, when only brief supply separates them.
 	shown, earlier [2]indication
-	// suppliedFor is how long each side had supply before its latest outage, if earlier is valid.
+	// suppliedFor is how long each side had supply before its latest outage, or 0 if that was not observed.
 	suppliedFor [2]time.Duration
 }
 
@@ -44,7 +47,10 @@ func (s *sensor) update(reading switchio.Reading) {
 			continue
 		}
 		previous := s.Terminals[side]
-		if s.suppliedFor[side] = terminal.LossTime - previous.LossTime - previous.OutageDuration; !previous.Live || s.suppliedFor[side] > briefSupply {
+		if s.suppliedFor[side] = 0; previous.Live && previous.LossNumber != 0 {
+			s.suppliedFor[side] = terminal.LossTime - previous.LossTime - previous.OutageDuration
+		}
+		if !previous.Live || previous.LossNumber == 0 || s.suppliedFor[side] > briefSupply {
 			s.earlier[side] = indication{}
 		} else if !s.earlier[side].isValid {
 			s.earlier[side] = s.shown[side]
@@ -132,7 +138,7 @@ func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
 		if s.Terminals[side].Live {
 			continue
 		}
-		if s.earlier[side].isValid {
+		if s.earlier[side].isValid || s.suppliedFor[side] > briefSupply && s.suppliedFor[side] < recentSupply {
 			*supplyMs = uint32(max(1, toMilliseconds(s.suppliedFor[side])))
 		}
 		if s.FailedTestEpoch != 0 && s.FailedTestTime >= s.Terminals[side].LossTime {

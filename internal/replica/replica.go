@@ -157,6 +157,7 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 // Flush makes the decisions that are due, persists, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
+	r.supervisor.Committed.ObserveWallClock(now, wall)
 	r.now = now
 	if err := r.flushNode(); err != nil {
 		return nil, err

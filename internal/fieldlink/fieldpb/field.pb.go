@@ -54,71 +54,65 @@ const (
 	// The reports of all the peers on that dead side place a fault there, so they may open under their grants.
 	Flag_FLAG_FROM_PEERS_MAY_OPEN Flag = 524288
 	Flag_FLAG_TO_PEERS_MAY_OPEN   Flag = 1048576
-	// A peer on that dead side has not reported this outage.
+	// A peer on that dead side has not reported this outage. With the flag above:
+	// this controller has missed the start of the outage, and knows nothing of its peers.
 	Flag_FLAG_FROM_PEER_UNHEARD Flag = 2097152
 	Flag_FLAG_TO_PEER_UNHEARD   Flag = 4194304
-	// A peer on that dead side has started a close in this outage.
-	Flag_FLAG_FROM_PEER_STARTED_CLOSE Flag = 8388608
-	Flag_FLAG_TO_PEER_STARTED_CLOSE   Flag = 16777216
 )
 
 // Enum value maps for Flag.
 var (
 	Flag_name = map[int32]string{
-		0:        "FLAG_NONE",
-		1:        "FLAG_CLOSED",
-		2:        "FLAG_FROM_LIVE",
-		4:        "FLAG_TO_LIVE",
-		8:        "FLAG_MOVING",
-		16:       "FLAG_LOCAL",
-		32:       "FLAG_EVENT",
-		64:       "FLAG_REPLY",
-		128:      "FLAG_FROM_IN",
-		256:      "FLAG_FROM_OUT",
-		512:      "FLAG_TO_IN",
-		1024:     "FLAG_TO_OUT",
-		2048:     "FLAG_TRIPPED",
-		4096:     "FLAG_MANUAL",
-		8192:     "FLAG_SAG",
-		16384:    "FLAG_WITNESS_SAVED",
-		32768:    "FLAG_EARLIER_FROM_IN",
-		65536:    "FLAG_EARLIER_FROM_OUT",
-		131072:   "FLAG_EARLIER_TO_IN",
-		262144:   "FLAG_EARLIER_TO_OUT",
-		524288:   "FLAG_FROM_PEERS_MAY_OPEN",
-		1048576:  "FLAG_TO_PEERS_MAY_OPEN",
-		2097152:  "FLAG_FROM_PEER_UNHEARD",
-		4194304:  "FLAG_TO_PEER_UNHEARD",
-		8388608:  "FLAG_FROM_PEER_STARTED_CLOSE",
-		16777216: "FLAG_TO_PEER_STARTED_CLOSE",
+		0:       "FLAG_NONE",
+		1:       "FLAG_CLOSED",
+		2:       "FLAG_FROM_LIVE",
+		4:       "FLAG_TO_LIVE",
+		8:       "FLAG_MOVING",
+		16:      "FLAG_LOCAL",
+		32:      "FLAG_EVENT",
+		64:      "FLAG_REPLY",
+		128:     "FLAG_FROM_IN",
+		256:     "FLAG_FROM_OUT",
+		512:     "FLAG_TO_IN",
+		1024:    "FLAG_TO_OUT",
+		2048:    "FLAG_TRIPPED",
+		4096:    "FLAG_MANUAL",
+		8192:    "FLAG_SAG",
+		16384:   "FLAG_WITNESS_SAVED",
+		32768:   "FLAG_EARLIER_FROM_IN",
+		65536:   "FLAG_EARLIER_FROM_OUT",
+		131072:  "FLAG_EARLIER_TO_IN",
+		262144:  "FLAG_EARLIER_TO_OUT",
+		524288:  "FLAG_FROM_PEERS_MAY_OPEN",
+		1048576: "FLAG_TO_PEERS_MAY_OPEN",
+		2097152: "FLAG_FROM_PEER_UNHEARD",
+		4194304: "FLAG_TO_PEER_UNHEARD",
 	}
 	Flag_value = map[string]int32{
-		"FLAG_NONE":                    0,
-		"FLAG_CLOSED":                  1,
-		"FLAG_FROM_LIVE":               2,
-		"FLAG_TO_LIVE":                 4,
-		"FLAG_MOVING":                  8,
-		"FLAG_LOCAL":                   16,
-		"FLAG_EVENT":                   32,
-		"FLAG_REPLY":                   64,
-		"FLAG_FROM_IN":                 128,
-		"FLAG_FROM_OUT":                256,
-		"FLAG_TO_IN":                   512,
-		"FLAG_TO_OUT":                  1024,
-		"FLAG_TRIPPED":                 2048,
-		"FLAG_MANUAL":                  4096,
-		"FLAG_SAG":                     8192,
-		"FLAG_WITNESS_SAVED":           16384,
-		"FLAG_EARLIER_FROM_IN":         32768,
-		"FLAG_EARLIER_FROM_OUT":        65536,
-		"FLAG_EARLIER_TO_IN":           131072,
-		"FLAG_EARLIER_TO_OUT":          262144,
-		"FLAG_FROM_PEERS_MAY_OPEN":     524288,
-		"FLAG_TO_PEERS_MAY_OPEN":       1048576,
-		"FLAG_FROM_PEER_UNHEARD":       2097152,
-		"FLAG_TO_PEER_UNHEARD":         4194304,
-		"FLAG_FROM_PEER_STARTED_CLOSE": 8388608,
-		"FLAG_TO_PEER_STARTED_CLOSE":   16777216,
+		"FLAG_NONE":                0,
+		"FLAG_CLOSED":              1,
+		"FLAG_FROM_LIVE":           2,
+		"FLAG_TO_LIVE":             4,
+		"FLAG_MOVING":              8,
+		"FLAG_LOCAL":               16,
+		"FLAG_EVENT":               32,
+		"FLAG_REPLY":               64,
+		"FLAG_FROM_IN":             128,
+		"FLAG_FROM_OUT":            256,
+		"FLAG_TO_IN":               512,
+		"FLAG_TO_OUT":              1024,
+		"FLAG_TRIPPED":             2048,
+		"FLAG_MANUAL":              4096,
+		"FLAG_SAG":                 8192,
+		"FLAG_WITNESS_SAVED":       16384,
+		"FLAG_EARLIER_FROM_IN":     32768,
+		"FLAG_EARLIER_FROM_OUT":    65536,
+		"FLAG_EARLIER_TO_IN":       131072,
+		"FLAG_EARLIER_TO_OUT":      262144,
+		"FLAG_FROM_PEERS_MAY_OPEN": 524288,
+		"FLAG_TO_PEERS_MAY_OPEN":   1048576,
+		"FLAG_FROM_PEER_UNHEARD":   2097152,
+		"FLAG_TO_PEER_UNHEARD":     4194304,
 	}
 )
 
@@ -238,8 +232,8 @@ type Status struct {
 	FailedTestMs    uint64 `protobuf:"varint,20,opt,name=failed_test_ms,json=failedTestMs,proto3" json:"failedTestMs,omitempty"`
 	// While a side is dead: the time since the contacts last moved, at least 1; 0 if they never have.
 	MovedMs uint64 `protobuf:"varint,21,opt,name=moved_ms,json=movedMs,proto3" json:"movedMs,omitempty"`
-	// With an earlier outage that the controller has observed, as for FLAG_EARLIER_FROM_IN: how
-	// long that side last had supply, at least 1.
+	// While that side is dead: how long it last had supply, at least 1, if the controller
+	// has observed an earlier outage that ended less than a minute before this one.
 	FromSupplyMs uint32 `protobuf:"varint,22,opt,name=from_supply_ms,json=fromSupplyMs,proto3" json:"fromSupplyMs,omitempty"`
 	ToSupplyMs   uint32 `protobuf:"varint,23,opt,name=to_supply_ms,json=toSupplyMs,proto3" json:"toSupplyMs,omitempty"`
 	// For a minute after fault current passed toward that side, if the switch has stayed
@@ -738,8 +732,6 @@ type PeerReport struct {
 	// prove that the report was sampled after the receiver sent that reading.
 	EchoBoot    uint32 `protobuf:"fixed32,9,opt,name=echo_boot,json=echoBoot,proto3" json:"echoBoot,omitempty"`
 	EchoReading uint64 `protobuf:"varint,10,opt,name=echo_reading,json=echoReading,proto3" json:"echoReading,omitempty"`
-	// The sender has started a close since the segment lost voltage.
-	CloseStarted bool `protobuf:"varint,11,opt,name=close_started,json=closeStarted,proto3" json:"closeStarted,omitempty"`
 }
 
 func (x *PeerReport) Reset() {
@@ -816,13 +808,6 @@ func (x *PeerReport) GetEchoReading() uint64 {
 		return x.EchoReading
 	}
 	return 0
-}
-
-func (x *PeerReport) GetCloseStarted() bool {
-	if x != nil {
-		return x.CloseStarted
-	}
-	return false
 }
 
 func (m *Status) CloneVT() *Status {
@@ -982,7 +967,6 @@ func (m *PeerReport) CloneVT() *PeerReport {
 	r.ReplyRequested = m.ReplyRequested
 	r.EchoBoot = m.EchoBoot
 	r.EchoReading = m.EchoReading
-	r.CloseStarted = m.CloseStarted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1519,11 +1503,6 @@ func (m *PeerReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.CloseStarted {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.CloseStarted)
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.EchoReading != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoReading))
 		i--
@@ -1720,7 +1699,6 @@ func (m *PeerReport) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReplyRequested)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoBoot)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoReading)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.CloseStarted)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2606,16 +2584,6 @@ func (m *PeerReport) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CloseStarted", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.CloseStarted = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -63,9 +63,8 @@ func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 			coldLoads = append(coldLoads, &statepb.ColdLoad{Factor: cold.Factor, UntilMs: cold.UntilMs})
 		}
 	}
-	until := logTime + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin
 	return append(coldLoads, &statepb.ColdLoad{
-		Factor: l.getEnergizedFactor(segment), UntilMs: uint64(until.Milliseconds()), Losses: record.Losses, Admitted: record.AdmittedColdFactor > 0,
+		Factor: l.getEnergizedFactor(segment), UntilMs: l.getColdLoadEndMs(), Losses: record.Losses, Admitted: record.AdmittedColdFactor > 0,
 	})
 }
 
@@ -120,4 +119,22 @@ func (l *Leader) reviseColdLoads(sw grid.SwitchIndex) {
 			record.ColdLoads[len(record.ColdLoads)-1] = revised
 		})
 	}
+}
+
+// addUnloggedColdLoads logs the cold load of an outage that began, and that a crew ended, while there was no leader.
+func (l *Leader) addUnloggedColdLoads(sw grid.SwitchIndex) {
+	for _, segment := range l.model.Switches[sw].Segments {
+		terminal := l.getTerminal(sw, segment)
+		if !terminal.Live || terminal.LossNumber == 0 || l.draft.IsDead(segment) || l.Links.Link(sw).SampledAfter < l.draft.SegmentTimes(segment).EnergizedBefore ||
+			l.getColdFactor(terminal.DeadFor) < max(1, l.getLastColdLoad(segment).GetFactor())+minColdFactorRevision {
+			continue
+		}
+		cold := &statepb.ColdLoad{Factor: l.getColdFactor(telemetry.Lengthen(terminal.DeadFor) + outageTolerance), UntilMs: l.getColdLoadEndMs()}
+		l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.ColdLoads = append(slices.Clone(record.ColdLoads), cold) })
+	}
+}
+
+// getColdLoadEndMs returns the log time until which the cold load of a pickup that has just happened holds.
+func (l *Leader) getColdLoadEndMs() uint64 {
+	return uint64((l.draft.LogTime(l.now) + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin).Milliseconds())
 }

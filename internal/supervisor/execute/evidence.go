@@ -92,7 +92,7 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 // outage, if a status proves that the fault began first.
 func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	record := e.draft.Segment(segment)
-	if record.Condition == statepb.Condition_CONDITION_REPAIRED || !record.RepairIsCurrent {
+	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 {
 		return record.Condition == statepb.Condition_CONDITION_REPAIRED
 	}
 	// Segments that silent sectionalizers join lost supply together.
@@ -111,7 +111,7 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 
 // getRepairTime returns a lower bound on the local time of the segment's last repair report.
 func (l *Leader) getRepairTime(segment grid.SegmentIndex) time.Duration {
-	return l.now - telemetry.Lengthen(l.now-l.draft.FromEventMS(l.draft.Segment(segment).RepairedEventMs))
+	return l.now - telemetry.Lengthen(l.now-l.draft.FromEventMS(l.draft.Segment(segment).RepairedWallMs))
 }
 
 func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {

@@ -21,7 +21,7 @@ import (
 // the controller never reported, and the test may or may not have run.
 func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
 	test := &statepb.FailedTest{Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed}
-	test.TestedEventMs = l.estimateTestTime(test)
+	test.TestedEventMs = l.estimateTestTime(test, command.ReleasedEventMs+(l.Links.RoundTrip(sw)/2+l.Settings.CloseTime).Milliseconds())
 	energizes := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(other)
@@ -38,8 +38,8 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	}
 	test.Certain = l.findCertain(test)
 	for _, segment := range tested.Segments[:len(test.Segments)] {
-		peers, _ := l.getPeerActions(segment, state.Never)
-		test.FollowsFault = test.FollowsFault || l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE || peers.MayHaveOpened
+		test.FollowsFault = test.FollowsFault || l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE ||
+			l.countPeerReports(segment, l.now).faultedCount > 0
 	}
 	if l.isTestWidened(test) {
 		test.Certain = nil
@@ -143,18 +143,11 @@ func (l *Leader) narrowTest(test *statepb.FailedTest) *statepb.FailedTest {
 
 // isTestExplained reports that a segment which test reached has since been repaired or found faulted.
 func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
-	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
-	minDelay := -testTimeError
-	if slices.ContainsFunc(test.Joins, func(join int32) bool {
-		return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck
-	}) {
-		minDelay = testTimeError
-	}
 	return slices.ContainsFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
 		record := l.draft.Segment(segment)
 		isRepaired := record.RepairedVersion > test.Epoch &&
-			(l.getTimeSinceTest(l.getRepairTime(segment), test) > minDelay || test.Version != 0 && record.RepairedVersion > test.Version)
+			(l.getTimeSinceTest(l.getRepairTime(segment), test) > testTimeError || test.Version != 0 && record.RepairedVersion > test.Version)
 		if !isRepaired && !l.holdsKnownFault(segment) {
 			return false
 		}
@@ -203,7 +196,7 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			}
 			if link.Status.FailedTestEpoch == test.Epoch {
 				confirmed := test.CloneVT()
-				confirmed.Assumed, confirmed.TestedEventMs = false, l.estimateTestTime(test)
+				confirmed.Assumed, confirmed.TestedEventMs = false, l.estimateTestTime(test, test.TestedEventMs)
 				if l.isTestWidened(confirmed) {
 					confirmed.Certain = nil
 				}

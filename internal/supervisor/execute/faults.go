@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // holdsFault reports that the log marks segment as suspect, doubtful or faulted.
@@ -91,7 +92,7 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 	// An admitted close followed a repair, or was itself the test, unless it never reached the segment.
 	record := l.draft.Segment(segment)
 	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || record.AdmittedColdFactor > 0 && !(evidence{l}).isAdmittedOutage(segment, grid.None)
-	mayBeRepaired := record.RepairedVersion != 0 && l.Links.LostAfter(segment) < l.draft.FromEventMS(record.RepairedEventMs)+repairWindow
+	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
 	switch {
 	case !hasEntered || wasAdmitted || mayBeRepaired:
 		return verdict
@@ -115,6 +116,8 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 		}
 	}
 	switch {
+	case hasLater && l.getSupplyDuration(segment) > maxTripTime:
+		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	case hasSame && hasLater, hasLater && l.drewNoCurrent(segment):
 		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 	case hasSame && verdict == locate.Traversed:
@@ -124,11 +127,20 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 
 // drewNoCurrent reports that segment had supply again for as long as a trip takes, and that no fault current then entered it.
 func (l *Leader) drewNoCurrent(segment grid.SegmentIndex) bool {
-	switches := l.model.Segments[segment].Switches
-	return !slices.ContainsFunc(switches, func(sw grid.SwitchIndex) bool { return (evidence{l}).GetPassage(sw, segment) != locate.NoPassage }) &&
-		slices.ContainsFunc(switches, func(sw grid.SwitchIndex) bool {
-			return l.Links.Link(sw).EarlierOutage(l.model.Switches[sw].SideOf(segment)).SuppliedFor+time.Millisecond >= l.Settings.TripTime
-		})
+	return l.getSupplyDuration(segment)+time.Millisecond >= l.Settings.TripTime &&
+		!slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return (evidence{l}).GetPassage(sw, segment) != locate.NoPassage })
+}
+
+// getSupplyDuration returns how long a suspect segment had supply before a later outage, or 0 if no status tells.
+func (l *Leader) getSupplyDuration(segment grid.SegmentIndex) time.Duration {
+	for _, loss := range l.draft.Segment(segment).SuspectLosses {
+		if sw := l.model.FindSwitchAt(int(loss.Address)); sw != grid.None && l.getTerminal(sw, segment).LossNumber > loss.Reading {
+			if duration := l.Links.Link(sw).EarlierOutage(l.model.Switches[sw].SideOf(segment)).SuppliedFor; duration > 0 {
+				return duration
+			}
+		}
+	}
+	return 0
 }
 
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {

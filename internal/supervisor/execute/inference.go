@@ -76,6 +76,14 @@ func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
 	l.updateSupply(sw, false)
 }
 
+// mayHaveFailedTest reports whether a line test can explain why the close of a silent switch energized nothing.
+// Load that a transfer interrupted was healthy moments ago, and may return unless the close is known to have begun.
+func (l *Leader) mayHaveFailedTest(sw grid.SwitchIndex, command *statepb.Command) bool {
+	hasBegun := l.Links.Link(sw).Status.Epoch == command.Epoch
+	isTransfer := slices.ContainsFunc(l.draft.ActivePlan(command.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
+	return l.model.Switches[sw].LineTest && !l.draft.Switch(sw).Stuck && (hasBegun || !isTransfer)
+}
+
 // isProvedOpen reports that one side of sw was dead at a moment when the other was live.
 func (l *Leader) isProvedOpen(sw grid.SwitchIndex) bool {
 	segments := l.model.Switches[sw].Segments
@@ -133,7 +141,7 @@ func (l *Leader) isProvedOpenByOutage(sw grid.SwitchIndex) bool {
 		return false
 	}
 	segment := grid.SegmentIndex(pending.Energizes[0])
-	return (evidence{l}).precedesClose(sw, segment) && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sensor grid.SwitchIndex) bool {
+	return l.draft.Segment(segment).Generation == pending.Generation && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sensor grid.SwitchIndex) bool {
 		terminal, isReported := l.getDeadTerminal(sensor, segment)
 		return isReported && l.Links.Link(sensor).SampledAfter > l.getSettledTime(sw) && l.containsLoss(l.draft.Segment(segment).Losses, sensor, terminal)
 	})

@@ -77,6 +77,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	}
 	l.recordVoltages(sw, link)
 	l.reviseColdLoads(sw)
+	l.addUnloggedColdLoads(sw)
 	l.inferSilentTrip(sw, link)
 	l.recordHandClose(sw, &previous)
 	l.checkAssumedFailures(sw, link)

@@ -21,7 +21,7 @@ func (l *Leader) RecordReceipt(receipt *statepb.Receipt) { l.draft.PutReceipt(re
 // ReportRepair records that segment holds no fault.
 func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.RepairedEventMs, record.RepairIsCurrent, record.Probed = l.draft.ToEventMS(l.now), true, false
+		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(l.draft.LogTime(l.now).Milliseconds()), l.draft.ToEventMS(l.now), false
 		record.RepairedVersion = l.draft.Version
 	})
 	if l.draft.IsDead(segment) {

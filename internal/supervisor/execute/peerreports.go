@@ -1,58 +1,66 @@
 package execute
 
 import (
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
-// A controller that the leader cannot hear may still talk to its peers, whose statuses tell what it may have
-// done. That only decides whether a line test would be a repeat. It never counts as a read-back.
+// A controller that the leader cannot hear may still talk to its peers. It needs all their reports to open
+// under its grant, and they would then have drawn the same conclusion, which their statuses show.
+// That only decides which segments a line test reached. It never counts as a read-back.
 
-// getPeerActions combines the statuses, sampled after a time, of the controllers that have run
-// throughout the outage of segment, and reports whether there is one.
-func (l *Leader) getPeerActions(segment grid.SegmentIndex, after time.Duration) (actions telemetry.PeerActions, isKnown bool) {
+// peerTally counts what the boundary controllers of a segment have heard from each other in its outage.
+type peerTally struct {
+	// reportCount have run throughout the outage. recentCount of those have sent a status since a given time.
+	reportCount, recentCount int
+	// awaitedCount of the others are in contact, and will.
+	awaitedCount int
+	// faultedCount place a fault in the segment, and completeCount have heard all their peers.
+	faultedCount, completeCount int
+}
+
+func (l *Leader) countPeerReports(segment grid.SegmentIndex, since time.Duration) (tally peerTally) {
 	for _, sw := range l.model.Segments[segment].Switches {
 		link := l.Links.Link(sw)
-		terminal, isReported := l.getDeadTerminal(sw, segment)
-		if !isReported || link.SampledAfter <= after || telemetry.FromMilliseconds(link.Status.TimeMs) < terminal.DeadFor {
+		peers := link.PeerActions(l.model.Switches[sw].SideOf(segment))
+		if _, isReported := l.getDeadTerminal(sw, segment); !isReported || peers.MayHaveOpened && peers.IsAnyUnheard {
 			continue
 		}
-		reported := link.PeerActions(l.model.Switches[sw].SideOf(segment))
-		actions.MayHaveOpened = actions.MayHaveOpened || reported.MayHaveOpened
-		actions.IsAnyUnheard = (actions.IsAnyUnheard || !isKnown) && reported.IsAnyUnheard
-		actions.HasStartedClose, isKnown = actions.HasStartedClose || reported.HasStartedClose, true
+		tally.reportCount++
+		if link.SampledAfter > since {
+			tally.recentCount++
+		} else if !l.isSilent(sw) {
+			tally.awaitedCount++
+		}
+		if peers.MayHaveOpened {
+			tally.faultedCount++
+		}
+		if !peers.IsAnyUnheard {
+			tally.completeCount++
+		}
 	}
-	return actions, isKnown
+	return tally
 }
 
 // checkGrantUse reports whether a switch that has not reported since test may have opened under its grant before it.
-// It needs the reports of all its peers to open, and they would then have drawn the same conclusion.
 func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) (mayHaveOpened, isKnown bool) {
 	testedAt, segments := l.getTestTime(test), l.model.Switches[sw].Segments
 	if !l.model.Switches[sw].Remote || l.Links.Link(sw).SampledAfter > testedAt {
 		return false, false
 	}
-	from, isFromKnown := l.getPeerActions(segments[grid.From], testedAt-l.Links.RoundTrip(sw))
-	to, isToKnown := l.getPeerActions(segments[grid.To], testedAt-l.Links.RoundTrip(sw))
-	mayHaveOpened = from.MayHaveOpened || to.MayHaveOpened
-	// A controller that its peers on one side cannot hear does not hear those on the other.
-	isDeaf := l.isSilent(sw) && (from.IsAnyUnheard && len(l.model.Segments[segments[grid.To]].Switches) > 1 ||
-		to.IsAnyUnheard && len(l.model.Segments[segments[grid.From]].Switches) > 1)
-	return mayHaveOpened, mayHaveOpened || isFromKnown && isToKnown || isDeaf
-}
-
-// mayHaveFailedTest reports whether a line test can explain why the close of a silent switch energized nothing.
-// A controller that has neither answered the command nor announced it to its peers did not receive it.
-func (l *Leader) mayHaveFailedTest(sw grid.SwitchIndex, command *statepb.Command) bool {
-	if !l.model.Switches[sw].LineTest || l.draft.Switch(sw).Stuck {
-		return false
+	since := testedAt - l.Links.RoundTrip(sw)
+	tallies := [2]peerTally{l.countPeerReports(segments[grid.From], since), l.countPeerReports(segments[grid.To], since)}
+	isKnown = true
+	for side, tally := range tallies {
+		if tally.faultedCount > 0 || tally.recentCount == 0 && tally.awaitedCount > 0 {
+			return true, true
+		}
+		// A controller that its peers on one side cannot hear does not hear those on the other.
+		other := tallies[grid.Side(side).Opposite()]
+		isDeaf := tally.reportCount == 0 && len(l.model.Segments[segments[side]].Switches) > 1 && other.recentCount > 0 && other.completeCount == 0
+		isKnown = isKnown && (tally.recentCount > 0 || isDeaf && l.isSilent(sw))
 	}
-	peers, isKnown := l.getPeerActions(grid.SegmentIndex(command.Energizes[0]), l.getSettledTime(sw))
-	// Load that a transfer interrupted was healthy moments ago.
-	isTransfer := slices.ContainsFunc(l.draft.ActivePlan(command.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
-	return l.Links.Link(sw).Status.Epoch == command.Epoch || !isTransfer && (!isKnown || peers.HasStartedClose)
+	return false, isKnown
 }

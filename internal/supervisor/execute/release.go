@@ -131,6 +131,7 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 		return errAwaitingStatus
 	}
 	command.Energizes = state.ConvertIndexes[int32](energized)
+	command.ReleasedEventMs, command.Generation = l.draft.ToEventMS(l.now), l.draft.Segment(energized[0]).Generation
 	for _, segment := range energized {
 		factor, losses := l.getPickupFactor(segment), l.findLosses(segment)
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {

@@ -20,19 +20,12 @@ func (l *Leader) getReportedTestTime(test *statepb.FailedTest) (time.Duration, b
 	return testedAt, isKnown && test.Epoch != 0 && status.FailedTestEpoch == test.Epoch
 }
 
-// estimateTestTime returns the event time of test in milliseconds; for an assumed one, the likeliest.
-func (l *Leader) estimateTestTime(test *statepb.FailedTest) int64 {
-	testedAt, isReported := l.getReportedTestTime(test)
-	if !isReported {
-		sw := grid.SwitchIndex(test.Switch)
-		status := &l.Links.Link(sw).Status
-		releasedAt := l.draft.SwitchTimes(sw).DoubtedBefore
-		if testedAt = releasedAt + l.Links.RoundTrip(sw)/2 + l.Settings.CloseTime; status.FailedTestEpoch == test.Epoch {
-			// A restart has reset the time of the release, or a pause has loosened the status's bounds.
-			testedAt = min(testedAt, l.Links.Link(sw).ReceivedAt-telemetry.FromMilliseconds(status.FailedTestMs))
-		}
+// estimateTestTime returns the event time of test, from its switch's status or else the likeliest for its command.
+func (l *Leader) estimateTestTime(test *statepb.FailedTest, likeliestMs int64) int64 {
+	if testedAt, isReported := l.getReportedTestTime(test); isReported {
+		return l.draft.ToEventMS(testedAt)
 	}
-	return l.draft.ToEventMS(testedAt)
+	return likeliestMs
 }
 
 // getTestTime estimates the local time of test.

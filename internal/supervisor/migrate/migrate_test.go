@@ -188,7 +188,7 @@ func TestRenamedSegmentKeepsItsFault(t *testing.T) {
 func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	next, _ := convert(t, buildState(t, &statepb.Entry{
 		Segments: []*statepb.Segment{
-			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedEventMs: 9, RepairIsCurrent: true, DeadSinceWallMs: 8, Incident: 2, Generation: 4,
+			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedWallMs: 9, DeadSinceWallMs: 8, Incident: 2, Generation: 4,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.2, UntilMs: 50}, {Factor: 1.1, UntilMs: 90}}},
 			{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, MeasuredFactor: 1.3,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}}},
@@ -269,7 +269,7 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 17, &statepb.Switch{}: 15, &statepb.Command{}: 11, &statepb.Segment{}: 19, &statepb.Feeder{}: 4,
+		&statepb.Entry{}: 17, &statepb.Switch{}: 15, &statepb.Command{}: 13, &statepb.Segment{}: 19, &statepb.Feeder{}: 4,
 		&statepb.Plan{}: 8, &statepb.Step{}: 7, &statepb.Tag{}: 8, &statepb.FailedTest{}: 10, &statepb.Policy{}: 10,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.

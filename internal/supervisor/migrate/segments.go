@@ -38,7 +38,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.AdmittedColdFactor = max(merged.AdmittedColdFactor, other.AdmittedColdFactor)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
-		merged.RepairedEventMs, merged.RepairIsCurrent = min(merged.RepairedEventMs, other.RepairedEventMs), merged.RepairIsCurrent && other.RepairIsCurrent
+		merged.RepairedMs, merged.RepairedWallMs = min(merged.RepairedMs, other.RepairedMs), min(merged.RepairedWallMs, other.RepairedWallMs)
 		merged.TestedEventMs, merged.PassedTests = min(merged.TestedEventMs, other.TestedEventMs), nil
 		merged.RepairedVersion = min(merged.RepairedVersion, other.RepairedVersion)
 	}

@@ -28,7 +28,8 @@ func Decode(data []byte) (*statepb.Entry, error) {
 func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	s.logTime, s.logTimeAt = time.Duration(entry.LogTimeMs)*time.Millisecond, now
 	s.wallMS, s.lastID = entry.WallMs, entry.LastId
-	s.events.observeEntry(now, entry.EventMs)
+	s.eventMS = entry.EventMs
+	s.events.observeEntry(now, s.getEventMS())
 	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
 	for _, record := range entry.Switches {
 		s.putSwitch(now, record)
@@ -63,7 +64,7 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 // records with the State, so encode it before the next Apply.
 func (s *State) Snapshot() *statepb.Entry {
 	entry := &statepb.Entry{
-		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, EventMs: s.events.lastMS, LastId: s.lastID,
+		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, EventMs: s.eventMS, LastId: s.lastID,
 		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
 		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts,
 		Model: s.modelRecord, ModelDigest: s.ModelDigest(),
@@ -105,7 +106,7 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 // the records that have not changed since. Restore alone can only bound them by its own time.
 func (s *State) InheritTimes(earlier *State) {
 	events := earlier.events
-	events.observeEntry(s.events.updatedAt, s.events.lastMS)
+	events.observeEntry(s.events.updatedAt, s.getEventMS())
 	s.events = events
 	for i := range s.switches {
 		sw, isKnown := earlier.Model.SwitchByID[s.Model.Switches[i].ID]

@@ -24,9 +24,9 @@ func NewDraft(committed *State) *Draft {
 
 // Begin sets the clocks and the log index for the changes that follow.
 func (d *Draft) Begin(now time.Duration, wall time.Time, index uint64) {
-	d.events.resume(now, wall.Sub(time.UnixMilli(d.wallMS)))
+	d.events.resume(now, d.getEventMS()+wall.UnixMilli()-d.wallMS)
 	d.now, d.wallMS, d.Version = now, wall.UnixMilli(), index
-	d.events.lastMS = d.ToEventMS(now)
+	d.eventMS = d.ToEventMS(now)
 }
 
 // WallMS returns the wall time given to Begin, in Unix milliseconds.
@@ -39,7 +39,7 @@ func (d *Draft) HasChanges() bool { return d.entry.SizeVT() > 0 }
 // stay in the next entry.
 func (d *Draft) Propose(propose func(data []byte) error) error {
 	entry := *d.entry
-	entry.Format, entry.WallMs, entry.EventMs, entry.LastId = Format, d.wallMS, d.events.lastMS, d.lastID
+	entry.Format, entry.WallMs, entry.EventMs, entry.LastId = Format, d.wallMS, d.eventMS, d.lastID
 	entry.ModelDigest = d.ModelDigest()
 	entry.LogTimeMs = uint64(d.LogTime(d.now).Milliseconds())
 	data, err := entry.MarshalVT()

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -13,27 +14,32 @@ const maxPromptDelay = 500 * time.Millisecond
 // Log time would not do, since it stops in a failover, nor would a wall clock, which can jump.
 // It runs on each replica's monotonic clock, and the entries keep the replicas together.
 type eventClock struct {
-	// lastMS is the event time of the last entry.
-	lastMS int64
 	// offset is the event time less the local time, as of the local time updatedAt.
 	offset, updatedAt time.Duration
-	createdAt         time.Duration
-	// isFollowing means that an entry has arrived on time, so offset does not rest on replayed ones.
+	// isFollowing means that an entry was applied promptly, so offset does not rest on replayed ones.
 	isFollowing bool
 }
+
+// getEventMS returns the event time of the last entry.
+func (s *State) getEventMS() int64 { return cmp.Or(s.eventMS, s.wallMS) }
 
 // observeEntry takes in an entry's event time. An entry is only ever late, so the earliest counts.
 func (c *eventClock) observeEntry(now time.Duration, eventMS int64) {
 	offset := time.Duration(eventMS)*time.Millisecond - now
-	c.isFollowing = c.isFollowing || now-c.createdAt > 2*maxPromptDelay && (offset-c.offset).Abs() < maxPromptDelay
 	drift := (now - c.updatedAt) / 1_000_000 * fieldlink.MaxDriftPPM
-	c.lastMS, c.offset, c.updatedAt = eventMS, max(offset, c.offset-drift), now
+	c.offset, c.updatedAt = max(offset, c.offset-drift), now
 }
 
-// resume starts a leader's clock. After a restart, only the wall clock tells how long ago the last entry was.
-func (c *eventClock) resume(now, wallSinceEntry time.Duration) {
+// ObserveWallClock notes whether the last entry was applied promptly. A wall clock that has jumped can only hide that.
+func (s *State) ObserveWallClock(now time.Duration, wall time.Time) {
+	delay := wall.Sub(time.UnixMilli(s.wallMS)) - (now - s.events.updatedAt)
+	s.events.isFollowing = s.events.isFollowing || delay.Abs() < maxPromptDelay
+}
+
+// resume starts a leader's clock. After a restart it takes estimateMS, since only the wall clock tells how long ago the last entry was.
+func (c *eventClock) resume(now time.Duration, estimateMS int64) {
 	if !c.isFollowing {
-		c.offset = max(c.offset, time.Duration(c.lastMS)*time.Millisecond+wallSinceEntry-now)
+		c.offset = max(c.offset, time.Duration(estimateMS)*time.Millisecond-now)
 	}
 	c.isFollowing = true
 }

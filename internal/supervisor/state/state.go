@@ -53,6 +53,7 @@ type State struct {
 	logTime   time.Duration
 	logTimeAt time.Duration // the local time at which logTime was recorded
 	wallMS    int64
+	eventMS   int64
 	events    eventClock
 	lastID    uint64
 
@@ -85,7 +86,7 @@ func New(model *grid.Model, now time.Duration) *State {
 	s := &State{
 		Model:          model,
 		logTimeAt:      now,
-		events:         eventClock{createdAt: now, updatedAt: now, offset: Never},
+		events:         eventClock{updatedAt: now, offset: Never},
 		switches:       make([]statepb.Switch, len(model.Switches)),
 		switchTimes:    make([]SwitchTimes, len(model.Switches)),
 		segments:       make([]statepb.Segment, len(model.Segments)),

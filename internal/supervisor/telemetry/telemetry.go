@@ -66,7 +66,7 @@ func (l *Link) Terminal(side grid.Side) Terminal {
 		l.Status.ToLoss, FromMilliseconds(l.Status.ToDeadMs)}
 }
 
-// EarlierOutage is an outage of one side that only brief supply separates from the present one.
+// EarlierOutage is an outage of one side shortly before the present one. Its passage is given only if the supply was brief.
 type EarlierOutage struct {
 	PassageIn, PassageOut bool
 	// SuppliedFor is how long the supply lasted, or 0 if the controller has observed no such outage.
@@ -82,14 +82,14 @@ func (l *Link) EarlierOutage(side grid.Side) EarlierOutage {
 }
 
 // PeerActions is what a controller has heard from its peers on one side in the present outage.
-type PeerActions struct{ MayHaveOpened, IsAnyUnheard, HasStartedClose bool }
+type PeerActions struct{ MayHaveOpened, IsAnyUnheard bool }
 
 // PeerActions returns what the status says about the peers on one side.
 func (l *Link) PeerActions(side grid.Side) PeerActions {
 	if side == grid.From {
-		return PeerActions{l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_FROM_PEER_UNHEARD), l.Has(fieldpb.Flag_FLAG_FROM_PEER_STARTED_CLOSE)}
+		return PeerActions{l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_FROM_PEER_UNHEARD)}
 	}
-	return PeerActions{l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_TO_PEER_UNHEARD), l.Has(fieldpb.Flag_FLAG_TO_PEER_STARTED_CLOSE)}
+	return PeerActions{l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_TO_PEER_UNHEARD)}
 }
 
 // FromMilliseconds converts a wire time. It saturates at about 35 years, so sums cannot overflow.

@@ -207,7 +207,8 @@ type Entry struct {
 	LogTimeMs uint64 `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
 	// The leader's wall clock.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wallMs,omitempty"`
-	// The event clock, which orders repairs, line tests and closes by hand. It neither stops nor follows a jump of a wall clock.
+	// The event clock, which orders repairs, line tests and closes by hand. It starts at the wall
+	// clock, and neither stops nor follows a jump. If absent, it equals wall_ms.
 	EventMs int64 `protobuf:"varint,15,opt,name=event_ms,json=eventMs,proto3" json:"eventMs,omitempty"`
 	// The last id given to an incident, plan, tag or failed test.
 	LastId      uint64        `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"lastId,omitempty"`
@@ -615,6 +616,9 @@ type Command struct {
 	// For a close: when its mechanism will probably have started, counted from the
 	// loss of voltage on the side that it energizes; 0 if that loss is not known.
 	StartAfterLossMs uint64 `protobuf:"varint,11,opt,name=start_after_loss_ms,json=startAfterLossMs,proto3" json:"startAfterLossMs,omitempty"`
+	// For a close: the event time of its release, and the generation of the adjacent segment then.
+	ReleasedEventMs int64  `protobuf:"varint,12,opt,name=released_event_ms,json=releasedEventMs,proto3" json:"releasedEventMs,omitempty"`
+	Generation      uint64 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -696,6 +700,20 @@ func (x *Command) GetDelayMs() uint32 {
 func (x *Command) GetStartAfterLossMs() uint64 {
 	if x != nil {
 		return x.StartAfterLossMs
+	}
+	return 0
+}
+
+func (x *Command) GetReleasedEventMs() int64 {
+	if x != nil {
+		return x.ReleasedEventMs
+	}
+	return 0
+}
+
+func (x *Command) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
@@ -795,10 +813,9 @@ type Segment struct {
 	Losses []*Loss `protobuf:"bytes,20,rep,name=losses,proto3" json:"losses,omitempty"`
 	// Measured load over forecast load, when above 1; otherwise 0.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
-	// The event time of the last repair report.
-	RepairedEventMs int64 `protobuf:"varint,11,opt,name=repaired_event_ms,json=repairedEventMs,proto3" json:"repairedEventMs,omitempty"`
-	// The segment has not been seen live since that report, which may therefore cover its present outage.
-	RepairIsCurrent bool `protobuf:"varint,12,opt,name=repair_is_current,json=repairIsCurrent,proto3" json:"repairIsCurrent,omitempty"`
+	// The last repair report, in log time and on the event clock. repaired_wall_ms is 0 once the segment has been seen live after it.
+	RepairedMs     uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
+	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The index of the entry that logged the last repair report.
@@ -896,18 +913,18 @@ func (x *Segment) GetMeasuredFactor() float64 {
 	return 0
 }
 
-func (x *Segment) GetRepairedEventMs() int64 {
+func (x *Segment) GetRepairedMs() uint64 {
 	if x != nil {
-		return x.RepairedEventMs
+		return x.RepairedMs
 	}
 	return 0
 }
 
-func (x *Segment) GetRepairIsCurrent() bool {
+func (x *Segment) GetRepairedWallMs() int64 {
 	if x != nil {
-		return x.RepairIsCurrent
+		return x.RepairedWallMs
 	}
-	return false
+	return 0
 }
 
 func (x *Segment) GetProbed() bool {
@@ -1647,6 +1664,8 @@ func (m *Command) CloneVT() *Command {
 	r.Probe = m.Probe
 	r.DelayMs = m.DelayMs
 	r.StartAfterLossMs = m.StartAfterLossMs
+	r.ReleasedEventMs = m.ReleasedEventMs
+	r.Generation = m.Generation
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1708,8 +1727,8 @@ func (m *Segment) CloneVT() *Segment {
 	r.Generation = m.Generation
 	r.AdmittedColdFactor = m.AdmittedColdFactor
 	r.MeasuredFactor = m.MeasuredFactor
-	r.RepairedEventMs = m.RepairedEventMs
-	r.RepairIsCurrent = m.RepairIsCurrent
+	r.RepairedMs = m.RepairedMs
+	r.RepairedWallMs = m.RepairedWallMs
 	r.Probed = m.Probed
 	r.RepairedVersion = m.RepairedVersion
 	r.TestedEventMs = m.TestedEventMs
@@ -2353,6 +2372,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Generation != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Generation))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ReleasedEventMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReleasedEventMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.StartAfterLossMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartAfterLossMs))
 		i--
@@ -2598,13 +2627,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if m.RepairIsCurrent {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.RepairIsCurrent)
+	if m.RepairedWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedWallMs))
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.RepairedEventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedEventMs))
+	if m.RepairedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedMs))
 		i--
 		dAtA[i] = 0x58
 	}
@@ -3356,6 +3385,8 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Energizes)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartAfterLossMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedEventMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3408,8 +3439,8 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.AdmittedColdFactor)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.MeasuredFactor)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedEventMs)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.RepairIsCurrent)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedWallMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedEventMs)
@@ -4394,6 +4425,24 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedEventMs", wireType)
+			}
+			m.ReleasedEventMs = 0
+			m.ReleasedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+			}
+			m.Generation = 0
+			m.Generation, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4688,23 +4737,22 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			m.MeasuredFactor = float64(math.Float64frombits(v))
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepairedEventMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedMs", wireType)
 			}
-			m.RepairedEventMs = 0
-			m.RepairedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			m.RepairedMs = 0
+			m.RepairedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepairIsCurrent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairedWallMs", wireType)
 			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			m.RepairedWallMs = 0
+			m.RepairedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.RepairIsCurrent = bool(v)
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probed", wireType)
