@@ -22,7 +22,6 @@ const (
 	// cascadeGap separates the starts of consecutive closes.
 	cascadeGap = 10 * time.Millisecond
 	// Within this share of a round trip, in percent, some copy of a command has almost always arrived.
-	arrivalPercent = 85
 )
 
 // findEnergizingClose returns the released close that is about to energize a dead segment, or nil.

@@ -143,11 +143,18 @@ func (l *Leader) narrowTest(test *statepb.FailedTest) *statepb.FailedTest {
 
 // isTestExplained reports that a segment which test reached has since been repaired or found faulted.
 func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
+	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
+	minDelay := -testTimeError
+	if slices.ContainsFunc(test.Joins, func(join int32) bool {
+		return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck
+	}) {
+		minDelay = testTimeError
+	}
 	return slices.ContainsFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
 		record := l.draft.Segment(segment)
 		isRepaired := record.RepairedVersion > test.Epoch &&
-			(l.getTimeSinceTest(l.getRepairTime(segment), test) > testTimeError || test.Version != 0 && record.RepairedVersion > test.Version)
+			(l.getTimeSinceTest(l.getRepairTime(segment), test) > minDelay || test.Version != 0 && record.RepairedVersion > test.Version)
 		if !isRepaired && !l.holdsKnownFault(segment) {
 			return false
 		}
@@ -173,7 +180,9 @@ func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest
 	isNearSideRepaired := !slices.ContainsFunc(test.Certain, func(segment int32) bool {
 		return l.draft.Segment(grid.SegmentIndex(segment)).Condition != statepb.Condition_CONDITION_REPAIRED
 	})
-	return l.draft.IsClosed(sw) && (!mayHaveUsedGrant && !l.mayHaveTripped(sw) || isNearSideRepaired) || l.wasOpenedAfter(sw, test)
+	pending := l.draft.Switch(sw).Pending
+	mayHaveOpened := mayHaveUsedGrant || l.mayHaveTripped(sw) || pending != nil && pending.Epoch < test.Epoch
+	return l.draft.IsClosed(sw) && (!mayHaveOpened || isNearSideRepaired) || l.wasOpenedAfter(sw, test)
 }
 
 // mayHaveTripped reports a protective switch whose two sides lost supply at different times.

@@ -80,13 +80,14 @@ func (l *Leader) spreadLoss(segment grid.SegmentIndex) {
 // judgeEarlierOutage returns the verdict for a healthy segment, given what one trip
 // showed before a close by hand and a second trip replaced the indications.
 func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Verdict) locate.Verdict {
-	hasEntered, isComplete := false, true
+	hasEntered, hasEarlierOutage, isComplete := false, false, true
 	for _, sw := range l.model.Segments[segment].Switches {
 		earlier := l.Links.Link(sw).EarlierOutage(l.model.Switches[sw].SideOf(segment))
 		if earlier.PassageOut {
 			return verdict
 		}
 		hasEntered = hasEntered || earlier.PassageIn
+		hasEarlierOutage = hasEarlierOutage || earlier.SuppliedFor > 0 && earlier.SuppliedFor <= maxTripTime
 		isComplete = isComplete && (earlier.SuppliedFor > 0 || (evidence{l}).wasOpen(sw, segment)) && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
 	}
 	// An admitted close followed a repair, or was itself the test, unless it never reached the segment.
@@ -94,12 +95,12 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || record.AdmittedColdFactor > 0 && !(evidence{l}).isAdmittedOutage(segment, grid.None)
 	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
 	switch {
-	case !hasEntered || wasAdmitted || mayBeRepaired:
+	case !hasEntered && (isComplete || !hasEarlierOutage) || wasAdmitted || mayBeRepaired:
 		return verdict
 	case isComplete:
 		return locate.Faulted
 	default:
-		return locate.Unproved
+		return locate.Doubtful
 	}
 }
 

@@ -70,7 +70,7 @@ func (v *planView) excludeUnsettled() {
 		}
 		if !v.isTagLossExcluded(segment, v.isWitnessChecked) {
 			for _, sw := range v.model.Segments[segment].Switches {
-				if !v.isSilent(sw) {
+				if !v.isSilent(sw) && !v.isWitnessChecked(sw) {
 					v.requestStatus(sw, 0)
 					unsettled = append(unsettled, segment)
 				}
@@ -171,7 +171,8 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.draft.Switch(sw)
-	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
+	isOpening := kFull > 0 && record.Pending != nil && record.Pending.OnlyIfDead && slices.Contains(v.ownPlans, record.Pending.Plan) && v.isOperable(sw)
+	return (v.isAvailable(sw) || isOpening) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
 		(v.testZone == nil || v.model.Switches[sw].LineTest)
 }

@@ -168,7 +168,7 @@ func (l *Leader) runPlanner(view *planView, options plan.Options) plan.Result {
 		return plan.Result{}
 	}
 	l.Counters["planner_run"]++
-	options.PeakScale = view.peakScale
+	options.PeakScale, options.IsClosing = view.peakScale, l.draft.IsInDoubt
 	result := l.planner.Plan(l.selectPlannerView(view), view.area, options)
 	l.workInStep += result.Work
 	return result

@@ -43,6 +43,8 @@ type Options struct {
 	// WorkLimit bounds the search, in visits of segments and buses. 0 selects
 	// DefaultWorkLimit. A final greedy pickup is exempt from it.
 	WorkLimit int
+	// IsClosing, if not nil, reports a switch that the View has as closed, and whose line test may still fail.
+	IsClosing func(grid.SwitchIndex) bool
 	// Explain fills Result.Unrestored.
 	Explain bool
 }

@@ -2,9 +2,12 @@ package plan
 
 import (
 	"cmp"
+	"os"
 
 	"fenmark.example/fenmark/internal/grid"
 )
+
+var sumDepth = os.Getenv("SUM") != ""
 
 // score holds the objectives in order of precedence.
 type score struct {
@@ -48,6 +51,15 @@ func (p *Planner) computeScore() score {
 			result.operationCount += int(s.isolatingOpenCount)
 		}
 	}
+	if sumDepth {
+		for _, index := range p.active {
+			for ; p.segments[index].feeder != grid.None; index = p.getParentSegment(index) {
+				if parent := p.segments[index].parent; !p.switches[parent].wasClosed || p.options.IsClosing != nil && p.options.IsClosing(parent) {
+					result.closeDepth++
+				}
+			}
+		}
+	}
 	for _, index := range p.trail {
 		child := p.findChild(index)
 		if child == grid.None {
@@ -63,7 +75,9 @@ func (p *Planner) computeScore() score {
 				depth++
 			}
 		}
-		result.closeDepth = max(result.closeDepth, depth)
+		if !sumDepth {
+			result.closeDepth = max(result.closeDepth, depth)
+		}
 	}
 	return result
 }
