@@ -195,9 +195,9 @@ func (c *Controller) isFaulted(side int) bool {
 }
 
 // getPeerFlags tells the leader whether a peer that it cannot hear may have opened in the side's outage.
-func (c *Controller) getPeerFlags(side int, openFlag, unheardFlag fieldpb.Flag) uint32 {
+func (c *Controller) getPeerFlags(now time.Duration, side int, openFlag, unheardFlag fieldpb.Flag) uint32 {
 	terminal := &c.sensor.Terminals[side]
-	if terminal.Live {
+	if terminal.Live || now-terminal.LossTime < fieldlink.PeerExchangeTime {
 		return 0
 	}
 	if c.isolation.sides[side].liveReading >= terminal.LossNumber { // A reboot or a new grant has discarded the reports.

@@ -274,8 +274,8 @@ func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) fieldpb.St
 		TimeMs:  toMilliseconds(now - c.bootTime),
 		Reading: s.Number,
 		Flags: s.getFlags() |
-			c.getPeerFlags(fromSide, fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN, fieldpb.Flag_FLAG_FROM_PEER_UNHEARD) |
-			c.getPeerFlags(toSide, fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN, fieldpb.Flag_FLAG_TO_PEER_UNHEARD) |
+			c.getPeerFlags(now, fromSide, fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN, fieldpb.Flag_FLAG_FROM_PEER_UNHEARD) |
+			c.getPeerFlags(now, toSide, fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN, fieldpb.Flag_FLAG_TO_PEER_UNHEARD) |
 			selectFlag(c.actuator.isBusy(), fieldpb.Flag_FLAG_MOVING) |
 			selectFlag(c.uplink.eventReading != 0, fieldpb.Flag_FLAG_EVENT) |
 			selectFlag(c.uplink.sagReading != 0, fieldpb.Flag_FLAG_SAG),

@@ -20,6 +20,8 @@ const (
 	// CommandLifetime is the longest time from the controller timestamp in a
 	// command to the start of the mechanism. It is 2 s less a drift allowance.
 	CommandLifetime = 1950 * time.Millisecond
+	// PeerExchangeTime is how long after a loss of voltage the peers have usually heard each other.
+	PeerExchangeTime = 300 * time.Millisecond
 	// MaxDriftPPM bounds the rate difference between any two monotonic clocks.
 	MaxDriftPPM = 2000
 	// MaxDatagramBytes bounds a datagram, header and tag included.

@@ -51,6 +51,7 @@ const (
 	Flag_FLAG_EARLIER_FROM_OUT Flag = 65536
 	Flag_FLAG_EARLIER_TO_IN    Flag = 131072
 	Flag_FLAG_EARLIER_TO_OUT   Flag = 262144
+	// These four are set only once the side has been dead for fieldlink.PeerExchangeTime.
 	// The reports of all the peers on that dead side place a fault there, so they may open under their grants.
 	Flag_FLAG_FROM_PEERS_MAY_OPEN Flag = 524288
 	Flag_FLAG_TO_PEERS_MAY_OPEN   Flag = 1048576

@@ -22,6 +22,7 @@ const (
 	// cascadeGap separates the starts of consecutive closes.
 	cascadeGap = 10 * time.Millisecond
 	// Within this share of a round trip, in percent, some copy of a command has almost always arrived.
+	arrivalPercent = 85
 )
 
 // findEnergizingClose returns the released close that is about to energize a dead segment, or nil.
@@ -35,6 +36,17 @@ func (l *Leader) findEnergizingClose(segment grid.SegmentIndex) *statepb.Command
 		}
 	}
 	return nil
+}
+
+// wakeNextCloses advances the plans whose steps a released close is about to supply.
+func (l *Leader) wakeNextCloses(command *statepb.Command) {
+	for _, segment := range command.Energizes {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if next, step := l.draft.FindStep(sw); step != nil && isWaitingStep(step) {
+				l.planTimers.schedule(next.Id, l.now)
+			}
+		}
+	}
 }
 
 // scheduleClose sets when the close of sw starts. It returns false if that needs a newer status.
@@ -69,11 +81,19 @@ func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex,
 func (l *Leader) reversesClose(energized []grid.SegmentIndex) bool {
 	for index, segment := range energized {
 		for _, sw := range l.model.Segments[segment].Switches {
-			if pending := l.draft.Switch(sw).Pending; pending.GetClose() && l.isUnderWay(sw) && pending.Energizes[0] == int32(segment) &&
+			if pending := l.draft.Switch(sw).Pending; pending.GetClose() && pending.Energizes[0] == int32(segment) && l.isTestUnresolved(sw) &&
 				slices.Contains(energized[index+1:], l.model.Switches[sw].Across(segment)) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// isTestUnresolved reports that the pending close of sw is under way, or has energized nothing so far. The
+// next heartbeats will then prove the switch open, and the close will count as a failed test.
+func (l *Leader) isTestUnresolved(sw grid.SwitchIndex) bool {
+	pending := l.draft.Switch(sw).Pending
+	return l.isUnderWay(sw) ||
+		l.draft.Segment(grid.SegmentIndex(pending.Energizes[0])).Generation == pending.Generation && l.now < l.getSettledTime(sw)+l.getHeartbeatTimeout(sw)
 }

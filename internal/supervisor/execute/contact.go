@@ -59,11 +59,7 @@ func (l *Leader) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 	c := &l.contacts[sw]
 	deadline := c.heardAt + l.getHeartbeatTimeout(sw)
 	if c.askedAt != state.Never {
-		timeout := max(minSilenceTimeout, silenceRoundTrips*l.Links.RoundTrip(sw))
-		if kSil > 0 && l.Links.RoundTrip(sw) < slowRoundTrip {
-			timeout = max(200*time.Millisecond, time.Duration(kSil)*l.Links.RoundTrip(sw)/10)
-		}
-		deadline = min(deadline, c.askedAt+timeout)
+		deadline = min(deadline, c.askedAt+max(minSilenceTimeout, silenceRoundTrips*l.Links.RoundTrip(sw)))
 	}
 	return deadline
 }

@@ -19,6 +19,7 @@ const (
 	// evenly over the network. Around an outage, a storm's faults are about ten times as dense.
 	minExpectedFaults = 0.02
 	// maxUncutSegments is the size of a section that is never cut in advance.
+	maxUncutSegments = 4
 	// Losses of supply within sameFaultWindow may be due to one fault.
 	sameFaultWindow = time.Second
 )

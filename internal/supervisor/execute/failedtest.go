@@ -90,8 +90,11 @@ func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 		if slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.holdsFault) && l.model.Switches[sw].Remote {
 			wasClosed = wasClosed && l.getTimeSinceTest(l.Links.Link(sw).SampledAfter, test) > 0
 		}
-		if mayHaveOpened, isKnown := l.checkGrantUse(sw, test); isKnown && !mayHaveOpened && !l.model.Switches[sw].IsProtective() {
-			wasClosed = isUnmoved
+		switch l.checkGrantUse(sw, test) {
+		case grantUseLikely:
+			wasClosed = false
+		case grantUseExcluded:
+			wasClosed = wasClosed || isUnmoved && !l.model.Switches[sw].IsProtective()
 		}
 		return slices.Contains(test.Certain, int32(far)) || wasClosed || l.wasOpenedAfter(sw, test)
 	})
@@ -172,9 +175,12 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 
 // wasProbablyClosed reports that nothing points to a join having opened before test.
 func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
-	mayHaveUsedGrant, isKnown := l.checkGrantUse(sw, test)
-	if !isKnown || !mayHaveUsedGrant && l.model.Switches[sw].IsProtective() { // It may have tripped for that fault.
-		mayHaveUsedGrant = test.FollowsFault && l.model.Switches[sw].Remote
+	mayHaveUsedGrant := test.FollowsFault && l.model.Switches[sw].Remote
+	switch l.checkGrantUse(sw, test) {
+	case grantUseAwaited, grantUseLikely:
+		mayHaveUsedGrant = true
+	case grantUseExcluded:
+		mayHaveUsedGrant = mayHaveUsedGrant && l.model.Switches[sw].IsProtective() // It may have tripped for that fault instead.
 	}
 	// If the switch was open, a segment that had just been repaired must have failed again.
 	isNearSideRepaired := !slices.ContainsFunc(test.Certain, func(segment int32) bool {

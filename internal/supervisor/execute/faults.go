@@ -1,7 +1,6 @@
 package execute
 
 import (
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -80,14 +79,15 @@ func (l *Leader) spreadLoss(segment grid.SegmentIndex) {
 // judgeEarlierOutage returns the verdict for a healthy segment, given what one trip
 // showed before a close by hand and a second trip replaced the indications.
 func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Verdict) locate.Verdict {
-	hasEntered, hasEarlierOutage, isComplete := false, false, true
+	hasEntered, isComplete, drewCurrent, suppliedFor := false, true, false, time.Duration(0)
 	for _, sw := range l.model.Segments[segment].Switches {
 		earlier := l.Links.Link(sw).EarlierOutage(l.model.Switches[sw].SideOf(segment))
 		if earlier.PassageOut {
 			return verdict
 		}
 		hasEntered = hasEntered || earlier.PassageIn
-		hasEarlierOutage = hasEarlierOutage || earlier.SuppliedFor > 0 && earlier.SuppliedFor <= maxTripTime
+		suppliedFor = max(suppliedFor, earlier.SuppliedFor)
+		drewCurrent = drewCurrent || (evidence{l}).GetPassage(sw, segment) != locate.NoPassage
 		isComplete = isComplete && (earlier.SuppliedFor > 0 || (evidence{l}).wasOpen(sw, segment)) && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
 	}
 	// An admitted close followed a repair, or was itself the test, unless it never reached the segment.
@@ -95,9 +95,10 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || record.AdmittedColdFactor > 0 && !(evidence{l}).isAdmittedOutage(segment, grid.None)
 	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
 	switch {
-	case !hasEntered && (isComplete || !hasEarlierOutage) || wasAdmitted || mayBeRepaired:
+	case !hasEntered && (isComplete || suppliedFor == 0 || suppliedFor > maxTripTime) || wasAdmitted || mayBeRepaired:
 		return verdict
-	case isComplete:
+	// A fault that was still there would have drawn current in the time that a trip takes.
+	case isComplete && (drewCurrent || suppliedFor+time.Millisecond < l.Settings.TripTime):
 		return locate.Faulted
 	default:
 		return locate.Doubtful
@@ -119,17 +120,11 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 	switch {
 	case hasLater && l.getSupplyDuration(segment) > maxTripTime:
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
-	case hasSame && hasLater, hasLater && l.drewNoCurrent(segment):
+	case hasSame && hasLater:
 		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 	case hasSame && verdict == locate.Traversed:
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	}
-}
-
-// drewNoCurrent reports that segment had supply again for as long as a trip takes, and that no fault current then entered it.
-func (l *Leader) drewNoCurrent(segment grid.SegmentIndex) bool {
-	return l.getSupplyDuration(segment)+time.Millisecond >= l.Settings.TripTime &&
-		!slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return (evidence{l}).GetPassage(sw, segment) != locate.NoPassage })
 }
 
 // getSupplyDuration returns how long a suspect segment had supply before a later outage, or 0 if no status tells.

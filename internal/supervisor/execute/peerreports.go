@@ -3,6 +3,7 @@ package execute
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -25,11 +26,13 @@ func (l *Leader) countPeerReports(segment grid.SegmentIndex, since time.Duration
 	for _, sw := range l.model.Segments[segment].Switches {
 		link := l.Links.Link(sw)
 		peers := link.PeerActions(l.model.Switches[sw].SideOf(segment))
-		if _, isReported := l.getDeadTerminal(sw, segment); !isReported || peers.MayHaveOpened && peers.IsAnyUnheard {
+		terminal, isReported := l.getDeadTerminal(sw, segment)
+		if !isReported || peers.MayHaveOpened && peers.IsAnyUnheard {
 			continue
 		}
 		tally.reportCount++
-		if link.SampledAfter > since {
+		hasPeerFlags := terminal.DeadFor >= fieldlink.PeerExchangeTime
+		if hasPeerFlags && link.SampledAfter > since {
 			tally.recentCount++
 		} else if !l.isSilent(sw) {
 			tally.awaitedCount++
@@ -37,30 +40,46 @@ func (l *Leader) countPeerReports(segment grid.SegmentIndex, since time.Duration
 		if peers.MayHaveOpened {
 			tally.faultedCount++
 		}
-		if !peers.IsAnyUnheard {
+		if hasPeerFlags && !peers.IsAnyUnheard {
 			tally.completeCount++
 		}
 	}
 	return tally
 }
 
-// checkGrantUse reports whether a switch that has not reported since test may have opened under its grant before it.
-func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) (mayHaveOpened, isKnown bool) {
+// grantUse is what the peers tell about an open under a grant.
+type grantUse uint8
+
+const (
+	grantUseUnknown grantUse = iota
+	grantUseAwaited
+	grantUseLikely
+	grantUseExcluded
+)
+
+// checkGrantUse tells whether a switch that has not reported since test opened under its grant before it.
+func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) grantUse {
 	testedAt, segments := l.getTestTime(test), l.model.Switches[sw].Segments
 	if !l.model.Switches[sw].Remote || l.Links.Link(sw).SampledAfter > testedAt {
-		return false, false
+		return grantUseUnknown
 	}
 	since := testedAt - l.Links.RoundTrip(sw)
 	tallies := [2]peerTally{l.countPeerReports(segments[grid.From], since), l.countPeerReports(segments[grid.To], since)}
-	isKnown = true
+	if tallies[grid.From].faultedCount+tallies[grid.To].faultedCount > 0 {
+		return grantUseLikely
+	}
+	use := grantUseExcluded
 	for side, tally := range tallies {
-		if tally.faultedCount > 0 || tally.recentCount == 0 && tally.awaitedCount > 0 {
-			return true, true
-		}
 		// A controller that its peers on one side cannot hear does not hear those on the other.
 		other := tallies[grid.Side(side).Opposite()]
 		isDeaf := tally.reportCount == 0 && len(l.model.Segments[segments[side]].Switches) > 1 && other.recentCount > 0 && other.completeCount == 0
-		isKnown = isKnown && (tally.recentCount > 0 || isDeaf && l.isSilent(sw))
+		switch {
+		case tally.recentCount > 0 || isDeaf && l.isSilent(sw):
+		case tally.awaitedCount > 0:
+			return grantUseAwaited
+		default:
+			use = grantUseUnknown
+		}
 	}
-	return false, isKnown
+	return use
 }

@@ -171,8 +171,7 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.draft.Switch(sw)
-	isOpening := kFull > 0 && record.Pending != nil && record.Pending.OnlyIfDead && slices.Contains(v.ownPlans, record.Pending.Plan) && v.isOperable(sw)
-	return (v.isAvailable(sw) || isOpening) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
+	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
 		(v.testZone == nil || v.model.Switches[sw].LineTest)
 }

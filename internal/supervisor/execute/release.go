@@ -68,16 +68,7 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	l.contacts[sw].requested = false
 	l.switchTimers.schedule(sw, l.now)
 	l.logRelease(active, sw, command)
-	if knob("WAKE", 0) > 0 {
-		// The next close of a cascade may belong to another plan.
-		for _, segment := range state.ConvertIndexes[grid.SegmentIndex](command.Energizes) {
-			for _, boundary := range l.model.Segments[segment].Switches {
-				if next, step := l.draft.FindStep(boundary); step != nil && isWaitingStep(step) {
-					l.planTimers.schedule(next.Id, l.now)
-				}
-			}
-		}
-	}
+	l.wakeNextCloses(command)
 	return nil
 }
 

@@ -35,6 +35,7 @@ const (
 	minSilenceTimeout    = 400 * time.Millisecond
 	silenceRoundTrips    = 4
 	minPollInterval      = 60 * time.Millisecond
+	silentPollInterval   = 200 * time.Millisecond
 	minHeartbeatInterval = 2 * time.Second
 	// minCommandTime leaves a command time for retries before it expires.
 	minCommandTime = 400 * time.Millisecond

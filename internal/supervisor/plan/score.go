@@ -2,12 +2,9 @@ package plan
 
 import (
 	"cmp"
-	"os"
 
 	"fenmark.example/fenmark/internal/grid"
 )
-
-var sumDepth = os.Getenv("SUM") != ""
 
 // score holds the objectives in order of precedence.
 type score struct {
@@ -17,9 +14,10 @@ type score struct {
 	// segmentCount makes the plan energize segments that have no weight.
 	segmentCount   int
 	operationCount int
-	closeDepth     int // the most closes on one path from a source
-	tieCount       int
-	margin         float64
+	// closeDepth sums the closes that each restored segment waits for, any of which may fail its line test.
+	closeDepth int
+	tieCount   int
+	margin     float64
 }
 
 // compareBounded compares the objectives that computeBound bounds. It is positive if s is better than other.
@@ -49,15 +47,7 @@ func (p *Planner) computeScore() score {
 			result.weight += s.weight
 			result.segmentCount++
 			result.operationCount += int(s.isolatingOpenCount)
-		}
-	}
-	if sumDepth {
-		for _, index := range p.active {
-			for ; p.segments[index].feeder != grid.None; index = p.getParentSegment(index) {
-				if parent := p.segments[index].parent; !p.switches[parent].wasClosed || p.options.IsClosing != nil && p.options.IsClosing(parent) {
-					result.closeDepth++
-				}
-			}
+			result.closeDepth += p.countClosesAbove(index)
 		}
 	}
 	for _, index := range p.trail {
@@ -69,17 +59,18 @@ func (p *Planner) computeScore() score {
 			result.tieCount++
 		}
 		result.margin = min(result.margin, p.evaluateFeeder(p.segments[child].feeder).margin)
-		depth := 0
-		for ; p.segments[child].feeder != grid.None; child = p.getParentSegment(child) {
-			if !p.switches[p.segments[child].parent].wasClosed {
-				depth++
-			}
-		}
-		if !sumDepth {
-			result.closeDepth = max(result.closeDepth, depth)
-		}
 	}
 	return result
+}
+
+// countClosesAbove counts the closes, planned or under way, on the supply path of an energized segment.
+func (p *Planner) countClosesAbove(index grid.SegmentIndex) (count int) {
+	for ; p.segments[index].feeder != grid.None; index = p.getParentSegment(index) {
+		if parent := p.segments[index].parent; !p.switches[parent].wasClosed || p.options.IsClosing != nil && p.options.IsClosing(parent) {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *Planner) computeInterruption() int64 {
