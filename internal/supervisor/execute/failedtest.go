@@ -177,7 +177,7 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
 	mayHaveUsedGrant := test.FollowsFault && l.model.Switches[sw].Remote
 	switch l.checkGrantUse(sw, test) {
-	case grantUseAwaited, grantUseLikely:
+	case grantUsePossible, grantUseLikely:
 		mayHaveUsedGrant = true
 	case grantUseExcluded:
 		mayHaveUsedGrant = mayHaveUsedGrant && l.model.Switches[sw].IsProtective() // It may have tripped for that fault instead.

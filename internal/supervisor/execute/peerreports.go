@@ -52,7 +52,8 @@ type grantUse uint8
 
 const (
 	grantUseUnknown grantUse = iota
-	grantUseAwaited
+	// grantUsePossible: a peer's status is awaited, or the controller runs and no peer reports on one side.
+	grantUsePossible
 	grantUseLikely
 	grantUseExcluded
 )
@@ -75,8 +76,8 @@ func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) gr
 		isDeaf := tally.reportCount == 0 && len(l.model.Segments[segments[side]].Switches) > 1 && other.recentCount > 0 && other.completeCount == 0
 		switch {
 		case tally.recentCount > 0 || isDeaf && l.isSilent(sw):
-		case tally.awaitedCount > 0:
-			return grantUseAwaited
+		case tally.awaitedCount > 0 || other.completeCount > 0 && l.isSilent(sw):
+			return grantUsePossible
 		default:
 			use = grantUseUnknown
 		}
