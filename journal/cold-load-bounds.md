@@ -58,5 +58,5 @@ Each of these fits two states of the plant that give the same statuses.
 | 3006060: a crew closes a tie that has no controller, and reports nothing. | The feeder's own load has doubled. |
 
 The bound can still be too low if a crew closes onto a fault long after an admitted close has failed,
-or if a whole outage and its close by hand go unseen. The switch's duration is trusted to 20 ms. A passage with no
+or if a whole outage and its close by hand go unseen on a segment whose last logged outage was longer. The switch's duration is trusted to 20 ms. A passage with no
 loss of voltage is taken as a recloser's trip, since the model has no fuses.

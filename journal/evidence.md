@@ -60,6 +60,31 @@ What I got wrong, each found by the next sweep:
 - I line-tested any zone that only a long-silent switch could have fed. On the slow mesh that tested a located fault in 3 of 128
   full-size storms, and in none of the small cases. A switch that opened by itself now keeps its zone suspect.
 
+## What a silent switch's surroundings show
+
+132 shrunk failures were left from about 1.2 million seeds. I sorted them by cause, and fixed the causes that a new source of evidence could settle.
+
+| Counterexample | Change |
+| --- | --- |
+| A test through a silent sectionalizer failed, and the far side was repaired. Waiting stranded load, and retesting was sometimes a repeat. | A switch opens under its grant only if its peers reached the same verdict, so their statuses now carry that verdict. |
+| A status was delayed by seconds, so a close by hand could not be ordered against a test | It is dated by the loss of voltage that it shares with faster statuses. |
+| A close by hand was known only to the leader that had seen it | It is logged, with its times. |
+| A wall clock jumped between a repair and the late report of its outage (4 of 150,000 seeds) | An event clock, which runs on the replicas' monotonic clocks. |
+| A transfer, or a fault upstream, cut off a segment beside a silent open switch, which then counted as the fault's entry (14 of the 132) | If reporting switches lead to the one that cut the supply, no current entered elsewhere. |
+| A silent close between two dead sides stayed in doubt, and its test was repeated | A target that has stayed in the same outage proves the switch open. |
+| A controller that had rebooted between two outages counted as showing no passage in the first | A status says whether it observed the first, and how long supply lasted. |
+| A replica had missed a trip, and reported the later close under the version from before both | A switch is unknown while its controller holds a command that the replica's log lacks. |
+| A crew ended an outage that no leader had seen, and its cold load overloaded a source by 1.5% | The duration that the switch measured is logged. |
+
+What I got wrong:
+
+- **Announcing each close to the peers** (b928988, removed in 681585d). A controller that had neither answered nor announced was taken not to have tested. That restored the
+  load behind a stuck tie that falls silent, about 2 seeds in 100,000. But a new grant, a lost announcement or a substation's radio failure also gives no announcement, and 300,000 seeds
+  had 10 repeated tests, most of them from this. The absence of a message is no evidence, as the design says. An earlier form (9eeb88a) reported only the failure, which a killed controller cannot do.
+- I first judged that an entry had been applied promptly by its agreement with the running clock. A restarted replica met that by chance, lost 13 s, and took an old repair for a new one. It now asks the wall clock.
+- I required a repair to follow a test by 25 ms in all cases, to remove the last repeats. That stranded about 40 of 300,000 seeds to save about 2.
+- I let a grant open a switch again after a crew had closed it. That fixed about half of the late isolations with no majority, 1 or 2 seeds in 100,000, but a controller would then undo a crew's move by itself. It was never committed.
+
 ## Two worlds that look the same
 
 In each pair every reachable node sees the same, and the promises ask for opposite actions. Fenmark's choice is in bold.
@@ -67,7 +92,17 @@ In each pair every reachable node sees the same, and the promises ask for opposi
 | What the leader sees | World A | World B |
 | --- | --- | --- |
 | A close is sent, its controller falls silent, and the segment stays dead | **The test ran and failed; another would be a repeat.** | The command never ran, or the switch is stuck; promise 6 wants another path. |
-| A test across a silent switch fails, and the far side is repaired. An indicated fault lay there earlier. | **The switch had opened, and the near side has a fault of its own.** | It was closed, and the repair explains the failure. |
-| The same, with no indicated fault | The switch had opened; the retest is a repeat. | **It was closed.** Waiting stranded load in about 12 of 200,000 seeds, and retesting repeats in about 2 of 150,000. |
+| A test across a silent recloser fails, and the far side is repaired. An indicated fault lay there earlier. | **It had tripped, and the near side has a fault of its own.** | It was closed, and the repair explains the failure. |
+| The same, with no indicated fault, or with a near side that had just been repaired | It tripped together with the switch upstream; the retest is a repeat. | **It was closed.** That needs two faults, and the other world three. |
+| A repair is reported within 25 ms of a failed test that cannot be divided | The test came later, and found another fault. | **The repair came later.** |
 | Fault current enters a segment and leaves through no switch that reports | **It holds a fault.** | A crew has closed a tie whose controller is silent, and the current left there. |
 | A segment with a located fault is live for under 500 ms after a close by hand, then another fault trips | **The first fault is still there.** | It was temporary. |
+| Controllers that were down through a trip return after a crew has closed onto the fault, and a second fault masks the first | The first fault was shown, and no switch without a line test may energize it. | **There was one trip.** The switch keeps only its last passage. |
+
+## Where the contract's terms ask too much
+
+| Case | Why Fenmark does not comply |
+| --- | --- |
+| A crew closes a dead tie onto a located fault while there is no majority. Promise 6 wants it open within 3 s. | A controller does not undo a crew's move by itself. The supervisor opens it when it returns. |
+| A switch opens between a fault and its trip. `isolate_s` counts from the fault, once a later close trips on it. | Nothing shows the fault until then. |
+| Seed 16195102: the leader stores a close, its disk fills, and 8 ms later a second replica returns and stores it too. No majority could write at any one time, so promise 5 forbids the close. | The entry is on a majority of disks, each written after the command's timestamp. The leader cannot know of a full disk before it writes. |

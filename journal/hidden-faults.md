@@ -67,9 +67,42 @@ elsewhere since the loss of supply, so that a pickup after a repair on a calm da
 
 The number of sections was measured again. 24 gave 2.05 on `peak` and 2.55 on `burst`, against 2.02 and 2.36 with 12. On a later base, 8 gave 2.13 and 2.42, against 2.08 and 2.47. 12 stays.
 
+## Which source feeds each section
+
+Nearly half of the samples near p99 lay beyond the faulted section of the second round's cascade, and needed a third round from another tie. The planner minimized the longest chain of closes, and
+counted a released close as done, so it often chained a section behind an untested one although a tie could have fed it. Commit 20c78a5 has these variants behind environment variables.
+Each row pools 96 simulated storms, seeds 1001 to 1096, which resolves about 0.03 s in the mean of the slowest 3% (clipped at 4 s).
+
+| `peak`; each row by itself on its base | base | p99 | slowest 3% | over 2 s | operations |
+| --- | --- | --- | --- | --- | --- |
+| 1. none | | 2.08 | 1.978 | 1.16% | 1,943 |
+| **2. A released close wakes the plans that it supplies (`WAKE`)** | 1 | 2.09 | 1.969 | 1.16% | 1,943 |
+| **3. Closes above each segment, summed, with those under way (`SUM`)** | 2 | 1.99 | 1.921 | 0.97% | 1,945 |
+| 4. Silence after 2 round trips on a fast link | 2 | 2.05 | 1.977 | 1.10% | 1,989 |
+| 5. 18 sections | 2 | 2.07 | 1.994 | 1.10% | 1,973 |
+| 6. A cascade's margin at 60% of a round trip | 2 | 2.11 | 2.005 | 1.27% | 1,942 |
+| 7. Plan as if the opens under way were done (`FULL`) | 3 | 2.05 | 1.989 | 1.07% | 1,973 |
+| 8. A margin of 105% | 7 | 2.06 | 1.994 | 1.11% | 1,974 |
+| 9. Silent controllers polled every 100 ms | 7 | 2.03 | 1.979 | 1.06% | 1,975 |
+| **10. Advance cuts into sections of 4, not 2** | 3 | 1.98 | 1.912 | 0.96% | 1,932 |
+| 11. Into sections of 7 | 3 | 1.95 | 1.910 | 0.92% | 1,928 |
+| 12. No advance cuts | 3 | 2.00 | 1.938 | 1.00% | 1,928 |
+
+Only row 3 is a clear gain. Row 2 removes a wait of 100 ms that I saw in a log, and rows 10 and 11 save operations. The sum without the closes under way gained nothing (32 storms).
+On `burst`, the three together took p99 from 2.51 to 2.42.
+
+At b061542, on seeds 2001 to 2096, which played no part in the choice, no run had a violation. One `slow-mesh` run ended with load stranded; I did not trace it.
+
+| workload | p50 | pooled p99 | runs within the p99 target | worst run |
+| --- | --- | --- | --- | --- |
+| `peak` | 0.694 | 1.95 | 0 of 96; 59 under 2 s | 3.56 |
+| `leader-kill` | 0.696 | 1.98 | 55 | 2.63 |
+| `burst` | 0.700 | 2.42 | 65 | 3.88 |
+| `slow-mesh` | 1.375 | 5.54 | 22 | 7.21 |
+
 ## Why p99 stays near 2 s
 
-`peak`, seeds 201 to 220, with all the changes. The first three rows are samples that were never blocked.
+`peak`, seeds 201 to 220, before the changes of the previous section. The first three rows are samples that were never blocked.
 
 | Failed rounds on the feeder during the wait | Share of samples | Median | Over 1.5 s | Over 2 s |
 | --- | --- | --- | --- | --- |

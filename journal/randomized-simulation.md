@@ -88,7 +88,27 @@ Each used seeds that no earlier run had.
 | --- | --- | --- | --- |
 | `d803f60` | 1000001 | 111 | Three broke promise 3, all fixed. A delayed status reopened a switch that voltages had proved closed (1057389). After a state reload, the status that ended an outage was taken as its start, which hid the cold load (1046416, 1061201). |
 | `9bc1579` | 2000001 | 105 | 98 of progress, 5 line tests, 2 of promise 4. None of promise 3. |
-| `e4fd08a` | 3000001 | 97 | Listed in [guarantees.md](../docs/guarantees.md#known-exceptions). Counters: 45,695 in-doubt closes resolved, 6,401 expired commands, 35,986 refused epochs, 7,858 detected rollbacks. 489 cases had excused segments. |
+| `e4fd08a` | 3000001 | 97 | 88 of progress, 6 of promise 1, 2 of promise 4, 1 of promise 7. Counters: 45,695 in-doubt closes resolved, 6,401 expired commands, 35,986 refused epochs, 7,858 detected rollbacks. 489 cases had excused segments. |
+
+Later sweeps, each on new seeds, and each followed by the fixes in [evidence.md](evidence.md) and [cold-load-bounds.md](cold-load-bounds.md).
+From `78bb959` on, a crew reports its move of a switch with no controller.
+
+| commit | failed | of | per 100,000 | note |
+| --- | --- | --- | --- | --- |
+| `22e1287` | 182 | 200,000 | 91 | |
+| `5ab0b02` | 87 | 160,000 | 54 | |
+| `78bb959` | 40 | 160,000 | 25 | |
+| `999e489` | 49 | 150,000 | 33 | |
+| `8115b09` | 57 | 180,000 | 32 | |
+| `356a68e` | 37 | 150,000 | 25 | |
+| `aeb9712` | 46 | 200,000 | 23 | |
+| `0651838` | 30 | 150,000 | 20 | |
+| `9eeb88a` | 31 | 192,000 | 16 | |
+| `b928988` | 30 | 300,000 | 10 | 10 repeated line tests, so I gave up that gain |
+| `681585d` | 81 | 300,000 | 27 | about half from one wrong tolerance |
+| `b061542` | 45 | 300,000 | 15 | 6 of promise 1 |
+
+The rate falls slowly because the causes are now nearly all different: the 45 failures of the last sweep have over 20.
 
 The planted defect `act-before-commit` was first caught so rarely that an unrelated change moved its seed past 1,000.
 Partitioning the leader just after a fault catches it at seed 3.
