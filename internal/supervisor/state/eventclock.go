@@ -16,6 +16,8 @@ const maxPromptDelay = 500 * time.Millisecond
 type eventClock struct {
 	// offset is the event time less the local time, as of the local time updatedAt.
 	offset, updatedAt time.Duration
+	// startedAt is the local time of the replica's start.
+	startedAt time.Duration
 	// isFollowing means that an entry was applied promptly, so offset does not rest on replayed ones.
 	isFollowing bool
 }
@@ -31,9 +33,11 @@ func (c *eventClock) observeEntry(now time.Duration, eventMS int64) {
 }
 
 // ObserveWallClock notes whether the last entry was applied promptly. A wall clock that has jumped can only hide that.
+// An entry that is older than the replica's start was replayed, however brief the downtime.
 func (s *State) ObserveWallClock(now time.Duration, wall time.Time) {
-	delay := wall.Sub(time.UnixMilli(s.wallMS)) - (now - s.events.updatedAt)
-	s.events.isFollowing = s.events.isFollowing || delay.Abs() < maxPromptDelay
+	age := wall.Sub(time.UnixMilli(s.wallMS))
+	delay := age - (now - s.events.updatedAt)
+	s.events.isFollowing = s.events.isFollowing || delay.Abs() < maxPromptDelay && age < now-s.events.startedAt
 }
 
 // resume starts a leader's clock. After a restart it takes estimateMS, since only the wall clock tells how long ago the last entry was.
