@@ -109,6 +109,15 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	return false
 }
 
+// discardRepairTimes keeps the logged repairs from clearing a fault that may have begun after them.
+func (l *Leader) discardRepairTimes() {
+	for i := range l.model.Segments {
+		if segment := grid.SegmentIndex(i); l.draft.Segment(segment).RepairedWallMs != 0 {
+			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RepairedWallMs = 0 })
+		}
+	}
+}
+
 // getRepairTime returns a lower bound on the local time of the segment's last repair report.
 func (l *Leader) getRepairTime(segment grid.SegmentIndex) time.Duration {
 	return l.now - telemetry.Lengthen(l.now-l.draft.FromEventMS(l.draft.Segment(segment).RepairedWallMs))

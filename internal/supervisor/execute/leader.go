@@ -233,6 +233,9 @@ func (l *Leader) resumeWork() {
 	if l.UnprovedElection {
 		l.recordUnprovedElection()
 	}
+	if l.draft.HasUnknownGap() {
+		l.discardRepairTimes()
+	}
 	for i := range l.model.Switches {
 		sw := grid.SwitchIndex(i)
 		if link := l.Links.Link(sw); link.IsHeard() {

@@ -20,6 +20,8 @@ type eventClock struct {
 	startedAt time.Duration
 	// isFollowing means that an entry was applied promptly, so offset does not rest on replayed ones.
 	isFollowing bool
+	// hasUnknownGap means that the leader's wall clock was too far behind to tell how long ago the last entry was.
+	hasUnknownGap bool
 }
 
 // getEventMS returns the event time of the last entry.
@@ -43,10 +45,14 @@ func (s *State) ObserveWallClock(now time.Duration, wall time.Time) {
 // resume starts a leader's clock. After a restart it takes estimateMS, since only the wall clock tells how long ago the last entry was.
 func (c *eventClock) resume(now time.Duration, estimateMS int64) {
 	if !c.isFollowing {
-		c.offset = max(c.offset, time.Duration(estimateMS)*time.Millisecond-now)
+		estimate := time.Duration(estimateMS)*time.Millisecond - now
+		c.offset, c.hasUnknownGap = max(c.offset, estimate), estimate < c.offset
 	}
 	c.isFollowing = true
 }
+
+// HasUnknownGap reports that the events logged before this term may be older than the event clock shows.
+func (d *Draft) HasUnknownGap() bool { return d.events.hasUnknownGap }
 
 // ToEventMS converts a local time to the event clock.
 func (d *Draft) ToEventMS(at time.Duration) int64 { return (at + d.events.offset).Milliseconds() }
