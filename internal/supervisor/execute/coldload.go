@@ -63,8 +63,12 @@ func (l *Leader) addColdLoad(segment grid.SegmentIndex) []*statepb.ColdLoad {
 			coldLoads = append(coldLoads, &statepb.ColdLoad{Factor: cold.Factor, UntilMs: cold.UntilMs})
 		}
 	}
+	losses := record.Losses
+	if len(losses) == 0 {
+		losses = l.findLosses(segment) // recordLosses may have had no entry to add them to.
+	}
 	return append(coldLoads, &statepb.ColdLoad{
-		Factor: l.getEnergizedFactor(segment), UntilMs: l.getColdLoadEndMs(), Losses: record.Losses, Admitted: record.AdmittedColdFactor > 0,
+		Factor: l.getEnergizedFactor(segment), UntilMs: l.getColdLoadEndMs(), Losses: losses, Admitted: record.AdmittedColdFactor > 0,
 	})
 }
 
@@ -125,8 +129,17 @@ func (l *Leader) reviseColdLoads(sw grid.SwitchIndex) {
 func (l *Leader) addUnloggedColdLoads(sw grid.SwitchIndex) {
 	for _, segment := range l.model.Switches[sw].Segments {
 		terminal := l.getTerminal(sw, segment)
-		if !terminal.Live || terminal.LossNumber == 0 || l.draft.IsDead(segment) || l.Links.Link(sw).SampledAfter < l.draft.SegmentTimes(segment).EnergizedBefore ||
-			l.getColdFactor(terminal.DeadFor) < max(1, l.getLastColdLoad(segment).GetFactor())+minColdFactorRevision {
+		if !terminal.Live || terminal.LossNumber == 0 || l.draft.IsDead(segment) || l.Links.Link(sw).SampledAfter < l.draft.SegmentTimes(segment).EnergizedBefore {
+			continue
+		}
+		// The last record does not cover an outage that is later than its own, whatever its factor.
+		last, coveredFactor := l.getLastColdLoad(segment), 1.0
+		if !slices.ContainsFunc(last.GetLosses(), func(loss *statepb.Loss) bool {
+			return int(loss.Address) == l.model.GetAddress(sw) && loss.Reading < terminal.LossNumber
+		}) {
+			coveredFactor = max(1, last.GetFactor())
+		}
+		if l.getColdFactor(terminal.DeadFor) < coveredFactor+minColdFactorRevision {
 			continue
 		}
 		cold := &statepb.ColdLoad{Factor: l.getColdFactor(telemetry.Lengthen(terminal.DeadFor) + outageTolerance), UntilMs: l.getColdLoadEndMs()}
