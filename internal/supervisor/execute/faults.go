@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -100,9 +101,21 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 	// A fault that was still there would have drawn current in the time that a trip takes.
 	case isComplete && (drewCurrent || suppliedFor+time.Millisecond < l.Settings.TripTime):
 		return locate.Faulted
+	// That current may have entered through a switch whose report of the close by hand is still on the way.
+	case record.Condition == statepb.Condition_CONDITION_SUSPECT && !l.isSupplierReported(segment):
+		return locate.Unproved
 	default:
 		return locate.Doubtful
 	}
+}
+
+// isSupplierReported reports that a boundary switch of segment shows that it was closed at the present loss of supply.
+func (l *Leader) isSupplierReported(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		status := &l.Links.Link(sw).Status
+		_, isReported := l.getDeadTerminal(sw, segment)
+		return isReported && status.FromLoss == status.ToLoss || l.hasCutSupply(sw, segment)
+	})
 }
 
 // reviewSuspicion follows indications that clear a suspect segment. Those of a later outage do not
