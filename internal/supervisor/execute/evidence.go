@@ -49,7 +49,7 @@ func (e evidence) showsEarlierOpen(sw grid.SwitchIndex, segment grid.SegmentInde
 	link, terminal := e.Links.Link(sw), e.getTerminal(sw, segment)
 	return e.isCurrent(sw) && !link.Has(fieldpb.Flag_FLAG_CLOSED) && !terminal.Live &&
 		link.LostBefore[e.model.Switches[sw].SideOf(segment)] >= e.Links.LostAfter(segment) &&
-		telemetry.FromMilliseconds(link.Status.MovedMs) > terminal.DeadFor+maxTripTime
+		telemetry.FromMilliseconds(link.Status.MovedMs) > terminal.DeadFor+e.getMaxTripTime()
 }
 
 // precedesClose reports that sw was open when segment lost supply, and has only been commanded to close since.

@@ -250,7 +250,7 @@ func (l *Leader) recordPassedTest(segment grid.SegmentIndex, liveBefore time.Dur
 // removeTestsExplainedByTrip follows the location of a fault in segment. If that
 // tripped as soon as a switch with no line test energized it, the segment had not passed.
 func (l *Leader) removeTestsExplainedByTrip(segment grid.SegmentIndex) {
-	if l.Links.LostAfter(segment) < l.draft.SegmentTimes(segment).EnergizedBefore+maxTripTime {
+	if l.Links.LostAfter(segment) < l.draft.SegmentTimes(segment).EnergizedBefore+l.getMaxTripTime() {
 		for _, id := range l.draft.Segment(segment).PassedTests {
 			l.draft.Remove(id)
 		}

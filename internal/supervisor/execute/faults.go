@@ -96,7 +96,7 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 	wasAdmitted := l.getLastColdLoad(segment).GetAdmitted() || record.AdmittedColdFactor > 0 && !(evidence{l}).isAdmittedOutage(segment, grid.None)
 	mayBeRepaired := record.RepairedVersion != 0 && l.draft.LogTime(l.Links.LostAfter(segment)) < telemetry.FromMilliseconds(record.RepairedMs)+repairWindow
 	switch {
-	case !hasEntered && (isComplete || suppliedFor == 0 || suppliedFor > maxTripTime) || wasAdmitted || mayBeRepaired:
+	case !hasEntered && (isComplete || suppliedFor == 0 || suppliedFor > l.getMaxTripTime()) || wasAdmitted || mayBeRepaired:
 		return verdict
 	// A fault that was still there would have drawn current in the time that a trip takes.
 	case isComplete && (drewCurrent || suppliedFor+time.Millisecond < l.Settings.TripTime):
@@ -131,7 +131,7 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 		}
 	}
 	switch {
-	case hasLater && l.getSupplyDuration(segment) > maxTripTime:
+	case hasLater && l.getSupplyDuration(segment) > l.getMaxTripTime():
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	case hasSame && hasLater:
 		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)

@@ -45,8 +45,9 @@ const (
 	lateReportTimeout = 3 * time.Second
 	// stallTime without a Step means that the leader was paused, and not that the controllers were silent.
 	stallTime = time.Second
-	// maxTripTime is the longest that protection takes to clear a fault.
-	maxTripTime = 500 * time.Millisecond
+	// Protection clears a fault within maxTripDelay of its shortest time, and is always allowed minTripAllowance.
+	maxTripDelay     = 300 * time.Millisecond
+	minTripAllowance = 500 * time.Millisecond
 	// testTimeError is the usual bound on the error in the estimated time of a line test.
 	testTimeError = 25 * time.Millisecond
 	// expiryMargin covers clock drift and the delay of voltage sensing.
@@ -76,3 +77,8 @@ const (
 	// logTimeInterval bounds the log time that a restart of all replicas loses.
 	logTimeInterval = 5 * time.Second
 )
+
+// getMaxTripTime returns the longest that protection takes to clear a fault.
+func (l *Leader) getMaxTripTime() time.Duration {
+	return max(minTripAllowance, l.Settings.TripTime+maxTripDelay)
+}

@@ -65,10 +65,10 @@ func (l *Leader) hasStayedLive(segment grid.SegmentIndex, sw grid.SwitchIndex) b
 	if review.liveAt <= max(l.draft.SegmentTimes(segment).DiedBefore, l.Links.LostAfter(segment)+l.Links.RoundTrip(sw)) {
 		review.liveAt = l.now
 	}
-	if l.Links.Link(sw).SampledAfter > review.liveAt+maxTripTime {
+	if l.Links.Link(sw).SampledAfter > review.liveAt+l.getMaxTripTime() {
 		return true
 	}
-	l.requestStatus(sw, maxTripTime+l.Links.RoundTrip(sw))
+	l.requestStatus(sw, l.getMaxTripTime()+l.Links.RoundTrip(sw))
 	return false
 }
 

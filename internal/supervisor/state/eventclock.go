@@ -20,7 +20,7 @@ type eventClock struct {
 	startedAt time.Duration
 	// isFollowing means that an entry was applied promptly, so offset does not rest on replayed ones.
 	isFollowing bool
-	// hasUnknownGap means that the leader's wall clock was too far behind to tell how long ago the last entry was.
+	// hasUnknownGap means that only the leader's wall clock told how long ago the last entry was.
 	hasUnknownGap bool
 }
 
@@ -45,8 +45,7 @@ func (s *State) ObserveWallClock(now time.Duration, wall time.Time) {
 // resume starts a leader's clock. After a restart it takes estimateMS, since only the wall clock tells how long ago the last entry was.
 func (c *eventClock) resume(now time.Duration, estimateMS int64) {
 	if !c.isFollowing {
-		estimate := time.Duration(estimateMS)*time.Millisecond - now
-		c.offset, c.hasUnknownGap = max(c.offset, estimate), estimate < c.offset
+		c.offset, c.hasUnknownGap = max(c.offset, time.Duration(estimateMS)*time.Millisecond-now), true
 	}
 	c.isFollowing = true
 }
