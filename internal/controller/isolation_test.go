@@ -107,6 +107,31 @@ func TestSilenceIsNotEvidenceAndLostReportsAreRequested(t *testing.T) {
 	}
 }
 
+func TestStatusTellsWhetherPeersMayOpen(t *testing.T) {
+	for name, test := range map[string]struct {
+		passageCount, hearingCount     int
+		isRebooted, mayOpen, isUnheard bool
+	}{
+		"faulted":         {passageCount: 1, hearingCount: 3, mayOpen: true},
+		"healthy":         {passageCount: 2, hearingCount: 3},
+		"one peer silent": {passageCount: 1, hearingCount: 2, isUnheard: true},
+		"rebooted":        {passageCount: 2, hearingCount: 3, isRebooted: true, mayOpen: true, isUnheard: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b, c := createSegment(t)
+			tripFeeder(test.passageCount, a, b, c)
+			exchangeReports(time.Second, []*fixture{a, b, c}[:test.hearingCount]...)
+			if test.isRebooted {
+				a.rebootController()
+			}
+			status := a.pollStatus()
+			if mayOpen, isUnheard := hasFlag(status, fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), hasFlag(status, fieldpb.Flag_FLAG_TO_PEER_UNHEARD); mayOpen != test.mayOpen || isUnheard != test.isUnheard {
+				t.Errorf("the status has mayOpen %t and isUnheard %t, expected %t and %t", mayOpen, isUnheard, test.mayOpen, test.isUnheard)
+			}
+		})
+	}
+}
+
 func TestReportOfEarlierOutageIsNotEvidence(t *testing.T) {
 	a, b, c := createSegment(t)
 	tripFeeder(0, a, b, c)

@@ -144,60 +144,6 @@ func (l *Leader) narrowTest(test *statepb.FailedTest) *statepb.FailedTest {
 	return narrowed
 }
 
-// isTestExplained reports that a segment which test reached has since been repaired or found faulted.
-func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
-	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
-	minDelay := -testTimeError
-	if slices.ContainsFunc(test.Joins, func(join int32) bool {
-		return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck
-	}) {
-		minDelay = testTimeError
-	}
-	return slices.ContainsFunc(test.Segments, func(member int32) bool {
-		segment := grid.SegmentIndex(member)
-		record := l.draft.Segment(segment)
-		isRepaired := record.RepairedVersion > test.Epoch &&
-			(l.getTimeSinceTest(l.getRepairTime(segment), test) > minDelay || test.Version != 0 && record.RepairedVersion > test.Version)
-		if !isRepaired && !l.holdsKnownFault(segment) {
-			return false
-		}
-		return len(test.Certain) == 0 || len(test.Joins) == 0 || slices.Contains(l.walkJoins(test, func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-			// The boundary of an indicated fault opens under its grants.
-			isFound := isRepaired || record.Condition == statepb.Condition_CONDITION_FAULTED
-			if !isFound && far == segment {
-				return l.wasOpenedAfter(sw, test) || l.draft.IsClosed(sw) && l.getTimeSinceTest(l.Links.Link(sw).SampledAfter, test) > 0
-			}
-			// A fault that has been found is a likelier cause than a second one behind a switch that opened unseen.
-			return slices.Contains(test.Certain, int32(far)) || isFound && l.wasProbablyClosed(sw, test)
-		}), member)
-	})
-}
-
-// wasProbablyClosed reports that nothing points to a join having opened before test.
-func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
-	mayHaveUsedGrant := test.FollowsFault && l.model.Switches[sw].Remote
-	switch l.checkGrantUse(sw, test) {
-	case grantUsePossible, grantUseLikely:
-		mayHaveUsedGrant = true
-	case grantUseExcluded:
-		mayHaveUsedGrant = mayHaveUsedGrant && l.model.Switches[sw].IsProtective() // It may have tripped for that fault instead.
-	}
-	// If the switch was open, a segment that had just been repaired must have failed again.
-	isNearSideRepaired := !slices.ContainsFunc(test.Certain, func(segment int32) bool {
-		return l.draft.Segment(grid.SegmentIndex(segment)).Condition != statepb.Condition_CONDITION_REPAIRED
-	})
-	pending := l.draft.Switch(sw).Pending
-	mayHaveOpened := mayHaveUsedGrant || l.mayHaveTripped(sw) || pending != nil && pending.Epoch < test.Epoch
-	return l.draft.IsClosed(sw) && (!mayHaveOpened || isNearSideRepaired) || l.wasOpenedAfter(sw, test)
-}
-
-// mayHaveTripped reports a protective switch whose two sides lost supply at different times.
-func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
-	segments := l.model.Switches[sw].Segments
-	from, to := l.Links.LostAfter(segments[grid.From]), l.Links.LostAfter(segments[grid.To])
-	return l.model.Switches[sw].IsProtective() && min(from, to) != state.Never && (from-to).Abs() > l.Links.RoundTrip(sw)/2
-}
-
 // checkAssumedFailures settles the failures assumed for sw, now that its controller reports.
 func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link) {
 	for _, segment := range l.model.Switches[sw].Segments {
@@ -245,16 +191,6 @@ func (l *Leader) recordPassedTest(segment grid.SegmentIndex, liveBefore time.Dur
 		}
 	}
 	return ids
-}
-
-// removeTestsExplainedByTrip follows the location of a fault in segment. If that
-// tripped as soon as a switch with no line test energized it, the segment had not passed.
-func (l *Leader) removeTestsExplainedByTrip(segment grid.SegmentIndex) {
-	if l.Links.LostAfter(segment) < l.draft.SegmentTimes(segment).EnergizedBefore+l.getMaxTripTime() {
-		for _, id := range l.draft.Segment(segment).PassedTests {
-			l.draft.Remove(id)
-		}
-	}
 }
 
 // repeatsFailedTest reports whether energizing segments would repeat a line test that failed.
