@@ -146,10 +146,8 @@ func (l *Leader) finishCommand(sw grid.SwitchIndex, command *statepb.Command, re
 	case failed:
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		l.avoidSwitch(sw)
-	case l.mustStayInPlan(sw, command, result):
-		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller's answer was late or lost, and the switch is not in that position")
 	default:
-		l.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "")
+		l.retryStep(sw, command, result)
 	}
 	l.Logger.Debug("command resolved", "switch", l.model.Switches[sw].ID, "epoch", command.Epoch, "result", resultNames[result])
 }

@@ -43,6 +43,7 @@ func (l *Leader) amendPlans(view *planView) {
 	for _, id := range view.ownPlans {
 		amended := l.draft.ActivePlan(id).CloneVT()
 		isEnding := amended.Cancelled || slices.ContainsFunc(amended.Steps, isFailedStep)
+		isChanged := false
 		amended.Steps = slices.DeleteFunc(amended.Steps, func(step *statepb.Step) bool {
 			if !isWaitingStep(step) || !step.Close && !l.draft.IsClosed(grid.SwitchIndex(step.Switch)) {
 				return false
@@ -50,13 +51,15 @@ func (l *Leader) amendPlans(view *planView) {
 			index := slices.IndexFunc(missing, func(move plan.Step) bool { return isSameMove(step, move) && !isEnding })
 			if index >= 0 {
 				missing = slices.Delete(missing, index, index+1)
+				return false
 			}
-			return index < 0
+			isChanged = true
+			return !l.finishLateStep(step)
 		})
-		if len(amended.Steps) < len(l.draft.ActivePlan(id).Steps) {
+		if isChanged {
 			l.putPlan(amended)
 		}
-		if carrier == nil && !isEnding {
+		if carrier == nil && !isEnding && !slices.ContainsFunc(amended.Steps, isFailedStep) {
 			carrier = amended.CloneVT()
 		}
 		l.planTimers.schedule(id, l.now)
@@ -190,23 +193,45 @@ func (l *Leader) setStepState(sw grid.SwitchIndex, stepState statepb.StepState, 
 	l.updateStep(sw, func(step *statepb.Step) { step.State, step.Failure = stepState, failure })
 }
 
-// withdrawStep removes the waiting step that moves sw from its plan.
+// withdrawStep takes the waiting step that moves sw out of its plan's work.
 func (l *Leader) withdrawStep(sw grid.SwitchIndex) {
 	active, step := l.draft.FindStep(sw)
 	index, changed := slices.Index(active.Steps, step), active.CloneVT()
-	changed.Steps = slices.Delete(changed.Steps, index, index+1)
+	if !l.finishLateStep(changed.Steps[index]) {
+		changed.Steps = slices.Delete(changed.Steps, index, index+1)
+	}
 	l.putPlan(changed)
 }
 
-// mustStayInPlan reports that the step of an unsuccessful command must fail rather than wait again,
-// since a restoration plan drops the waiting steps that it no longer needs. The plan must
-// show a switch that may have moved and moved back, and one that has delayed it.
-func (l *Leader) mustStayInPlan(sw grid.SwitchIndex, command *statepb.Command, result fieldpb.Result) bool {
-	active, step := l.draft.FindStep(sw)
+const lateAnswerFailure = "the controller's answer was late or lost, and the switch is not in that position"
+
+// retryStep follows an unsuccessful command. A restoration plan drops the waiting steps that it no longer
+// needs, but it must show a switch that may have moved and moved back, and one that has delayed it.
+func (l *Leader) retryStep(sw grid.SwitchIndex, command *statepb.Command, result fieldpb.Result) {
+	active, _ := l.draft.FindStep(sw)
+	isRestoration := active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION
 	// Each of the two moves and the reboot takes at least one reading.
-	mayHaveMoved := result == fieldpb.Result_RESULT_UNKNOWN && l.Links.Link(sw).Status.Reading >= command.Reading+3
-	wasLate := l.now > l.getSettledTime(sw) && !step.GetApproved()
-	return active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION && (mayHaveMoved || wasLate)
+	if isRestoration && result == fieldpb.Result_RESULT_UNKNOWN && l.Links.Link(sw).Status.Reading >= command.Reading+3 {
+		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, lateAnswerFailure)
+		return
+	}
+	l.wakeSwitch(sw)
+	l.updateStep(sw, func(step *statepb.Step) {
+		step.State = statepb.StepState_STEP_STATE_WAITING
+		step.WasLate = step.WasLate || isRestoration && l.now > l.getSettledTime(sw) && !step.Approved
+	})
+}
+
+// finishLateStep ends a step that is no longer needed if it has delayed its plan, and reports whether it has.
+func (l *Leader) finishLateStep(step *statepb.Step) bool {
+	switch {
+	case !step.WasLate:
+	case l.draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close:
+		step.State = statepb.StepState_STEP_STATE_DONE
+	default:
+		step.State, step.Failure = statepb.StepState_STEP_STATE_FAILED, lateAnswerFailure
+	}
+	return step.WasLate
 }
 
 // isOnlyIsolating reports that a running restoration plan has no close left to release.

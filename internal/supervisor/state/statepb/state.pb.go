@@ -1022,6 +1022,8 @@ type Step struct {
 	// An operator approved the step; only advisory mode needs that.
 	Approved bool   `protobuf:"varint,6,opt,name=approved,proto3" json:"approved,omitempty"`
 	Failure  string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	// A command of the step ended late without moving the switch, so the plan keeps the step even if it no longer needs it.
+	WasLate bool `protobuf:"varint,8,opt,name=was_late,json=wasLate,proto3" json:"wasLate,omitempty"`
 }
 
 func (x *Step) Reset() {
@@ -1077,6 +1079,13 @@ func (x *Step) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *Step) GetWasLate() bool {
+	if x != nil {
+		return x.WasLate
+	}
+	return false
 }
 
 type Plan struct {
@@ -1778,6 +1787,7 @@ func (m *Step) CloneVT() *Step {
 	r.Epoch = m.Epoch
 	r.Approved = m.Approved
 	r.Failure = m.Failure
+	r.WasLate = m.WasLate
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2778,6 +2788,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.WasLate {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WasLate)
+		i--
+		dAtA[i] = 0x40
+	}
 	if len(m.Failure) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Failure)
 		i--
@@ -3485,6 +3500,7 @@ func (m *Step) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Approved)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Failure)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasLate)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5036,6 +5052,16 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Failure = v
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasLate", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WasLate = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
