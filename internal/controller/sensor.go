@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -102,6 +103,12 @@ func (s *sensor) hasPassage() bool {
 	return fromIn || fromOut || toIn || toOut
 }
 
+// hasPriorPassage reports a passage shortly before the present loss of voltage on that side.
+func (s *sensor) hasPriorPassage(side int) bool {
+	terminal := s.Terminals[side]
+	return !terminal.Live && s.PassageNumber != 0 && s.PassageNumber < terminal.LossNumber && terminal.LossTime-s.PassageTime <= fieldlink.PriorPassageWindow
+}
+
 func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Terminals[toSide].Live }
 
 // getFlags returns the status flags that the reading alone determines.
@@ -119,6 +126,7 @@ func (s *sensor) getFlags() uint32 {
 		selectFlag(toOut, fieldpb.Flag_FLAG_TO_OUT) |
 		s.getEarlierFlags(fromSide, fieldpb.Flag_FLAG_EARLIER_FROM_IN, fieldpb.Flag_FLAG_EARLIER_FROM_OUT) |
 		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
+		selectFlag(s.hasPriorPassage(fromSide) || s.hasPriorPassage(toSide), fieldpb.Flag_FLAG_PRIOR_PASSAGE) |
 		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
 }

@@ -22,6 +22,8 @@ const (
 	CommandLifetime = 1950 * time.Millisecond
 	// PeerExchangeTime is how long after a loss of voltage the peers have usually heard each other.
 	PeerExchangeTime = 300 * time.Millisecond
+	// PriorPassageWindow is how long before a loss of voltage a passage of fault current is still flagged with it.
+	PriorPassageWindow = 5 * time.Second
 	// MaxDriftPPM bounds the rate difference between any two monotonic clocks.
 	MaxDriftPPM = 2000
 	// MaxDatagramBytes bounds a datagram, header and tag included.

@@ -59,6 +59,8 @@ const (
 	// this controller has missed the start of the outage, and knows nothing of its peers.
 	Flag_FLAG_FROM_PEER_UNHEARD Flag = 2097152
 	Flag_FLAG_TO_PEER_UNHEARD   Flag = 4194304
+	// Fault current passed within fieldlink.PriorPassageWindow before the present loss of voltage on a side.
+	Flag_FLAG_PRIOR_PASSAGE Flag = 8388608
 )
 
 // Enum value maps for Flag.
@@ -88,6 +90,7 @@ var (
 		1048576: "FLAG_TO_PEERS_MAY_OPEN",
 		2097152: "FLAG_FROM_PEER_UNHEARD",
 		4194304: "FLAG_TO_PEER_UNHEARD",
+		8388608: "FLAG_PRIOR_PASSAGE",
 	}
 	Flag_value = map[string]int32{
 		"FLAG_NONE":                0,
@@ -114,6 +117,7 @@ var (
 		"FLAG_TO_PEERS_MAY_OPEN":   1048576,
 		"FLAG_FROM_PEER_UNHEARD":   2097152,
 		"FLAG_TO_PEER_UNHEARD":     4194304,
+		"FLAG_PRIOR_PASSAGE":       8388608,
 	}
 )
 

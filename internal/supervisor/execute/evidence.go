@@ -2,12 +2,11 @@ package execute
 
 import (
 	"slices"
-	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
-	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
@@ -88,39 +87,20 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 	}
 }
 
-// IsRepaired also accepts a repair that was reported before the leader knew of the
-// outage, if a status proves that the fault began first.
-func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
-	record := e.draft.Segment(segment)
-	if record.Condition == statepb.Condition_CONDITION_REPAIRED || record.RepairedWallMs == 0 {
-		return record.Condition == statepb.Condition_CONDITION_REPAIRED
-	}
-	// Segments that silent sectionalizers join lost supply together.
-	for _, member := range e.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return e.draft.IsClosed(sw) && e.draft.IsDead(far) && e.isSilent(sw) && !e.model.Switches[sw].IsProtective()
-	}, segment).Segments {
-		for _, sw := range e.model.Segments[member].Switches {
-			_, ok := e.getDeadTerminal(sw, member)
-			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-e.Settings.TripTime < e.getRepairTime(segment) {
-				return true
-			}
-		}
-	}
-	return false
+// MayFollowTrip is false if reports show that both sides of sw lost supply within the window of a prior passage.
+func (e evidence) MayFollowTrip(sw grid.SwitchIndex) bool {
+	sides := e.model.Switches[sw].Segments
+	earliest := min(e.Links.LostAfter(sides[grid.From]), e.Links.LostAfter(sides[grid.To]))
+	return !e.LostTogether(sides[grid.From], sides[grid.To]) || slices.ContainsFunc(sides[:], func(segment grid.SegmentIndex) bool {
+		return !slices.ContainsFunc(e.model.Segments[segment].Switches, func(sensor grid.SwitchIndex) bool {
+			_, isReported := e.getDeadTerminal(sensor, segment)
+			return isReported && e.Links.Link(sensor).LostBefore[e.model.Switches[sensor].SideOf(segment)] < earliest+telemetry.Shorten(fieldlink.PriorPassageWindow)
+		})
+	})
 }
 
-// discardRepairTimes keeps the logged repairs from clearing a fault that may have begun after them.
-func (l *Leader) discardRepairTimes() {
-	for i := range l.model.Segments {
-		if segment := grid.SegmentIndex(i); l.draft.Segment(segment).RepairedWallMs != 0 {
-			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RepairedWallMs = 0 })
-		}
-	}
-}
-
-// getRepairTime returns a lower bound on the local time of the segment's last repair report.
-func (l *Leader) getRepairTime(segment grid.SegmentIndex) time.Duration {
-	return l.now - telemetry.Lengthen(l.now-l.draft.FromEventMS(l.draft.Segment(segment).RepairedWallMs))
+func (e evidence) HasPriorPassage(sw grid.SwitchIndex) bool {
+	return e.Links.Link(sw).Has(fieldpb.Flag_FLAG_PRIOR_PASSAGE)
 }
 
 func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {

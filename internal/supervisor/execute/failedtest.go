@@ -21,6 +21,9 @@ import (
 // the controller never reported, and the test may or may not have run.
 func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
 	test := &statepb.FailedTest{Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed}
+	if assumed {
+		test.Command = &statepb.Command{Epoch: command.Epoch, Boot: command.Boot, TimeMs: command.TimeMs, Reading: command.Reading}
+	}
 	test.TestedEventMs = l.estimateTestTime(test, command.ReleasedEventMs+(l.Links.RoundTrip(sw)/2+l.Settings.CloseTime).Milliseconds())
 	energizes := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
@@ -151,13 +154,14 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			continue
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
-			isOver := link.SampledAfter > max(l.getSettledTime(sw), l.since)
+			_, isResolved := getResult(test.Command, link)
+			isOver := isResolved || link.SampledAfter > max(l.getSettledTime(sw), l.since)
 			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || !isOver && link.Status.FailedTestEpoch != test.Epoch {
 				continue
 			}
 			if link.Status.FailedTestEpoch == test.Epoch {
 				confirmed := test.CloneVT()
-				confirmed.Assumed, confirmed.TestedEventMs = false, l.estimateTestTime(test, test.TestedEventMs)
+				confirmed.Assumed, confirmed.Command, confirmed.TestedEventMs = false, nil, l.estimateTestTime(test, test.TestedEventMs)
 				if l.isTestWidened(confirmed) {
 					confirmed.Certain = nil
 				}

@@ -234,7 +234,7 @@ func (l *Leader) resumeWork() {
 		l.recordUnprovedElection()
 	}
 	if l.draft.HasUnknownGap() {
-		l.discardRepairTimes()
+		l.discardRepairEventTimes()
 	}
 	for i := range l.model.Switches {
 		sw := grid.SwitchIndex(i)

@@ -18,18 +18,6 @@ import (
 // RecordReceipt logs who made a write.
 func (l *Leader) RecordReceipt(receipt *statepb.Receipt) { l.draft.PutReceipt(receipt) }
 
-// ReportRepair records that segment holds no fault.
-func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
-	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(l.draft.LogTime(l.now).Milliseconds()), l.draft.ToEventMS(l.now), false
-		record.RepairedVersion = l.draft.Version
-	})
-	if l.draft.IsDead(segment) {
-		l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)
-		l.wakeSegment(segment)
-	}
-}
-
 // ForecastStep is a load scale that holds from a time after now until the next step.
 type ForecastStep struct {
 	After time.Duration

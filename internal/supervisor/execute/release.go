@@ -10,7 +10,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // The reasons for which a step waits. They end by themselves or with a timeout of their own.
@@ -38,7 +37,7 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	isDeadOpen := !step.Close && !step.UnderLoad
 	stampMs := link.Status.TimeMs
 	if isDeadOpen && l.canExtrapolateStamp(sw, maxContactAge) {
-		stampMs += uint64(max(0, telemetry.Shorten(l.now-link.ReceivedAt)).Milliseconds())
+		stampMs = link.ExtrapolateClockMS(l.now)
 	} else if !l.ensureStamp(sw, maxContactAge) {
 		return errAwaitingStatus
 	}
@@ -114,7 +113,8 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 		return errAwaitingStatus
 	}
 	// A controller that fell silent just before the outage would leave the close in doubt.
-	if link := l.Links.Link(sw); link.Terminal(grid.From).Live && link.Terminal(grid.To).Live {
+	if sides := l.model.Switches[sw].Segments[:]; slices.ContainsFunc(sides, l.draft.IsDead) &&
+		!slices.ContainsFunc(sides, func(side grid.SegmentIndex) bool { return l.draft.IsDead(side) && l.Links.ShowsLatestLoss(sw, side) }) {
 		l.requestStatus(sw, 0)
 		return errAwaitingStatus
 	}

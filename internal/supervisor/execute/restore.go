@@ -91,7 +91,7 @@ func (l *Leader) getReviewTime(area []grid.SegmentIndex) time.Duration {
 
 // isIsolatedFault excludes a fault that a later status could still order before a repair report.
 func (l *Leader) isIsolatedFault(segment grid.SegmentIndex) bool {
-	return l.holdsKnownFault(segment) && l.draft.Segment(segment).RepairedWallMs == 0 &&
+	return l.holdsKnownFault(segment) && !hasRepairTime(l.draft.Segment(segment)) &&
 		!slices.ContainsFunc(l.model.Segments[segment].Switches, l.draft.MayBeClosed)
 }
 

@@ -15,9 +15,8 @@ import (
 func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 	for side, segment := range l.model.Switches[sw].Segments {
 		live, times := link.Terminal(grid.Side(side)).Live, l.draft.SegmentTimes(segment)
-		if record := l.draft.Segment(segment); live && record.RepairedWallMs != 0 && link.SampledAfter > l.draft.FromEventMS(record.RepairedWallMs) {
-			// Any later outage follows the repair, whatever happens to the clocks.
-			l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.RepairedWallMs = 0 })
+		if live {
+			l.expireRepairTime(segment, link.SampledAfter)
 		}
 		switch {
 		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && l.hasLostSupplyAgain(segment):

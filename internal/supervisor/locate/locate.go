@@ -39,6 +39,10 @@ type Evidence interface {
 	// IsBarrier reports that no wrong indication can have crossed the switch: it was
 	// open before the segment lost supply, or it tripped.
 	IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool
+	// MayFollowTrip reports that the protective switch may have tripped before the zone around it lost supply.
+	MayFollowTrip(grid.SwitchIndex) bool
+	// HasPriorPassage reports that fault current passed the switch shortly before the present loss of supply.
+	HasPriorPassage(grid.SwitchIndex) bool
 	// IsRepaired reports that a crew has cleared the segment since it lost supply.
 	IsRepaired(grid.SegmentIndex) bool
 	// LostTogether reports that two segments may have lost supply in the same trip.
@@ -97,7 +101,10 @@ type tally struct {
 	unreportedCloses int
 	// blindSpots counts silent switches that may have moved, and so may hide a fault that tripped by itself.
 	blindSpots int
-	repaired   bool
+	// silentReclosers counts the others that can trip. Each is a blind spot once any current has entered the zone.
+	silentReclosers int
+	hasPriorPassage bool
+	repaired        bool
 	// isSupplyTraced means that the supply, and so any fault current, came through a reporting switch.
 	isSupplyTraced bool
 	// bordersRepair means that an in-doubt switch may join a repaired segment to this one.
@@ -110,6 +117,7 @@ func (t *tally) add(other tally) {
 	t.unseenEntries += other.unseenEntries
 	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
 	t.blindSpots, t.silentControllers = t.blindSpots+other.blindSpots, t.silentControllers+other.silentControllers
+	t.silentReclosers, t.hasPriorPassage = t.silentReclosers+other.silentReclosers, t.hasPriorPassage || other.hasPriorPassage
 	t.isSupplyTraced = t.isSupplyTraced || other.isSupplyTraced
 	t.repaired = t.repaired || other.repaired || other.bordersRepair
 }
@@ -170,6 +178,7 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 			}
 		}
 		if passage > Unavailable {
+			counts.hasPriorPassage = counts.hasPriorPassage || evidence.HasPriorPassage(sw)
 			continue
 		}
 		if passage == Unavailable && evidence.IsInDoubt(sw) {
@@ -188,8 +197,10 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 			} else {
 				counts.unseenEntries++
 			}
-		case device.IsProtective():
+		case device.IsProtective() && evidence.MayFollowTrip(sw):
 			counts.blindSpots++
+		case device.IsProtective():
+			counts.silentReclosers++
 		}
 	}
 	return counts
@@ -226,6 +237,9 @@ func judgeSegment(own, zone tally) Verdict {
 		zone.blindSpots, zone.unseenEntries = zone.blindSpots+zone.unseenEntries, 0
 	}
 	entered := zone.in+zone.unseenEntries+zone.out-zone.zoneExits > 0
+	if entered || zone.hasPriorPassage {
+		zone.blindSpots += zone.silentReclosers
+	}
 	isFaultZone := entered && zone.zoneExits < max(1, zone.zoneEntries)
 	switch {
 	case own.repaired && own.unreportedCloses > 0:

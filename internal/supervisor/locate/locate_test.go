@@ -17,6 +17,8 @@ type trip struct {
 	// indications has a letter for each switch: p passage away from the source, n none, a awaited, u unavailable.
 	indications []byte
 	repaired    grid.SegmentIndex
+	// followsTrip and hasPriorPassage are the answers for every switch.
+	followsTrip, hasPriorPassage bool
 }
 
 func newTrip(t *testing.T, parents []int, recloser int) *trip {
@@ -44,6 +46,8 @@ func (e *trip) IsInDoubt(grid.SwitchIndex) bool                    { return fals
 func (e *trip) IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsSupplyTraced(grid.SegmentIndex) bool              { return false }
 
+func (e *trip) MayFollowTrip(grid.SwitchIndex) bool                      { return e.followsTrip }
+func (e *trip) HasPriorPassage(grid.SwitchIndex) bool                    { return e.hasPriorPassage }
 func (e *trip) IsUnlikelyEntry(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsRepaired(segment grid.SegmentIndex) bool                { return segment == e.repaired }
 func (e *trip) LostTogether(_, _ grid.SegmentIndex) bool                 { return true }
@@ -67,9 +71,10 @@ var verdictNames = map[Verdict]string{
 
 func TestVerdictsOnAChainOfFourSegments(t *testing.T) {
 	for _, c := range []struct {
-		name, indications, expected string
-		recloser                    int
-		repaired                    grid.SegmentIndex
+		name, indications, expected  string
+		recloser                     int
+		repaired                     grid.SegmentIndex
+		followsTrip, hasPriorPassage bool
 	}{
 		{name: "complete", indications: "ppnn", expected: "traversed faulted healthy healthy"},
 		{name: "exit awaited", indications: "ppan", expected: "traversed pending pending healthy"},
@@ -78,13 +83,17 @@ func TestVerdictsOnAChainOfFourSegments(t *testing.T) {
 		{name: "silent on the path", indications: "pupn", expected: "healthy traversed faulted healthy"},
 		{name: "silent beyond the fault", indications: "pnun", expected: "faulted healthy healthy healthy"},
 		{name: "silent breaker", indications: "unnn", expected: "zone healthy healthy healthy"},
-		{name: "silent recloser", indications: "pnun", recloser: 2, expected: "faulted unproved unproved healthy"},
+		{name: "silent recloser that no current reached", indications: "pnun", recloser: 2, expected: "faulted healthy healthy healthy"},
+		{name: "silent recloser that may have tripped earlier", indications: "pnun", recloser: 2, followsTrip: true, expected: "faulted unproved unproved healthy"},
+		{name: "silent recloser after a prior passage", indications: "pnun", recloser: 2, hasPriorPassage: true, expected: "faulted unproved unproved healthy"},
+		{name: "silent recloser on the path", indications: "pupn", recloser: 1, expected: "unproved traversed faulted healthy"},
 		{name: "missed or false flag", indications: "pnpn", expected: "doubtful traversed doubtful healthy"},
 		{name: "repaired", indications: "ppnn", repaired: 2, expected: "traversed healthy healthy healthy"},
 		{name: "part of a zone repaired", indications: "ppun", repaired: 2, expected: "traversed healthy unproved healthy"},
 	} {
 		evidence := newTrip(t, []int{0, 1, 2, 3}, c.recloser)
 		evidence.indications, evidence.repaired = []byte(c.indications), c.repaired
+		evidence.followsTrip, evidence.hasPriorPassage = c.followsTrip, c.hasPriorPassage
 		var names []string
 		verdicts := evidence.locateFaults()
 		for _, segment := range evidence.model.Feeders[0].Segments {

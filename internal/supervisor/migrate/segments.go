@@ -49,7 +49,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 	merged.Generation++
 	merged.SuspectLosses = nil
 	// The controllers of one predecessor did not measure the outages of the others.
-	merged.Losses = nil
+	merged.Losses, merged.RepairClocks = nil, nil
 	for i, cold := range merged.ColdLoads {
 		merged.ColdLoads[i] = &statepb.ColdLoad{Factor: cold.Factor, UntilMs: cold.UntilMs}
 	}

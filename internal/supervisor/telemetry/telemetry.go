@@ -46,6 +46,23 @@ func (l *Link) IsHeard() bool { return l.ReceivedAt != state.Never }
 // Has reports whether the status carries flag.
 func (l *Link) Has(flag fieldpb.Flag) bool { return l.Status.Flags&uint32(flag) != 0 }
 
+// ExtrapolateClockMS returns a lower bound on the controller's clock at a local time after ReceivedAt.
+func (l *Link) ExtrapolateClockMS(at time.Duration) uint64 {
+	return l.Status.TimeMs + uint64(max(0, Shorten(at-l.ReceivedAt)).Milliseconds())
+}
+
+// BoundLocalTime returns a lower bound on the local time at which the controller's clock showed timeMs, or state.Never.
+func (l *Link) BoundLocalTime(boot uint32, timeMs uint64) time.Duration {
+	if l.SampledAfter == state.Never || l.Status.Boot != boot {
+		return state.Never
+	}
+	elapsed := FromMilliseconds(l.Status.TimeMs+1) - FromMilliseconds(timeMs)
+	if elapsed < 0 {
+		return l.SampledAfter + Shorten(-elapsed)
+	}
+	return l.SampledAfter - Lengthen(elapsed)
+}
+
 // Terminal is a status's view of one side of the switch.
 type Terminal struct {
 	Live bool
@@ -211,13 +228,13 @@ func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duratio
 	link := &t.links[sw]
 	after, before = link.SampledAfter, link.ReceivedAt
 	for _, segment := range t.model.Switches[sw].Segments {
-		if !t.showsLatestLoss(sw, segment) {
+		if !t.ShowsLatestLoss(sw, segment) {
 			continue
 		}
 		deadFor := link.Terminal(t.model.Switches[sw].SideOf(segment)).DeadFor
 		after = max(after, t.lostAfter[segment]+Shorten(deadFor))
 		for _, other := range t.model.Segments[segment].Switches {
-			if t.showsLatestLoss(other, segment) {
+			if t.ShowsLatestLoss(other, segment) {
 				before = min(before, t.links[other].LostBefore[t.model.Switches[other].SideOf(segment)]+Lengthen(deadFor))
 			}
 		}
@@ -225,7 +242,8 @@ func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duratio
 	return after, before
 }
 
-func (t *Table) showsLatestLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+// ShowsLatestLoss reports that the status of sw shows segment dead, and no other status shows a later loss.
+func (t *Table) ShowsLatestLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	link, side := &t.links[sw], t.model.Switches[sw].SideOf(segment)
 	return link.IsHeard() && !link.Terminal(side).Live && link.LostBefore[side] >= t.lostAfter[segment]
 }

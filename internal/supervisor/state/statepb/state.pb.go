@@ -792,6 +792,41 @@ func (x *Loss) GetReading() uint64 {
 	return 0
 }
 
+// ClockReading is a time on one controller's clock.
+type ClockReading struct {
+	unknownFields []byte
+	Address       uint32 `protobuf:"varint,1,opt,name=address,proto3" json:"address,omitempty"`
+	Boot          uint32 `protobuf:"fixed32,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *ClockReading) GetBoot() uint32 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *ClockReading) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 type Segment struct {
 	unknownFields []byte
 	Index         int32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -816,6 +851,8 @@ type Segment struct {
 	// The last repair report, in log time and on the event clock. repaired_wall_ms is 0 once the segment has been seen live after it.
 	RepairedMs     uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
 	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
+	// Lower bounds on the boundary controllers' clocks at that report. They outlast a restart of the replicas.
+	RepairClocks []*ClockReading `protobuf:"bytes,21,rep,name=repair_clocks,json=repairClocks,proto3" json:"repairClocks,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The index of the entry that logged the last repair report.
@@ -925,6 +962,13 @@ func (x *Segment) GetRepairedWallMs() int64 {
 		return x.RepairedWallMs
 	}
 	return 0
+}
+
+func (x *Segment) GetRepairClocks() []*ClockReading {
+	if x != nil {
+		return x.RepairClocks
+	}
+	return nil
 }
 
 func (x *Segment) GetProbed() bool {
@@ -1263,6 +1307,8 @@ type FailedTest struct {
 	FollowsFault bool `protobuf:"varint,9,opt,name=follows_fault,json=followsFault,proto3" json:"followsFault,omitempty"`
 	// The index of the entry that logged the test.
 	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
+	// While the test is assumed: the close whose outcome is awaited.
+	Command *Command `protobuf:"bytes,11,opt,name=command,proto3" json:"command,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -1339,6 +1385,13 @@ func (x *FailedTest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *FailedTest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 type ForecastStep struct {
@@ -1722,6 +1775,24 @@ func (m *Loss) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *ClockReading) CloneVT() *ClockReading {
+	if m == nil {
+		return (*ClockReading)(nil)
+	}
+	r := new(ClockReading)
+	r.Address = m.Address
+	r.Boot = m.Boot
+	r.TimeMs = m.TimeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *ClockReading) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *Segment) CloneVT() *Segment {
 	if m == nil {
 		return (*Segment)(nil)
@@ -1744,6 +1815,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.SuspectEventMs = m.SuspectEventMs
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
+	r.RepairClocks = protobuf_go_lite.CloneVTSlice(m.RepairClocks)
 	r.PassedTests = protobuf_go_lite.CloneSlice(m.PassedTests)
 	r.SuspectLosses = protobuf_go_lite.CloneVTSlice(m.SuspectLosses)
 	if len(m.unknownFields) > 0 {
@@ -1859,6 +1931,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
+	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2551,6 +2624,53 @@ func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ClockReading) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ClockReading) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Boot != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Boot))
+		i--
+		dAtA[i] = 0x15
+	}
+	if m.Address != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Address))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Segment) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2579,6 +2699,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.RepairClocks) > 0 {
+		for iNdEx := len(m.RepairClocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RepairClocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
 	}
 	if len(m.Losses) > 0 {
 		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
@@ -3011,6 +3145,16 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Command != nil {
+		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if m.Version != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -3435,6 +3579,19 @@ func (m *Loss) SizeVT() (n int) {
 	return n
 }
 
+func (m *ClockReading) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Boot)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeMs)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Segment) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3466,6 +3623,10 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SuspectEventMs)
 	for _, e := range m.Losses {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	for _, e := range m.RepairClocks {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
@@ -3560,6 +3721,10 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedEventMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.FollowsFault)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
+	if m.Command != nil {
+		l = m.Command.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4627,6 +4792,77 @@ func (m *Loss) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ClockReading: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ClockReading: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			m.Address, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Boot = uint32(_v32)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			m.TimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Segment) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -4859,6 +5095,19 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Losses = append(m.Losses, &Loss{})
 			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairClocks", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RepairClocks = append(m.RepairClocks, &ClockReading{})
+			if err := m.RepairClocks[len(m.RepairClocks)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5520,6 +5769,21 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Command == nil {
+				m.Command = &Command{}
+			}
+			if err := m.Command.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
