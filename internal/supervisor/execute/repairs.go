@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -10,11 +11,11 @@ import (
 )
 
 // A repair can be reported before the leader knows of the fault. It is dated on the event clock, and on
-// the boundary controllers' clocks, so that the date survives a restart of the replicas or of the controllers.
+// some controllers' clocks, so that the date survives a restart of the replicas or of the controllers.
 
 // ReportRepair records that segment holds no fault.
 func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
-	clocks := l.readBoundaryClocks(segment)
+	clocks := l.readControllerClocks(segment)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(l.draft.LogTime(l.now).Milliseconds()), l.draft.ToEventMS(l.now), false
 		record.RepairedVersion, record.RepairClocks = l.draft.Version, clocks
@@ -25,9 +26,9 @@ func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
 	}
 }
 
-// readBoundaryClocks returns lower bounds on the present time of the boundary controllers of segment.
-func (l *Leader) readBoundaryClocks(segment grid.SegmentIndex) (clocks []*statepb.ClockReading) {
-	for _, sw := range l.model.Segments[segment].Switches {
+// readControllerClocks returns lower bounds on the present time of the boundary controllers of segment, and of a few elsewhere.
+func (l *Leader) readControllerClocks(segment grid.SegmentIndex) (clocks []*statepb.ClockReading) {
+	for _, sw := range slices.Concat(l.model.Segments[segment].Switches, l.chooseWitnesses()) {
 		if link := l.Links.Link(sw); link.IsHeard() {
 			clocks = append(clocks, &statepb.ClockReading{Address: uint32(l.model.GetAddress(sw)), Boot: link.Status.Boot, TimeMs: link.ExtrapolateClockMS(l.now)})
 		}

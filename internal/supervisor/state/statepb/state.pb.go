@@ -851,7 +851,7 @@ type Segment struct {
 	// The last repair report, in log time and on the event clock. repaired_wall_ms is 0 once the segment has been seen live after it.
 	RepairedMs     uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
 	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
-	// Lower bounds on the boundary controllers' clocks at that report. They outlast a restart of the replicas.
+	// Lower bounds on some controllers' clocks at that report. They outlast a restart of the replicas.
 	RepairClocks []*ClockReading `protobuf:"bytes,21,rep,name=repair_clocks,json=repairClocks,proto3" json:"repairClocks,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
