@@ -48,6 +48,9 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 	if v.purpose != statepb.Purpose_PURPOSE_PROBE && v.repeatsFailedTest(segments) {
 		return errors.New("a line test of these segments has already failed")
 	}
+	if v.purpose != statepb.Purpose_PURPOSE_PROBE && v.repeatsUnreportedTest(segments) {
+		return errors.New("a line test of these segments may have failed, and its controller is silent")
+	}
 	return nil
 }
 

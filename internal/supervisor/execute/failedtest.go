@@ -209,6 +209,22 @@ func (l *Leader) repeatsFailedTest(segments []grid.SegmentIndex) bool {
 	return false
 }
 
+// repeatsUnreportedTest reports that segments include all those of a close that has expired without a
+// report and without energizing them. Nothing may prove its switch open, if its neighbours are silent too.
+func (l *Leader) repeatsUnreportedTest(segments []grid.SegmentIndex) bool {
+	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			pending := l.draft.Switch(sw).Pending
+			if !pending.GetClose() || pending.Energizes[0] != int32(segment) || l.isUnderWay(sw) || l.draft.Segment(segment).Generation != pending.Generation {
+				return false
+			}
+			return l.mayHaveFailedTest(sw, pending) && !slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](pending.Energizes), func(tested grid.SegmentIndex) bool {
+				return !slices.Contains(segments, tested) || l.draft.Segment(tested).RepairedVersion > pending.Epoch
+			})
+		})
+	})
+}
+
 func isSubset(subset, set []int32) bool {
 	return !slices.ContainsFunc(subset, func(member int32) bool { return !slices.Contains(set, member) })
 }
