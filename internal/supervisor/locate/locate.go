@@ -103,6 +103,7 @@ type tally struct {
 	blindSpots int
 	// silentReclosers counts the others that can trip. Each is a blind spot once any current has entered the zone.
 	silentReclosers int
+	awaitedReclosers int
 	hasPriorPassage bool
 	repaired        bool
 	// isSupplyTraced means that the supply, and so any fault current, came through a reporting switch.
@@ -118,6 +119,7 @@ func (t *tally) add(other tally) {
 	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
 	t.blindSpots, t.silentControllers = t.blindSpots+other.blindSpots, t.silentControllers+other.silentControllers
 	t.silentReclosers, t.hasPriorPassage = t.silentReclosers+other.silentReclosers, t.hasPriorPassage || other.hasPriorPassage
+	t.awaitedReclosers += other.awaitedReclosers
 	t.isSupplyTraced = t.isSupplyTraced || other.isSupplyTraced
 	t.repaired = t.repaired || other.repaired || other.bordersRepair
 }
@@ -146,6 +148,9 @@ func (l *Locator) Locate(evidence Evidence, area []grid.SegmentIndex) map[grid.S
 		}
 	}
 	for _, segment := range area {
+		if exp("path") && tallies[segment].zoneEntries > 0 && verdicts[segment] == Pending {
+			l.markFaultPaths(evidence, segment, tallies, verdicts)
+		}
 		if own := tallies[segment]; own.isComplete() && own.out > 0 && own.in == 0 {
 			l.markDoubtful(evidence, segment, tallies, verdicts)
 		}
@@ -191,7 +196,7 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		case passage == Unavailable && evidence.IsDead(far) && evidence.IsInDoubt(sw) && !l.mayHaveFed(evidence, far, sw):
 			counts.blindSpots++
 		// An awaited recloser may have tripped for a fault of its own just before this loss.
-		case !evidence.IsDead(far) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective():
+		case !evidence.IsDead(far) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective() && (!exp("rec") || evidence.MayFollowTrip(sw)):
 			if passage == Unavailable && evidence.IsUnlikelyEntry(sw, segment) {
 				counts.blindSpots++
 			} else {
@@ -199,6 +204,8 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 			}
 		case device.IsProtective() && evidence.MayFollowTrip(sw):
 			counts.blindSpots++
+		case device.IsProtective() && passage == Awaited:
+			counts.awaitedReclosers++
 		case device.IsProtective():
 			counts.silentReclosers++
 		}
@@ -236,6 +243,9 @@ func judgeSegment(own, zone tally) Verdict {
 	if zone.isSupplyTraced && zone.awaited == 0 {
 		zone.blindSpots, zone.unseenEntries = zone.blindSpots+zone.unseenEntries, 0
 	}
+	if zone.hasPriorPassage {
+		zone.unseenEntries += zone.awaitedReclosers
+	}
 	entered := zone.in+zone.unseenEntries+zone.out-zone.zoneExits > 0
 	if entered || zone.hasPriorPassage {
 		zone.blindSpots += zone.silentReclosers
@@ -261,6 +271,26 @@ func judgeSegment(own, zone tally) Verdict {
 		return Unproved
 	default:
 		return Healthy
+	}
+}
+
+// markFaultPaths handles a segment that current entered. If it left the zone beyond sectionalizers
+// whose reports are awaited, it passed through them, and the segments between need not wait.
+func (l *Locator) markFaultPaths(evidence Evidence, entry grid.SegmentIndex, tallies map[grid.SegmentIndex]tally, verdicts map[grid.SegmentIndex]Verdict) {
+	// An awaited recloser may have tripped earlier, for the fault beyond it.
+	tree := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.joinsZone(evidence, sw, far) && !l.model.Switches[sw].IsProtective()
+	}, entry)
+	for index, exit := range tree.Segments {
+		if tallies[exit].zoneExits == 0 || !evidence.LostTogether(entry, exit) {
+			continue
+		}
+		for index > 0 {
+			parent := l.model.Switches[tree.Parents[index]].Across(tree.Segments[index])
+			if index = slices.Index(tree.Segments, parent); verdicts[parent] == Pending {
+				verdicts[parent] = Provisional
+			}
+		}
 	}
 }
 
