@@ -142,9 +142,6 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 		c.counters.add(peerReportsStale)
 	default:
 		deadFor := time.Duration(min(report.DeadMs, toMilliseconds(2*authorityWindow))) * time.Millisecond
-		if wasIn, wasOut, _ := c.sumEvidence(side); lat > 0 && (report.PassageIn || report.PassageOut) && !wasIn && !wasOut && c.uplink.eventReading != 0 && c.sensor.Closed && c.sensor.isDead() {
-			c.uplink.eventAt, c.uplink.copiesLeft = min(c.uplink.eventAt, now), max(c.uplink.copiesLeft, c.getReportCopies(lat))
-		}
 		p.evidence = &evidence{isIn: report.PassageIn, isOut: report.PassageOut, lostBy: now - deadFor + computeDrift(deadFor)}
 		if !report.ReplyRequested {
 			p.schedule.copiesLeft = 0

@@ -120,12 +120,10 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	switch {
 	case s.Closed != previous.Closed || hasOutcome:
 		c.reportEvent(now, p.UrgentCopies)
-	case hasLost && !s.Closed && tiec > 1:
-		c.reportEvent(now, c.getReportCopies(tiec))
 	case hasLost && (!s.Closed || s.hasPassage()):
 		c.reportEvent(now, c.getReportCopies(p.EvidenceCopies))
 	case hasLost || s.Local != previous.Local:
-		c.reportEvent(now+c.drawDelay(time.Duration(qd)*time.Millisecond, time.Duration(qd+qj)*time.Millisecond), c.getReportCopies(1))
+		c.reportEvent(now+c.drawDelay(0, p.LossJitter), c.getReportCopies(1))
 	case hasReturned:
 		c.reportEvent(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter), 1)
 	case hasSagged || s.PassageNumber != previous.PassageNumber:
@@ -212,10 +210,6 @@ func (c *Controller) advanceEventTimer(now time.Duration) bool {
 	switch {
 	case u.copiesLeft > 0:
 		u.eventAt = now + c.pacing.CopyGap
-	case (exp("r500") || exp("r300")) && u.retryWait >= 300*time.Millisecond && !(c.sensor.Terminals[0].Live && c.sensor.Terminals[1].Live) && (!c.sensor.Closed || c.sensor.hasPassage()):
-		w := c.scaleByRoundTrip(450 * time.Millisecond)
-		if exp("r300") { w = w*2/3 }
-		u.eventAt = now + c.drawDelay(w, w*5/4)
 	case u.retryWait < c.getHeartbeat():
 		u.eventAt = now + c.drawDelay(u.retryWait, u.retryWait*5/4)
 		u.retryWait = time.Duration(float64(u.retryWait) * c.pacing.RetryBackoff)

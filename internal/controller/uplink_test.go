@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -156,6 +157,21 @@ func TestLiveSideReportsItsLastOutage(t *testing.T) {
 	f.advanceTime(5 * time.Second)
 	if status := f.pollStatus(); status.ToLoss != lossNumber || status.ToDeadMs != 700 {
 		t.Errorf("to_loss is %d and to_dead_ms %d, expected %d and 700", status.ToLoss, status.ToDeadMs, lossNumber)
+	}
+}
+
+func TestPassageShortlyBeforeLossIsFlagged(t *testing.T) {
+	for delay, expected := range map[time.Duration]bool{time.Second: true, fieldlink.PriorPassageWindow + time.Second: false} {
+		f := createFixture(t, 0, true)
+		f.changeReading(func(r *switchio.Reading) {
+			r.Passage, r.PassageNumber, r.PassageTime = switchio.Forward, r.Number, f.now
+		})
+		f.advanceTime(delay)
+		f.loseVoltage(switchio.NoPassage, fromSide, toSide)
+		f.advanceTime(livePassageWindow)
+		if isFlagged := fieldpb.Flag(f.pollStatus().Flags)&fieldpb.Flag_FLAG_PRIOR_PASSAGE != 0; isFlagged != expected {
+			t.Errorf("with a passage %v before the loss, FLAG_PRIOR_PASSAGE is %t, expected %t", delay, isFlagged, expected)
+		}
 	}
 }
 

@@ -50,9 +50,6 @@ func (l *Leader) sendAnswer(sw grid.SwitchIndex) {
 	link, message := l.Links.Link(sw), &l.acknowledgement
 	*message = fieldpb.Downlink{AcknowledgedReading: link.Status.Reading, Grant: l.getMissingGrant(sw)}
 	message.Poll = message.Grant != nil || l.contacts[sw].wasSilent || l.now-link.SampledAfter > fieldlink.CommandLifetime
-	if exp("ackpoll") && l.now-link.ContactAt > l.getHeartbeatTimeout(sw) && (!link.Terminal(0).Live || !link.Terminal(1).Live) && !link.Has(fieldpb.Flag_FLAG_CLOSED) {
-		message.Poll = true
-	}
 	// The copies of an event share one acknowledgement. If that is lost, a retry gets another.
 	c := &l.contacts[sw]
 	if message.Poll || c.acknowledgedReading != link.Status.Reading || link.SampledAfter >= c.acknowledgedAt {

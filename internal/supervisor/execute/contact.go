@@ -116,15 +116,10 @@ func (l *Leader) noteCollectorContact(sw grid.SwitchIndex, contactAt time.Durati
 	if contactAt-previous < l.getHeartbeatTimeout(sw) {
 		return
 	}
-	l.collectorReturns[substation] = contactAt
 	for _, other := range l.model.Substations[substation].Switches {
 		if c := &l.contacts[other]; l.model.Switches[other].Remote && l.isSilent(other) {
 			c.askedAt, c.heardAt, c.wasSilent, c.sendAt = state.Never, l.now, false, l.now
 			l.switchTimers.schedule(other, l.now)
-			if exp("prot") && l.model.Switches[other].IsProtective() {
-				l.requestStatus(other, 0)
-				c.isUrgent = true
-			}
 			l.wakeSwitch(other)
 		}
 	}

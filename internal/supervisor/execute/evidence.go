@@ -87,18 +87,18 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 	}
 }
 
-// MayFollowTrip is false if reports show that both sides of sw lost supply within the window of a prior passage.
+// MayFollowTrip is false if sw was still closed, or both its sides still had supply, within the window of a prior passage.
 func (e evidence) MayFollowTrip(sw grid.SwitchIndex) bool {
-	sides := e.model.Switches[sw].Segments
+	sides, link, window := e.model.Switches[sw].Segments, e.Links.Link(sw), telemetry.Shorten(fieldlink.PriorPassageWindow)
 	lostBefore := max(e.draft.SegmentTimes(sides[grid.From]).DiedBefore, e.draft.SegmentTimes(sides[grid.To]).DiedBefore)
-	if link := e.Links.Link(sw); exp("rec") && link.Has(fieldpb.Flag_FLAG_CLOSED) && e.isCurrent(sw) && lostBefore < link.SampledAfter+telemetry.Shorten(fieldlink.PriorPassageWindow) {
+	if link.Has(fieldpb.Flag_FLAG_CLOSED) && e.isCurrent(sw) && lostBefore < link.SampledAfter+window {
 		return false
 	}
 	earliest := min(e.Links.LostAfter(sides[grid.From]), e.Links.LostAfter(sides[grid.To]))
 	return !e.LostTogether(sides[grid.From], sides[grid.To]) || slices.ContainsFunc(sides[:], func(segment grid.SegmentIndex) bool {
 		return !slices.ContainsFunc(e.model.Segments[segment].Switches, func(sensor grid.SwitchIndex) bool {
 			_, isReported := e.getDeadTerminal(sensor, segment)
-			return isReported && e.Links.Link(sensor).LostBefore[e.model.Switches[sensor].SideOf(segment)] < earliest+telemetry.Shorten(fieldlink.PriorPassageWindow)
+			return isReported && e.Links.Link(sensor).LostBefore[e.model.Switches[sensor].SideOf(segment)] < earliest+window
 		})
 	})
 }

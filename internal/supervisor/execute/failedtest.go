@@ -47,7 +47,7 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	if l.isTestWidened(test) {
 		test.Certain = nil
 	}
-	if !l.isTestExplained(test) {
+	if !l.settleTest(test) {
 		test.Id, test.Version = l.draft.AllocateID(), l.draft.Version
 		l.putFailedTest(test)
 	}
@@ -64,10 +64,9 @@ func (l *Leader) putFailedTest(test *statepb.FailedTest) {
 				l.draft.Remove(earlier.Id)
 			}
 		}
-		if len(test.Segments) == 1 && !l.isTestExplained(test) {
+		if len(test.Segments) == 1 && l.findExplanation(test) < 0 {
 			l.draft.Remove(test.Id)
-			l.setCondition(first, statepb.Condition_CONDITION_FAULTED)
-			l.draft.UpdateSegment(first, func(record *statepb.Segment) { record.TestedEventMs = test.TestedEventMs })
+			l.recordTestedFault(first, test)
 			return
 		}
 	}
@@ -121,7 +120,7 @@ func (l *Leader) reviewFailedTests(area []grid.SegmentIndex) {
 				continue
 			}
 			revised := l.narrowTest(test)
-			if len(revised.Segments) == 0 || l.isTestExplained(revised) {
+			if len(revised.Segments) == 0 || l.settleTest(revised) {
 				l.Logger.Debug("failed test explained", "id", test.Id)
 				l.draft.Remove(test.Id)
 			} else if len(revised.Joins) != len(test.Joins) || len(revised.Certain) != len(test.Certain) {
@@ -165,7 +164,7 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 				if l.isTestWidened(confirmed) {
 					confirmed.Certain = nil
 				}
-				if !l.isTestExplained(confirmed) {
+				if !l.settleTest(confirmed) {
 					l.putFailedTest(confirmed)
 					continue
 				}

@@ -112,7 +112,6 @@ type Leader struct {
 	reviews           []areaReview    // by segment
 	collectorContacts []time.Duration // by substation: the newest downlink that any of its controllers has confirmed
 
-	collectorReturns map[grid.SubstationIndex]time.Duration
 	switchTimers  timers[grid.SwitchIndex]
 	segmentTimers timers[grid.SegmentIndex]
 	planTimers    timers[uint64]
@@ -145,7 +144,6 @@ func NewLeader(config Config, now time.Duration) *Leader {
 		verdicts:          make([]locate.Verdict, len(model.Segments)),
 		reviewedAmps:      make([]uint32, len(model.Feeders)),
 		competitors:       map[grid.SourceIndex][]grid.SegmentIndex{},
-collectorReturns: map[grid.SubstationIndex]time.Duration{},
 		blockedSince:      map[uint64]time.Duration{},
 		transfers:         map[grid.SegmentIndex]transferPace{},
 		explanations:      map[grid.SegmentIndex]explanation{},

@@ -30,7 +30,6 @@ type planView struct {
 	isAutomaticOnly bool
 	// avoidsStuck leaves out the closes that only retry a stuck mechanism.
 	avoidsStuck bool
-	relievedSources []grid.SourceIndex
 	// hasLineTests means that every switch around the area has a line test.
 	hasLineTests bool
 }
@@ -172,11 +171,6 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.draft.Switch(sw)
-	if len(v.relievedSources) > 0 && slices.ContainsFunc(v.model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
-		return slices.Contains(v.relievedSources, v.findSource(side))
-	}) {
-		return false
-	}
 	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
 		(v.testZone == nil || v.model.Switches[sw].LineTest)

@@ -121,8 +121,6 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	case c.wasSilent:
 	case c.pollCount < commandCopies && c.isUrgent && budget.fullAt <= l.now+burst && l.Links.RoundTrip(sw) >= slowRoundTrip:
 		c.sendAt = l.now + pollCopyInterval
-	case c.pollCount == 1 && exp("repoll") && budget.fullAt > l.now+burst/2:
-		c.sendAt += c.sendAt - l.now
 	case c.pollCount > 1:
 		c.sendAt += c.sendAt - l.now
 	}

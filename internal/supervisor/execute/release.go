@@ -76,11 +76,7 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 func (l *Leader) canExtrapolateStamp(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
 	link := l.Links.Link(sw)
 	_, hasReported := l.getDeadTerminal(sw, l.model.Switches[sw].Segments[grid.From])
-	contactAt := link.ContactAt
-	if exp("colopen") {
-		contactAt = max(contactAt, l.collectorReturns[l.model.Switches[sw].Substation])
-	}
-	return hasReported && l.now-link.ReceivedAt < l.getHeartbeatInterval(sw) && l.now-contactAt < maxContactAge
+	return hasReported && l.now-link.ReceivedAt < l.getHeartbeatInterval(sw) && l.now-link.ContactAt < maxContactAge
 }
 
 // checkOperable returns why no plan of that purpose may move sw now, or nil.

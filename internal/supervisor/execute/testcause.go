@@ -11,8 +11,26 @@ import (
 // A failed line test stops counting once a repair or a located fault explains it. Beyond a silent
 // switch that may not be provable; journal/evidence.md has the cases and the choices.
 
-// isTestExplained reports that a segment which test reached has since been repaired or found faulted.
-func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
+// settleTest reports that test is explained. A suspect segment that explains it becomes faulted,
+// since later indications could withdraw the suspicion, and the test would then be repeated.
+func (l *Leader) settleTest(test *statepb.FailedTest) bool {
+	index := l.findExplanation(test)
+	if index < 0 {
+		return false
+	}
+	if segment := grid.SegmentIndex(test.Segments[index]); !test.Assumed && len(test.Certain) > 0 && l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_SUSPECT {
+		l.recordTestedFault(segment, test)
+	}
+	return true
+}
+
+func (l *Leader) recordTestedFault(segment grid.SegmentIndex, test *statepb.FailedTest) {
+	l.setCondition(segment, statepb.Condition_CONDITION_FAULTED)
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.TestedEventMs = test.TestedEventMs })
+}
+
+// findExplanation returns the index of a segment that test reached and that has since been repaired or found faulted, or -1.
+func (l *Leader) findExplanation(test *statepb.FailedTest) int {
 	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
 	minDelay := -testTimeError
 	if slices.ContainsFunc(test.Joins, func(join int32) bool {
@@ -20,7 +38,7 @@ func (l *Leader) isTestExplained(test *statepb.FailedTest) bool {
 	}) {
 		minDelay = testTimeError
 	}
-	return slices.ContainsFunc(test.Segments, func(member int32) bool {
+	return slices.IndexFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
 		record := l.draft.Segment(segment)
 		isRepaired := record.RepairedVersion > test.Epoch &&

@@ -59,24 +59,10 @@ func (l *Leader) makeRoom(view *planView) {
 // excludeAwaitingTransfer keeps out of the plan the segments for which a transfer is making
 // room. It reports whether the area has others, which need not wait for that.
 func (l *Leader) excludeAwaitingTransfer(view *planView) (hasOthers bool) {
-	if exp("safetw") {
-		for _, segment := range view.area {
-			for _, id := range l.draft.PlansServing(segment) {
-				if active := l.draft.ActivePlan(id); active.Purpose == statepb.Purpose_PURPOSE_TRANSFER && !l.isStalled(active) {
-					for _, side := range l.model.Switches[active.Steps[0].Switch].Segments {
-						if source := l.findSource(side); source != grid.None && !slices.Contains(view.relievedSources, source) {
-							view.relievedSources = append(view.relievedSources, source)
-						}
-					}
-				}
-			}
-		}
-		return true
-	}
 	for _, segment := range view.area {
 		if slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
 			active := l.draft.ActivePlan(id)
-			return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER && !l.isStalled(active) && !exp("notw")
+			return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER && !l.isStalled(active)
 		}) {
 			view.excluded[segment] = true
 		} else {

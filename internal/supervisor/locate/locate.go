@@ -39,7 +39,8 @@ type Evidence interface {
 	// IsBarrier reports that no wrong indication can have crossed the switch: it was
 	// open before the segment lost supply, or it tripped.
 	IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool
-	// MayFollowTrip reports that the protective switch may have tripped before the zone around it lost supply.
+	// MayFollowTrip reports that the protective switch may have tripped too long before
+	// the present loss of supply for HasPriorPassage to show it.
 	MayFollowTrip(grid.SwitchIndex) bool
 	// HasPriorPassage reports that fault current passed the switch shortly before the present loss of supply.
 	HasPriorPassage(grid.SwitchIndex) bool
@@ -61,7 +62,7 @@ const (
 	// Traversed: as Healthy, and its own boundary shows the current leaving it.
 	Traversed
 	// Provisional: its own indications are awaited, but those around it show that
-	// no fault current entered. Only a switch with a line test may energize it.
+	// no fault current entered, or that it passed through. Only a switch with a line test may energize it.
 	Provisional
 	// Unproved: no indication places a fault here, but a silent switch may
 	// hide one, or a crew repaired another part of the zone. Only a switch
@@ -101,11 +102,10 @@ type tally struct {
 	unreportedCloses int
 	// blindSpots counts silent switches that may have moved, and so may hide a fault that tripped by itself.
 	blindSpots int
-	// silentReclosers counts the others that can trip. Each is a blind spot once any current has entered the zone.
-	silentReclosers int
-	awaitedReclosers int
-	hasPriorPassage bool
-	repaired        bool
+	// awaitedReclosers and silentReclosers can have tripped only if current has entered the zone, at this loss or by a prior passage.
+	awaitedReclosers, silentReclosers int
+	hasPriorPassage                   bool
+	repaired                          bool
 	// isSupplyTraced means that the supply, and so any fault current, came through a reporting switch.
 	isSupplyTraced bool
 	// bordersRepair means that an in-doubt switch may join a repaired segment to this one.
@@ -118,8 +118,8 @@ func (t *tally) add(other tally) {
 	t.unseenEntries += other.unseenEntries
 	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
 	t.blindSpots, t.silentControllers = t.blindSpots+other.blindSpots, t.silentControllers+other.silentControllers
-	t.silentReclosers, t.hasPriorPassage = t.silentReclosers+other.silentReclosers, t.hasPriorPassage || other.hasPriorPassage
-	t.awaitedReclosers += other.awaitedReclosers
+	t.awaitedReclosers, t.silentReclosers = t.awaitedReclosers+other.awaitedReclosers, t.silentReclosers+other.silentReclosers
+	t.hasPriorPassage = t.hasPriorPassage || other.hasPriorPassage
 	t.isSupplyTraced = t.isSupplyTraced || other.isSupplyTraced
 	t.repaired = t.repaired || other.repaired || other.bordersRepair
 }
@@ -148,7 +148,7 @@ func (l *Locator) Locate(evidence Evidence, area []grid.SegmentIndex) map[grid.S
 		}
 	}
 	for _, segment := range area {
-		if exp("path") && tallies[segment].zoneEntries > 0 && verdicts[segment] == Pending {
+		if tallies[segment].zoneEntries > 0 && verdicts[segment] == Pending {
 			l.markFaultPaths(evidence, segment, tallies, verdicts)
 		}
 		if own := tallies[segment]; own.isComplete() && own.out > 0 && own.in == 0 {
@@ -195,17 +195,17 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		switch far := device.Across(segment); {
 		case passage == Unavailable && evidence.IsDead(far) && evidence.IsInDoubt(sw) && !l.mayHaveFed(evidence, far, sw):
 			counts.blindSpots++
-		// An awaited recloser may have tripped for a fault of its own just before this loss.
-		case !evidence.IsDead(far) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective() && (!exp("rec") || evidence.MayFollowTrip(sw)):
+		// An awaited recloser may have tripped for a fault of its own before this loss.
+		case !evidence.IsDead(far) || !evidence.IsClosed(sw) || passage == Awaited && device.IsProtective() && evidence.MayFollowTrip(sw):
 			if passage == Unavailable && evidence.IsUnlikelyEntry(sw, segment) {
 				counts.blindSpots++
 			} else {
 				counts.unseenEntries++
 			}
-		case device.IsProtective() && evidence.MayFollowTrip(sw):
-			counts.blindSpots++
 		case device.IsProtective() && passage == Awaited:
 			counts.awaitedReclosers++
+		case device.IsProtective() && evidence.MayFollowTrip(sw):
+			counts.blindSpots++
 		case device.IsProtective():
 			counts.silentReclosers++
 		}
@@ -243,10 +243,7 @@ func judgeSegment(own, zone tally) Verdict {
 	if zone.isSupplyTraced && zone.awaited == 0 {
 		zone.blindSpots, zone.unseenEntries = zone.blindSpots+zone.unseenEntries, 0
 	}
-	if zone.hasPriorPassage {
-		zone.unseenEntries += zone.awaitedReclosers
-	}
-	entered := zone.in+zone.unseenEntries+zone.out-zone.zoneExits > 0
+	entered := zone.in+zone.unseenEntries+zone.out-zone.zoneExits > 0 || zone.hasPriorPassage && zone.awaitedReclosers > 0
 	if entered || zone.hasPriorPassage {
 		zone.blindSpots += zone.silentReclosers
 	}
