@@ -77,7 +77,7 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 		}
 	}
 	switch {
-	case hasLater && l.getSupplyDuration(segment) > l.getMaxTripTime():
+	case l.getSupplyDuration(segment) > l.getMaxTripTime():
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	case hasSame && hasLater:
 		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
