@@ -88,9 +88,13 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 }
 
 // MayFollowTrip is false if sw was still closed, or both its sides still had supply, within the window of a prior passage.
+// An indicator can miss that passage, so it is always true if the two sides report different loss times.
 func (e evidence) MayFollowTrip(sw grid.SwitchIndex) bool {
 	sides, link, window := e.model.Switches[sw].Segments, e.Links.Link(sw), telemetry.Shorten(fieldlink.PriorPassageWindow)
 	lostBefore := max(e.draft.SegmentTimes(sides[grid.From]).DiedBefore, e.draft.SegmentTimes(sides[grid.To]).DiedBefore)
+	if link.SampledAfter <= lostBefore && e.mayHaveTripped(sw) && len(e.listReportedLosses(sides[grid.From])) > 0 && len(e.listReportedLosses(sides[grid.To])) > 0 {
+		return true
+	}
 	if link.Has(fieldpb.Flag_FLAG_CLOSED) && e.isCurrent(sw) && lostBefore < link.SampledAfter+window {
 		return false
 	}

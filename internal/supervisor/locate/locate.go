@@ -119,7 +119,6 @@ func (t *tally) add(other tally) {
 	t.zoneEntries, t.zoneExits = t.zoneEntries+other.zoneEntries, t.zoneExits+other.zoneExits
 	t.blindSpots, t.silentControllers = t.blindSpots+other.blindSpots, t.silentControllers+other.silentControllers
 	t.awaitedReclosers, t.silentReclosers = t.awaitedReclosers+other.awaitedReclosers, t.silentReclosers+other.silentReclosers
-	t.hasPriorPassage = t.hasPriorPassage || other.hasPriorPassage
 	t.isSupplyTraced = t.isSupplyTraced || other.isSupplyTraced
 	t.repaired = t.repaired || other.repaired || other.bordersRepair
 }
@@ -133,13 +132,15 @@ func (l *Locator) Locate(evidence Evidence, area []grid.SegmentIndex) map[grid.S
 	for _, segment := range area {
 		tallies[segment] = l.countIndications(evidence, segment)
 	}
+	// The indicator at a zone's entry can miss a prior passage, so one anywhere in area counts for every zone.
+	hasPriorPassage := slices.ContainsFunc(area, func(segment grid.SegmentIndex) bool { return tallies[segment].hasPriorPassage })
 	verdicts := make(map[grid.SegmentIndex]Verdict, len(area))
 	for _, segment := range area {
 		if _, decided := verdicts[segment]; decided {
 			continue
 		}
 		zone := l.findZone(evidence, segment)
-		var total tally
+		total := tally{hasPriorPassage: hasPriorPassage}
 		for _, member := range zone {
 			total.add(tallies[member])
 		}
