@@ -88,6 +88,9 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	return r, r.failure
 }
 
+// maxPromptDelay separates an entry that is applied as it commits from one that is replayed.
+const maxPromptDelay = 500 * time.Millisecond
+
 // machine connects the supervisor to the log.
 type machine struct{ *Replica }
 
@@ -97,6 +100,10 @@ func (m machine) Apply(index, term uint64, data []byte) {
 	}
 	_, err := m.supervisor.Apply(m.now, index, data)
 	m.failure = cmp.Or(m.failure, err)
+	// The entry committed after the last proof. One of an earlier term may have been proposed long before.
+	if len(data) > 0 && term == m.status.Term && m.status.ProvedAt >= 0 && m.now-m.status.ProvedAt < maxPromptDelay {
+		m.supervisor.Committed.MarkEntryPrompt()
+	}
 	if m.failure == nil && m.config.Observer != nil {
 		m.config.Observer.ObserveEntry(m.Model(), index, data)
 	}
@@ -157,7 +164,6 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 // Flush makes the decisions that are due, persists, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
-	r.supervisor.Committed.ObserveWallClock(now, wall)
 	r.now = now
 	if err := r.flushNode(); err != nil {
 		return nil, err

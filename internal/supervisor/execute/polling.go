@@ -44,7 +44,7 @@ func (l *Leader) pollArea(view *planView) time.Duration {
 func (l *Leader) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, isBlocking bool) time.Duration {
 	roundTrip := l.Links.RoundTrip(sw)
 	switch overdueAt := l.draft.SegmentTimes(segment).DiedBefore + roundTrip; {
-	case !l.getTerminal(sw, segment).Live && l.Links.Link(sw).ReceivedAt >= l.Links.LostAfter(segment):
+	case l.isAwareOfOutage(sw, segment):
 		l.requestStatus(sw, 0) // Its report has come, and cannot be dated well enough.
 	case !isBlocking:
 		l.requestStatus(sw, spareRoundTrips*roundTrip)

@@ -114,7 +114,7 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 	}
 	// A controller that fell silent just before the outage would leave the close in doubt.
 	if sides := l.model.Switches[sw].Segments[:]; slices.ContainsFunc(sides, l.draft.IsDead) &&
-		!slices.ContainsFunc(sides, func(side grid.SegmentIndex) bool { return l.draft.IsDead(side) && l.Links.ShowsLatestLoss(sw, side) }) {
+		!slices.ContainsFunc(sides, func(side grid.SegmentIndex) bool { return l.draft.IsDead(side) && l.isAwareOfOutage(sw, side) }) {
 		l.requestStatus(sw, 0)
 		return errAwaitingStatus
 	}
@@ -141,6 +141,11 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 		})
 	}
 	return nil
+}
+
+// isAwareOfOutage reports that the status of sw shows segment dead, and does not precede its latest loss of supply.
+func (l *Leader) isAwareOfOutage(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	return !l.getTerminal(sw, segment).Live && l.Links.Link(sw).ReceivedAt >= l.Links.LostAfter(segment)
 }
 
 // An open and a close never overlap in one dead section. Otherwise nobody could

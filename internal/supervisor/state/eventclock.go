@@ -7,17 +7,12 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 )
 
-// maxPromptDelay separates an entry that is applied as it commits from one that is replayed.
-const maxPromptDelay = 500 * time.Millisecond
-
 // eventClock dates repairs, line tests and closes by hand, so that a later leader can order them.
 // Log time would not do, since it stops in a failover, nor would a wall clock, which can jump.
 // It runs on each replica's monotonic clock, and the entries keep the replicas together.
 type eventClock struct {
 	// offset is the event time less the local time, as of the local time updatedAt.
 	offset, updatedAt time.Duration
-	// startedAt is the local time of the replica's start.
-	startedAt time.Duration
 	// isFollowing means that an entry was applied promptly, so offset does not rest on replayed ones.
 	isFollowing bool
 	// hasUnknownGap means that only the leader's wall clock told how long ago the last entry was.
@@ -34,13 +29,8 @@ func (c *eventClock) observeEntry(now time.Duration, eventMS int64) {
 	c.offset, c.updatedAt = max(offset, c.offset-drift), now
 }
 
-// ObserveWallClock notes whether the last entry was applied promptly. A wall clock that has jumped can only hide that.
-// An entry that is older than the replica's start was replayed, however brief the downtime.
-func (s *State) ObserveWallClock(now time.Duration, wall time.Time) {
-	age := wall.Sub(time.UnixMilli(s.wallMS))
-	delay := age - (now - s.events.updatedAt)
-	s.events.isFollowing = s.events.isFollowing || delay.Abs() < maxPromptDelay && age < now-s.events.startedAt
-}
+// MarkEntryPrompt notes that the last entry was applied as it committed, and not replayed.
+func (s *State) MarkEntryPrompt() { s.events.isFollowing = true }
 
 // resume starts a leader's clock. After a restart it takes estimateMS, since only the wall clock tells how long ago the last entry was.
 func (c *eventClock) resume(now time.Duration, estimateMS int64) {

@@ -86,7 +86,7 @@ func New(model *grid.Model, now time.Duration) *State {
 	s := &State{
 		Model:          model,
 		logTimeAt:      now,
-		events:         eventClock{startedAt: now, updatedAt: now, offset: Never},
+		events:         eventClock{updatedAt: now, offset: Never},
 		switches:       make([]statepb.Switch, len(model.Switches)),
 		switchTimes:    make([]SwitchTimes, len(model.Switches)),
 		segments:       make([]statepb.Segment, len(model.Segments)),
