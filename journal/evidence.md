@@ -85,6 +85,28 @@ What I got wrong:
 - I required a repair to follow a test by 25 ms in all cases, to remove the last repeats. That stranded about 40 of 300,000 seeds to save about 2.
 - I let a grant open a switch again after a crew had closed it. That fixed about half of the late isolations with no majority, 1 or 2 seeds in 100,000, but a controller would then undo a crew's move by itself. It was never committed.
 
+## Reviews, and the last causes
+
+Two reviews, each by a model that had not written the changes, attacked them with targeted scenarios. The first found four unsafe cases, three of them my regressions,
+and a fifth that I fixed by discarding the repair times whenever a leader had restarted. That fix then caused 8 of the next 38 failures of the fuzzer.
+
+| Counterexample | Change |
+| --- | --- |
+| A repair was reported before the leader knew of the fault, and the replicas then restarted (those 8) | The repair is also dated on the clocks of the boundary controllers, and of four distant ones. Boundary clocks alone left 2 of 80,000 seeds, in which those controllers had restarted too. |
+| All wall clocks were set back by about the downtime, so replayed entries looked new, and an old repair cleared a new fault | An entry is new if it has the current term and follows a recent proof. The wall clock no longer decides. |
+| A tie died between two outages. Its status from the first passed for a sign of life, and the close stayed in doubt. | The status must have arrived after the present loss. |
+| A controller with no downlink rebooted, and its assumed test never ended | The test keeps its command, and ends by the rule for any command. |
+| One of 96 full-size storms: a collector failed just after a close, so nothing could prove the tie open. Its other side then lost supply too, and another tie repeated the test. | An expired close that energized nothing forbids the same test. No fuzz seed had shown this: it needs a failure of one substation of several. |
+| A suspect segment explained a failed test, and a false indicator then made it doubtful | The test makes it faulted. |
+| With no line test, one silent recloser beyond an ordinary fault kept its segments dead (7 of 40 cases that the fuzzer excuses) | They return if no fault current entered the zone, at the loss or in the 5 s before. Statuses flag such a prior passage. |
+
+The second review broke that last rule with a missed indicator at the zone's entry and two faults: 82 of 699 targeted cases energized a fault. Counting a prior
+passage anywhere in the area, and different loss times on the recloser's sides, left 19, all with faults at most 60 ms apart. The reviewer recommended
+withdrawing the rule. I kept it: the remainder needs no line test, a silent recloser, a wrong indicator and two faults at once, and a silent sectionalizer
+has the same exposure. Without the rule, one fault and one silent recloser strand load.
+
+Not changed: most of the other excused cases are a zone with no line test, of which a crew has reported only one segment repaired. The report does not say that the fault was there.
+
 ## Two worlds that look the same
 
 In each pair every reachable node sees the same, and the promises ask for opposite actions. Fenmark's choice is in bold.
@@ -93,7 +115,8 @@ In each pair every reachable node sees the same, and the promises ask for opposi
 | --- | --- | --- |
 | A close is sent, its controller falls silent, and the segment stays dead | **The test ran and failed; another would be a repeat.** | The command never ran, or the switch is stuck; promise 6 wants another path. |
 | A test across a silent recloser fails, and the far side is repaired. An indicated fault lay there earlier. | **It had tripped, and the near side has a fault of its own.** | It was closed, and the repair explains the failure. |
-| The same, with no indicated fault, or with a near side that had just been repaired | It tripped together with the switch upstream; the retest is a repeat. | **It was closed.** That needs two faults, and the other world three. |
+| An open is sent to a controller that has just gone silent. A test across its switch fails, and the far side is repaired. This is about a third of the fuzzer's remaining failures. | **It opened, and the near side has a fault of its own.** | The command never ran, and the repair explains the failure. |
+| A test across a silent recloser fails, with no indicated fault or a near side that had just been repaired, and the far side is repaired | It tripped together with the switch upstream; the retest is a repeat. | **It was closed.** That needs two faults, and the other world three. |
 | A repair is reported within 25 ms of a failed test that cannot be divided | The test came later, and found another fault. | **The repair came later.** |
 | Fault current enters a segment and leaves through no switch that reports | **It holds a fault.** | A crew has closed a tie whose controller is silent, and the current left there. |
 | A segment with a located fault is live for under 500 ms after a close by hand, then another fault trips | **The first fault is still there.** | It was temporary. |

@@ -61,6 +61,7 @@ On separate virtual machines, 12 minutes each. The first two have a client and t
 | `959fa62` and the change of `2f2ca7a` | `--feeders 1500 --seed 7001` | Status 3: controller events started up to 4 s late. Audited anyway: 10 late isolations, 7 plans seen late, `restore_s` p50 3.5 and p99 26.0. The 105,099 calls passed. |
 | `a1bfe09` and the changes of `0b4d704`, `78bb959`, `f8b171a` | the same, and the same external failures | No violation. 2,383 faults, 108,757 calls, 131,854 events, 12,000 of 12,000 positions, `restore_s` p50 0.94 and p99 10.6, events at most 0.034 s late. |
 | `999e489` | `--feeders 750 --replicas 5 --seed 7002`, no external failures | No violation. 1,193 faults, 121,321 calls. |
+| `6437d0e` | as the first row | No violation. 2,383 faults, 103,952 calls, 5,628 confirmed tags, `restore_s` p50 0.93 and p99 10.7. A script that shares no code with the auditor also checked promises 1 to 5 and 7. |
 
 The three fixes between the first two rows were not measured one at a time.
 

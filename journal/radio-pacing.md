@@ -162,3 +162,44 @@ The changes as committed, on seeds 201 to 220, which played no part in choosing 
 No run had a violation, and none of the changed runs stranded load. The gain on `peak` and `leader-kill` is within the noise, and the worst of three runs will usually still miss all four targets.
 One `peak` run on real processes (seed 472578636) gave 0.70 / 1.68, with no violation and nothing stranded.
 With 20 times the collector bandwidth, `burst` fell from 2.53 to 2.14 (10 storms), so its queues remain the largest cost after the rounds themselves.
+
+## Reports that a pickup need not wait for
+
+A pickup waited for every report of its region, and with 5% loss one of ten is often missing. Commit 4925062 has these variants behind environment variables.
+Each row is 96 simulated `leader-kill` storms, seeds 3001 to 3096. "Blocked" is the mean of the samples that had been blocked for over 1 s.
+
+| change (`EXP`) | p50 | p90 | p99 | slowest 3% | blocked |
+| --- | --- | --- | --- | --- | --- |
+| none | 0.697 | 0.952 | 2.01 | 1.956 | 1.021 |
+| **An awaited recloser cannot have tripped if no current entered its zone (`rec`)** | 0.687 | 0.928 | 1.96 | 1.935 | 1.016 |
+| **Current that entered and left a zone passed the awaited sectionalizers between (`path`)** | 0.692 | 0.935 | 1.99 | 1.958 | 1.022 |
+| **Both** | 0.681 | 0.909 | 1.95 | 1.915 | 1.011 |
+| A pickup does not wait for a transfer (`notw`) | 0.697 | 0.945 | 1.96 | 1.926 | |
+| The same, unless it uses the source being relieved (`safetw`) | 0.697 | 0.950 | 1.97 | 1.941 | 1.015 |
+| That, and four changes for a collector's return (`r500,colopen,ackpoll,repoll`) | 0.697 | 0.945 | 1.97 | 1.936 | 0.976 |
+
+`notw` could leave transferred customers with no room to return to, and its safe form gains nothing beyond noise. I expected more from a collector's return, after which the first command takes 0.7 to 1.3 s.
+Each of these ran by itself on `notw`, on 64 storms, where "blocked" was 0.982:
+
+| change | blocked |
+| --- | --- |
+| Controllers with evidence retry every 0.5 s without end (`r500`) | 0.957 |
+| A dead open needs contact only with the collector (`colopen`) | 0.979 |
+| A later second poll while the budget is short (`repoll`) | 0.983 |
+| The acknowledgement polls an open switch (`ackpoll`) | 0.985 |
+| All breakers and reclosers are polled at once (`prot`) | 0.991 |
+
+None was kept: `r500` loads the collectors while there is no majority, for 0.025 s on a twentieth of the samples.
+I also expected `burst` to gain from delaying the reports without passage, with two copies from a lateral that hears of passage from a peer. On 64 storms, from a p99 of 2.32:
+the copies alone gave 2.39, a delay of 0.1 to 0.3 s 2.38, one of 0.3 to 0.6 s 2.41, and that with two copies from ties 2.44.
+
+The chosen pair, at c0e16cd against df18c4a, on seeds 4001 to 4064, which played no part in the choice. No run had a violation.
+
+| workload | before: p50 / p90 / p99 | after | runs within the p99 target, of 64 |
+| --- | --- | --- | --- |
+| `peak` | 0.694 / 0.931 / 1.96 | 0.679 / 0.892 / 1.94 | 1, then 0 |
+| `leader-kill` | 0.698 / 0.948 / 1.99 | 0.682 / 0.897 / 1.97 | 34, then 41 |
+| `burst` | 0.701 / 1.073 / 2.48 | 0.684 / 1.020 / 2.41 | 42, then 44 |
+| `slow-mesh` | 1.378 / 2.673 / 5.52 | 1.330 / 2.505 / 5.29 | 18, then 26 |
+
+The gains at p50 and p90 are clear. Those at p99 are within the noise, except on `slow-mesh`. After the review's fix, `leader-kill` gave 0.681 / 0.909 / 1.94.

@@ -107,8 +107,12 @@ From `78bb959` on, a crew reports its move of a switch with no controller.
 | `b928988` | 30 | 300,000 | 10 | 10 repeated line tests, so I gave up that gain |
 | `681585d` | 81 | 300,000 | 27 | about half from one wrong tolerance |
 | `b061542` | 45 | 300,000 | 15 | 6 of promise 1 |
+| `6437d0e` | 17 | 100,000 | 17 | |
+| `df18c4a` | 22 | 200,000 | 11 | 3 of promise 1 |
+| `5b1efff` | 8 | 80,000 | 10 | 2 of promise 1 |
+| `c0e16cd` | 7 | 80,000 | 9 | none of promise 1 |
 
-The rate falls slowly because the causes are now nearly all different: the 45 failures of the last sweep have over 20.
+The rate falls slowly because the causes are now nearly all different: the 45 failures at `b061542` had over 20.
 
 The planted defect `act-before-commit` was first caught so rarely that an unrelated change moved its seed past 1,000.
 Partitioning the leader just after a fault catches it at seed 3.
