@@ -76,7 +76,8 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 	switch {
 	case !ok && !e.isSilent(sw):
 		return locate.Awaited
-	case !ok || e.draft.Switch(sw).IndicatorBad:
+	// An entry that cannot be dated, and that its silent controller cannot report again, is still the safer reading.
+	case !ok && (!terminal.PassageIn || !e.isAwareOfOutage(sw, segment)) || e.draft.Switch(sw).IndicatorBad:
 		return locate.Unavailable
 	case terminal.PassageIn:
 		return locate.In

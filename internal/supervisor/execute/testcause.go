@@ -34,7 +34,8 @@ func (l *Leader) findExplanation(test *statepb.FailedTest) int {
 	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
 	minDelay := -testTimeError
 	if slices.ContainsFunc(test.Joins, func(join int32) bool {
-		return !l.isSilent(grid.SwitchIndex(join)) && !l.draft.Switch(grid.SwitchIndex(join)).Stuck
+		record := l.draft.Switch(grid.SwitchIndex(join))
+		return !l.isSilent(grid.SwitchIndex(join)) && !record.Stuck && !record.Local
 	}) {
 		minDelay = testTimeError
 	}
