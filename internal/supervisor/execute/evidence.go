@@ -18,8 +18,12 @@ func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClos
 
 func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt(sw) }
 
+// IsSupplyTraced is false while a report of a trip into segment can no longer be dated, since its passage then counts as unavailable.
 func (e evidence) IsSupplyTraced(segment grid.SegmentIndex) bool {
-	return e.reviews[segment].isSupplyTraced
+	return e.reviews[segment].isSupplyTraced && !slices.ContainsFunc(e.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		terminal, isReported := e.getDeadTerminal(sw, segment)
+		return !isReported && terminal.PassageIn && e.Links.Link(sw).Has(fieldpb.Flag_FLAG_TRIPPED) && e.isAwareOfOutage(sw, segment)
+	})
 }
 
 // IsUnlikelyEntry holds for a long-silent switch that was open, or that tripped for a fault on
@@ -76,8 +80,7 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 	switch {
 	case !ok && !e.isSilent(sw):
 		return locate.Awaited
-	// An entry that cannot be dated, and that its silent controller cannot report again, is still the safer reading.
-	case !ok && (!terminal.PassageIn || !e.isAwareOfOutage(sw, segment)) || e.draft.Switch(sw).IndicatorBad:
+	case !ok || e.draft.Switch(sw).IndicatorBad:
 		return locate.Unavailable
 	case terminal.PassageIn:
 		return locate.In
