@@ -62,8 +62,11 @@ On separate virtual machines, 12 minutes each. The first two have a client and t
 | `a1bfe09` and the changes of `0b4d704`, `78bb959`, `f8b171a` | the same, and the same external failures | No violation. 2,383 faults, 108,757 calls, 131,854 events, 12,000 of 12,000 positions, `restore_s` p50 0.94 and p99 10.6, events at most 0.034 s late. |
 | `999e489` | `--feeders 750 --replicas 5 --seed 7002`, no external failures | No violation. 1,193 faults, 121,321 calls. |
 | `6437d0e` | as the first row | No violation. 2,383 faults, 103,952 calls, 5,628 confirmed tags, `restore_s` p50 0.93 and p99 10.7. A script that shares no code with the auditor also checked promises 1 to 5 and 7. |
+| `efa64e7` | the same | No violation. 108,694 calls, 5,752 confirmed tags. The scripts now cover the streams, the audit log and the lists too, and caught all 17 kinds of doctored record. |
+| `bb61c12` | the same | No violation. 105,403 calls, 5,725 confirmed tags, `restore_s` p50 0.90 and p99 10.7. |
 
-The three fixes between the first two rows were not measured one at a time.
+The three fixes between the first two rows were not measured one at a time. The p99 of `transfer_s` varied from 1.65 to 5.13 between these runs: about 1% of the
+transfers overlap an unproved election, which holds closes for 3 s. Only one fault in a run is single, so they hardly test the limits of 3 s and 30 s.
 
 ## Findings
 

@@ -111,6 +111,9 @@ From `78bb959` on, a crew reports its move of a switch with no controller.
 | `df18c4a` | 22 | 200,000 | 11 | 3 of promise 1 |
 | `5b1efff` | 8 | 80,000 | 10 | 2 of promise 1 |
 | `c0e16cd` | 7 | 80,000 | 9 | none of promise 1 |
+| `efa64e7` | 28 | 204,000 | 14 | 3 of promise 1 |
+| `8622569` | 34 | 204,000 | 17 | 14 from my fix for one of those three, which took any undated entry of current as evidence |
+| `bb61c12` | 18 | 204,000 | 9 | 4 of promise 1 |
 
 The rate falls slowly because the causes are now nearly all different: the 45 failures at `b061542` had over 20.
 
