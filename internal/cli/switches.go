@@ -17,7 +17,7 @@ type switchesCommand struct {
 	List  listSwitchesCommand `cmd:"" default:"withargs" help:"Print positions that are at most 5 s stale."`
 	Open  openSwitchCommand   `cmd:"" help:"Open a switch, through the admission check."`
 	Close closeSwitchCommand  `cmd:"" help:"Close a switch, through the admission check."`
-	Mark  markSwitchCommand   `cmd:"" help:"Mark an indicator as bad or good, or a stuck switch as fixed."`
+	Mark  markSwitchCommand   `cmd:"" help:"Mark an indicator as bad or good, a stuck switch as fixed, or the position of a switch with no controller."`
 }
 
 type listSwitchesCommand struct {
