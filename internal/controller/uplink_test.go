@@ -169,7 +169,7 @@ func TestPassageShortlyBeforeLossIsFlagged(t *testing.T) {
 		f.advanceTime(delay)
 		f.loseVoltage(switchio.NoPassage, fromSide, toSide)
 		f.advanceTime(livePassageWindow)
-		if isFlagged := fieldpb.Flag(f.pollStatus().Flags)&fieldpb.Flag_FLAG_PRIOR_PASSAGE != 0; isFlagged != expected {
+		if isFlagged := hasFlag(f.pollStatus(), fieldpb.Flag_FLAG_PRIOR_PASSAGE); isFlagged != expected {
 			t.Errorf("with a passage %v before the loss, FLAG_PRIOR_PASSAGE is %t, expected %t", delay, isFlagged, expected)
 		}
 	}

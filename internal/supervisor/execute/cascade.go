@@ -93,7 +93,5 @@ func (l *Leader) reversesClose(energized []grid.SegmentIndex) bool {
 // isTestUnresolved reports that the pending close of sw is under way, or has energized nothing so far. The
 // next heartbeats will then prove the switch open, and the close will count as a failed test.
 func (l *Leader) isTestUnresolved(sw grid.SwitchIndex) bool {
-	pending := l.draft.Switch(sw).Pending
-	return l.isUnderWay(sw) ||
-		l.draft.Segment(grid.SegmentIndex(pending.Energizes[0])).Generation == pending.Generation && l.now < l.getSettledTime(sw)+l.getHeartbeatTimeout(sw)
+	return l.isUnderWay(sw) || l.hasEnergizedNothing(l.draft.Switch(sw).Pending) && l.now < l.getSettledTime(sw)+l.getHeartbeatTimeout(sw)
 }

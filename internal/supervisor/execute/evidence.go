@@ -50,8 +50,7 @@ func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 // That needs no echo, and survives a replica's restart, which forgets when the open was logged.
 func (e evidence) showsEarlierOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	link, terminal := e.Links.Link(sw), e.getTerminal(sw, segment)
-	return e.isCurrent(sw) && !link.Has(fieldpb.Flag_FLAG_CLOSED) && !terminal.Live &&
-		link.LostBefore[e.model.Switches[sw].SideOf(segment)] >= e.Links.LostAfter(segment) &&
+	return e.isCurrent(sw) && !link.Has(fieldpb.Flag_FLAG_CLOSED) && e.Links.ShowsLatestLoss(sw, segment) &&
 		telemetry.FromMilliseconds(link.Status.MovedMs) > terminal.DeadFor+e.getMaxTripTime()
 }
 
@@ -123,14 +122,13 @@ func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {
 // getDeadTerminal returns the side of sw in segment if its status shows the
 // segment's present loss of supply, and not an earlier one.
 func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex) (telemetry.Terminal, bool) {
-	link, side := l.Links.Link(sw), l.model.Switches[sw].SideOf(segment)
-	terminal := link.Terminal(side)
+	link, terminal := l.Links.Link(sw), l.getTerminal(sw, segment)
 	// A close that is still unreported may have ended one outage before another began.
 	// Two such losses are a close time apart, and the status must belong to the later.
 	latestLoss := l.Links.LostAfter(segment)
 	showsLatestLoss := link.SampledAfter > latestLoss || link.SampledAfter-terminal.DeadFor > latestLoss-l.Settings.CloseTime
 	// Without an echo, a status could show a loss later than that of the others unnoticed.
-	showsLatestLoss = showsLatestLoss && link.IsTimed && link.LostBefore[side] >= latestLoss
-	return terminal, !terminal.Live && l.isCurrent(sw) && showsLatestLoss &&
+	showsLatestLoss = showsLatestLoss && link.IsTimed && l.Links.ShowsLatestLoss(sw, segment)
+	return terminal, l.isCurrent(sw) && showsLatestLoss &&
 		link.SampledAfter > max(l.draft.SegmentTimes(segment).EnergizedBefore, l.reviews[segment].supplyLostAt, l.Links.MayHaveLostBefore(segment))
 }

@@ -214,7 +214,7 @@ func (l *Leader) repeatsUnreportedTest(segments []grid.SegmentIndex) bool {
 	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
 		return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 			pending := l.draft.Switch(sw).Pending
-			if !pending.GetClose() || pending.Energizes[0] != int32(segment) || l.isUnderWay(sw) || l.draft.Segment(segment).Generation != pending.Generation {
+			if !pending.GetClose() || pending.Energizes[0] != int32(segment) || l.isUnderWay(sw) || !l.hasEnergizedNothing(pending) {
 				return false
 			}
 			return l.mayHaveFailedTest(sw, pending) && !slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](pending.Energizes), func(tested grid.SegmentIndex) bool {

@@ -26,6 +26,9 @@ func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) 
 	isByHand := isClosed && l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MANUAL)
 	isUndone := !previous.Closed && !isClosed && !previous.Pending.GetClose() && l.hasMovedUnseen(sw)
 	isLoggedAsLasting := previous.HandClose != nil && previous.HandClose.UntilEventMs == 0
+	if !isByHand && !isUndone && !isLoggedAsLasting {
+		return
+	}
 	movedAt, isKnown := l.getMoveTime(sw)
 	handClose := previous.HandClose
 	switch {

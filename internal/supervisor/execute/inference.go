@@ -141,10 +141,15 @@ func (l *Leader) isProvedOpenByOutage(sw grid.SwitchIndex) bool {
 		return false
 	}
 	segment := grid.SegmentIndex(pending.Energizes[0])
-	return l.draft.Segment(segment).Generation == pending.Generation && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sensor grid.SwitchIndex) bool {
+	return l.hasEnergizedNothing(pending) && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sensor grid.SwitchIndex) bool {
 		terminal, isReported := l.getDeadTerminal(sensor, segment)
 		return isReported && l.Links.Link(sensor).SampledAfter > l.getSettledTime(sw) && l.containsLoss(l.draft.Segment(segment).Losses, sensor, terminal)
 	})
+}
+
+// hasEnergizedNothing reports that the log shows no energization of the adjacent segment since the close was released.
+func (l *Leader) hasEnergizedNothing(command *statepb.Command) bool {
+	return l.draft.Segment(grid.SegmentIndex(command.Energizes[0])).Generation == command.Generation
 }
 
 // mayHaveReopened reports that an in-doubt switch, now open, may have closed and

@@ -62,13 +62,14 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	if record.Condition == statepb.Condition_CONDITION_REPAIRED || !hasRepairTime(record) {
 		return record.Condition == statepb.Condition_CONDITION_REPAIRED
 	}
+	repairedAt := e.getRepairTime(segment)
 	// Segments that silent sectionalizers join lost supply together.
 	for _, member := range e.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return e.draft.IsClosed(sw) && e.draft.IsDead(far) && e.isSilent(sw) && !e.model.Switches[sw].IsProtective()
 	}, segment).Segments {
 		for _, sw := range e.model.Segments[member].Switches {
 			_, ok := e.getDeadTerminal(sw, member)
-			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-e.Settings.TripTime < e.getRepairTime(segment) {
+			if ok && e.Links.Link(sw).LostBefore[e.model.Switches[sw].SideOf(member)]-e.Settings.TripTime < repairedAt {
 				return true
 			}
 		}

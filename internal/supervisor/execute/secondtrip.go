@@ -34,8 +34,9 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 		}
 		hasEntered = hasEntered || earlier.PassageIn
 		suppliedFor = max(suppliedFor, earlier.SuppliedFor)
-		drewCurrent = drewCurrent || (evidence{l}).GetPassage(sw, segment) != locate.NoPassage
-		isComplete = isComplete && (earlier.SuppliedFor > 0 || (evidence{l}).wasOpen(sw, segment)) && !l.draft.Switch(sw).IndicatorBad && (evidence{l}).GetPassage(sw, segment) > locate.Unavailable
+		passage := (evidence{l}).GetPassage(sw, segment)
+		drewCurrent = drewCurrent || passage != locate.NoPassage
+		isComplete = isComplete && (earlier.SuppliedFor > 0 || (evidence{l}).wasOpen(sw, segment)) && !l.draft.Switch(sw).IndicatorBad && passage > locate.Unavailable
 	}
 	// An admitted close followed a repair, or was itself the test, unless it never reached the segment.
 	record := l.draft.Segment(segment)
@@ -58,9 +59,7 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 // isSupplierReported reports that a boundary switch of segment shows that it was closed at the present loss of supply.
 func (l *Leader) isSupplierReported(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		status := &l.Links.Link(sw).Status
-		_, isReported := l.getDeadTerminal(sw, segment)
-		return isReported && status.FromLoss == status.ToLoss || l.hasCutSupply(sw, segment)
+		return l.wasClosedAtLoss(sw, segment) || l.hasCutSupply(sw, segment)
 	})
 }
 

@@ -18,12 +18,17 @@ func (l *Leader) traceSupplyCuts(area []grid.SegmentIndex) {
 			!slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.hasCutSupply(sw, segment) })
 	})
 	for _, segment := range l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		status := &l.Links.Link(sw).Status
-		_, isReported := l.getDeadTerminal(sw, far)
-		return isReported && l.draft.IsDead(far) && status.FromLoss == status.ToLoss
+		return l.draft.IsDead(far) && l.wasClosedAtLoss(sw, far)
 	}, traced...).Segments {
 		l.reviews[segment].isSupplyTraced = true
 	}
+}
+
+// wasClosedAtLoss reports that both sides of sw lost voltage together at the present loss of supply of segment.
+func (l *Leader) wasClosedAtLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	status := &l.Links.Link(sw).Status
+	_, isReported := l.getDeadTerminal(sw, segment)
+	return isReported && status.FromLoss == status.ToLoss
 }
 
 // hasCutSupply reports that sw opened as segment lost voltage, and that its other side did not.

@@ -65,15 +65,15 @@ func (l *Leader) findTripByExclusion(entry grid.SwitchIndex, region topology.Com
 // findTripByLoss returns the only recloser on the path to a segment of region that
 // lost voltage at the passage, if it is silent, or grid.None.
 func (l *Leader) findTripByLoss(region topology.Component, passage livePassage) grid.SwitchIndex {
-	for index, segment := range region.Segments {
+	for _, segment := range region.Segments {
 		if !l.draft.IsDead(segment) || l.Links.LostAfter(segment) < passage.after || l.Links.LostAfter(segment) > passage.before {
 			continue
 		}
 		var reclosers []grid.SwitchIndex
 		isUnswitched := true
-		for ; index > 0; index = slices.Index(region.Segments, l.model.Switches[region.Parents[index]].Across(region.Segments[index])) {
-			sw := region.Parents[index]
-			isUnswitched = isUnswitched && l.draft.Switch(sw).Pending == nil && l.draft.SegmentTimes(region.Segments[index]).EnergizedBefore < passage.after
+		for _, sw := range l.walker.TracePath(region, segment) {
+			isUnswitched = isUnswitched && l.draft.Switch(sw).Pending == nil && l.draft.SegmentTimes(segment).EnergizedBefore < passage.after
+			segment = l.model.Switches[sw].Across(segment)
 			if l.model.Switches[sw].IsProtective() {
 				reclosers = append(reclosers, sw)
 			}

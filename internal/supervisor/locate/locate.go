@@ -279,14 +279,13 @@ func (l *Locator) markFaultPaths(evidence Evidence, entry grid.SegmentIndex, tal
 	tree := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return l.joinsZone(evidence, sw, far) && !l.model.Switches[sw].IsProtective()
 	}, entry)
-	for index, exit := range tree.Segments {
-		if tallies[exit].zoneExits == 0 || !evidence.LostTogether(entry, exit) {
+	for _, segment := range tree.Segments {
+		if tallies[segment].zoneExits == 0 || !evidence.LostTogether(entry, segment) {
 			continue
 		}
-		for index > 0 {
-			parent := l.model.Switches[tree.Parents[index]].Across(tree.Segments[index])
-			if index = slices.Index(tree.Segments, parent); verdicts[parent] == Pending {
-				verdicts[parent] = Provisional
+		for _, sw := range l.walker.TracePath(tree, segment) {
+			if segment = l.model.Switches[sw].Across(segment); verdicts[segment] == Pending {
+				verdicts[segment] = Provisional
 			}
 		}
 	}

@@ -25,7 +25,7 @@ func (s *State) getEventMS() int64 { return cmp.Or(s.eventMS, s.wallMS) }
 // observeEntry takes in an entry's event time. An entry is only ever late, so the earliest counts.
 func (c *eventClock) observeEntry(now time.Duration, eventMS int64) {
 	offset := time.Duration(eventMS)*time.Millisecond - now
-	drift := (now - c.updatedAt) / 1_000_000 * fieldlink.MaxDriftPPM
+	drift := fieldlink.GetMaxDrift(now - c.updatedAt)
 	c.offset, c.updatedAt = max(offset, c.offset-drift), now
 }
 

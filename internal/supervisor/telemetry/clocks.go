@@ -10,14 +10,10 @@ import (
 const maxRemoteClocks = 32
 
 // Shorten returns the least that one clock can advance while another advances by elapsed.
-func Shorten(elapsed time.Duration) time.Duration { return elapsed - getDrift(elapsed) }
+func Shorten(elapsed time.Duration) time.Duration { return elapsed - fieldlink.GetMaxDrift(elapsed) }
 
 // Lengthen returns the most that one clock can advance while another advances by elapsed.
-func Lengthen(elapsed time.Duration) time.Duration { return elapsed + getDrift(elapsed) }
-
-func getDrift(elapsed time.Duration) time.Duration {
-	return elapsed.Abs() / 1_000_000 * fieldlink.MaxDriftPPM
-}
+func Lengthen(elapsed time.Duration) time.Duration { return elapsed + fieldlink.GetMaxDrift(elapsed) }
 
 // anchor states that the local clock read at least local when a remote clock read remote.
 type anchor struct {

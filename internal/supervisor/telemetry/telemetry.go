@@ -228,13 +228,13 @@ func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duratio
 	link := &t.links[sw]
 	after, before = link.SampledAfter, link.ReceivedAt
 	for _, segment := range t.model.Switches[sw].Segments {
-		if !t.showsLatestLoss(sw, segment) {
+		if !t.ShowsLatestLoss(sw, segment) {
 			continue
 		}
 		deadFor := link.Terminal(t.model.Switches[sw].SideOf(segment)).DeadFor
 		after = max(after, t.lostAfter[segment]+Shorten(deadFor))
 		for _, other := range t.model.Segments[segment].Switches {
-			if t.showsLatestLoss(other, segment) {
+			if t.ShowsLatestLoss(other, segment) {
 				before = min(before, t.links[other].LostBefore[t.model.Switches[other].SideOf(segment)]+Lengthen(deadFor))
 			}
 		}
@@ -242,7 +242,8 @@ func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duratio
 	return after, before
 }
 
-func (t *Table) showsLatestLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+// ShowsLatestLoss reports that the status of sw shows segment dead, and that no status proves a later loss.
+func (t *Table) ShowsLatestLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	link, side := &t.links[sw], t.model.Switches[sw].SideOf(segment)
 	return link.IsHeard() && !link.Terminal(side).Live && link.LostBefore[side] >= t.lostAfter[segment]
 }

@@ -87,6 +87,17 @@ func (w *Walker) WalkClosed(isClosed func(grid.SwitchIndex) bool, starts ...grid
 	return w.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return isClosed(sw) }, starts...)
 }
 
+// TracePath returns the switches through which a walk from one start reached segment, nearest to segment first.
+func (w *Walker) TracePath(component Component, segment grid.SegmentIndex) (path []grid.SwitchIndex) {
+	for i := len(component.Segments) - 1; i > 0; i-- {
+		if component.Segments[i] == segment {
+			path = append(path, component.Parents[i])
+			segment = w.model.Switches[component.Parents[i]].Across(segment)
+		}
+	}
+	return path
+}
+
 // FindSupplyPath returns the switches from segment to its source, nearest first
 // and ending with the feeder breaker, or nil if closed switches reach no source.
 func (w *Walker) FindSupplyPath(isClosed func(grid.SwitchIndex) bool, segment grid.SegmentIndex) []grid.SwitchIndex {
@@ -99,13 +110,7 @@ func (w *Walker) FindSupplyPath(isClosed func(grid.SwitchIndex) bool, segment gr
 	if w.model.Segments[current].Source != grid.None {
 		current = w.model.Switches[breaker].Segments[grid.From]
 	}
-	path := []grid.SwitchIndex{breaker}
-	for i := len(component.Segments) - 1; i > 0; i-- {
-		if component.Segments[i] == current {
-			path = append(path, component.Parents[i])
-			current = w.model.Switches[component.Parents[i]].Across(current)
-		}
-	}
+	path := append([]grid.SwitchIndex{breaker}, w.TracePath(component, current)...)
 	slices.Reverse(path)
 	return path
 }
