@@ -34,7 +34,8 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	test.Joins, test.Certain = state.ConvertIndexes[int32](tested.Parents[1:]), command.Energizes[:1]
 	// A segment that has been live since the close was released does not hold this fault.
 	test.Segments = state.ConvertIndexes[int32](slices.DeleteFunc(tested.Segments, func(segment grid.SegmentIndex) bool {
-		return !l.draft.IsDead(segment) || l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore
+		return !l.draft.IsDead(segment) ||
+			l.draft.SegmentTimes(segment).EnergizedBefore > l.draft.SwitchTimes(sw).DoubtedBefore && !l.wasDeadThroughout(segment, test)
 	}))
 	if len(test.Segments) == 0 {
 		return
@@ -98,7 +99,7 @@ func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 		case grantUseExcluded:
 			wasClosed = wasClosed || isUnmoved && !l.model.Switches[sw].IsProtective()
 		}
-		return slices.Contains(test.Certain, int32(far)) || wasClosed || l.wasOpenedAfter(sw, test)
+		return slices.Contains(test.Certain, int32(far)) || (wasClosed || l.wasOpenedAfter(sw, test)) && !l.wasClosedAfter(sw, test)
 	})
 	if !isSubset(certain, test.Segments) {
 		return nil

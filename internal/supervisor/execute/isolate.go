@@ -39,7 +39,8 @@ func (l *Leader) encloseUnreportedSwitches(view *planView) {
 	var unreported []grid.SegmentIndex
 	for _, segment := range view.area {
 		for _, sw := range l.model.Segments[segment].Switches {
-			if l.isSilent(sw) && l.isDeadSwitch(sw) && view.IsClosed(sw) && l.mayHaveOpenedAlone(sw, segment) && view.CanEnergize(segment) {
+			if l.isSilent(sw) && l.isDeadSwitch(sw) && view.IsClosed(sw) && l.mayHaveOpenedAlone(sw, segment) && (view.CanEnergize(segment) || exp("encall") && !l.draft.Segment(segment).Held) ||
+				exp("enc") && l.verdicts[segment] == locate.Unproved && l.isSilent(sw) && l.model.Switches[sw].IsProtective() && l.mayHaveOpenedAlone(sw, segment) && !l.isDeadSwitch(sw) {
 				unreported = append(unreported, segment)
 			}
 		}

@@ -73,7 +73,8 @@ func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest
 		return l.draft.Segment(grid.SegmentIndex(segment)).Condition != statepb.Condition_CONDITION_REPAIRED
 	})
 	pending := l.draft.Switch(sw).Pending
-	mayHaveOpened := mayHaveUsedGrant || l.mayHaveTripped(sw) || pending != nil && pending.Epoch < test.Epoch
+	mayHaveOpened := mayHaveUsedGrant || l.mayHaveTripped(sw) || exp("rec") && l.hasCarriedFaultCurrent(sw, test) ||
+		pending != nil && pending.Epoch < test.Epoch && (!exp("ack") || l.Links.Link(sw).Status.Epoch == pending.Epoch)
 	return l.draft.IsClosed(sw) && (!mayHaveOpened || isNearSideRepaired) || l.wasOpenedAfter(sw, test)
 }
 
@@ -82,6 +83,35 @@ func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
 	segments := l.model.Switches[sw].Segments
 	from, to := l.Links.LostAfter(segments[grid.From]), l.Links.LostAfter(segments[grid.To])
 	return l.model.Switches[sw].IsProtective() && min(from, to) != state.Never && (from-to).Abs() > l.Links.RoundTrip(sw)/2
+}
+
+// hasCarriedFaultCurrent reports a silent protective switch, with fault current unaccounted for on either side.
+// That current either tripped it, or ended in a fault on its supply side. A repair beyond it explains test in neither case.
+func (l *Leader) hasCarriedFaultCurrent(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
+	sides := l.model.Switches[sw].Segments
+	if !l.model.Switches[sw].IsProtective() || !l.mayHaveOpenedAlone(sw, sides[grid.From]) {
+		return false
+	}
+	return slices.ContainsFunc(sides[:], func(side grid.SegmentIndex) bool {
+		netEntryCount := 0
+		for _, segment := range l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
+			_, isReported := l.getDeadTerminal(other, far)
+			return other != sw && !isReported && slices.Contains(test.Joins, int32(other))
+		}, side).Segments {
+			for _, boundary := range l.model.Segments[segment].Switches {
+				switch terminal, isReported := l.getDeadTerminal(boundary, segment); {
+				case !isReported:
+				case (evidence{l}).HasPriorPassage(boundary) && exp("prior"):
+					return true
+				case terminal.PassageIn:
+					netEntryCount++
+				case terminal.PassageOut:
+					netEntryCount--
+				}
+			}
+		}
+		return netEntryCount != 0
+	})
 }
 
 // removeTestsExplainedByTrip follows the location of a fault in segment. If that

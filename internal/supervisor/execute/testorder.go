@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
@@ -39,6 +40,21 @@ func (l *Leader) getTestTime(test *statepb.FailedTest) time.Duration {
 // getTimeSinceTest returns how long after test a local time is.
 func (l *Leader) getTimeSinceTest(at time.Duration, test *statepb.FailedTest) time.Duration {
 	return at - l.getTestTime(test)
+}
+
+// wasDeadThroughout reports a status that shows segment in one outage since before the release of test.
+// The log may date an earlier energization later than that.
+func (l *Leader) wasDeadThroughout(segment grid.SegmentIndex, test *statepb.FailedTest) bool {
+	releasedBefore := l.draft.SwitchTimes(grid.SwitchIndex(test.Switch)).DoubtedBefore
+	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return l.Links.ShowsLatestLoss(sw, segment) && l.Links.Link(sw).LostBefore[l.model.Switches[sw].SideOf(segment)] < releasedBefore
+	})
+}
+
+// wasClosedAfter reports that a crew has closed sw since test, so it had opened unseen.
+func (l *Leader) wasClosedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
+	handClose := l.draft.Switch(sw).HandClose
+	return handClose != nil && l.getTimeSinceTest(l.draft.FromEventMS(handClose.FromEventMs), test) > testTimeError
 }
 
 // getMoveTime estimates when the contacts of sw last moved, if its status tells.

@@ -194,6 +194,9 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		}
 		device := &l.model.Switches[sw]
 		switch far := device.Across(segment); {
+		case passage == Unavailable && evidence.IsDead(far) && evidence.IsInDoubt(sw) && l.isOnlyEntry(evidence, far, sw):
+			counts.zoneExits++
+			counts.blindSpots++
 		case passage == Unavailable && evidence.IsDead(far) && evidence.IsInDoubt(sw) && !l.mayHaveFed(evidence, far, sw):
 			counts.blindSpots++
 		// An awaited recloser may have tripped for a fault of its own before this loss.
@@ -228,6 +231,21 @@ func (l *Locator) mayHaveFed(evidence Evidence, segment grid.SegmentIndex, excep
 		}
 	}
 	return entered
+}
+
+// isOnlyEntry reports that fault current left a dead segment, and can have entered it only through entry.
+func (l *Locator) isOnlyEntry(evidence Evidence, segment grid.SegmentIndex, entry grid.SwitchIndex) bool {
+	hasLeft := false
+	for _, sw := range l.model.Segments[segment].Switches {
+		switch passage := evidence.GetPassage(sw, segment); {
+		case sw == entry:
+		case passage == Out:
+			hasLeft = true
+		case passage != NoPassage:
+			return false
+		}
+	}
+	return hasLeft && evidence.LostTogether(segment, l.model.Switches[entry].Across(segment))
 }
 
 // findZone returns the dead segments that missing indications join to segment.

@@ -26,18 +26,37 @@ func (c Component) IsSupplied() bool { return len(c.Breakers) > 0 }
 
 // Walker finds components in time proportional to their size.
 type Walker struct {
-	model      *grid.Model
+	model *grid.Model
+	// marks holds one set for each level of nested walks, of which depth are in use.
+	marks []*visitMarks
+	depth int
+}
+
+// visitMarks is a set of segments that is emptied in constant time.
+type visitMarks struct {
 	visited    []uint32
 	generation uint32
 }
 
 // NewWalker returns a Walker for model.
-func NewWalker(model *grid.Model) *Walker {
-	return &Walker{model: model, visited: make([]uint32, len(model.Segments))}
+func NewWalker(model *grid.Model) *Walker { return &Walker{model: model} }
+
+// acquireMarks returns an empty set for a new level of nesting.
+func (w *Walker) acquireMarks() *visitMarks {
+	if w.depth == len(w.marks) {
+		w.marks = append(w.marks, &visitMarks{visited: make([]uint32, len(w.model.Segments))})
+	}
+	marks := w.marks[w.depth]
+	w.depth++
+	if marks.generation++; marks.generation == 0 {
+		clear(marks.visited)
+		marks.generation = 1
+	}
+	return marks
 }
 
 // Walk returns the segments reachable from starts through the switches for which
-// conducts(switch, far segment) holds. conducts must not call Walk. Starts that
+// conducts(switch, far segment) holds. conducts may call Walk. Starts that
 // are a source's segment are ignored.
 func (w *Walker) Walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex) Component {
 	return w.walk(conducts, false, starts)
@@ -49,18 +68,16 @@ func (w *Walker) WalkToSource(conducts func(grid.SwitchIndex, grid.SegmentIndex)
 }
 
 func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, stopAtSource bool, starts []grid.SegmentIndex) Component {
-	if w.generation++; w.generation == 0 {
-		clear(w.visited)
-		w.generation = 1
-	}
+	marks := w.acquireMarks()
+	defer func() { w.depth-- }()
 	var component Component
 	visit := func(segment grid.SegmentIndex, parent grid.SwitchIndex) {
-		w.visited[segment] = w.generation
+		marks.visited[segment] = marks.generation
 		component.Segments = append(component.Segments, segment)
 		component.Parents = append(component.Parents, parent)
 	}
 	for _, start := range starts {
-		if w.visited[start] != w.generation && w.model.Segments[start].Source == grid.None {
+		if marks.visited[start] != marks.generation && w.model.Segments[start].Source == grid.None {
 			visit(start, grid.None)
 		}
 	}
@@ -72,7 +89,7 @@ func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, s
 			case sw == component.Parents[i] || !conducts(sw, far):
 			case w.model.Segments[far].Source != grid.None:
 				component.Breakers = append(component.Breakers, sw)
-			case w.visited[far] == w.generation:
+			case marks.visited[far] == marks.generation:
 				component.HasLoop = true
 			default:
 				visit(far, sw)
