@@ -110,6 +110,20 @@ func (e evidence) MayFollowTrip(sw grid.SwitchIndex) bool {
 	})
 }
 
+func (e evidence) HasOpenedUnseen(sw grid.SwitchIndex) bool {
+	from, to := e.model.Switches[sw].Segments[grid.From], e.model.Switches[sw].Segments[grid.To]
+	return !e.model.Switches[sw].IsProtective() && (e.precedesOutage(from, to) || e.precedesOutage(to, from))
+}
+
+// precedesOutage reports a status that shows segment dead from well before the latest loss of supply of other until after it.
+func (e evidence) precedesOutage(segment, other grid.SegmentIndex) bool {
+	lostAfter := e.Links.LostAfter(other)
+	return slices.ContainsFunc(e.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		link := e.Links.Link(sw)
+		return e.Links.ShowsLatestLoss(sw, segment) && link.SampledAfter > lostAfter && link.LostBefore[e.model.Switches[sw].SideOf(segment)]+e.Settings.CloseTime < lostAfter
+	})
+}
+
 func (e evidence) HasPriorPassage(sw grid.SwitchIndex) bool {
 	return e.Links.Link(sw).Has(fieldpb.Flag_FLAG_PRIOR_PASSAGE)
 }

@@ -37,8 +37,10 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	for _, segment := range area {
 		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition
 		if verdict.IsHealthy() {
-			if verdict = l.judgeEarlierOutage(segment, verdict); verdict == locate.Faulted && condition == statepb.Condition_CONDITION_DOUBTFUL {
-				condition = statepb.Condition_CONDITION_NONE
+			// The present indications would withdraw a mere suspicion, once a reboot has erased the earlier ones.
+			if verdict = l.judgeEarlierOutage(segment, verdict); verdict == locate.Faulted && condition < statepb.Condition_CONDITION_FAULTED {
+				condition = statepb.Condition_CONDITION_FAULTED
+				l.setCondition(segment, condition)
 			}
 		}
 		l.verdicts[segment] = verdict

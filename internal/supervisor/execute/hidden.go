@@ -13,7 +13,7 @@ import (
 func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIndex) {
 	for _, segment := range view.area {
 		if l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_DOUBTFUL {
-			testZones = append(testZones, []grid.SegmentIndex{segment})
+			testZones = append(testZones, l.walkWithin(view, view.area, grid.None, segment))
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
 			members := state.ConvertIndexes[grid.SegmentIndex](test.Segments)

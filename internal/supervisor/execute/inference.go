@@ -81,9 +81,6 @@ func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
 func (l *Leader) mayHaveFailedTest(sw grid.SwitchIndex, command *statepb.Command) bool {
 	hasBegun := l.Links.Link(sw).Status.Epoch == command.Epoch
 	isTransfer := slices.ContainsFunc(l.draft.ActivePlan(command.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
-	if link := l.Links.Link(sw); exp("deaf") && !hasBegun && link.Status.Boot == command.Boot && link.SampledAfter > l.draft.SwitchTimes(sw).DoubtedBefore+2*l.Links.RoundTrip(sw) {
-		return false
-	}
 	return l.model.Switches[sw].LineTest && !l.draft.Switch(sw).Stuck && (hasBegun || !isTransfer)
 }
 

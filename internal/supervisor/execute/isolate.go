@@ -35,12 +35,14 @@ func (l *Leader) encloseSegments(view *planView, seeds []grid.SegmentIndex) []gr
 // encloseUnreportedSwitches opens, in view, the operable switches around each closed switch that
 // is silent and may have opened alone. A line test through it reaches an unknown set of segments. If
 // that test failed, no division of the far side could be tested without perhaps repeating it.
+// It also encloses a segment that may hold the fault for which a silent switch tripped.
 func (l *Leader) encloseUnreportedSwitches(view *planView) {
 	var unreported []grid.SegmentIndex
 	for _, segment := range view.area {
 		for _, sw := range l.model.Segments[segment].Switches {
-			if l.isSilent(sw) && l.isDeadSwitch(sw) && view.IsClosed(sw) && l.mayHaveOpenedAlone(sw, segment) && (view.CanEnergize(segment) || exp("encall") && !l.draft.Segment(segment).Held) ||
-				exp("enc") && l.verdicts[segment] == locate.Unproved && l.isSilent(sw) && l.model.Switches[sw].IsProtective() && l.mayHaveOpenedAlone(sw, segment) && !l.isDeadSwitch(sw) {
+			isInside := l.isDeadSwitch(sw) && view.IsClosed(sw) && !l.draft.Segment(segment).Held
+			mayHaveTripped := !l.isDeadSwitch(sw) && l.model.Switches[sw].IsProtective() && l.verdicts[segment] == locate.Unproved
+			if (isInside || mayHaveTripped) && l.isSilent(sw) && l.mayHaveOpenedAlone(sw, segment) {
 				unreported = append(unreported, segment)
 			}
 		}

@@ -114,15 +114,29 @@ func (l *Leader) isMeasured(segment grid.SegmentIndex) bool {
 	})
 }
 
+// getLoggedLossTime returns a lower bound on the start of the outage that the log holds for segment, which a later one may have replaced.
+func (l *Leader) getLoggedLossTime(segment grid.SegmentIndex) time.Duration {
+	bound := state.Never
+	if l.draft.SegmentTimes(segment).DiedBefore > l.since {
+		bound = l.reviews[segment].lostAfter
+	}
+	for _, sw := range l.model.Segments[segment].Switches {
+		supply := l.Links.Link(sw).Supplies[l.model.Switches[sw].SideOf(segment)]
+		if supply.LossNumber == 0 || slices.ContainsFunc(l.draft.Segment(segment).Losses, func(loss *statepb.Loss) bool {
+			return int(loss.Address) == l.model.GetAddress(sw) && loss.Reading > supply.LossNumber
+		}) {
+			bound = max(bound, supply.LiveAt)
+		}
+	}
+	return bound
+}
+
 // getDeadTime returns an upper bound on how long a segment has been dead. If a crew's close
 // has interrupted the outage, the part before it counts too, since its cold load still holds.
 func (l *Leader) getDeadTime(segment grid.SegmentIndex) time.Duration {
 	lossTime := l.getPickupLossTime(segment)
 	if l.draft.Segment(segment).AdmittedColdFactor == 0 && l.hasLostSupplyAgain(segment) {
-		lossTime = state.Never
-		if l.draft.SegmentTimes(segment).DiedBefore > l.since {
-			lossTime = l.reviews[segment].lostAfter
-		}
+		lossTime = l.getLoggedLossTime(segment)
 	}
 	return telemetry.Lengthen(l.now - lossTime)
 }

@@ -72,9 +72,10 @@ func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest
 	isNearSideRepaired := !slices.ContainsFunc(test.Certain, func(segment int32) bool {
 		return l.draft.Segment(grid.SegmentIndex(segment)).Condition != statepb.Condition_CONDITION_REPAIRED
 	})
+	// A controller that fell silent before an open was sent is far more common than one that lost only its reply.
 	pending := l.draft.Switch(sw).Pending
-	mayHaveOpened := mayHaveUsedGrant || l.mayHaveTripped(sw) || exp("rec") && l.hasCarriedFaultCurrent(sw, test) ||
-		pending != nil && pending.Epoch < test.Epoch && (!exp("ack") || l.Links.Link(sw).Status.Epoch == pending.Epoch)
+	hasAcceptedOpen := pending != nil && pending.Epoch < test.Epoch && l.Links.Link(sw).Status.Epoch == pending.Epoch
+	mayHaveOpened := mayHaveUsedGrant || hasAcceptedOpen || l.mayHaveTripped(sw) || l.hasCarriedFaultCurrent(sw, test)
 	return l.draft.IsClosed(sw) && (!mayHaveOpened || isNearSideRepaired) || l.wasOpenedAfter(sw, test)
 }
 
@@ -101,7 +102,7 @@ func (l *Leader) hasCarriedFaultCurrent(sw grid.SwitchIndex, test *statepb.Faile
 			for _, boundary := range l.model.Segments[segment].Switches {
 				switch terminal, isReported := l.getDeadTerminal(boundary, segment); {
 				case !isReported:
-				case (evidence{l}).HasPriorPassage(boundary) && exp("prior"):
+				case (evidence{l}).HasPriorPassage(boundary):
 					return true
 				case terminal.PassageIn:
 					netEntryCount++

@@ -42,12 +42,15 @@ func (l *Leader) getTimeSinceTest(at time.Duration, test *statepb.FailedTest) ti
 	return at - l.getTestTime(test)
 }
 
-// wasDeadThroughout reports a status that shows segment in one outage since before the release of test.
+// wasDeadThroughout reports a status that shows segment in one outage since before test.
 // The log may date an earlier energization later than that.
 func (l *Leader) wasDeadThroughout(segment grid.SegmentIndex, test *statepb.FailedTest) bool {
-	releasedBefore := l.draft.SwitchTimes(grid.SwitchIndex(test.Switch)).DoubtedBefore
+	testedAfter := l.draft.SwitchTimes(grid.SwitchIndex(test.Switch)).DoubtedBefore
+	if testedAt, isReported := l.getReportedTestTime(test); isReported {
+		testedAfter = testedAt
+	}
 	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return l.Links.ShowsLatestLoss(sw, segment) && l.Links.Link(sw).LostBefore[l.model.Switches[sw].SideOf(segment)] < releasedBefore
+		return l.Links.ShowsLatestLoss(sw, segment) && l.Links.Link(sw).LostBefore[l.model.Switches[sw].SideOf(segment)] < testedAfter
 	})
 }
 

@@ -20,6 +20,9 @@ const (
 	medianStepShare  = 32
 )
 
+// Outages that begin within outageSeriesWindow of the first form a series.
+const outageSeriesWindow = time.Minute
+
 // maxEstimateRoundTrips is the most by which the bounds on a sampling time may differ for an estimate.
 const maxEstimateRoundTrips = 6
 
@@ -33,11 +36,19 @@ type Link struct {
 	IsTimed bool
 	// LostBefore is, for each dead side, an upper bound on when it lost voltage.
 	LostBefore [2]time.Duration
+	// Supplies holds, for each side, the supply that preceded its latest series of outages.
+	Supplies [2]Supply
 	// ContactAt is when the newest message that the controller has received was sent.
 	ContactAt time.Duration
 	// The status with reading number MovedReading, received at MovedAt, was the last to show a new position.
 	MovedReading uint64
 	MovedAt      time.Duration
+}
+
+// Supply states that every outage with a loss number above LossNumber began after LiveAt.
+type Supply struct {
+	LossNumber uint64
+	LiveAt     time.Duration
 }
 
 // IsHeard reports whether any status has arrived.
@@ -136,7 +147,7 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 		roundTrips: make([]time.Duration, len(model.Substations)),
 	}
 	for i := range t.links {
-		t.links[i] = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never}
+		t.links[i] = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never, Supplies: [2]Supply{{LiveAt: state.Never}, {LiveAt: state.Never}}}
 	}
 	for i := range t.lostAfter {
 		t.lostAfter[i] = state.Never
@@ -197,11 +208,15 @@ func (t *Table) recordLosses(sw grid.SwitchIndex, previous *Link) {
 	link := &t.links[sw]
 	for side, segment := range t.model.Switches[sw].Segments {
 		terminal := link.Terminal(grid.Side(side))
+		earlier := previous.Terminal(grid.Side(side))
+		if earlier.Live && earlier.LossNumber != terminal.LossNumber && previous.SampledAfter > link.Supplies[side].LiveAt+outageSeriesWindow {
+			link.Supplies[side] = Supply{earlier.LossNumber, previous.SampledAfter}
+		}
 		if terminal.Live {
 			continue
 		}
 		after, before := link.SampledAfter-Lengthen(terminal.DeadFor)-time.Millisecond, link.ReceivedAt-Shorten(terminal.DeadFor)
-		if earlier := previous.Terminal(grid.Side(side)); previous.IsHeard() && !earlier.Live && earlier.LossNumber == terminal.LossNumber {
+		if previous.IsHeard() && !earlier.Live && earlier.LossNumber == terminal.LossNumber {
 			before = min(before, previous.LostBefore[side])
 		} else {
 			after = max(after, previous.SampledAfter)

@@ -26,7 +26,7 @@ const (
 	Condition_CONDITION_SUSPECT Condition = 1
 	// They do, but they contradict each other, so a line test decides.
 	Condition_CONDITION_DOUBTFUL Condition = 2
-	// A line test of this segment alone failed.
+	// A line test of this segment alone failed, or it was located in an outage whose indications a second trip has replaced.
 	Condition_CONDITION_FAULTED Condition = 3
 	// An operator reported it free of faults during this outage.
 	Condition_CONDITION_REPAIRED Condition = 4
