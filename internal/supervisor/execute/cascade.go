@@ -58,7 +58,7 @@ func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex,
 	// start counts from the status's timestamp. By then the command has almost always arrived.
 	start := l.now - link.SampledAfter + roundTrip*arrivalPercent/100
 	if supply := l.model.Switches[sw].Across(energized); l.draft.IsDead(supply) {
-		terminal, ok := l.getDeadTerminal(sw, supply)
+		terminal, ok := l.getTerminal(sw, supply), l.Links.ShowsLatestLoss(sw, supply)
 		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap
 		if !ok || delay > fieldlink.CommandLifetime-cascadeGap {
 			l.requestStatus(sw, 0)
@@ -69,8 +69,8 @@ func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex,
 		}
 		start, command.DelayMs = max(start, delay), uint32(max(0, delay).Milliseconds())
 	}
-	if terminal, ok := l.getDeadTerminal(sw, energized); ok {
-		command.StartAfterLossMs = uint64((terminal.DeadFor + start).Milliseconds())
+	if l.Links.ShowsLatestLoss(sw, energized) {
+		command.StartAfterLossMs = uint64((l.getTerminal(sw, energized).DeadFor + start).Milliseconds())
 	}
 	return true
 }

@@ -155,7 +155,10 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
 	}
 	view.testZone = nil
-	l.divideExposedPickups(view)
+	if noExpose == 0 {
+l.divideExposedPickups(view)
+}
+	l.armCuts(view)
 	return view, result
 }
 
