@@ -19,8 +19,6 @@ type actuator struct {
 	startAt time.Duration
 	// active has gone to the switch and has no final outcome yet.
 	active *switchio.Request
-	// activeAt is when active went to the switch.
-	activeAt time.Duration
 	// mayBeRefused is set when the mechanism moved for another reason while
 	// active was unanswered. The switch does not record a refusal as busy.
 	mayBeRefused bool
@@ -121,7 +119,7 @@ func (c *Controller) advanceCommand(now time.Duration) {
 		c.endCommand(now, fieldpb.Result_RESULT_LIVE)
 	default:
 		a.queued = nil
-		c.actuate(now, request)
+		c.actuate(request)
 	}
 }
 
@@ -138,10 +136,10 @@ func (c *Controller) recordResult(result fieldpb.Result) {
 	c.logger.Debug("command finished", "epoch", c.durable.epoch, "result", result)
 }
 
-func (c *Controller) actuate(now time.Duration, request *switchio.Request) {
+func (c *Controller) actuate(request *switchio.Request) {
 	c.actuator.requestCount++
 	request.ID = uint64(c.boot)<<32 | uint64(c.actuator.requestCount)
-	c.actuator.active, c.actuator.activeAt = request, now
+	c.actuator.active = request
 	c.output.Requests = append(c.output.Requests, *request)
 }
 

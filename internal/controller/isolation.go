@@ -224,7 +224,7 @@ func (c *Controller) isolateIfFaulted(now time.Duration) {
 			c.isolation.sides[side].hasActed = true
 			c.counters.add(grantOpens)
 			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)
-			c.actuate(now, &switchio.Request{OnlyIfDead: true, Deadline: now + grantOpenLifetime, Cause: switchio.CauseGrant})
+			c.actuate(&switchio.Request{OnlyIfDead: true, Deadline: now + grantOpenLifetime, Cause: switchio.CauseGrant})
 			return
 		}
 	}

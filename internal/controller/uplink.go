@@ -118,8 +118,6 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	}
 	hasOutcome := s.Outcome != switchio.OutcomeMoving && (s.RequestID != previous.RequestID || s.Outcome != previous.Outcome)
 	switch {
-	case hasOutcome && s.Closed && previous.Closed && s.Outcome == switchio.OutcomeLive:
-		c.reportEvent(now, 1)
 	case s.Closed != previous.Closed || hasOutcome:
 		c.reportEvent(now, p.UrgentCopies)
 	case hasLost && (!s.Closed || s.hasPassage()):
@@ -290,9 +288,6 @@ func (c *Controller) sampleStatus(now time.Duration, echo *clockEcho) fieldpb.St
 		WitnessIndex: c.durable.witnessIndex,
 		GrantVersion: c.inhibit.effectiveVersion,
 		CurrentA:     uint32(max(s.CurrentA, 0) + 0.5),
-	}
-	if active := c.actuator.active; active != nil && active.Close && c.isCurrentCommand(active) {
-		status.ClosingMs = uint32(max(1, toMilliseconds(now-c.actuator.activeAt)))
 	}
 	s.describeOutage(now, &status)
 	s.describeLivePassage(now, &status)

@@ -245,8 +245,6 @@ type Status struct {
 	// closed and live: the time since, at least 1.
 	FromPassageMs uint32 `protobuf:"varint,30,opt,name=from_passage_ms,json=fromPassageMs,proto3" json:"fromPassageMs,omitempty"`
 	ToPassageMs   uint32 `protobuf:"varint,31,opt,name=to_passage_ms,json=toPassageMs,proto3" json:"toPassageMs,omitempty"`
-	// While the mechanism carries out the close of epoch: the time since it was started, at least 1.
-	ClosingMs uint32 `protobuf:"varint,32,opt,name=closing_ms,json=closingMs,proto3" json:"closingMs,omitempty"`
 }
 
 func (x *Status) Reset() {
@@ -419,13 +417,6 @@ func (x *Status) GetFromPassageMs() uint32 {
 func (x *Status) GetToPassageMs() uint32 {
 	if x != nil {
 		return x.ToPassageMs
-	}
-	return 0
-}
-
-func (x *Status) GetClosingMs() uint32 {
-	if x != nil {
-		return x.ClosingMs
 	}
 	return 0
 }
@@ -853,7 +844,6 @@ func (m *Status) CloneVT() *Status {
 	r.ToSupplyMs = m.ToSupplyMs
 	r.FromPassageMs = m.FromPassageMs
 	r.ToPassageMs = m.ToPassageMs
-	r.ClosingMs = m.ClosingMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1020,13 +1010,6 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if m.ClosingMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosingMs))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.ToPassageMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ToPassageMs))
@@ -1608,7 +1591,6 @@ func (m *Status) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ToSupplyMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.FromPassageMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ToPassageMs)
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosingMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1965,15 +1947,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ToPassageMs = 0
 			m.ToPassageMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClosingMs", wireType)
-			}
-			m.ClosingMs = 0
-			m.ClosingMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

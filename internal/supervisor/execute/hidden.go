@@ -52,7 +52,7 @@ func (l *Leader) isRejoining(view *planView, members []grid.SegmentIndex) bool {
 
 // maxTestSections bounds the sections into which one failed test is cut. More
 // sections need fewer rounds, and more operations and radio traffic.
-
+const maxTestSections = 12
 
 // findSections returns the parts into which the open switches of view cut members.
 func (l *Leader) findSections(view *planView, members []grid.SegmentIndex) (sections [][]grid.SegmentIndex) {

@@ -25,14 +25,6 @@ func (l *Leader) pollArea(view *planView) time.Duration {
 		mayBePickedUp := !l.holdsFault(segment) && l.draft.SegmentMode(segment) == state.Automatic &&
 			(isUnsettled || l.verdicts[segment] == locate.Provisional || len(l.draft.PlansServing(segment)) > 0)
 		for _, sw := range l.model.Segments[segment].Switches {
-			if far := l.model.Switches[sw].Across(segment); pollPath > 0 && l.draft.IsClosed(sw) && !l.draft.IsDead(far) && l.now-l.Links.LostAfter(segment) > 2*l.Links.RoundTrip(sw) {
-				for _, upstream := range l.walker.FindSupplyPath(l.draft.IsClosed, far) {
-					if (pollPath == 2 || l.model.Switches[upstream].IsProtective()) && l.Links.Link(upstream).SampledAfter < l.draft.SegmentTimes(segment).DiedBefore && !l.isSilent(upstream) {
-						l.requestStatus(upstream, 0)
-						l.contacts[upstream].isUrgent = l.model.Switches[upstream].IsProtective()
-					}
-				}
-			}
 			switch {
 			case l.isSilent(sw):
 				if l.isNeededWhileSilent(sw) {
@@ -76,14 +68,12 @@ func (l *Leader) getMaxStampAge(sw grid.SwitchIndex) time.Duration {
 	return fieldlink.CommandLifetime - max(minCommandTime, l.Links.RoundTrip(sw)*2/3)
 }
 
-var pollPath, repoll = envInt("PATH_POLL", 0), envInt("REPOLL", 0)
-var pollShare = float64(envInt("SHARE", 35)) / 100
-
 // pollBudget is a token bucket that keeps polls, and their replies, from crowding out reports.
 type pollBudget struct{ fullAt time.Duration }
 
 // Polls may use pollShare of a collector, in bursts of up to pollBurst of that rate.
 const (
+	pollShare = 0.35
 	pollBurst = 200 * time.Millisecond
 )
 
@@ -131,7 +121,7 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	case c.wasSilent:
 	case c.pollCount < commandCopies && c.isUrgent && budget.fullAt <= l.now+burst && l.Links.RoundTrip(sw) >= slowRoundTrip:
 		c.sendAt = l.now + pollCopyInterval
-	case c.pollCount > 1 || repoll > 0 && budget.fullAt > l.now+burst/2:
+	case c.pollCount > 1:
 		c.sendAt += c.sendAt - l.now
 	}
 }

@@ -57,7 +57,7 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 			l.Logger.Debug("close not admitted", "switch", l.model.Switches[sw].ID, "reason", err)
 			return err
 		}
-	} else if l.isUnderTest(sw) && !l.scheduleOpen(sw, command) {
+	} else if l.isUnderTest(sw) {
 		return errAwaitingClose
 	}
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = command })

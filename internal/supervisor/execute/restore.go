@@ -155,10 +155,7 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
 	}
 	view.testZone = nil
-	if noExpose == 0 {
-l.divideExposedPickups(view)
-}
-	l.armCuts(view)
+	l.divideExposedPickups(view)
 	return view, result
 }
 

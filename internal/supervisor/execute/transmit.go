@@ -61,7 +61,7 @@ func (l *Leader) sendCommand(sw grid.SwitchIndex, command *statepb.Command) {
 		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe, DelayMs: command.DelayMs,
 	}})
 	l.noteAsked(sw)
-	if c.copyCount++; c.copyCount < commandCopies && (command.Close || command.DelayMs == 0 || c.copyCount < standbyCopies) {
+	if c.copyCount++; c.copyCount < commandCopies {
 		c.sendAt = l.now + copyInterval
 	}
 }
@@ -80,13 +80,10 @@ func (l *Leader) noteAsked(sw grid.SwitchIndex) {
 
 // getResultDelay is how long after an acknowledgement the result of command is overdue.
 func (l *Leader) getResultDelay(sw grid.SwitchIndex, command *statepb.Command) time.Duration {
-	delay := telemetry.FromMilliseconds(command.TimeMs+uint64(command.DelayMs)) - telemetry.FromMilliseconds(l.Links.Link(sw).Status.TimeMs)
 	if command.Close {
+		delay := telemetry.FromMilliseconds(command.TimeMs+uint64(command.DelayMs)) - telemetry.FromMilliseconds(l.Links.Link(sw).Status.TimeMs)
 		return max(0, delay) + l.Settings.CloseTime + l.Links.RoundTrip(sw)/2
 	}
-	if command.DelayMs > 0 {
- return max(0, delay) + l.Settings.CloseTime/4 + l.Links.RoundTrip(sw)
-}
 	return l.Settings.CloseTime/4 + l.Links.RoundTrip(sw)/2
 }
 
