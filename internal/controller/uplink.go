@@ -79,8 +79,17 @@ func (c *Controller) scaleByRoundTrip(d time.Duration) time.Duration {
 // several copies arrives much sooner than one (journal/radio-pacing.md).
 func (c *Controller) getReportCopies(copies int) int {
 	if c.uplink.roundTrip >= slowRoundTripScale*c.pacing.RoundTrip {
-		return max(copies, c.pacing.UrgentCopies)
+		if copies == 2 {
+return slowEvidenceCopies
+}
+if copies == 3 {
+return slowResultCopies
+}
+		return slowLossCopies
 	}
+	if copies == 2 {
+return 1
+}
 	return copies
 }
 
@@ -119,9 +128,9 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	hasOutcome := s.Outcome != switchio.OutcomeMoving && (s.RequestID != previous.RequestID || s.Outcome != previous.Outcome)
 	switch {
 	case s.Closed != previous.Closed || hasOutcome:
-		c.reportEvent(now, p.UrgentCopies)
+		c.reportEvent(now, c.getReportCopies(p.UrgentCopies))
 	case hasLost && (!s.Closed || s.hasPassage()):
-		c.reportEvent(now, c.getReportCopies(p.EvidenceCopies))
+		c.reportEvent(now, c.getReportCopies(2))
 	case hasLost || s.Local != previous.Local:
 		c.reportEvent(now+c.drawDelay(0, p.LossJitter), c.getReportCopies(1))
 	case hasReturned:

@@ -56,7 +56,7 @@ func (l *Leader) wakeNextCloses(command *statepb.Command) {
 func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex, command *statepb.Command) bool {
 	link, roundTrip := l.Links.Link(sw), l.Links.RoundTrip(sw)
 	// start counts from the status's timestamp. By then the command has almost always arrived.
-	start := l.now - link.SampledAfter + roundTrip*arrivalPercent/100
+	start := l.now - link.SampledAfter + roundTrip*time.Duration(slowArrival)/100
 	if supply := l.model.Switches[sw].Across(energized); l.draft.IsDead(supply) {
 		terminal, ok := l.getTerminal(sw, supply), l.Links.ShowsLatestLoss(sw, supply)
 		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap

@@ -59,7 +59,7 @@ func (l *Leader) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 	c := &l.contacts[sw]
 	deadline := c.heardAt + l.getHeartbeatTimeout(sw)
 	if c.askedAt != state.Never {
-		deadline = min(deadline, c.askedAt+max(minSilenceTimeout, silenceRoundTrips*l.Links.RoundTrip(sw)))
+		deadline = min(deadline, c.askedAt+max(minSilenceTimeout, time.Duration(silenceTenths)*l.Links.RoundTrip(sw)/10))
 	}
 	return deadline
 }
@@ -99,7 +99,7 @@ func (l *Leader) noteAnswer(sw grid.SwitchIndex) bool {
 	if c.askedAt == state.Never || link.ContactAt >= c.askedAt-time.Millisecond && l.now-link.ContactAt < maxAnswerDelay {
 		c.askedAt, c.requested, c.wasSilent, c.isUrgent, c.pollCount = state.Never, false, false, false, 0
 		if pending := l.draft.Switch(sw).Pending; pending != nil && link.Status.Epoch == pending.Epoch {
-			c.copyCount, c.sendAt = commandCopies, max(c.sendAt, l.now+l.getResultDelay(sw, pending))
+			c.copyCount, c.sendAt = 100, max(c.sendAt, l.now+l.getResultDelay(sw, pending))
 		}
 		return wasSilent || wasRequested
 	}

@@ -47,7 +47,7 @@ func (l *Leader) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, is
 	case l.isAwareOfOutage(sw, segment):
 		l.requestStatus(sw, 0) // Its report has come, and cannot be dated well enough.
 	case !isBlocking:
-		l.requestStatus(sw, spareRoundTrips*roundTrip)
+		l.requestStatus(sw, time.Duration(spareTenths)*roundTrip/10)
 	case l.now < overdueAt:
 		return overdueAt // Its report is probably on the way.
 	default:
@@ -119,7 +119,7 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	// An answer that is late is usually in the collector's queue, which another poll would lengthen.
 	switch c.pollCount++; {
 	case c.wasSilent:
-	case c.pollCount < commandCopies && c.isUrgent && budget.fullAt <= l.now+burst && l.Links.RoundTrip(sw) >= slowRoundTrip:
+	case c.pollCount < slowPollCopies && c.isUrgent && budget.fullAt <= l.now+burst && l.Links.RoundTrip(sw) >= slowRoundTrip:
 		c.sendAt = l.now + pollCopyInterval
 	case c.pollCount > 1:
 		c.sendAt += c.sendAt - l.now

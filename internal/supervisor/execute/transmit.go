@@ -61,7 +61,7 @@ func (l *Leader) sendCommand(sw grid.SwitchIndex, command *statepb.Command) {
 		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe, DelayMs: command.DelayMs,
 	}})
 	l.noteAsked(sw)
-	if c.copyCount++; c.copyCount < commandCopies {
+	if c.copyCount++; c.copyCount < commandCopies || c.copyCount < slowCommandCopies && l.Links.RoundTrip(sw) >= slowRoundTrip {
 		c.sendAt = l.now + copyInterval
 	}
 }
