@@ -127,7 +127,7 @@ func (c *Controller) advanceCommand(now time.Duration) {
 func (c *Controller) endCommand(now time.Duration, result fieldpb.Result) {
 	c.actuator.queued = nil
 	c.recordResult(result)
-	c.reportEvent(now, c.pacing.UrgentCopies)
+	c.reportEvent(now, c.getReportCopies(c.pacing.UrgentCopies))
 }
 
 func (c *Controller) recordResult(result fieldpb.Result) {

@@ -17,19 +17,20 @@ const (
 	// After this many, the supervisor or the collector is down, and heartbeat
 	// retries drop to one a period so that they do not fill the collector.
 	unansweredBeforeRestraint = 9
-	// From this multiple of Pacing.RoundTrip on, the link counts as slow.
-	slowRoundTripScale = 3
-	maxRoundTripScale  = 10
-	minHeartbeat       = 100 * time.Millisecond
+	maxReportCopies           = 8
+	maxRoundTripScale         = 10
+	minHeartbeat              = 100 * time.Millisecond
 )
 
 // uplink schedules the statuses that go to the replicas.
 type uplink struct {
-	leader     int
-	cursor     int // the replica that got the last scheduled status
-	reachable  uint32
-	roundTrip  time.Duration
-	unanswered int // statuses sent since the last acknowledgement
+	leader    int
+	cursor    int // the replica that got the last scheduled status
+	reachable uint32
+	roundTrip time.Duration
+	// reportCopies is the leader's Downlink.report_copies.
+	reportCopies int
+	unanswered   int // statuses sent since the last acknowledgement
 
 	heartbeatAt      time.Duration
 	heartbeatRetryAt time.Duration
@@ -75,29 +76,15 @@ func (c *Controller) scaleByRoundTrip(d time.Duration) time.Duration {
 	return time.Duration(float64(d) * min(max(scale, 1), maxRoundTripScale))
 }
 
-// getReportCopies makes a report urgent on a slow link, where the earliest of
-// several copies arrives much sooner than one (journal/radio-pacing.md).
-func (c *Controller) getReportCopies(copies int) int {
-	if c.uplink.roundTrip >= slowRoundTripScale*c.pacing.RoundTrip {
-		if copies == 2 {
-return slowEvidenceCopies
-}
-if copies == 3 {
-return slowResultCopies
-}
-		return slowLossCopies
-	}
-	if copies == 2 {
-return 1
-}
-	return copies
-}
+// getReportCopies raises copies on a slow link, where the earliest of several
+// arrives much sooner than one (journal/radio-pacing.md).
+func (c *Controller) getReportCopies(copies int) int { return max(copies, c.uplink.reportCopies) }
 
 // followLeader takes the routing hints of the leader's newest Downlink.
 func (u *uplink) followLeader(replica int, m *fieldpb.Downlink) {
 	u.leader, u.reachable = replica, m.ReachableReplicas
 	if m.RoundTripMs != 0 {
-		u.roundTrip = time.Duration(m.RoundTripMs) * time.Millisecond
+		u.roundTrip, u.reportCopies = time.Duration(m.RoundTripMs)*time.Millisecond, int(min(m.ReportCopies, maxReportCopies))
 	}
 	if m.AcknowledgedReading != 0 {
 		u.unanswered, u.heartbeatRetryAt = 0, Never
@@ -130,9 +117,9 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	case s.Closed != previous.Closed || hasOutcome:
 		c.reportEvent(now, c.getReportCopies(p.UrgentCopies))
 	case hasLost && (!s.Closed || s.hasPassage()):
-		c.reportEvent(now, c.getReportCopies(2))
+		c.reportEvent(now, c.getReportCopies(p.EvidenceCopies))
 	case hasLost || s.Local != previous.Local:
-		c.reportEvent(now+c.drawDelay(0, p.LossJitter), c.getReportCopies(1))
+		c.reportEvent(now+c.drawDelay(0, p.LossJitter), min(c.getReportCopies(1), p.UrgentCopies))
 	case hasReturned:
 		c.reportEvent(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter), 1)
 	case hasSagged || s.PassageNumber != previous.PassageNumber:

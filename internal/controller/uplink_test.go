@@ -194,3 +194,15 @@ func TestLivePassageIsReportedUntilLossOrWindowEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderSetsReportCopiesWithinLimit(t *testing.T) {
+	for announced, expected := range map[uint32]int{0: 3, 6: 6, 1000: maxReportCopies} {
+		f := createFixture(t, 0, true)
+		f.acknowledgeHeartbeat(0b111)
+		f.sendDownlink(&fieldpb.Downlink{RoundTripMs: 800, ReportCopies: announced})
+		f.moveSwitch(switchio.CauseProtection, switchio.Forward)
+		if f.advanceTime(400 * ms); len(f.statuses) != expected {
+			t.Errorf("with report_copies %d, the trip was reported in %d statuses, expected %d", announced, len(f.statuses), expected)
+		}
+	}
+}

@@ -19,6 +19,12 @@ const (
 	writeBatchSize    = 64
 	readBatchSize     = 8
 
+	// While statuses are still queued, a turn takes more of them, for catchUpRatio times the duration of
+	// the last Flush and at most maxCatchUpTime. Otherwise a backlog of planning would delay them until
+	// their controllers counted as silent, and the polls for those would keep the queues full.
+	catchUpRatio   = 3
+	maxCatchUpTime = 15 * time.Millisecond
+
 	// A queue of relayed statuses holds baseRelayQueueBytes, and about half a status for each switch.
 	baseRelayQueueBytes      = 256 << 10
 	relayQueueBytesPerSwitch = 32
@@ -37,6 +43,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	s.urgentRelays.maxByteCount = baseRelayQueueBytes + relayQueueBytesPerSwitch*len(s.core.Model().Switches)
 	s.routineRelays.maxByteCount = s.urgentRelays.maxByteCount
 	var routineDue time.Duration // 0 while no heartbeat is held
+	var flushTime time.Duration
 	for {
 		routine := s.field.Routine
 		if routineDue > 0 {
@@ -75,12 +82,14 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 			}
 		}
 		s.routineRelays.drain(relayBatchBytes, s.handleCoreMessage)
+		s.drainBacklog(turnStart + min(catchUpRatio*flushTime, maxCatchUpTime))
 		drainQueue(s.reads, readBatchSize, s.runTask)
 		flushStart := s.readClock()
 		if err := s.flushCore(); err != nil {
 			return err
 		}
 		now := s.endTurn(flushStart)
+		flushTime = now - flushStart
 		deadline := min(s.core.NextDeadline(), now+maxIdleTime)
 		if routineDue > 0 {
 			deadline = min(deadline, routineDue)
@@ -89,6 +98,22 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 			deadline = now
 		}
 		timer.Reset(deadline - now)
+	}
+}
+
+// drainBacklog handles statuses until no queue holds a full batch, or until deadline.
+func (s *Server) drainBacklog(deadline time.Duration) {
+	for s.readClock() < deadline {
+		switch {
+		case len(s.field.Urgent) >= datagramBatchSize:
+			drainQueue(s.field.Urgent, datagramBatchSize, s.handleDatagram)
+		case s.urgentRelays.byteCount >= relayBatchBytes:
+			s.urgentRelays.drain(relayBatchBytes, s.handleCoreMessage)
+		case len(s.field.Routine) >= datagramBatchSize:
+			drainQueue(s.field.Routine, datagramBatchSize, s.handleDatagram)
+		default:
+			return
+		}
 	}
 }
 

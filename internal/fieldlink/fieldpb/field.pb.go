@@ -631,6 +631,8 @@ type Downlink struct {
 	RoundTripMs uint32 `protobuf:"varint,9,opt,name=round_trip_ms,json=roundTripMs,proto3" json:"roundTripMs,omitempty"`
 	// Bit i is set when the leader is in contact with replica i.
 	ReachableReplicas uint32 `protobuf:"varint,10,opt,name=reachable_replicas,json=reachableReplicas,proto3" json:"reachableReplicas,omitempty"`
+	// On a slow link, how many statuses report a move, a result or fault passage; otherwise 0.
+	ReportCopies uint32 `protobuf:"varint,11,opt,name=report_copies,json=reportCopies,proto3" json:"reportCopies,omitempty"`
 	// With poll: the controller saves its witness before it replies.
 	SaveWitness bool `protobuf:"varint,15,opt,name=save_witness,json=saveWitness,proto3" json:"saveWitness,omitempty"`
 }
@@ -707,6 +709,13 @@ func (x *Downlink) GetRoundTripMs() uint32 {
 func (x *Downlink) GetReachableReplicas() uint32 {
 	if x != nil {
 		return x.ReachableReplicas
+	}
+	return 0
+}
+
+func (x *Downlink) GetReportCopies() uint32 {
+	if x != nil {
+		return x.ReportCopies
 	}
 	return 0
 }
@@ -944,6 +953,7 @@ func (m *Downlink) CloneVT() *Downlink {
 	r.Poll = m.Poll
 	r.RoundTripMs = m.RoundTripMs
 	r.ReachableReplicas = m.ReachableReplicas
+	r.ReportCopies = m.ReportCopies
 	r.SaveWitness = m.SaveWitness
 	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
@@ -1416,6 +1426,11 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.ReportCopies != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReportCopies))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ReachableReplicas != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReachableReplicas))
 		i--
@@ -1683,6 +1698,7 @@ func (m *Downlink) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RoundTripMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReachableReplicas)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReportCopies)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SaveWitness)
 	n += len(m.unknownFields)
 	return n
@@ -2436,6 +2452,15 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReachableReplicas = 0
 			m.ReachableReplicas, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportCopies", wireType)
+			}
+			m.ReportCopies = 0
+			m.ReportCopies, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

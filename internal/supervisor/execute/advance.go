@@ -15,10 +15,13 @@ func (l *Leader) advancePlan(id uint64) {
 	if active == nil {
 		return
 	}
-	if active.Purpose == statepb.Purpose_PURPOSE_RESTORATION {
-		l.advanceRestoration(active)
-	} else {
+	switch {
+	case active.Purpose != statepb.Purpose_PURPOSE_RESTORATION:
 		l.advanceSequence(active)
+	case !slices.ContainsFunc(active.Segments, func(segment int32) bool { return l.isAwaitingReconcile(grid.SegmentIndex(segment)) }):
+		l.advanceRestoration(active)
+	case slices.ContainsFunc(active.Steps, state.IsUnfinished):
+		return // reconcileArea or markLive has it advanced.
 	}
 	active = l.draft.ActivePlan(id)
 	switch {
@@ -34,9 +37,6 @@ func (l *Leader) advancePlan(id uint64) {
 // advanceRestoration releases every step that is ready, in parallel.
 func (l *Leader) advanceRestoration(active *statepb.Plan) {
 	served := state.ConvertIndexes[grid.SegmentIndex](active.Segments)
-	if slices.ContainsFunc(served, l.isAwaitingReconcile) {
-		return // reconcileArea, or the stepInterval timer, advances the plan.
-	}
 	blocked, awaitsStatus, needsApproval := grid.SwitchIndex(grid.None), false, l.buildApprovalCheck(active)
 	for _, step := range active.Steps {
 		sw := grid.SwitchIndex(step.Switch)
@@ -106,10 +106,14 @@ func (l *Leader) advanceSequence(active *statepb.Plan) {
 // cancelSequence cancels an ordered plan. A return to normal that interrupted customers in vain is not tried again unasked.
 func (l *Leader) cancelSequence(active *statepb.Plan, reason string) {
 	l.cancelPlan(active.Id, reason)
+	if !isDoneStep(active.Steps[0]) {
+		return
+	}
 	for _, step := range active.Steps {
-		if isDoneStep(active.Steps[0]) {
-			l.cancelReturn(grid.SwitchIndex(step.Switch))
-		}
+		l.cancelReturn(grid.SwitchIndex(step.Switch))
+	}
+	if active.Purpose == statepb.Purpose_PURPOSE_TRANSFER {
+		l.pauseTransfers(active)
 	}
 }
 

@@ -22,7 +22,9 @@ const (
 	// cascadeGap separates the starts of consecutive closes.
 	cascadeGap = 10 * time.Millisecond
 	// Within this share of a round trip, in percent, some copy of a command has almost always arrived.
-	arrivalPercent = 85
+	// Each copy beyond commandCopies lowers it by arrivalPercentPerCopy.
+	arrivalPercent        = 85
+	arrivalPercentPerCopy = 7
 )
 
 // findEnergizingClose returns the released close that is about to energize a dead segment, or nil.
@@ -56,7 +58,7 @@ func (l *Leader) wakeNextCloses(command *statepb.Command) {
 func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex, command *statepb.Command) bool {
 	link, roundTrip := l.Links.Link(sw), l.Links.RoundTrip(sw)
 	// start counts from the status's timestamp. By then the command has almost always arrived.
-	start := l.now - link.SampledAfter + roundTrip*time.Duration(slowArrival)/100
+	start := l.now - link.SampledAfter + roundTrip*time.Duration(arrivalPercent-arrivalPercentPerCopy*(l.getCopyCount(sw)-commandCopies))/100
 	if supply := l.model.Switches[sw].Across(energized); l.draft.IsDead(supply) {
 		terminal, ok := l.getTerminal(sw, supply), l.Links.ShowsLatestLoss(sw, supply)
 		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap

@@ -44,6 +44,17 @@ func (l *Leader) getAirTime(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount*8) / l.Settings.CollectorKbitS * float64(time.Millisecond))
 }
 
+func (l *Leader) isSlowLink(sw grid.SwitchIndex) bool { return l.Links.RoundTrip(sw) >= slowRoundTrip }
+
+// getCopyCount returns how often an urgent message to or from sw is sent. The earliest of many copies
+// arrives much sooner than one, unless the link is slow because its collector is narrow.
+func (l *Leader) getCopyCount(sw grid.SwitchIndex) int {
+	if !l.isSlowLink(sw) {
+		return commandCopies
+	}
+	return min(max(int(l.Links.RoundTrip(sw)/max(airTimesPerCopy*l.getAirTime(statusBytes), 1)), commandCopies), maxCopies)
+}
+
 func (l *Leader) getHeartbeatInterval(sw grid.SwitchIndex) time.Duration {
 	controllerCount := len(l.model.Substations[l.model.Switches[sw].Substation].Switches)
 	return max(minHeartbeatInterval, 2*l.getAirTime(controllerCount*statusBytes))
@@ -59,7 +70,8 @@ func (l *Leader) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 	c := &l.contacts[sw]
 	deadline := c.heardAt + l.getHeartbeatTimeout(sw)
 	if c.askedAt != state.Never {
-		deadline = min(deadline, c.askedAt+max(minSilenceTimeout, time.Duration(silenceTenths)*l.Links.RoundTrip(sw)/10))
+		roundTripCount := time.Duration(silenceRoundTrips - l.getCopyCount(sw)/maxCopies)
+		deadline = min(deadline, c.askedAt+max(minSilenceTimeout, roundTripCount*l.Links.RoundTrip(sw)))
 	}
 	return deadline
 }
@@ -99,7 +111,7 @@ func (l *Leader) noteAnswer(sw grid.SwitchIndex) bool {
 	if c.askedAt == state.Never || link.ContactAt >= c.askedAt-time.Millisecond && l.now-link.ContactAt < maxAnswerDelay {
 		c.askedAt, c.requested, c.wasSilent, c.isUrgent, c.pollCount = state.Never, false, false, false, 0
 		if pending := l.draft.Switch(sw).Pending; pending != nil && link.Status.Epoch == pending.Epoch {
-			c.copyCount, c.sendAt = 100, max(c.sendAt, l.now+l.getResultDelay(sw, pending))
+			c.copyCount, c.sendAt = maxCopies, max(c.sendAt, l.now+l.getResultDelay(sw, pending))
 		}
 		return wasSilent || wasRequested
 	}

@@ -1,11 +1,13 @@
 package execute
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
@@ -13,7 +15,14 @@ import (
 // ingestStatus takes in the newest status of sw.
 func (l *Leader) ingestStatus(sw grid.SwitchIndex) {
 	link := l.Links.Link(sw)
-	if wasAwaited := l.noteAnswer(sw); wasAwaited || link.Status.Reading != l.contacts[sw].reading {
+	isUnchanged := link.Status.Reading == l.contacts[sw].reading
+	waiting := l.findPlanAwaitingStamp(sw)
+	switch wasAwaited := l.noteAnswer(sw); {
+	case isUnchanged && !wasAwaited:
+	case isUnchanged && waiting != nil:
+		// Planning the area first could take so long that the stamp would be stale again.
+		l.planTimers.schedule(waiting.Id, l.now)
+	default:
 		l.wakeSwitch(sw)
 	}
 	l.recordStatus(sw, link)
@@ -24,6 +33,20 @@ func (l *Leader) ingestStatus(sw grid.SwitchIndex) {
 	if version := link.Status.GrantVersion; version > GetGrantVersion(l.draft.State, sw) && version < l.draft.Version {
 		l.reissueGrants(sw) // The grant comes from a log that was lost or replaced.
 	}
+}
+
+// findPlanAwaitingStamp returns the plan that has polled sw for the sake of its timestamp alone, or nil.
+func (l *Leader) findPlanAwaitingStamp(sw grid.SwitchIndex) *statepb.Plan {
+	if !l.contacts[sw].requested || l.isSilent(sw) {
+		return nil
+	}
+	active, step := l.draft.FindStep(sw)
+	if step == nil || !isWaitingStep(step) || slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
+		return l.draft.IsDead(segment) && (l.verdicts[segment] == locate.Pending || l.verdicts[segment] == locate.Provisional)
+	}) {
+		return nil
+	}
+	return active
 }
 
 // recordStatus logs whatever the status shows to have changed.

@@ -108,17 +108,20 @@ type Leader struct {
 	heldAnswers       []heldAnswer
 	contacts          []contact
 	budgets           []pollBudget // by substation
+	silentPolls       pollBudget
 	verdicts          []locate.Verdict
 	reviews           []areaReview    // by segment
 	collectorContacts []time.Duration // by substation: the newest downlink that any of its controllers has confirmed
 
 	switchTimers  timers[grid.SwitchIndex]
 	segmentTimers timers[grid.SegmentIndex]
-	planTimers    timers[uint64]
-	feederTimers  timers[grid.FeederIndex]
-	tagTimers     timers[uint64]
-	proposedAt    time.Duration
-	workInStep    int
+	// reviewTimers plan areas again in which nothing has happened. Under a backlog, segmentTimers come first.
+	reviewTimers timers[grid.SegmentIndex]
+	planTimers   timers[uint64]
+	feederTimers timers[grid.FeederIndex]
+	tagTimers    timers[uint64]
+	proposedAt   time.Duration
+	workInStep   int
 
 	// competitors lists, for each source, dead areas that have a use for its capacity.
 	competitors      map[grid.SourceIndex][]grid.SegmentIndex
@@ -211,6 +214,8 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 	}
 	l.switchTimers.runDue(l.now, nil, l.serviceSwitch)
 	l.segmentTimers.runDue(l.now, hasBudget, l.reconcileArea)
+	reviewCount := 0
+	l.reviewTimers.runDue(l.now, func() bool { reviewCount++; return reviewCount == 1 || hasBudget() }, l.reconcileArea)
 	l.planTimers.runDue(l.now, nil, l.advancePlan)
 	l.feederTimers.runDue(l.now, hasBudget, l.reviewFeeder)
 	l.tagTimers.runDue(l.now, nil, l.confirmTag)
@@ -224,7 +229,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 
 // NextDeadline returns when Step is next due.
 func (l *Leader) NextDeadline() time.Duration {
-	return min(l.switchTimers.getDeadline(), l.segmentTimers.getDeadline(), l.feederTimers.getDeadline(),
+	return min(l.switchTimers.getDeadline(), l.segmentTimers.getDeadline(), l.reviewTimers.getDeadline(), l.feederTimers.getDeadline(),
 		l.planTimers.getDeadline(), l.tagTimers.getDeadline(), l.witnessRounds.getDeadline(), l.proposedAt+logTimeInterval)
 }
 

@@ -47,7 +47,7 @@ func (l *Leader) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, is
 	case l.isAwareOfOutage(sw, segment):
 		l.requestStatus(sw, 0) // Its report has come, and cannot be dated well enough.
 	case !isBlocking:
-		l.requestStatus(sw, time.Duration(spareTenths)*roundTrip/10)
+		l.requestStatus(sw, spareRoundTrips*roundTrip)
 	case l.now < overdueAt:
 		return overdueAt // Its report is probably on the way.
 	default:
@@ -75,6 +75,13 @@ type pollBudget struct{ fullAt time.Duration }
 const (
 	pollShare = 0.35
 	pollBurst = 200 * time.Millisecond
+)
+
+// The polls of all silent controllers together are at least silentPollGap apart on average, in bursts of up to
+// silentPollBurst. An overloaded leader finds thousands silent, and their replies would add to its load.
+const (
+	silentPollGap   = 200 * time.Microsecond
+	silentPollBurst = time.Second
 )
 
 // requestStatus polls the controller after delay, unless a status arrives first.
@@ -111,6 +118,13 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 		c.sendAt = max(budget.fullAt-burst, l.now+copyInterval)
 		return
 	}
+	if c.wasSilent {
+		if l.silentPolls.fullAt > l.now+silentPollBurst {
+			c.sendAt = l.now + l.getHeartbeatInterval(sw)
+			return
+		}
+		l.silentPolls.fullAt = max(l.silentPolls.fullAt, l.now) + silentPollGap
+	}
 	budget.fullAt = max(budget.fullAt, l.now) + time.Duration(float64(l.getAirTime(pollBytes))/pollShare)
 	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Poll: true, SaveWitness: c.needsWitness, Grant: l.getMissingGrant(sw)})
 	c.needsWitness = false
@@ -119,7 +133,7 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	// An answer that is late is usually in the collector's queue, which another poll would lengthen.
 	switch c.pollCount++; {
 	case c.wasSilent:
-	case c.pollCount < slowPollCopies && c.isUrgent && budget.fullAt <= l.now+burst && l.Links.RoundTrip(sw) >= slowRoundTrip:
+	case c.pollCount < l.getCopyCount(sw) && c.isUrgent && budget.fullAt <= l.now+burst && l.isSlowLink(sw):
 		c.sendAt = l.now + pollCopyInterval
 	case c.pollCount > 1:
 		c.sendAt += c.sendAt - l.now

@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // areaReview paces the planning of one dead segment's area.
@@ -43,7 +44,7 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	}
 	view, result := l.planArea(l.findArea([]grid.SegmentIndex{seed}))
 	sources := l.findBackupSources(view.area)
-	if result.Limited {
+	if result.Limited && !l.isBacklogged() {
 		// Capacity that no released close holds yet goes to the outage that needs it most.
 		if area := l.findArea(slices.Concat(view.area, l.findCompetitors(sources, view.area))); len(area) > len(view.area) && len(area) <= maxJointSegments {
 			view, result = l.planArea(area)
@@ -63,18 +64,25 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	}
 	for _, segment := range view.area {
 		l.segmentTimers.cancel(segment)
+		l.reviewTimers.cancel(segment)
 		l.reviews[segment].isDue = false
 		l.reviews[segment].notBefore = l.now + time.Duration(len(view.area))*pausePerSegment + time.Duration(result.Work)*pausePerWorkUnit
 		delete(l.explanations, segment)
 	}
 	if slices.ContainsFunc(view.area, func(segment grid.SegmentIndex) bool { return !l.isIsolatedFault(segment) }) {
 		// Every member keeps a timer, since any of them may be restored before it fires.
-		due := min(pollDue, l.getReviewTime(view.area))
+		reviewDue := l.getReviewTime(view.area)
 		for _, segment := range view.area {
-			l.segmentTimers.schedule(segment, due)
+			l.reviewTimers.schedule(segment, reviewDue)
+			if pollDue < reviewDue {
+				l.segmentTimers.schedule(segment, pollDue)
+			}
 		}
 	}
 }
+
+// isBacklogged reports that some area has waited long for its planning. Separate outages are then planned separately, which is faster.
+func (l *Leader) isBacklogged() bool { return l.segmentTimers.getDeadline() < l.now-maxPlanningDelay }
 
 // getReviewTime returns when the area is planned again if nothing happens.
 func (l *Leader) getReviewTime(area []grid.SegmentIndex) time.Duration {
@@ -95,11 +103,26 @@ func (l *Leader) isIsolatedFault(segment grid.SegmentIndex) bool {
 		!slices.ContainsFunc(l.model.Segments[segment].Switches, l.draft.MayBeClosed)
 }
 
+// maxJoinedSegments bounds the dead segments that ties join into one area, and so the time of one planning.
+const maxJoinedSegments = 512
+
 // findJoinedDead returns seeds and the dead segments that any switches join to them, in ascending order.
+// If those are too many, or planning is behind, it crosses no open switch between two incidents. Each incident is then
+// planned by itself, and can use a neighbour's supply once that has been restored.
 func (l *Leader) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex {
-	segments := l.walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return l.draft.IsDead(far) }, seeds...).Segments
-	slices.Sort(segments)
-	return segments
+	var joined topology.Component
+	isWhole := !l.isBacklogged()
+	if isWhole {
+		joined, isWhole = l.walker.WalkAtMost(maxJoinedSegments, func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return l.draft.IsDead(far) }, seeds...)
+	}
+	if !isWhole {
+		joined = l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			near := l.model.Switches[sw].Across(far)
+			return l.draft.IsDead(far) && (l.draft.MayBeClosed(sw) || l.draft.Segment(far).Incident == l.draft.Segment(near).Incident)
+		}, seeds...)
+	}
+	slices.Sort(joined.Segments)
+	return joined.Segments
 }
 
 // findArea returns the dead segments that any switches or a shared plan join to seeds, in ascending order.

@@ -27,11 +27,14 @@ const (
 	// A command is sent commandCopies times, copyInterval apart, and then once a round trip.
 	commandCopies = 3
 	copyInterval  = 10 * time.Millisecond
-	// From slowRoundTrip on, a poll that a command waits for is sent as often as a command,
-	// far enough apart that each copy gets its own reply.
-	slowRoundTrip    = 300 * time.Millisecond
+	// From slowRoundTrip on, there are up to maxCopies, one for each airTimesPerCopy
+	// times the air time of a status that fits into the round trip.
+	slowRoundTrip   = 300 * time.Millisecond
+	maxCopies       = 6
+	airTimesPerCopy = 20
+	// A poll that a command waits for is then sent as often, far enough apart that each copy gets its own reply.
 	pollCopyInterval = 25 * time.Millisecond
-	// A controller is silent once it has not answered for the longer of these.
+	// A controller is silent once it has not answered for the longer of these. With maxCopies, it is one round trip less.
 	minSilenceTimeout    = 400 * time.Millisecond
 	silenceRoundTrips    = 4
 	minPollInterval      = 60 * time.Millisecond
@@ -64,6 +67,8 @@ const (
 	// reviewInterval is how often dead healthy load is planned again with no event,
 	// since cold load decays and the forecast moves.
 	reviewInterval = 2 * time.Second
+	// maxPlanningDelay is the longest that an area waits for its planning before the leader counts as overloaded.
+	maxPlanningDelay = time.Second
 	// stepInterval is how often an unfinished plan or an unconfirmed tag is checked with no event.
 	stepInterval = 100 * time.Millisecond
 	// blockedTimeout is how long a step may be refused before its plan gives way to another.

@@ -19,9 +19,9 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 			l.expireRepairTime(segment, link.SampledAfter)
 		}
 		switch {
-		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && l.hasLostSupplyAgain(segment):
+		case !live && l.draft.IsDead(segment) && !l.holdsKnownFault(segment) && (l.Links.LostAfter(segment) > times.DiedBefore || l.showsLaterLoss(sw, segment)):
 			// It was energized and lost supply again, unseen, so nothing concluded about it holds.
-			wasInZone := l.reviews[segment].isInZone
+			wasInZone := l.reviews[segment].isInZone && link.EarlierOutage(grid.Side(side)).SuppliedFor <= l.getMaxTripTime()
 			l.markLive(segment, link.LostBefore[side])
 			l.markDead(segment)
 			if wasInZone { // A second fault may now mask the one that the first trip showed.
@@ -51,10 +51,15 @@ func (l *Leader) recordVoltages(sw grid.SwitchIndex, link *telemetry.Link) {
 // The local times start anew with each boot, but the losses logged with a close do not.
 func (l *Leader) hasLostSupplyAgain(segment grid.SegmentIndex) bool {
 	return l.Links.LostAfter(segment) > l.draft.SegmentTimes(segment).DiedBefore ||
-		slices.ContainsFunc(l.draft.Segment(segment).Losses, func(loss *statepb.Loss) bool {
-			sw := l.model.FindSwitchAt(int(loss.Address))
-			return sw != grid.None && !l.getTerminal(sw, segment).Live && l.getTerminal(sw, segment).LossNumber > loss.Reading
-		})
+		slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return l.showsLaterLoss(sw, segment) })
+}
+
+// showsLaterLoss reports that sw shows segment in a later outage than the logged one.
+func (l *Leader) showsLaterLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	terminal, address := l.getTerminal(sw, segment), l.model.GetAddress(sw)
+	return !terminal.Live && slices.ContainsFunc(l.draft.Segment(segment).Losses, func(loss *statepb.Loss) bool {
+		return int(loss.Address) == address && terminal.LossNumber > loss.Reading
+	})
 }
 
 // hasStayedLive reports that a segment with a known fault, which the status of sw

@@ -99,6 +99,9 @@ func (l *Leader) hasCarriedFaultCurrent(sw grid.SwitchIndex, test *statepb.Faile
 			_, isReported := l.getDeadTerminal(other, far)
 			return other != sw && !isReported && slices.Contains(test.Joins, int32(other))
 		}, side).Segments {
+			if l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_REPAIRED && l.draft.Segment(segment).RepairedVersion < test.Epoch {
+				return false // That current may have ended here.
+			}
 			for _, boundary := range l.model.Segments[segment].Switches {
 				switch terminal, isReported := l.getDeadTerminal(boundary, segment); {
 				case !isReported:

@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -18,11 +19,30 @@ type transferPace struct {
 	notBefore time.Duration
 }
 
-// After maxTransfersPerOutage transfers, each further one waits for transferPause.
+// After maxTransfersPerOutage transfers, or one that interrupted customers in vain, the next waits for
+// transferPause. Each further one waits twice as long, up to maxTransferPauseDoublings times.
 const (
-	maxTransfersPerOutage = 4
-	transferPause         = time.Minute
+	maxTransfersPerOutage     = 4
+	transferPause             = time.Minute
+	maxTransferPauseDoublings = 6
 )
+
+// getTransferPace returns the pace after transferCount transfers for one outage.
+func (l *Leader) getTransferPace(transferCount int) transferPace {
+	if transferCount < maxTransfersPerOutage {
+		return transferPace{count: transferCount}
+	}
+	return transferPace{transferCount, l.now + transferPause<<min(transferCount-maxTransfersPerOutage, maxTransferPauseDoublings)}
+}
+
+// pauseTransfers follows a transfer that interrupted customers and did not move them.
+func (l *Leader) pauseTransfers(transfer *statepb.Plan) {
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](transfer.Segments) {
+		if l.draft.IsDead(segment) {
+			l.transfers[segment] = l.getTransferPace(max(l.transfers[segment].count, maxTransfersPerOutage))
+		}
+	}
+}
 
 // makeRoom starts the next transfer of live load that lets more of a settled area
 // be picked up. The pickup is planned when it is done, so the interrupted customers
@@ -46,9 +66,7 @@ func (l *Leader) makeRoom(view *planView) {
 		// An earlier request for the normal configuration would undo the transfer before the pickup.
 		l.cancelReturn(steps[index].Switch)
 		l.cancelReturn(steps[index+1].Switch)
-		if next = (transferPace{count: transferCount + 1}); next.count >= maxTransfersPerOutage {
-			next.notBefore = l.now + transferPause
-		}
+		next = l.getTransferPace(transferCount + 1)
 	}
 	next.count = max(next.count, transferCount)
 	for _, segment := range view.area {

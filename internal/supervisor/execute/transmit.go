@@ -61,7 +61,7 @@ func (l *Leader) sendCommand(sw grid.SwitchIndex, command *statepb.Command) {
 		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe, DelayMs: command.DelayMs,
 	}})
 	l.noteAsked(sw)
-	if c.copyCount++; c.copyCount < commandCopies || c.copyCount < slowCommandCopies && l.Links.RoundTrip(sw) >= slowRoundTrip {
+	if c.copyCount++; c.copyCount < l.getCopyCount(sw) {
 		c.sendAt = l.now + copyInterval
 	}
 }
@@ -97,5 +97,8 @@ func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	}
 	// The tracked value pairs the fastest downlink with a typical uplink, so it understates a typical round trip.
 	message.RoundTripMs = uint32(l.Links.RoundTrip(sw).Milliseconds() * 3 / 2)
+	if l.isSlowLink(sw) {
+		message.ReportCopies = uint32(l.getCopyCount(sw))
+	}
 	l.Field.Send(sw, message)
 }

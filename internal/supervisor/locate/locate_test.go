@@ -42,6 +42,7 @@ func newTrip(t *testing.T, parents []int, recloser int) *trip {
 
 func (e *trip) IsDead(segment grid.SegmentIndex) bool              { return segment != 0 }
 func (e *trip) IsClosed(sw grid.SwitchIndex) bool                  { return sw != 0 }
+func (e *trip) HasOpenedUnseen(grid.SwitchIndex) bool              { return false }
 func (e *trip) IsInDoubt(grid.SwitchIndex) bool                    { return false }
 func (e *trip) IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsSupplyTraced(grid.SegmentIndex) bool              { return false }

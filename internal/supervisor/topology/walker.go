@@ -3,6 +3,7 @@
 package topology
 
 import (
+	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -59,15 +60,21 @@ func (w *Walker) acquireMarks() *visitMarks {
 // conducts(switch, far segment) holds. conducts may call Walk. Starts that
 // are a source's segment are ignored.
 func (w *Walker) Walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex) Component {
-	return w.walk(conducts, false, starts)
+	return w.walk(conducts, false, math.MaxInt, starts)
+}
+
+// WalkAtMost is Walk, but stops once it has more than maxCount segments. It reports whether the component is whole.
+func (w *Walker) WalkAtMost(maxCount int, conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, starts ...grid.SegmentIndex) (Component, bool) {
+	component := w.walk(conducts, false, maxCount, starts)
+	return component, len(component.Segments) <= maxCount
 }
 
 // WalkToSource is Walk, but stops at the nearest source. The component is whole only if it has none.
 func (w *Walker) WalkToSource(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, start grid.SegmentIndex) Component {
-	return w.walk(conducts, true, []grid.SegmentIndex{start})
+	return w.walk(conducts, true, math.MaxInt, []grid.SegmentIndex{start})
 }
 
-func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, stopAtSource bool, starts []grid.SegmentIndex) Component {
+func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, stopAtSource bool, maxCount int, starts []grid.SegmentIndex) Component {
 	marks := w.acquireMarks()
 	defer func() { w.depth-- }()
 	var component Component
@@ -81,7 +88,7 @@ func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, s
 			visit(start, grid.None)
 		}
 	}
-	for i := 0; i < len(component.Segments) && (!stopAtSource || !component.IsSupplied()); i++ {
+	for i := 0; i < len(component.Segments) && len(component.Segments) <= maxCount && (!stopAtSource || !component.IsSupplied()); i++ {
 		segment := component.Segments[i]
 		for _, sw := range w.model.Segments[segment].Switches {
 			far := w.model.Switches[sw].Across(segment)
