@@ -106,9 +106,6 @@ func (c *Controller) forgetOutage(side int) {
 func (c *Controller) observeVoltage(now time.Duration, previous *switchio.Reading) {
 	for side, terminal := range c.sensor.Terminals {
 		before := previous.Terminals[side]
-		if c.sensor.Closed && !previous.Closed {
-			c.isolation.sides[side].hasActed = false
-		}
 		if terminal.Live == before.Live && terminal.LossNumber == before.LossNumber {
 			continue
 		}
@@ -163,12 +160,12 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 }
 
 // hasAuthority reports whether the grant lets the controller open for the
-// side's present loss of voltage. Any command since the loss ends it, as does any move but a close by hand.
+// side's present loss of voltage. Any command or move since the loss ends it.
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	terminal := s.Terminals[side]
 	return view.mayIsolate && !c.isInhibited() && !view.hasActed && s.Closed && s.isDead() &&
-		terminal.LossNumber > c.durable.commandReading && (terminal.LossNumber > s.MoveNumber || s.Cause == switchio.CauseManual) &&
+		terminal.LossNumber > max(c.durable.commandReading, s.MoveNumber) &&
 		now-terminal.LossTime <= authorityWindow
 }
 

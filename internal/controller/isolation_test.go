@@ -195,8 +195,8 @@ func TestAuthorityEnds(t *testing.T) {
 			f.sendCommand(&fieldpb.Command{Epoch: 5, Boot: f.boot}) // expired, so it moves nothing
 			f.rebootController()
 		},
-		"open by hand": func(f *fixture) {
-			f.changeReading(func(r *switchio.Reading) { r.Closed, r.Cause, r.MoveNumber = false, switchio.CauseManual, r.Number })
+		"manual close": func(f *fixture) {
+			f.changeReading(func(r *switchio.Reading) { r.Cause, r.MoveNumber = switchio.CauseManual, r.Number })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -207,21 +207,6 @@ func TestAuthorityEnds(t *testing.T) {
 			a.expectRequestCount(0)
 		})
 	}
-}
-
-func TestGrantIsolatesAgainAfterCloseByHand(t *testing.T) {
-	f := createFixture(t, 0, true)
-	grantSegment(f)
-	tripFeeder(1, f)
-	f.answerRequest(switchio.OutcomeDone)
-	f.expectRequestCount(1)
-	f.changeReading(func(r *switchio.Reading) { r.Closed, r.Cause, r.MoveNumber = true, switchio.CauseManual, r.Number })
-	f.expectRequestCount(2)
-	f.answerRequest(switchio.OutcomeDone)
-	f.changeReading(func(r *switchio.Reading) {
-		r.Closed, r.Local, r.Cause, r.MoveNumber = true, true, switchio.CauseManual, r.Number
-	})
-	f.expectRequestCount(2)
 }
 
 func TestSideWithoutPeersIsolatesOnOwnPassage(t *testing.T) {

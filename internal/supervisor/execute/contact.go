@@ -44,7 +44,9 @@ func (l *Leader) getAirTime(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount*8) / l.Settings.CollectorKbitS * float64(time.Millisecond))
 }
 
-func (l *Leader) isSlowLink(sw grid.SwitchIndex) bool { return l.Links.RoundTrip(sw) >= slowRoundTrip }
+func (l *Leader) isSlowLink(sw grid.SwitchIndex) bool {
+	return l.Links.UsualRoundTrip(sw) >= slowRoundTrip
+}
 
 // getCopyCount returns how often an urgent message to or from sw is sent. The earliest of many copies
 // arrives much sooner than one, unless the link is slow because its collector is narrow.
@@ -52,7 +54,7 @@ func (l *Leader) getCopyCount(sw grid.SwitchIndex) int {
 	if !l.isSlowLink(sw) {
 		return commandCopies
 	}
-	return min(max(int(l.Links.RoundTrip(sw)/max(airTimesPerCopy*l.getAirTime(statusBytes), 1)), commandCopies), maxCopies)
+	return min(max(int(maxCopyAirTime/max(l.getAirTime(statusBytes), 1)), commandCopies), maxCopies)
 }
 
 func (l *Leader) getHeartbeatInterval(sw grid.SwitchIndex) time.Duration {

@@ -14,7 +14,9 @@ import (
 type evidence struct{ *Leader }
 
 func (e evidence) IsDead(segment grid.SegmentIndex) bool { return e.draft.IsDead(segment) }
-func (e evidence) IsClosed(sw grid.SwitchIndex) bool     { return e.draft.IsClosed(sw) }
+func (e evidence) IsClosed(sw grid.SwitchIndex) bool {
+	return e.draft.IsClosed(sw) && !e.hasOpenedUnseen(sw)
+}
 
 func (e evidence) IsInDoubt(sw grid.SwitchIndex) bool { return e.draft.IsInDoubt(sw) }
 
@@ -110,27 +112,16 @@ func (e evidence) MayFollowTrip(sw grid.SwitchIndex) bool {
 	})
 }
 
-func (e evidence) HasOpenedUnseen(sw grid.SwitchIndex) bool {
-	from, to := e.model.Switches[sw].Segments[grid.From], e.model.Switches[sw].Segments[grid.To]
-	return !e.model.Switches[sw].IsProtective() && (e.precedesOutage(from, to) || e.precedesOutage(to, from))
-}
-
-// precedesOutage reports a status that shows segment dead from well before the latest loss of supply of other until after it.
-func (e evidence) precedesOutage(segment, other grid.SegmentIndex) bool {
-	lostAfter := e.Links.LostAfter(other)
-	return slices.ContainsFunc(e.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		link := e.Links.Link(sw)
-		return e.Links.ShowsLatestLoss(sw, segment) && link.SampledAfter > lostAfter && link.LostBefore[e.model.Switches[sw].SideOf(segment)]+e.Settings.CloseTime < lostAfter
-	})
-}
-
 func (e evidence) HasPriorPassage(sw grid.SwitchIndex) bool {
 	return e.Links.Link(sw).Has(fieldpb.Flag_FLAG_PRIOR_PASSAGE)
 }
 
 func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {
-	tolerance := e.Links.RoundTrip(e.model.Segments[a].Switches[0])
-	return e.draft.Segment(a).Incident == e.draft.Segment(b).Incident && (e.getLossTime(a)-e.getLossTime(b)).Abs() < tolerance
+	return e.draft.Segment(a).Incident == e.draft.Segment(b).Incident && e.LostSimultaneously(a, b)
+}
+
+func (e evidence) LostSimultaneously(a, b grid.SegmentIndex) bool {
+	return (e.getLossTime(a) - e.getLossTime(b)).Abs() < e.Links.RoundTrip(e.model.Segments[a].Switches[0])
 }
 
 // getDeadTerminal returns the side of sw in segment if its status shows the

@@ -40,20 +40,14 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 			// The present indications would withdraw a mere suspicion, once a reboot has erased the earlier ones.
 			if verdict = l.judgeEarlierOutage(segment, verdict); verdict == locate.Faulted && condition < statepb.Condition_CONDITION_FAULTED {
 				condition = statepb.Condition_CONDITION_FAULTED
-				l.setCondition(segment, condition)
+				l.recordLocatedFault(segment, condition)
 			}
 		}
 		l.verdicts[segment] = verdict
 		l.reviews[segment].isInZone = verdict == locate.InZone || verdict == locate.Pending && l.reviews[segment].isInZone
 		switch {
 		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:
-			l.setCondition(segment, statepb.Condition_CONDITION_SUSPECT)
-			l.removeTestsExplainedByTrip(segment)
-			l.recordFaultTime(segment)
-			losses := l.listReportedLosses(segment)
-			l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-				record.SuspectLosses, record.SuspectEventMs = losses, l.draft.ToEventMS(l.getLossTime(segment))
-			})
+			l.recordLocatedFault(segment, statepb.Condition_CONDITION_SUSPECT)
 		case verdict == locate.Doubtful && condition <= statepb.Condition_CONDITION_SUSPECT:
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		case condition <= statepb.Condition_CONDITION_SUSPECT && (evidence{l}).IsRepaired(segment):
@@ -63,6 +57,17 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 		}
 	}
 	l.reviewFailedTests(area)
+}
+
+// recordLocatedFault logs a fault that indications have shown, and the outage in which they did.
+func (l *Leader) recordLocatedFault(segment grid.SegmentIndex, condition statepb.Condition) {
+	l.setCondition(segment, condition)
+	l.removeTestsExplainedByTrip(segment)
+	l.recordFaultTime(segment)
+	losses := l.listReportedLosses(segment)
+	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.SuspectLosses, record.SuspectEventMs = losses, l.draft.ToEventMS(l.getLossTime(segment))
+	})
 }
 
 func (l *Leader) setCondition(segment grid.SegmentIndex, condition statepb.Condition) {

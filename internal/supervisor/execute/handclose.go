@@ -85,7 +85,7 @@ func (l *Leader) doubtFaultsBeside(sw grid.SwitchIndex) {
 	for _, segment := range l.model.Switches[sw].Segments {
 		record := l.draft.Segment(segment)
 		if record.TestedEventMs != 0 && l.isTestWidened(&statepb.FailedTest{TestedEventMs: record.TestedEventMs, Segments: []int32{int32(segment)}}) ||
-			record.Condition == statepb.Condition_CONDITION_SUSPECT && l.wasUnseenExit(sw, segment) {
+			l.holdsKnownFault(segment) && record.SuspectEventMs != 0 && l.wasUnseenExit(sw, segment) {
 			l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {

@@ -43,7 +43,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		}
 		return
 	}
-	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.isProvedOpenByRadiality(sw) && !l.isProvedOpenByOutage(sw) {
+	if !l.draft.MayBeClosed(sw) || !l.isProvedOpen(sw) && !l.hasOpenedUnseen(sw) && !l.isProvedOpenByRadiality(sw) && !l.isProvedOpenByOutage(sw) {
 		return
 	}
 	l.Counters["open_proved_by_neighbours"]++
@@ -131,6 +131,22 @@ func (l *Leader) wasDeadBesideLive(sw grid.SwitchIndex, dead, other grid.Segment
 		l.pollSensors(slices.Concat(deadSensors, otherSensors))
 	}
 	return false
+}
+
+// hasOpenedUnseen reports a silent sectionalizer that is logged as closed, although its two sides show different outages.
+func (l *Leader) hasOpenedUnseen(sw grid.SwitchIndex) bool {
+	device := &l.model.Switches[sw]
+	from, to := device.Segments[grid.From], device.Segments[grid.To]
+	return device.Remote && !device.IsProtective() && l.draft.IsClosed(sw) && l.isSilent(sw) && (l.precedesOutage(from, to) || l.precedesOutage(to, from))
+}
+
+// precedesOutage reports a status that shows segment dead from well before the latest loss of supply of other until after it.
+func (l *Leader) precedesOutage(segment, other grid.SegmentIndex) bool {
+	lostAfter := l.Links.LostAfter(other)
+	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		link := l.Links.Link(sw)
+		return l.Links.ShowsLatestLoss(sw, segment) && link.SampledAfter > lostAfter && link.LostBefore[l.model.Switches[sw].SideOf(segment)]+l.Settings.CloseTime < lostAfter
+	})
 }
 
 // isProvedOpenByOutage reports that the segment for which a close of sw was admitted has stayed

@@ -61,7 +61,7 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 func (l *Leader) mayHaveMissedEntry(segment grid.SegmentIndex, suppliedFor time.Duration) bool {
 	return suppliedFor < l.Settings.TripTime+maxTripDelay/2 && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		far := l.model.Switches[sw].Across(segment)
-		return l.draft.IsDead(far) && (l.holdsKnownFault(far) || l.verdicts[far] == locate.InZone) && l.Links.LostAfter(far) > l.Links.LostAfter(segment)-l.Links.RoundTrip(sw)
+		return l.draft.IsDead(far) && (l.holdsKnownFault(far) || l.verdicts[far] == locate.InZone) && evidence{l}.LostSimultaneously(segment, far)
 	})
 }
 

@@ -27,11 +27,10 @@ const (
 	// A command is sent commandCopies times, copyInterval apart, and then once a round trip.
 	commandCopies = 3
 	copyInterval  = 10 * time.Millisecond
-	// From slowRoundTrip on, there are up to maxCopies, one for each airTimesPerCopy
-	// times the air time of a status that fits into the round trip.
-	slowRoundTrip   = 300 * time.Millisecond
-	maxCopies       = 6
-	airTimesPerCopy = 20
+	// From slowRoundTrip on, there are up to maxCopies, as far as the collector carries them within maxCopyAirTime.
+	slowRoundTrip  = 300 * time.Millisecond
+	maxCopies      = 6
+	maxCopyAirTime = 20 * time.Millisecond
 	// A poll that a command waits for is then sent as often, far enough apart that each copy gets its own reply.
 	pollCopyInterval = 25 * time.Millisecond
 	// A controller is silent once it has not answered for the longer of these. With maxCopies, it is one round trip less.

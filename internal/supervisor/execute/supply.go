@@ -150,7 +150,7 @@ func (l *Leader) markDead(segment grid.SegmentIndex) {
 // findIncident returns the incident of a segment that has just lost supply nearby, or a new one.
 func (l *Leader) findIncident(segment grid.SegmentIndex) uint64 {
 	for _, member := range l.walker.Walk(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return l.draft.MayBeClosed(sw) || l.now-l.draft.SwitchTimes(sw).OpenedBefore < incidentWindow
+		return l.draft.IsClosed(sw) || l.now-l.draft.SwitchTimes(sw).OpenedBefore < incidentWindow
 	}, segment).Segments {
 		if l.draft.IsDead(member) && l.now-l.draft.SegmentTimes(member).DiedBefore < incidentWindow {
 			return l.draft.Segment(member).Incident

@@ -72,10 +72,8 @@ func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest
 	isNearSideRepaired := !slices.ContainsFunc(test.Certain, func(segment int32) bool {
 		return l.draft.Segment(grid.SegmentIndex(segment)).Condition != statepb.Condition_CONDITION_REPAIRED
 	})
-	// A controller that fell silent before an open was sent is far more common than one that lost only its reply.
 	pending := l.draft.Switch(sw).Pending
-	hasAcceptedOpen := pending != nil && pending.Epoch < test.Epoch && l.Links.Link(sw).Status.Epoch == pending.Epoch
-	mayHaveOpened := mayHaveUsedGrant || hasAcceptedOpen || l.mayHaveTripped(sw) || l.hasCarriedFaultCurrent(sw, test)
+	mayHaveOpened := mayHaveUsedGrant || pending != nil && pending.Epoch < test.Epoch || l.mayHaveTripped(sw) || l.hasCarriedFaultCurrent(sw, test)
 	return l.draft.IsClosed(sw) && (!mayHaveOpened || isNearSideRepaired) || l.wasOpenedAfter(sw, test)
 }
 
@@ -99,7 +97,7 @@ func (l *Leader) hasCarriedFaultCurrent(sw grid.SwitchIndex, test *statepb.Faile
 			_, isReported := l.getDeadTerminal(other, far)
 			return other != sw && !isReported && slices.Contains(test.Joins, int32(other))
 		}, side).Segments {
-			if l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_REPAIRED && l.draft.Segment(segment).RepairedVersion < test.Epoch {
+			if l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_REPAIRED && l.draft.Segment(segment).RepairedVersion <= test.Epoch {
 				return false // That current may have ended here.
 			}
 			for _, boundary := range l.model.Segments[segment].Switches {

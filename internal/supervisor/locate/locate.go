@@ -46,8 +46,8 @@ type Evidence interface {
 	HasPriorPassage(grid.SwitchIndex) bool
 	// IsRepaired reports that a crew has cleared the segment since it lost supply.
 	IsRepaired(grid.SegmentIndex) bool
-	// HasOpenedUnseen reports that the two sides of a sectionalizer that counts as closed show different outages.
-	HasOpenedUnseen(grid.SwitchIndex) bool
+	// LostSimultaneously is LostTogether for segments that may belong to different incidents.
+	LostSimultaneously(a, b grid.SegmentIndex) bool
 	// LostTogether reports that two segments may have lost supply in the same trip.
 	LostTogether(a, b grid.SegmentIndex) bool
 }
@@ -247,7 +247,7 @@ func (l *Locator) isOnlyEntry(evidence Evidence, segment grid.SegmentIndex, entr
 			return false
 		}
 	}
-	return hasLeft && evidence.LostTogether(segment, l.model.Switches[entry].Across(segment))
+	return hasLeft && evidence.LostSimultaneously(segment, l.model.Switches[entry].Across(segment))
 }
 
 // findZone returns the dead segments that missing indications join to segment.
@@ -257,7 +257,7 @@ func (l *Locator) findZone(evidence Evidence, segment grid.SegmentIndex) []grid.
 
 func (l *Locator) joinsZone(evidence Evidence, sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 	return evidence.IsDead(far) && evidence.IsClosed(sw) &&
-		min(evidence.GetPassage(sw, l.model.Switches[sw].Across(far)), evidence.GetPassage(sw, far)) <= Unavailable && !evidence.HasOpenedUnseen(sw)
+		min(evidence.GetPassage(sw, l.model.Switches[sw].Across(far)), evidence.GetPassage(sw, far)) <= Unavailable
 }
 
 func judgeSegment(own, zone tally) Verdict {

@@ -42,7 +42,6 @@ func newTrip(t *testing.T, parents []int, recloser int) *trip {
 
 func (e *trip) IsDead(segment grid.SegmentIndex) bool              { return segment != 0 }
 func (e *trip) IsClosed(sw grid.SwitchIndex) bool                  { return sw != 0 }
-func (e *trip) HasOpenedUnseen(grid.SwitchIndex) bool              { return false }
 func (e *trip) IsInDoubt(grid.SwitchIndex) bool                    { return false }
 func (e *trip) IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsSupplyTraced(grid.SegmentIndex) bool              { return false }
@@ -51,6 +50,7 @@ func (e *trip) MayFollowTrip(grid.SwitchIndex) bool                      { retur
 func (e *trip) HasPriorPassage(grid.SwitchIndex) bool                    { return e.hasPriorPassage }
 func (e *trip) IsUnlikelyEntry(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsRepaired(segment grid.SegmentIndex) bool                { return segment == e.repaired }
+func (e *trip) LostSimultaneously(_, _ grid.SegmentIndex) bool           { return true }
 func (e *trip) LostTogether(_, _ grid.SegmentIndex) bool                 { return true }
 
 func (e *trip) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) Passage {

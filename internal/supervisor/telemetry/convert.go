@@ -14,7 +14,7 @@ func (t *Table) Convert(model *grid.Model) *Table {
 		}
 		converted.links[sw] = t.links[earlier]
 		converted.heardCount++
-		converted.roundTrips[model.Switches[sw].Substation] = t.RoundTrip(earlier)
+		converted.roundTrips[model.Switches[sw].Substation] = t.roundTrips[t.model.Switches[earlier].Substation]
 		converted.recordLosses(sw, &converted.links[sw])
 	}
 	return converted

@@ -12,14 +12,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
-// Round trips are tracked as a running median that starts at the reference radio's value.
-const (
-	initialRoundTrip = 100 * time.Millisecond
-	minRoundTrip     = 40 * time.Millisecond
-	maxRoundTrip     = time.Second
-	medianStepShare  = 32
-)
-
 // Outages that begin within outageSeriesWindow of the first form a series.
 const outageSeriesWindow = time.Minute
 
@@ -133,7 +125,7 @@ type Table struct {
 	lostAfter []time.Duration // by segment
 	// untimedLosses bounds from above, by segment, the latest loss that a status without an echo has shown.
 	untimedLosses []time.Duration
-	roundTrips    []time.Duration // by substation
+	roundTrips    []roundTrip // by substation
 	heardCount    int
 }
 
@@ -144,7 +136,7 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 		model:      model,
 		links:      make([]Link, len(model.Switches)),
 		lostAfter:  make([]time.Duration, len(model.Segments)),
-		roundTrips: make([]time.Duration, len(model.Substations)),
+		roundTrips: make([]roundTrip, len(model.Substations)),
 	}
 	for i := range t.links {
 		t.links[i] = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never, Supplies: [2]Supply{{LiveAt: state.Never}, {LiveAt: state.Never}}}
@@ -154,7 +146,7 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 	}
 	t.untimedLosses = slices.Clone(t.lostAfter)
 	for i := range t.roundTrips {
-		t.roundTrips[i] = initialRoundTrip
+		t.roundTrips[i] = roundTrip{initialRoundTrip, initialRoundTrip, medianStepShare / 4}
 	}
 	return t
 }
@@ -167,7 +159,12 @@ func (t *Table) HeardCount() int { return t.heardCount }
 
 // RoundTrip returns the typical round trip to the controller of sw.
 func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
-	return t.roundTrips[t.model.Switches[sw].Substation]
+	return t.roundTrips[t.model.Switches[sw].Substation].recent
+}
+
+// UsualRoundTrip is RoundTrip without the passing effect of a queue at the collector.
+func (t *Table) UsualRoundTrip(sw grid.SwitchIndex) time.Duration {
+	return t.roundTrips[t.model.Switches[sw].Substation].usual
 }
 
 // LostAfter returns a lower bound on the time of the segment's latest reported loss of voltage.
@@ -198,7 +195,7 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.S
 	if link.IsTimed = ok && echo <= now; link.IsTimed {
 		link.SampledAfter = max(link.SampledAfter, echo)
 		link.ContactAt = max(link.ContactAt, echo-FromMilliseconds(uint64(status.ContactMs)))
-		t.trackRoundTrip(sw, now-echo)
+		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - echo)
 	}
 	t.recordLosses(sw, &previous)
 	return true
@@ -261,13 +258,4 @@ func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duratio
 func (t *Table) ShowsLatestLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	link, side := &t.links[sw], t.model.Switches[sw].SideOf(segment)
 	return link.IsHeard() && !link.Terminal(side).Live && link.LostBefore[side] >= t.lostAfter[segment]
-}
-
-func (t *Table) trackRoundTrip(sw grid.SwitchIndex, sample time.Duration) {
-	median := &t.roundTrips[t.model.Switches[sw].Substation]
-	if sample > *median {
-		*median = min(*median+*median/medianStepShare, maxRoundTrip)
-	} else {
-		*median = max(*median-*median/medianStepShare, minRoundTrip)
-	}
 }

@@ -861,9 +861,9 @@ type Segment struct {
 	TestedEventMs int64 `protobuf:"varint,15,opt,name=tested_event_ms,json=testedEventMs,proto3" json:"testedEventMs,omitempty"`
 	// The failed tests that the segment left when it was last energized.
 	PassedTests []uint64 `protobuf:"varint,16,rep,packed,name=passed_tests,json=passedTests,proto3" json:"passedTests,omitempty"`
-	// With CONDITION_SUSPECT: the losses of voltage whose indications placed the fault here.
+	// For a fault that indications placed here: the losses of voltage at which they did.
 	SuspectLosses []*Loss `protobuf:"bytes,17,rep,name=suspect_losses,json=suspectLosses,proto3" json:"suspectLosses,omitempty"`
-	// With CONDITION_SUSPECT: the event time of that loss.
+	// The event time of that loss.
 	SuspectEventMs int64 `protobuf:"varint,18,opt,name=suspect_event_ms,json=suspectEventMs,proto3" json:"suspectEventMs,omitempty"`
 }
 

@@ -1,0 +1,32 @@
+package telemetry
+
+import "time"
+
+// Round trips are tracked as a running median that starts at the reference radio's value.
+const (
+	initialRoundTrip = 100 * time.Millisecond
+	minRoundTrip     = 40 * time.Millisecond
+	maxRoundTrip     = time.Second
+	medianStepShare  = 32
+	// The usual round trip takes ever smaller steps, down to this share, so that a burst of reports hardly moves it.
+	usualStepShare = 1024
+)
+
+// roundTrip holds two running medians of one collector's round trips.
+type roundTrip struct {
+	recent, usual time.Duration
+	// stepShare is the present divisor of the steps of usual.
+	stepShare time.Duration
+}
+
+func (r *roundTrip) addSample(sample time.Duration) {
+	r.recent, r.usual = moveMedian(r.recent, sample, medianStepShare), moveMedian(r.usual, sample, r.stepShare)
+	r.stepShare = min(r.stepShare+1, usualStepShare)
+}
+
+func moveMedian(median, sample, stepShare time.Duration) time.Duration {
+	if sample > median {
+		return min(median+median/stepShare, maxRoundTrip)
+	}
+	return max(median-median/stepShare, minRoundTrip)
+}
