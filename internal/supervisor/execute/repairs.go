@@ -77,6 +77,10 @@ func (e evidence) IsRepaired(segment grid.SegmentIndex) bool {
 	return false
 }
 
+func (e evidence) IsRepairedSinceClose(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	return e.IsRepaired(segment) && e.draft.Segment(segment).RepairedVersion > e.draft.Switch(sw).Pending.GetEpoch()
+}
+
 // expireRepairTime follows a status that showed segment live. Any later outage follows the repair, whatever happens to the clocks.
 func (l *Leader) expireRepairTime(segment grid.SegmentIndex, liveAfter time.Duration) {
 	if hasRepairTime(l.draft.Segment(segment)) && liveAfter > l.getRepairTime(segment) {

@@ -46,6 +46,8 @@ type Evidence interface {
 	HasPriorPassage(grid.SwitchIndex) bool
 	// IsRepaired reports that a crew has cleared the segment since it lost supply.
 	IsRepaired(grid.SegmentIndex) bool
+	// IsRepairedSinceClose is IsRepaired, unless the repair preceded the pending close of the switch.
+	IsRepairedSinceClose(grid.SwitchIndex, grid.SegmentIndex) bool
 	// LostSimultaneously is LostTogether for segments that may belong to different incidents.
 	LostSimultaneously(a, b grid.SegmentIndex) bool
 	// LostTogether reports that two segments may have lost supply in the same trip.
@@ -192,7 +194,7 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		if passage == Unavailable && evidence.IsInDoubt(sw) {
 			counts.unreportedCloses++
 			far := l.model.Switches[sw].Across(segment)
-			counts.bordersRepair = counts.bordersRepair || evidence.IsDead(far) && evidence.IsRepaired(far)
+			counts.bordersRepair = counts.bordersRepair || evidence.IsDead(far) && evidence.IsRepairedSinceClose(sw, far)
 		}
 		device := &l.model.Switches[sw]
 		switch far := device.Across(segment); {

@@ -46,12 +46,13 @@ func (e *trip) IsInDoubt(grid.SwitchIndex) bool                    { return fals
 func (e *trip) IsBarrier(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
 func (e *trip) IsSupplyTraced(grid.SegmentIndex) bool              { return false }
 
-func (e *trip) MayFollowTrip(grid.SwitchIndex) bool                      { return e.followsTrip }
-func (e *trip) HasPriorPassage(grid.SwitchIndex) bool                    { return e.hasPriorPassage }
-func (e *trip) IsUnlikelyEntry(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
-func (e *trip) IsRepaired(segment grid.SegmentIndex) bool                { return segment == e.repaired }
-func (e *trip) LostSimultaneously(_, _ grid.SegmentIndex) bool           { return true }
-func (e *trip) LostTogether(_, _ grid.SegmentIndex) bool                 { return true }
+func (e *trip) MayFollowTrip(grid.SwitchIndex) bool                           { return e.followsTrip }
+func (e *trip) HasPriorPassage(grid.SwitchIndex) bool                         { return e.hasPriorPassage }
+func (e *trip) IsUnlikelyEntry(grid.SwitchIndex, grid.SegmentIndex) bool      { return false }
+func (e *trip) IsRepaired(segment grid.SegmentIndex) bool                     { return segment == e.repaired }
+func (e *trip) LostSimultaneously(_, _ grid.SegmentIndex) bool                { return true }
+func (e *trip) IsRepairedSinceClose(grid.SwitchIndex, grid.SegmentIndex) bool { return false }
+func (e *trip) LostTogether(_, _ grid.SegmentIndex) bool                      { return true }
 
 func (e *trip) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) Passage {
 	flagged := Out
