@@ -43,7 +43,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 				l.recordLocatedFault(segment, condition)
 			}
 		}
-		l.verdicts[segment] = verdict
+		l.verdicts[segment] = l.applyLockout(segment, verdict)
 		l.reviews[segment].isInZone = verdict == locate.InZone || verdict == locate.Pending && l.reviews[segment].isInZone
 		switch {
 		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:

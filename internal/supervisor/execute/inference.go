@@ -133,19 +133,25 @@ func (l *Leader) wasDeadBesideLive(sw grid.SwitchIndex, dead, other grid.Segment
 	return false
 }
 
-// hasOpenedUnseen reports a silent sectionalizer that is logged as closed, although its two sides show different outages.
+// hasOpenedUnseen reports a silent sectionalizer that is logged as closed, although one of its sides has since lost supply without the other.
 func (l *Leader) hasOpenedUnseen(sw grid.SwitchIndex) bool {
 	device := &l.model.Switches[sw]
-	from, to := device.Segments[grid.From], device.Segments[grid.To]
-	return device.Remote && !device.IsProtective() && l.draft.IsClosed(sw) && l.isSilent(sw) && (l.precedesOutage(from, to) || l.precedesOutage(to, from))
+	if !device.Remote || device.IsProtective() || !l.draft.IsClosed(sw) || !l.isSilent(sw) {
+		return false
+	}
+	// An earlier loss may have preceded the close.
+	closedBefore := max(l.Links.Link(sw).ReceivedAt, l.getSettledTime(sw))
+	return slices.ContainsFunc(device.Segments[:], func(segment grid.SegmentIndex) bool {
+		lostAfter := l.Links.LostAfter(device.Across(segment))
+		return lostAfter > closedBefore && l.wasDeadAround(segment, lostAfter)
+	})
 }
 
-// precedesOutage reports a status that shows segment dead from well before the latest loss of supply of other until after it.
-func (l *Leader) precedesOutage(segment, other grid.SegmentIndex) bool {
-	lostAfter := l.Links.LostAfter(other)
+// wasDeadAround reports a status that shows segment in its latest outage from well before a local time until after it.
+func (l *Leader) wasDeadAround(segment grid.SegmentIndex, at time.Duration) bool {
 	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		link := l.Links.Link(sw)
-		return l.Links.ShowsLatestLoss(sw, segment) && link.SampledAfter > lostAfter && link.LostBefore[l.model.Switches[sw].SideOf(segment)]+l.Settings.CloseTime < lostAfter
+		return l.Links.ShowsLatestLoss(sw, segment) && link.SampledAfter > at && link.LostBefore[l.model.Switches[sw].SideOf(segment)]+l.Settings.CloseTime < at
 	})
 }
 

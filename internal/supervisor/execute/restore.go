@@ -23,6 +23,8 @@ type areaReview struct {
 	liveAt time.Duration
 	// lostAfter bounds the start of the outage as known when this leader logged it.
 	lostAfter time.Duration
+	// briefSupplyCount counts the latest supplies that each ended at once, since any repair.
+	briefSupplyCount int
 	// isInZone means that the last conclusive verdict was locate.InZone.
 	isInZone bool
 	// isSupplyTraced means that reporting switches lead to the one that cut the supply.

@@ -139,6 +139,7 @@ func (l *Leader) markDeadIfUnsupplied(segment grid.SegmentIndex) {
 }
 
 func (l *Leader) markDead(segment grid.SegmentIndex) {
+	l.countBriefSupply(segment)
 	incident := l.findIncident(segment)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, l.draft.WallMS()
