@@ -107,16 +107,49 @@ has the same exposure. Without the rule, one fault and one silent recloser stran
 
 Not changed: most of the other excused cases are a zone with no line test, of which a crew has reported only one segment repaired. The report does not say that the fault was there.
 
+## Causes that a larger sample showed
+
+I read about 350 shrunk failures, from sweeps of 864,000 seeds and from the earlier ones. Each row was run by itself on those cases.
+
+| Counterexample | Change |
+| --- | --- |
+| A failed test was dropped as "live since", because an earlier outage had been logged after the close's release | A status that shows one outage since before the test overrides the log. |
+| A silent or manual recloser tripped together with the breaker, and a repair beyond it led to a repeated test (12 of 29 violations of promise 1) | I had listed this as undecidable. It is not: current that is unaccounted for on either side of the recloser either tripped it or ended on the near side. |
+| A crew closed a switch that had opened unseen, and the test was taken to have passed through it | The logged close by hand is compared with the test. |
+| A fault was located in the first of two outages. A reboot erased those indications, and the later ones cleared it. | Such a fault is logged as faulted, not suspect. |
+| A close by hand onto a located fault, with a missed indicator, made it doubtful (7 of 1.7 million seeds) | Not if the supply lasted about one trip, and the indications end just before the segment. Without the two conditions, 16 cases stranded load. |
+| The exit of an earlier outage cleared a zone, across a sectionalizer that had opened unseen; a fault was energized | Different outages on its two sides prove it open. |
+| A repair that preceded an unanswered close counted as the cause of a later trip | It must follow the close. |
+| Fault current left a segment that only a switch in doubt could have fed (9 cases) | It counts as leaving the supply side, which is then unproved. |
+| Two doubtful segments, joined by a manual switch, could not be tested singly | They are tested together. |
+| A close by hand, a second trip and a failover left no bound on an outage, so full cold load was assumed | Every replica keeps the last supply before a series of outages. This and the row above fixed about 35 cases. |
+| Two wrong indicators cleared a faulted segment after every trip, and a switch with no line test closed onto it 29 times | Three brief supplies in a row make a segment unproved. That adds 40 excused cases in 408,000 seeds. |
+| A false indicator made every transfer fail, and customers were interrupted every 8 s | A failed transfer pauses the next, for a time that doubles. |
+
+What I got wrong:
+
+- **A controller that reports but does not hear was taken never to have run its close** (`deaf` in c5a2537). It fixed 4 old cases, and repeated 5 tests in 864,000 seeds, since a delayed command does arrive.
+- **An unanswered open was taken as not carried out** (358f338). It fixed 12 cases for 1 repeat in 864,000 seeds. A review showed a repeat in 20 of 20 runs with a one-way link. I withdrew it: it trades promise 1 for promise 6.
+- **The grant opened again after a close by hand** (358f338), which I had rejected before. It fixed about 14 late isolations. The review had a crew restore a feeder by hand with no majority, and the controllers undid each step. Withdrawn again.
+- My first form of the rule for different outages only split the zone. The review energized a fault with it in 20 of 20 runs, where 4,357 random cases had found nothing.
+  The second form logged the switch as open, and accepted a loss from before the switch had closed. That overloaded a feeder in 2 of 408,000 seeds (33014260, 33364020).
+- `Walker.Walk` was not reentrant, and one of these rules called it from its own callback. It is now.
+
+The total moved little. It was 10 failures in 100,000 seeds before, then 9.3, 8.7, 9.2 and 9.8 during this work, and 5.9 on the last new range. The last code fails 8.6 on the range before that, so the
+gain is not established. The old cases overstate a fix's gain, since every new sweep brings causes that none had shown. Violations of promise 1 went from 5 in 304,000 seeds to 5 in 816,000.
+The largest remaining class is the first row below.
+
 ## Two worlds that look the same
 
 In each pair every reachable node sees the same, and the promises ask for opposite actions. Fenmark's choice is in bold.
+`TestStuckTieIsIndistinguishableFromFailedTest` plays the first pair, and requires that the replicas receive the same statuses at the same times.
 
 | What the leader sees | World A | World B |
 | --- | --- | --- |
 | A close is sent, its controller falls silent, and the segment stays dead | **The test ran and failed; another would be a repeat.** | The command never ran, or the switch is stuck; promise 6 wants another path. |
 | A test across a silent recloser fails, and the far side is repaired. An indicated fault lay there earlier. | **It had tripped, and the near side has a fault of its own.** | It was closed, and the repair explains the failure. |
-| An open is sent to a controller that has just gone silent. A test across its switch fails, and the far side is repaired. This is about a third of the fuzzer's remaining failures. | **It opened, and the near side has a fault of its own.** | The command never ran, and the repair explains the failure. |
-| A test across a silent recloser fails, with no indicated fault or a near side that had just been repaired, and the far side is repaired | It tripped together with the switch upstream; the retest is a repeat. | **It was closed.** That needs two faults, and the other world three. |
+| An open is sent to a controller that has just gone silent. A test across its switch fails, and the far side is repaired. | **It opened, and the near side has a fault of its own.** | The command never ran, and the repair explains the failure. |
+| A test across a silent recloser fails, with no current unaccounted for or a near side that had just been repaired, and the far side is repaired | It tripped, and an indicator erred or the near side failed again; the retest is a repeat. | **It was closed.** That needs two faults, and the other world three. |
 | A repair is reported within 25 ms of a failed test that cannot be divided | The test came later, and found another fault. | **The repair came later.** |
 | Fault current enters a segment and leaves through no switch that reports | **It holds a fault.** | A crew has closed a tie whose controller is silent, and the current left there. |
 | A segment with a located fault is live for under 500 ms after a close by hand, then another fault trips | **The first fault is still there.** | It was temporary. |

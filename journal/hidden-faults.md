@@ -100,6 +100,29 @@ At b061542, on seeds 2001 to 2096, which played no part in the choice, no run ha
 | `burst` | 0.700 | 2.42 | 65 | 3.88 |
 | `slow-mesh` | 1.375 | 5.54 | 22 | 7.21 |
 
+## Cuts that land just after the test
+
+I had estimated cuts armed in advance at 0.1 s. They can do better, since an isolating open aborts if the line is live when its contacts would part. Once a close reports that it has
+started, the leader schedules the cuts of its pickup so that they part just after its line test. If the test passes they abort, and otherwise they are read back together with the failure.
+Commit 3ce243c has the prototype. `peak`, 96 simulated storms from seed 5001:
+
+| cuts, for pickups of 6 segments or more | p99 | slowest 3% | over 1.5 s | over 2 s |
+| --- | --- | --- | --- | --- |
+| **none** | 1.87 | 1.876 | 3.18% | 0.83% |
+| 20 ms after the test (`ARM_LEAD=80`) | 1.79 | 1.755 | 1.92% | 0.64% |
+| the same, with 20 sections | 1.81 | 1.788 | 2.13% | 0.67% |
+| the same with 12, and no cuts of long-dead pickups | 1.81 | 1.769 | 1.96% | 0.66% |
+| that, 80 ms after the test | 1.84 | 1.793 | 2.14% | 0.71% |
+
+On `burst` they took p99 from 2.29 to 2.22, and on `slow-mesh` from 5.26 to 5.25 (64 storms each).
+
+A failed round became about 0.2 s shorter, but p99 lies among the samples that need a third round. I removed the prototype. The 20 ms rest on two switches sensing one loss of voltage at
+the same instant. With more skew than that, a cut precedes the test unnoticed, and the next close repeats it. A margin that needs only the leader's proved bounds is about 80 ms, which leaves 0.03 s at p99,
+for up to 11 aborted operations on every large pickup.
+
+Reading its logs found one fault that stays fixed: after a supply had failed during a close, the next chain of closes did not overlap, which cost 0.45 s.
+Polling the upstream switches at once after a collector's return, later second polls, and a poll share of 60% each gained nothing (64 storms).
+
 ## Why p99 stays near 2 s
 
 `peak`, seeds 201 to 220, before the changes of the previous section. The first three rows are samples that were never blocked.
@@ -120,7 +143,6 @@ Not built, with my estimates:
 | --- | --- |
 | Every dead switch opens under its grant | It avoids the commands' delay, but not the closes' traffic or the tripled operations, and each radio failure would leave a switch open. |
 | One command that opens and recloses | The first close must still await one read-back, or it could repeat the failed test. About 0.08 s, and two epochs in one command. |
-| Cuts armed in advance, which abort if the line is live | About 0.1 s, for a command to every switch of every pickup. |
 | Searching from several ties | The planner already does, since it prefers fewer consecutive closes. |
 | A shorter expiry, for a close whose controller has just gone silent | It would cut such waits from about 3.5 to 2.4 s, which is still above p99, and expire more commands in a failover. |
 

@@ -114,6 +114,14 @@ and its state already outlives the controller: `0b4d704` gives it one retained r
 without the register's check, and in 0 with it. Once the restriction has ended, the old disk isolates as before. The costs are a register that real
 hardware must provide, one more poll before a switch tag is confirmed, and a register that stays set if a cluster is initialized anew over it.
 
+## The checks at 08533b3 and 8299808
+
+Two further helpers each ran the six-machine scenario once, and found no violation. The first added a separate script for restoration time, stranded load and repeated line tests, which only the auditor had checked.
+At 8299808, `restore_s` was 0.91 / 10.8 / 18.4 s with nothing stranded. By the wall clock, 227 healthy outages lasted over 60 s, with no majority or no supply path for most of that time.
+
+Not explained: after one election, most commands resumed only 3.4 s later, which is near the wait after an unproved election; and one plan failed during controller and radio failures although its switches reached their positions.
+The scenario is the same in every check, and has a line test on every switch. It did not reach the overload of 08533b3 that the fuzzer found ([evidence](evidence.md#causes-that-a-larger-sample-showed)).
+
 ## Reviews of changes to the checks
 
 | change | verdict |

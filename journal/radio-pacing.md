@@ -203,3 +203,27 @@ The chosen pair, at c0e16cd against df18c4a, on seeds 4001 to 4064, which played
 | `slow-mesh` | 1.378 / 2.673 / 5.52 | 1.330 / 2.505 / 5.29 | 18, then 26 |
 
 The gains at p50 and p90 are clear. Those at p99 are within the noise, except on `slow-mesh`. After the review's fix, `leader-kill` gave 0.681 / 0.909 / 1.94.
+
+## More copies on a slow link
+
+I had never tried more than three. On the slow mesh a copy costs 3 ms of air time against a delay of 400 ms, and the earliest of six arrives in about 170 ms, against 235 ms for three.
+Commit aad26b5 has the variables. `slow-mesh`, simulated, from seed 5001; the upper rows pool 32 storms and the lower 64.
+
+| change | p50 | p99 | slowest 3% |
+| --- | --- | --- | --- |
+| none | 1.349 | 5.29 | 5.17 |
+| 6 copies of a command, alone | 1.265 | 4.92 | 4.81 |
+| 6 of a result, alone | 1.279 | 5.21 | 5.13 |
+| both, and 6 of evidence | 1.239 | 4.84 | 4.70 |
+| that, and a cascade's margin at 65% of a round trip | 1.242 | 4.76 | 4.67 |
+| that, with 10, 10 and 8 copies | 1.245 | 4.73 | 4.71 |
+| **base for the rows below: 6 copies and 65%** | 1.240 | 4.72 | 4.65 |
+| **silence after 2.5 round trips** (the product uses 3) | 1.239 | 4.64 | 4.53 |
+| **6 copies of an urgent poll** | 1.237 | 4.66 | 4.55 |
+| spare reports polled after 1.5 round trips | 1.228 | 4.69 | 4.61 |
+| 2 or 5 copies of a report with no passage | 1.219, 1.302 | 4.77, 4.73 | 4.67, 4.70 |
+
+Together, on seeds 6001 to 6064, they took p99 from 5.31 to 4.55, and the storms within 5 s from 27 to 54.
+
+My first rule derived the number from the recent round trip, which a queue also lengthens. A review found the longest restoration at 64 kbit/s up from 19.6 to 23.0 s, and `burst` went from 2.36 to 2.43.
+The number now follows the collector's rate and a round trip that moves 32 times more slowly. `burst` then gave 2.34 on the same 64 storms.

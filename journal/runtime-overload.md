@@ -55,7 +55,26 @@ On real processes (`bench peak --seed 3 --faults 3000 --duration 20s --tail 45s`
 | after | 1.04 / 6.7 / 11.8 | 0 | 191 MiB |
 
 The cost: above 256 segments, capacity goes to the outage that was planned first, and not to the one with the most weight.
-Segments that switches do join are still planned in one Step, 1,292 of them here. That size has no bound, and such a blackout was not run at 120,000 controllers.
+Segments that switches do join were still planned in one Step, 1,292 of them here.
+
+## A blackout at 120,000 controllers
+
+`fenmark bench large --runs 1 --seed 3 --faults 24000 --duration 20s`, with the leader killed: 180 times the headroom target's rate. One run a row, on one 32-core machine.
+It failed in three different ways, each hidden by the one before. Each row includes those above it.
+
+| change | operations by 45 s | outcome |
+| --- | --- | --- |
+| none | | Turns of 0.4 s and 15 elections; 12,900 MW still stranded at 120 s. |
+| An area holds at most 512 joined segments, or else one incident | 36,098 | No long turn, but switching stopped at 45 s. Statuses waited over 1.5 s in a full queue, so 38,500 controllers counted as silent, and 45,000 polls a second kept it full. |
+| A turn takes in statuses for up to 3 times its planning time, and silent controllers share 5,000 polls a second | 42,676 | 150 operations a second. A fifth of the loop re-examined plans that awaited planning. |
+| Such plans wait, and periodic reviews yield to events | 47,783 | 230 a second. An area waited 7 s for its turn, by when the timestamp that it had polled for was stale again. |
+| **That answer advances its plan directly, and a backlog ends joint planning** | 51,320 | 330 a second, and done at about 100 s. |
+
+The last run had no further election, nothing stranded, p50 7.1 s, p99 81 s and a maximum of 91 s. A repeat at 8299808 gave 8.3, 90 and 100 s.
+It broke promise 6's time limits 7,284 times and promise 4's deadline once, and no other promise.
+Taking in 80,000 statuses a second uses half of the loop's thread, so that is the next limit.
+
+At 12,000 controllers, the bound alone halved the CPU time of simulating 4,000 faults in 20 s (20 to 9.5 minutes for three seeds), and the median p99 went from 4.57 to 4.35 s.
 
 ## Too little CPU
 
