@@ -71,6 +71,12 @@ func (l *Leader) getMaxStampAge(sw grid.SwitchIndex) time.Duration {
 // pollBudget is a token bucket that keeps polls, and their replies, from crowding out reports.
 type pollBudget struct{ fullAt time.Duration }
 
+// hasTokens reports whether a bucket of size burst allows a poll at now.
+func (b *pollBudget) hasTokens(now, burst time.Duration) bool { return b.fullAt <= now+burst }
+
+// spendTokens takes cost from the bucket at now.
+func (b *pollBudget) spendTokens(now, cost time.Duration) { b.fullAt = max(b.fullAt, now) + cost }
+
 // Polls may use pollShare of a collector, in bursts of up to pollBurst of that rate.
 const (
 	pollShare = 0.35
@@ -114,18 +120,18 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	if c.wasSilent {
 		burst /= 2 // The other half is kept for controllers that are likely to answer.
 	}
-	if budget.fullAt > l.now+burst && (!c.isUrgent || c.wasSilent) {
+	if !budget.hasTokens(l.now, burst) && (!c.isUrgent || c.wasSilent) {
 		c.sendAt = max(budget.fullAt-burst, l.now+copyInterval)
 		return
 	}
 	if c.wasSilent {
-		if l.silentPolls.fullAt > l.now+silentPollBurst {
+		if !l.silentPolls.hasTokens(l.now, silentPollBurst) {
 			c.sendAt = l.now + l.getHeartbeatInterval(sw)
 			return
 		}
-		l.silentPolls.fullAt = max(l.silentPolls.fullAt, l.now) + silentPollGap
+		l.silentPolls.spendTokens(l.now, silentPollGap)
 	}
-	budget.fullAt = max(budget.fullAt, l.now) + time.Duration(float64(l.getAirTime(pollBytes))/pollShare)
+	budget.spendTokens(l.now, time.Duration(float64(l.getAirTime(pollBytes))/pollShare))
 	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Poll: true, SaveWitness: c.needsWitness, Grant: l.getMissingGrant(sw)})
 	c.needsWitness = false
 	l.Counters["poll_sent"]++
@@ -133,7 +139,7 @@ func (l *Leader) sendPoll(sw grid.SwitchIndex) {
 	// An answer that is late is usually in the collector's queue, which another poll would lengthen.
 	switch c.pollCount++; {
 	case c.wasSilent:
-	case c.pollCount < l.getCopyCount(sw) && c.isUrgent && budget.fullAt <= l.now+burst && l.isSlowLink(sw):
+	case c.pollCount < l.getCopyCount(sw) && c.isUrgent && budget.hasTokens(l.now, burst) && l.isSlowLink(sw):
 		c.sendAt = l.now + pollCopyInterval
 	case c.pollCount > 1:
 		c.sendAt += c.sendAt - l.now

@@ -221,35 +221,32 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 	return counts
 }
 
-// mayHaveFed reports whether the other switches of a dead segment leave it possible
-// that fault current entered it and left only through the switch except.
-func (l *Locator) mayHaveFed(evidence Evidence, segment grid.SegmentIndex, except grid.SwitchIndex) bool {
-	entered := false
+// scanOtherSwitches reports whether fault current may have entered segment, and whether
+// it has left segment, through a switch other than except.
+func (l *Locator) scanOtherSwitches(evidence Evidence, segment grid.SegmentIndex, except grid.SwitchIndex) (mayHaveEntered, hasLeft bool) {
 	for _, sw := range l.model.Segments[segment].Switches {
 		switch passage := evidence.GetPassage(sw, segment); {
 		case sw == except:
 		case passage == Out:
-			return false
+			hasLeft = true
 		case passage != NoPassage:
-			entered = true
+			mayHaveEntered = true
 		}
 	}
-	return entered
+	return mayHaveEntered, hasLeft
+}
+
+// mayHaveFed reports whether the other switches of a dead segment leave it possible
+// that fault current entered it and left only through the switch except.
+func (l *Locator) mayHaveFed(evidence Evidence, segment grid.SegmentIndex, except grid.SwitchIndex) bool {
+	mayHaveEntered, hasLeft := l.scanOtherSwitches(evidence, segment, except)
+	return mayHaveEntered && !hasLeft
 }
 
 // isOnlyEntry reports that fault current left a dead segment, and can have entered it only through entry.
 func (l *Locator) isOnlyEntry(evidence Evidence, segment grid.SegmentIndex, entry grid.SwitchIndex) bool {
-	hasLeft := false
-	for _, sw := range l.model.Segments[segment].Switches {
-		switch passage := evidence.GetPassage(sw, segment); {
-		case sw == entry:
-		case passage == Out:
-			hasLeft = true
-		case passage != NoPassage:
-			return false
-		}
-	}
-	return hasLeft && evidence.LostSimultaneously(segment, l.model.Switches[entry].Across(segment))
+	mayHaveEntered, hasLeft := l.scanOtherSwitches(evidence, segment, entry)
+	return hasLeft && !mayHaveEntered && evidence.LostSimultaneously(segment, l.model.Switches[entry].Across(segment))
 }
 
 // findZone returns the dead segments that missing indications join to segment.
