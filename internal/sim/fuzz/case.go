@@ -67,7 +67,7 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	result.Counters["audit.segments_restored"] = uint64(summary.OutageS.Count)
 	result.Counters["audit.transfers"] = uint64(summary.TransferS.Count)
 	result.Counters["audit.line_tests_failed"] = uint64(summary.LineTestsFailed)
-	excused := c.findExcusedSegments(result, summary.Stranded)
+	excused := c.findExcusedSegments(ctx, result, summary.Stranded)
 	if len(excused) > 0 {
 		result.Counters["audit.cases_with_excused_segments"] = 1
 	}

@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -15,7 +16,7 @@ import (
 // dead because of one of the limits in docs/simulation.md. The stated cause
 // must be that of the segment, of a dead one on its path, or of one joined to
 // those by closed switches, and the case must have the limit's precondition.
-func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.DeadSegment) map[string]bool {
+func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, stranded []audit.DeadSegment) map[string]bool {
 	model := c.Model
 	isClosed, isSilent := make([]bool, len(model.Switches)), make([]bool, len(model.Switches))
 	lacksLineTest := false
@@ -77,6 +78,10 @@ func (c *Case) findExcusedSegments(result *virtual.Result, stranded []audit.Dead
 		}
 		if slices.ContainsFunc(related, isAtLimit) {
 			excused[dead.Segment] = true
+		} else if slices.ContainsFunc(related, func(segment grid.SegmentIndex) bool {
+			return result.Outages[model.SegmentID(segment)].Cause == "unreported_line_test" && c.provesConflict(ctx, segment, dead.LossT)
+		}) {
+			excused[dead.Segment], result.Counters["audit.cases_with_proved_conflict"] = true, 1
 		}
 	}
 	return excused

@@ -5,6 +5,7 @@ package virtual
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -45,6 +46,8 @@ type Options struct {
 	Log io.Writer
 	// LogDatagrams adds each delivered field datagram but heartbeats and their acknowledgements.
 	LogDatagrams bool
+	// DigestStatuses computes Result.StatusDigest.
+	DigestStatuses bool
 }
 
 // Result is the outcome of a simulation.
@@ -55,6 +58,8 @@ type Result struct {
 	Counters map[string]uint64
 	// Outages holds the leader's account of each segment that is dead at the end, by id.
 	Outages map[string]Outage
+	// StatusDigest covers every datagram that reached a replica, and its time.
+	StatusDigest [sha256.Size]byte
 }
 
 // Outage is the stated reason for which a segment is dead.
@@ -73,6 +78,8 @@ type simulation struct {
 	now      time.Duration
 	timeZero time.Duration
 	err      error
+
+	statusDigest [sha256.Size]byte
 
 	controllerTimers schedule.Queue[grid.SwitchIndex]
 	tasks            schedule.Queue[func()]
@@ -109,7 +116,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		if cause := recover(); cause != nil {
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
-		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Outages: s.outages}, s.err
+		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Outages: s.outages, StatusDigest: s.statusDigest}, s.err
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))

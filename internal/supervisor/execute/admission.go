@@ -56,36 +56,38 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 
 // The reasons, apart from limits and missing ties, for which a segment stays dead.
 const (
-	causeTagged     = "tagged"
-	causeFaulted    = "faulted"
-	causeZone       = "fault_zone"
-	causeLocating   = "locating"
-	causeUnproved   = "unproved"
-	causeHeld       = "held"
-	causeUnheard    = "unheard"
-	causeMode       = "mode"
-	causeStopped    = "closing_stopped"
-	causeFailedTest = "failed_line_test"
-	causeInDoubt    = "switch_in_doubt"
-	causeRefused    = "close_refused"
-	causeRestoring  = "restoring"
-	causeApproval   = "awaiting_approval"
+	causeTagged         = "tagged"
+	causeFaulted        = "faulted"
+	causeZone           = "fault_zone"
+	causeLocating       = "locating"
+	causeUnproved       = "unproved"
+	causeHeld           = "held"
+	causeUnheard        = "unheard"
+	causeMode           = "mode"
+	causeStopped        = "closing_stopped"
+	causeFailedTest     = "failed_line_test"
+	causeUnreportedTest = "unreported_line_test"
+	causeInDoubt        = "switch_in_doubt"
+	causeRefused        = "close_refused"
+	causeRestoring      = "restoring"
+	causeApproval       = "awaiting_approval"
 )
 
 var causeDetails = map[string]string{
-	causeTagged:     "it carries a do-not-energize tag",
-	causeFaulted:    "it holds a fault",
-	causeZone:       "it lies in a fault zone that silent or manual switches keep from being divided",
-	causeLocating:   "the indications that would clear it have not arrived",
-	causeUnproved:   "a silent switch or conflicting indications could hide a fault in it, and a switch that could energize it has no line test",
-	causeHeld:       "a person opened its switch or rejected its plan",
-	causeUnheard:    "log entries may have been lost, and a controller that may have witnessed its tag has not been heard since",
-	causeMode:       "its feeder's mode forbids automatic restoration",
-	causeStopped:    "automatic closing is stopped",
-	causeFailedTest: "a line test failed, and no operable switch divides the tested segments",
-	causeInDoubt:    "a switch on its boundary may be closed, and its controller is silent",
-	causeRestoring:  "a plan is restoring it",
-	causeApproval:   "its plan waits for approval",
+	causeTagged:         "it carries a do-not-energize tag",
+	causeFaulted:        "it holds a fault",
+	causeZone:           "it lies in a fault zone that silent or manual switches keep from being divided",
+	causeLocating:       "the indications that would clear it have not arrived",
+	causeUnproved:       "a silent switch or conflicting indications could hide a fault in it, and a switch that could energize it has no line test",
+	causeHeld:           "a person opened its switch or rejected its plan",
+	causeUnheard:        "log entries may have been lost, and a controller that may have witnessed its tag has not been heard since",
+	causeMode:           "its feeder's mode forbids automatic restoration",
+	causeStopped:        "automatic closing is stopped",
+	causeFailedTest:     "a line test failed, and no operable switch divides the tested segments",
+	causeUnreportedTest: "a close went unanswered and energized nothing, so its line test may have failed",
+	causeInDoubt:        "a switch on its boundary may be closed, and its controller is silent",
+	causeRestoring:      "a plan is restoring it",
+	causeApproval:       "its plan waits for approval",
 }
 
 // findObstacle returns the cause that forbids energizing segment, or "".

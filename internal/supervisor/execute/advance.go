@@ -86,7 +86,7 @@ func (l *Leader) advanceSequence(active *statepb.Plan) {
 		if next != nil {
 			l.ensureStamp(grid.SwitchIndex(next.Switch), l.getHeartbeatTimeout(sw))
 		}
-	case l.draft.IsClosed(sw) == step.Close && !l.draft.IsInDoubt(sw):
+	case step.Close && l.draft.IsClosed(sw) || !step.Close && !l.draft.MayBeClosed(sw):
 		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 	default:
 		var err error

@@ -38,9 +38,10 @@ func (e evidence) IsUnlikelyEntry(sw grid.SwitchIndex, segment grid.SegmentIndex
 		(!device.Remote || e.now > e.getSilenceDeadline(sw)+lateReportTimeout)
 }
 
-// IsBarrier includes a tripped switch, whose passage is no indicator's error.
+// IsBarrier includes a tripped switch, whose passage is no indicator's error, and one whose sides did not lose voltage together.
 func (e evidence) IsBarrier(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	return e.wasOpen(sw, segment) || e.draft.Switch(sw).Tripped
+	_, isReported := e.getDeadTerminal(sw, segment)
+	return e.wasOpen(sw, segment) || e.draft.Switch(sw).Tripped || isReported && !e.wasClosedAtLoss(sw, segment)
 }
 
 func (e evidence) wasOpen(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -62,7 +61,7 @@ func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored
 	if l.holdsFault(segment) && !l.holdsKnownFault(segment) && !view.hasLineTests {
 		return causeUnproved
 	}
-	if l.holdsFault(segment) {
+	if l.holdsKnownFault(segment) || l.holdsFault(segment) && !l.draft.Segment(segment).Held {
 		return causeFaulted
 	}
 	if cause := l.findObstacle(segment, view.hasLineTests, statepb.Purpose_PURPOSE_RESTORATION); cause != "" {
@@ -75,9 +74,11 @@ func (l *Leader) findCause(view *planView, segment grid.SegmentIndex, unrestored
 		return causeStopped
 	case view.findUnexplainedSwitch(segment) != grid.None:
 		return causeInDoubt
-	case view.excluded[segment] && len(l.draft.FailedTestsOf(segment)) > 0:
+	case view.excluded[segment] && slices.ContainsFunc(l.draft.FailedTestsOf(segment), func(test *statepb.FailedTest) bool { return !test.Assumed }):
 		return causeFailedTest
-	case view.excluded[segment] && (l.verdicts[segment] == locate.Pending || l.verdicts[segment] == locate.Provisional):
+	case view.excluded[segment] && len(l.draft.FailedTestsOf(segment)) > 0:
+		return causeUnreportedTest
+	case view.excluded[segment] && l.isAwaitingReports(segment):
 		return causeLocating
 	case unrestored && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		return l.draft.IsInDoubt(sw) && l.isSilent(sw)

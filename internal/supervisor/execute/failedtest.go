@@ -20,7 +20,7 @@ import (
 // recordFailedTest logs that the segments of a close hold a fault. With assumed,
 // the controller never reported, and the test may or may not have run.
 func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command, assumed bool) {
-	test := &statepb.FailedTest{Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed}
+	test := &statepb.FailedTest{Switch: int32(sw), Epoch: command.Epoch, Assumed: assumed, EndedMs: command.EndedMs}
 	if assumed {
 		test.Command = &statepb.Command{Epoch: command.Epoch, Boot: command.Boot, TimeMs: command.TimeMs, Reading: command.Reading}
 	}
@@ -154,9 +154,7 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			continue
 		}
 		for _, test := range l.draft.FailedTestsOf(segment) {
-			_, isResolved := getResult(test.Command, link)
-			isOver := isResolved || link.SampledAfter > max(l.getSettledTime(sw), l.since)
-			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || !isOver && link.Status.FailedTestEpoch != test.Epoch {
+			if !test.Assumed || grid.SwitchIndex(test.Switch) != sw || !l.showsOutcome(sw, test.Command) {
 				continue
 			}
 			if link.Status.FailedTestEpoch == test.Epoch {
@@ -174,6 +172,25 @@ func (l *Leader) checkAssumedFailures(sw grid.SwitchIndex, link *telemetry.Link)
 			l.wakeSegment(segment)
 		}
 	}
+}
+
+// checkUnreportedClose logs the failed test of a close that was taken not to have run, if the status of sw shows one.
+func (l *Leader) checkUnreportedClose(sw grid.SwitchIndex, link *telemetry.Link) {
+	command := l.draft.Switch(sw).UnreportedClose
+	if command == nil || !l.showsOutcome(sw, command) {
+		return
+	}
+	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.UnreportedClose = nil })
+	if link.Status.FailedTestEpoch == command.Epoch {
+		l.recordFailedTest(sw, command, false)
+	}
+}
+
+// showsOutcome reports that the status of sw tells whether a close that is no longer pending failed its line test.
+func (l *Leader) showsOutcome(sw grid.SwitchIndex, command *statepb.Command) bool {
+	link := l.Links.Link(sw)
+	_, isResolved := getResult(command, link)
+	return isResolved || link.SampledAfter > max(l.getSettledTime(sw), l.since) || link.Status.FailedTestEpoch == command.GetEpoch()
 }
 
 // recordPassedTest takes a segment that has been live again out of the tests that failed earlier, and returns their ids.
@@ -195,34 +212,6 @@ func (l *Leader) recordPassedTest(segment grid.SegmentIndex, liveBefore time.Dur
 		}
 	}
 	return ids
-}
-
-// repeatsFailedTest reports whether energizing segments would repeat a line test that failed.
-func (l *Leader) repeatsFailedTest(segments []grid.SegmentIndex) bool {
-	for _, segment := range segments {
-		for _, test := range l.draft.FailedTestsOf(segment) {
-			if len(test.Certain) > 0 && isSubset(test.Certain, state.ConvertIndexes[int32](segments)) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// repeatsUnreportedTest reports that segments include all those of a close that has expired without a
-// report and without energizing them. Nothing may prove its switch open, if its neighbours are silent too.
-func (l *Leader) repeatsUnreportedTest(segments []grid.SegmentIndex) bool {
-	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
-		return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			pending := l.draft.Switch(sw).Pending
-			if !pending.GetClose() || pending.Energizes[0] != int32(segment) || l.isUnderWay(sw) || !l.hasEnergizedNothing(pending) {
-				return false
-			}
-			return l.mayHaveFailedTest(sw, pending) && !slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](pending.Energizes), func(tested grid.SegmentIndex) bool {
-				return !slices.Contains(segments, tested) || l.draft.Segment(tested).RepairedVersion > pending.Epoch
-			})
-		})
-	})
 }
 
 func isSubset(subset, set []int32) bool {

@@ -17,6 +17,11 @@ func (l *Leader) holdsKnownFault(segment grid.SegmentIndex) bool {
 	return l.holdsFault(segment) && l.draft.Segment(segment).Condition != statepb.Condition_CONDITION_DOUBTFUL
 }
 
+// isAwaitingReports reports a dead segment whose own indications have not all arrived.
+func (l *Leader) isAwaitingReports(segment grid.SegmentIndex) bool {
+	return l.draft.IsDead(segment) && (l.verdicts[segment] == locate.Pending || l.verdicts[segment] == locate.Provisional)
+}
+
 // locateFaults judges the segments of a dead area, and logs those that are faulted.
 func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 	for _, segment := range area {

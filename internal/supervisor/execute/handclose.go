@@ -59,18 +59,20 @@ func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) 
 }
 
 // isTestWidened reports that a crew's close joined a segment of test to an untested one during it.
-// The time of an assumed test is too uncertain for that.
-func (l *Leader) isTestWidened(test *statepb.FailedTest) bool {
+func (l *Leader) isTestWidened(test *statepb.FailedTest) bool { return len(l.listJoinedByHand(test)) > 0 }
+
+// listJoinedByHand returns the segments that widened test. The time of an assumed test is too uncertain for that.
+func (l *Leader) listJoinedByHand(test *statepb.FailedTest) (joined []grid.SegmentIndex) {
 	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](test.Segments) {
 		for _, sw := range l.model.Segments[segment].Switches {
 			handClose, far := l.draft.Switch(sw).HandClose, l.model.Switches[sw].Across(segment)
 			if !test.Assumed && handClose != nil && handClose.Version >= test.Epoch && l.wasClosedByHand(sw, l.getTestTime(test)) &&
 				l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw)) {
-				return true
+				joined = append(joined, far)
 			}
 		}
 	}
-	return false
+	return joined
 }
 
 // wasClosedByHand reports that a crew kept sw closed at a local time.

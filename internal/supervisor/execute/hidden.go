@@ -29,7 +29,7 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 				continue
 			}
 			if len(test.Certain) == 0 {
-				testZones = append(testZones, members)
+				testZones = append(testZones, l.findInseparable(view, members))
 			}
 			for _, member := range members {
 				view.excluded[member] = true

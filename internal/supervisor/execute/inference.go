@@ -23,13 +23,8 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		if !isKnown {
 			return
 		}
-		l.draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-			record.Closed, record.Pending, record.Unverified, record.Tripped, record.Held = true, nil, false, false, false
-			record.InferredClosed = true
-			record.Reading = max(record.Reading, l.Links.Link(sw).Status.Reading)
-		})
+		l.recordInferredClose(sw)
 		l.noteDoubtResolved(previous.Pending)
-		l.Logger.Debug("switch inferred closed", "switch", l.model.Switches[sw].ID)
 		if isOnlySupply {
 			l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 		} else {
@@ -62,6 +57,9 @@ func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
 			record.OpenEpoch = previous.Pending.GetEpoch()
 		}
 		record.Tripped = previous.Closed && l.model.Switches[sw].IsProtective()
+		if previous.Pending.GetClose() && !mayHaveFailedTest {
+			record.UnreportedClose = previous.Pending
+		}
 	})
 	if previous.Pending.GetClose() {
 		l.noteDoubtResolved(previous.Pending)

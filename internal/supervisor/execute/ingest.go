@@ -7,7 +7,6 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/locate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
@@ -41,9 +40,7 @@ func (l *Leader) findPlanAwaitingStamp(sw grid.SwitchIndex) *statepb.Plan {
 		return nil
 	}
 	active, step := l.draft.FindStep(sw)
-	if step == nil || !isWaitingStep(step) || slices.ContainsFunc(l.model.Switches[sw].Segments[:], func(segment grid.SegmentIndex) bool {
-		return l.draft.IsDead(segment) && (l.verdicts[segment] == locate.Pending || l.verdicts[segment] == locate.Provisional)
-	}) {
+	if step == nil || !isWaitingStep(step) || slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.isAwaitingReports) {
 		return nil
 	}
 	return active
@@ -104,6 +101,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 	l.inferSilentTrip(sw, link)
 	l.recordHandClose(sw, &previous)
 	l.checkAssumedFailures(sw, link)
+	l.checkUnreportedClose(sw, link)
 }
 
 // getResult reports whether the status shows that command can no longer move the

@@ -19,9 +19,7 @@ func (l *Leader) isolateFaults(view *planView) {
 
 // encloseSegments opens, in view, the nearest operable switches around seeds, and returns the enclosed segments.
 func (l *Leader) encloseSegments(view *planView, seeds []grid.SegmentIndex) []grid.SegmentIndex {
-	zone := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return l.draft.IsDead(far) && view.IsClosed(sw) && !view.CanOpen(sw)
-	}, seeds...).Segments
+	zone := l.findInseparable(view, seeds)
 	for _, segment := range zone {
 		for _, sw := range l.model.Segments[segment].Switches {
 			if view.IsClosed(sw) && view.CanOpen(sw) {
@@ -30,6 +28,13 @@ func (l *Leader) encloseSegments(view *planView, seeds []grid.SegmentIndex) []gr
 		}
 	}
 	return zone
+}
+
+// findInseparable returns seeds and the dead segments that no operable switch separates from them.
+func (l *Leader) findInseparable(view *planView, seeds []grid.SegmentIndex) []grid.SegmentIndex {
+	return l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.IsDead(far) && view.IsClosed(sw) && !view.CanOpen(sw)
+	}, seeds...).Segments
 }
 
 // encloseUnreportedSwitches opens, in view, the operable switches around each closed switch that

@@ -37,9 +37,9 @@ func (l *Leader) findLosses(segment grid.SegmentIndex) []*statepb.Loss {
 }
 
 // recordLosses identifies the outages of an area in the log, for a crew's close that
-// no leader sees. It adds only to an entry that is due anyway.
+// no leader sees. While reports are awaited, it adds only to an entry that is due anyway.
 func (l *Leader) recordLosses(area []grid.SegmentIndex) {
-	if !l.draft.HasChanges() {
+	if !l.draft.HasChanges() && slices.ContainsFunc(area, l.isAwaitingReports) {
 		return
 	}
 	for _, segment := range area {

@@ -24,6 +24,8 @@ type planView struct {
 	excluded  map[grid.SegmentIndex]bool
 	// testZone, when set, is the only set that may be energized, and only through a line test.
 	testZone []grid.SegmentIndex
+	// barredEntries are the segments of testZone onto which no switch may close directly.
+	barredEntries []grid.SegmentIndex
 	// allowsApproval admits closes that touch a feeder in advisory mode.
 	allowsApproval bool
 	// isAutomaticOnly leaves the feeders in advisory mode as they stand, since their steps may never be approved.
@@ -173,7 +175,10 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.draft.Switch(sw)
 	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
-		(v.testZone == nil || v.model.Switches[sw].LineTest)
+		(v.testZone == nil || v.model.Switches[sw].LineTest) &&
+		!slices.ContainsFunc(v.barredEntries, func(segment grid.SegmentIndex) bool {
+			return slices.Contains(v.model.Switches[sw].Segments[:], segment)
+		})
 }
 
 func (v *planView) CanEnergize(segment grid.SegmentIndex) bool {

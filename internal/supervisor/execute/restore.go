@@ -58,6 +58,9 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	if l.Logger.Enabled(context.Background(), slog.LevelDebug) {
 		l.logArea(view)
 	}
+	if len(view.steps) == 0 {
+		l.inferSilentSupplies(view.area)
+	}
 	if result.Limited && len(result.Steps) == 0 {
 		l.makeRoom(view)
 	}
@@ -179,7 +182,7 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 		view.testZone = zone
 		view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
 	}
-	view.testZone = nil
+	l.planRetests(view)
 	l.divideExposedPickups(view)
 	return view, result
 }

@@ -185,10 +185,11 @@ func (l *Leader) markLive(segment grid.SegmentIndex, liveBefore time.Duration) {
 }
 
 // spreadSupply marks as live the dead segments that closed switches join to one
-// that was live after liveAfter. Only its own voltage clears a segment that holds a fault.
+// that was live after liveAfter. Only its own voltage clears a segment that holds a fault, or whose test failed.
 func (l *Leader) spreadSupply(live grid.SegmentIndex, liveAfter, liveBefore time.Duration) {
 	component := l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far) && !l.reviews[far].isInZone && l.draft.SegmentTimes(far).DiedBefore <= liveAfter
+		return l.draft.IsClosed(sw) && l.draft.IsDead(far) && !l.holdsFault(far) && !l.reviews[far].isInZone && l.draft.SegmentTimes(far).DiedBefore <= liveAfter &&
+			!l.isCertainlyTestedBeyond(sw, far)
 	}, live)
 	for _, segment := range component.Segments[1:] {
 		l.markLive(segment, liveBefore)

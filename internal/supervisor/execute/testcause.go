@@ -16,7 +16,7 @@ import (
 func (l *Leader) settleTest(test *statepb.FailedTest) bool {
 	index := l.findExplanation(test)
 	if index < 0 {
-		return false
+		return slices.ContainsFunc(l.listJoinedByHand(test), l.holdsKnownFault)
 	}
 	if segment := grid.SegmentIndex(test.Segments[index]); !test.Assumed && len(test.Certain) > 0 && l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_SUSPECT {
 		l.recordTestedFault(segment, test)
@@ -31,19 +31,9 @@ func (l *Leader) recordTestedFault(segment grid.SegmentIndex, test *statepb.Fail
 
 // findExplanation returns the index of a segment that test reached and that has since been repaired or found faulted, or -1.
 func (l *Leader) findExplanation(test *statepb.FailedTest) int {
-	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
-	minDelay := -testTimeError
-	if slices.ContainsFunc(test.Joins, func(join int32) bool {
-		record := l.draft.Switch(grid.SwitchIndex(join))
-		return !l.isSilent(grid.SwitchIndex(join)) && !record.Stuck && !record.Local
-	}) {
-		minDelay = testTimeError
-	}
 	return slices.IndexFunc(test.Segments, func(member int32) bool {
 		segment := grid.SegmentIndex(member)
-		record := l.draft.Segment(segment)
-		isRepaired := record.RepairedVersion > test.Epoch &&
-			(l.getTimeSinceTest(l.getRepairTime(segment), test) > minDelay || test.Version != 0 && record.RepairedVersion > test.Version)
+		record, isRepaired := l.draft.Segment(segment), l.isRepairedSince(segment, test)
 		if !isRepaired && !l.holdsKnownFault(segment) {
 			return false
 		}
@@ -57,6 +47,26 @@ func (l *Leader) findExplanation(test *statepb.FailedTest) int {
 			return slices.Contains(test.Certain, int32(far)) || isFound && l.wasProbablyClosed(sw, test)
 		}), member)
 	})
+}
+
+// isRepairedSince reports a repair of segment after test.
+func (l *Leader) isRepairedSince(segment grid.SegmentIndex, test *statepb.FailedTest) bool {
+	record := l.draft.Segment(segment)
+	if record.RepairedVersion <= test.Epoch {
+		return false
+	}
+	if test.Version != 0 && record.RepairedVersion > test.Version || test.EndedMs != 0 && record.RepairedMs > test.EndedMs {
+		return true
+	}
+	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
+	minDelay := -testTimeError
+	if slices.ContainsFunc(test.Joins, func(join int32) bool {
+		record := l.draft.Switch(grid.SwitchIndex(join))
+		return !l.isSilent(grid.SwitchIndex(join)) && !record.Stuck && !record.Local
+	}) {
+		minDelay = testTimeError
+	}
+	return l.getTimeSinceTest(l.getRepairTime(segment), test) > minDelay
 }
 
 // wasProbablyClosed reports that nothing points to a join having opened before test.

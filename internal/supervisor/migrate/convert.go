@@ -72,6 +72,11 @@ func (c *conversion) convertSwitches() {
 			if record.Pending != nil {
 				record.Pending.Energizes = c.listSuccessors(record.Pending.Energizes)
 			}
+			if c.isSwitchAffected(int32(earlier)) || c.isAnyAffected(record.UnreportedClose.GetEnergizes()) {
+				record.UnreportedClose = nil
+			} else if record.UnreportedClose != nil {
+				record.UnreportedClose.Energizes = c.listSuccessors(record.UnreportedClose.Energizes)
+			}
 		default:
 			// If it turns out to be open against its normal position, a crew left it so.
 			record.Unverified, record.Held = true, !device.NormallyOpen

@@ -35,6 +35,19 @@ type Link struct {
 	// The status with reading number MovedReading, received at MovedAt, was the last to show a new position.
 	MovedReading uint64
 	MovedAt      time.Duration
+	// fastest is the status of this boot that best bounds the controller's clock from above.
+	fastest arrival
+}
+
+// arrival states that a status with the timestamp timeMs had arrived at a local time.
+type arrival struct {
+	timeMs uint64
+	at     time.Duration
+}
+
+// getSampledBefore is ReceivedAt, or less if an earlier status shows that this one was delayed.
+func (l *Link) getSampledBefore() time.Duration {
+	return min(l.ReceivedAt, l.fastest.at+Lengthen(FromMilliseconds(l.Status.TimeMs+1-l.fastest.timeMs)))
 }
 
 // Supply states that every outage with a loss number above LossNumber began after LiveAt.
@@ -190,6 +203,9 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.S
 	}
 	previous := *link
 	link.Status, link.ReceivedAt = *status, now
+	if !previous.IsHeard() || previous.Status.Boot != status.Boot || link.getSampledBefore() == now {
+		link.fastest = arrival{status.TimeMs, now}
+	}
 	// A bound for an older status holds for this one too. An echo from the future proves nothing.
 	echo, ok := t.Clocks.Translate(status.Clock, FromMilliseconds(status.EchoMs))
 	if link.IsTimed = ok && echo <= now; link.IsTimed {
@@ -238,7 +254,7 @@ func (t *Table) EstimateTime(sw grid.SwitchIndex, ageMs uint64) (time.Duration, 
 // All switches around a segment saw it lose voltage at one instant, so the fastest of their statuses dates the others.
 func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duration) {
 	link := &t.links[sw]
-	after, before = link.SampledAfter, link.ReceivedAt
+	after, before = link.SampledAfter, link.getSampledBefore()
 	for _, segment := range t.model.Switches[sw].Segments {
 		if !t.ShowsLatestLoss(sw, segment) {
 			continue

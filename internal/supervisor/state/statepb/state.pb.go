@@ -443,6 +443,8 @@ type Switch struct {
 	InferredClosed bool `protobuf:"varint,12,opt,name=inferred_closed,json=inferredClosed,proto3" json:"inferredClosed,omitempty"`
 	// The last close by hand of the dead switch.
 	HandClose *HandClose `protobuf:"bytes,13,opt,name=hand_close,json=handClose,proto3" json:"handClose,omitempty"`
+	// A close that never reported and does not count as a failed test, unless its controller comes to report one.
+	UnreportedClose *Command `protobuf:"bytes,14,opt,name=unreported_close,json=unreportedClose,proto3" json:"unreportedClose,omitempty"`
 	// The controller's latest boot.
 	Boot uint32 `protobuf:"fixed32,30,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
@@ -547,6 +549,13 @@ func (x *Switch) GetHandClose() *HandClose {
 	return nil
 }
 
+func (x *Switch) GetUnreportedClose() *Command {
+	if x != nil {
+		return x.UnreportedClose
+	}
+	return nil
+}
+
 func (x *Switch) GetBoot() uint32 {
 	if x != nil {
 		return x.Boot
@@ -619,6 +628,8 @@ type Command struct {
 	// For a close: the event time of its release, and the generation of the adjacent segment then.
 	ReleasedEventMs int64  `protobuf:"varint,12,opt,name=released_event_ms,json=releasedEventMs,proto3" json:"releasedEventMs,omitempty"`
 	Generation      uint64 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
+	// For a close: the log time after which it can no longer test the line; 0 if that is not known.
+	EndedMs uint64 `protobuf:"varint,14,opt,name=ended_ms,json=endedMs,proto3" json:"endedMs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -714,6 +725,13 @@ func (x *Command) GetReleasedEventMs() int64 {
 func (x *Command) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Command) GetEndedMs() uint64 {
+	if x != nil {
+		return x.EndedMs
 	}
 	return 0
 }
@@ -1309,6 +1327,8 @@ type FailedTest struct {
 	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
 	// While the test is assumed: the close whose outcome is awaited.
 	Command *Command `protobuf:"bytes,11,opt,name=command,proto3" json:"command,omitempty"`
+	// Command.ended_ms of the close.
+	EndedMs uint64 `protobuf:"varint,12,opt,name=ended_ms,json=endedMs,proto3" json:"endedMs,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -1392,6 +1412,13 @@ func (x *FailedTest) GetCommand() *Command {
 		return x.Command
 	}
 	return nil
+}
+
+func (x *FailedTest) GetEndedMs() uint64 {
+	if x != nil {
+		return x.EndedMs
+	}
+	return 0
 }
 
 type ForecastStep struct {
@@ -1683,6 +1710,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.WitnessInDoubt = m.WitnessInDoubt
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.HandClose = protobuf_go_lite.CloneVTValue(m.HandClose)
+	r.UnreportedClose = protobuf_go_lite.CloneVTValue(m.UnreportedClose)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1728,6 +1756,7 @@ func (m *Command) CloneVT() *Command {
 	r.StartAfterLossMs = m.StartAfterLossMs
 	r.ReleasedEventMs = m.ReleasedEventMs
 	r.Generation = m.Generation
+	r.EndedMs = m.EndedMs
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1928,6 +1957,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.TestedEventMs = m.TestedEventMs
 	r.FollowsFault = m.FollowsFault
 	r.Version = m.Version
+	r.EndedMs = m.EndedMs
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
@@ -2301,6 +2331,16 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
+	if m.UnreportedClose != nil {
+		size, err := m.UnreportedClose.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x72
+	}
 	if m.HandClose != nil {
 		size, err := m.HandClose.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2454,6 +2494,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EndedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndedMs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.Generation != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Generation))
@@ -3145,6 +3190,11 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.EndedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndedMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Command != nil {
 		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3508,6 +3558,10 @@ func (m *Switch) SizeVT() (n int) {
 		l = m.HandClose.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	if m.UnreportedClose != nil {
+		l = m.UnreportedClose.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += len(m.unknownFields)
@@ -3546,6 +3600,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartAfterLossMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedEventMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3725,6 +3780,7 @@ func (m *FailedTest) SizeVT() (n int) {
 		l = m.Command.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4349,6 +4405,21 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedClose", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.UnreportedClose == nil {
+				m.UnreportedClose = &Command{}
+			}
+			if err := m.UnreportedClose.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
@@ -4621,6 +4692,15 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Generation = 0
 			m.Generation, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedMs", wireType)
+			}
+			m.EndedMs = 0
+			m.EndedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -5784,6 +5864,15 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedMs", wireType)
+			}
+			m.EndedMs = 0
+			m.EndedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
