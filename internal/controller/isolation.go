@@ -217,7 +217,7 @@ func (c *Controller) isolateIfFaulted(now time.Duration) {
 		return
 	}
 	for side := range c.isolation.sides {
-		if c.hasAuthority(now, side) && c.isFaulted(side) {
+		if c.hasAuthority(now, side) && (c.durable.grant.GetSectionalize() || c.isFaulted(side)) {
 			c.isolation.sides[side].hasActed = true
 			c.counters.add(grantOpens)
 			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)

@@ -575,6 +575,8 @@ type Grant struct {
 	From          *GrantSide `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            *GrantSide `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	HeartbeatMs   uint32     `protobuf:"varint,4,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeatMs,omitempty"`
+	// The controller opens at any loss of voltage on both sides, if it may isolate.
+	Sectionalize bool `protobuf:"varint,5,opt,name=sectionalize,proto3" json:"sectionalize,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -609,6 +611,13 @@ func (x *Grant) GetHeartbeatMs() uint32 {
 		return x.HeartbeatMs
 	}
 	return 0
+}
+
+func (x *Grant) GetSectionalize() bool {
+	if x != nil {
+		return x.Sectionalize
+	}
+	return false
 }
 
 // Downlink is any message from a replica to a controller.
@@ -928,6 +937,7 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Version = m.Version
 	r.HeartbeatMs = m.HeartbeatMs
+	r.Sectionalize = m.Sectionalize
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	if len(m.unknownFields) > 0 {
@@ -1359,6 +1369,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Sectionalize {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Sectionalize)
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HeartbeatMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.HeartbeatMs))
 		i--
@@ -1672,6 +1687,7 @@ func (m *Grant) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.HeartbeatMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Sectionalize)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2308,6 +2324,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sectionalize", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Sectionalize = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -50,12 +50,13 @@ type Tools struct {
 	admission *admit.Checker
 	planner   *plan.Planner
 	solver    *powerflow.Solver
+	cutPoints []bool
 }
 
 // NewTools returns the work areas for model.
 func NewTools(model *grid.Model) *Tools {
 	checker := limits.NewChecker(model)
-	return &Tools{topology.NewWalker(model), locate.NewLocator(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model)}
+	return &Tools{topology.NewWalker(model), locate.NewLocator(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model), chooseCutPoints(model)}
 }
 
 // Config connects a Leader to its replica.
