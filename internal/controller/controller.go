@@ -128,6 +128,7 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 	}
 	c.reportChange(now, &previous)
 	c.observeVoltage(now, &previous)
+	c.observeFaultedLoss(now, &previous)
 }
 
 // HandleDatagram takes a datagram from the radio. It does not retain data.
@@ -166,6 +167,7 @@ func (c *Controller) Flush(now time.Duration) *Output {
 	if c.inhibit.effectiveVersion != c.durable.grant.GetVersion() {
 		c.updateInhibit()
 	}
+	c.sectionalize(now)
 	c.isolateIfFaulted(now)
 	if now >= c.storage.saveAt {
 		c.saveState(now)
@@ -199,6 +201,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 	c.observeWitness(now, m)
 	if c.echo.observeStamp(now, m.Clock, m.StampMs) {
 		c.uplink.followLeader(replica, m)
+		c.renewSectionalizing(now, m.Sectionalize)
 	}
 	c.uplink.acknowledge(m.AcknowledgedReading)
 	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)

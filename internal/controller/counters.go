@@ -19,6 +19,7 @@ const (
 	commandsOfOtherBoot
 	grantsRejected
 	grantOpens
+	sectionalizingOpens
 	peerReportsSent
 	peerReportsStale
 	corruptRecords
@@ -38,6 +39,7 @@ var counterNames = [counterCount]string{
 	commandsOfOtherBoot: "commands_of_other_boot",
 	grantsRejected:      "grants_rejected",
 	grantOpens:          "grant_opens",
+	sectionalizingOpens: "sectionalizing_opens",
 	peerReportsSent:     "peer_reports_sent",
 	peerReportsStale:    "peer_reports_stale",
 	corruptRecords:      "corrupt_records",

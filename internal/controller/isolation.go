@@ -33,6 +33,9 @@ type isolation struct {
 	sides    [2]segmentView
 	// bootReading is the first reading of this boot, until the stored grant has been checked; then 0.
 	bootReading uint64
+	// A loss of voltage before sectionalizeUntil sets isSectionalizeDue.
+	sectionalizeUntil time.Duration
+	isSectionalizeDue bool
 }
 
 // segmentView is what the controller knows about the segment on one side.
@@ -207,17 +210,22 @@ func (c *Controller) getPeerFlags(now time.Duration, side int, openFlag, unheard
 	return selectFlag(c.isFaulted(side), openFlag) | selectFlag(!isComplete, unheardFlag)
 }
 
+// canOpenAlone reports that the grant has been checked, and that the switch is dead and free to move.
+func (c *Controller) canOpenAlone() bool {
+	return c.isolation.bootReading == 0 && c.sensor.isDead() && !c.sensor.Local && !c.sensor.Moving && !c.actuator.isBusy()
+}
+
 // isolateIfFaulted opens the switch once fault current is known to have entered
 // an adjacent segment and left it through no boundary switch.
 func (c *Controller) isolateIfFaulted(now time.Duration) {
 	if now >= c.getGrantCheckDeadline() {
 		c.isolation.bootReading = 0
 	}
-	if c.isolation.bootReading != 0 || !c.sensor.isDead() || c.sensor.Local || c.sensor.Moving || c.actuator.isBusy() {
+	if !c.canOpenAlone() {
 		return
 	}
 	for side := range c.isolation.sides {
-		if c.hasAuthority(now, side) && (c.durable.grant.GetSectionalize() || c.isFaulted(side)) {
+		if c.hasAuthority(now, side) && c.isFaulted(side) {
 			c.isolation.sides[side].hasActed = true
 			c.counters.add(grantOpens)
 			c.logger.Debug("isolating under grant", "segment", c.isolation.sides[side].segment)

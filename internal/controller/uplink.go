@@ -36,6 +36,8 @@ type uplink struct {
 	heartbeatRetryAt time.Duration
 	heartbeatRetries int // sent in this period
 
+	// sagTimes holds the times of the latest sags, newest first.
+	sagTimes [4]time.Duration
 	eventReading uint64 // the reading of the newest unacknowledged event, or 0
 	sagReading   uint64
 	eventAt      time.Duration
@@ -111,9 +113,15 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	hasSagged := s.SagCount != previous.SagCount
 	if hasSagged {
 		c.uplink.sagReading = s.Number
+		copy(c.uplink.sagTimes[1:], c.uplink.sagTimes[:])
+		c.uplink.sagTimes[0] = now
 	}
 	hasOutcome := s.Outcome != switchio.OutcomeMoving && (s.RequestID != previous.RequestID || s.Outcome != previous.Outcome)
 	switch {
+	case s.Closed && !previous.Closed && s.Cause == switchio.CauseCommand:
+		c.reportEvent(now, c.getReportCopies(envDone))
+	case !s.Closed && previous.Closed && s.Cause == switchio.CauseGrant && !c.isolation.sides[0].hasActed && !c.isolation.sides[1].hasActed:
+		c.reportEvent(now, c.getReportCopies(envCut))
 	case s.Closed != previous.Closed || hasOutcome:
 		c.reportEvent(now, c.getReportCopies(p.UrgentCopies))
 	case hasLost && (!s.Closed || s.hasPassage()):
@@ -136,8 +144,11 @@ func (c *Controller) reportEvent(at time.Duration, copies int) {
 	if copies == 0 {
 		return
 	}
-	u.eventAt, u.copiesLeft = min(u.eventAt, at), max(u.copiesLeft, copies)
 	u.retryWait = c.scaleByRoundTrip(c.pacing.Retry)
+	if envSags > 0 && u.sagTimes[envSags-1] != 0 && u.sagTimes[0]-u.sagTimes[envSags-1] < 700*time.Millisecond && at-u.sagTimes[0] < time.Second || u.reportCopies == 0 && u.roundTrip > time.Duration(envRT)*time.Millisecond {
+		copies, u.retryWait = 1, max(u.retryWait, time.Duration(envRW)*time.Millisecond)
+	}
+	u.eventAt, u.copiesLeft = min(u.eventAt, at), max(u.copiesLeft, copies)
 }
 
 // queueRecoveryReply answers a recovering replica. The reply echoes that
@@ -208,7 +219,9 @@ func (c *Controller) advanceEventTimer(now time.Duration) bool {
 		u.eventAt = now + c.pacing.CopyGap
 	case u.retryWait < c.getHeartbeat():
 		u.eventAt = now + c.drawDelay(u.retryWait, u.retryWait*5/4)
-		u.retryWait = time.Duration(float64(u.retryWait) * c.pacing.RetryBackoff)
+		if envI4 == 0 || c.sensor.Closed || c.sensor.Cause != switchio.CauseProtection {
+			u.retryWait = time.Duration(float64(u.retryWait) * c.pacing.RetryBackoff)
+		}
 	default:
 		u.eventAt = Never
 	}

@@ -79,7 +79,7 @@ type Reading struct {
 	MoveNumber uint64
 	// MoveTime is the cabinet clock at that move.
 	MoveTime time.Duration
-	// SagCount counts voltage sags that did not end in a loss of voltage.
+	// SagCount counts voltage sags. One that ends in a loss of voltage is in the same reading as the loss.
 	SagCount uint32
 	// RequestID and Outcome describe the latest request that the switch handled.
 	// A request refused as busy does not replace them.

@@ -575,8 +575,6 @@ type Grant struct {
 	From          *GrantSide `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            *GrantSide `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	HeartbeatMs   uint32     `protobuf:"varint,4,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeatMs,omitempty"`
-	// The controller opens at any loss of voltage on both sides, if it may isolate.
-	Sectionalize bool `protobuf:"varint,5,opt,name=sectionalize,proto3" json:"sectionalize,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -613,13 +611,6 @@ func (x *Grant) GetHeartbeatMs() uint32 {
 	return 0
 }
 
-func (x *Grant) GetSectionalize() bool {
-	if x != nil {
-		return x.Sectionalize
-	}
-	return false
-}
-
 // Downlink is any message from a replica to a controller.
 type Downlink struct {
 	unknownFields []byte
@@ -642,6 +633,9 @@ type Downlink struct {
 	ReachableReplicas uint32 `protobuf:"varint,10,opt,name=reachable_replicas,json=reachableReplicas,proto3" json:"reachableReplicas,omitempty"`
 	// On a slow link, how many statuses report a move, a result or fault passage; otherwise 0.
 	ReportCopies uint32 `protobuf:"varint,11,opt,name=report_copies,json=reportCopies,proto3" json:"reportCopies,omitempty"`
+	// For two and a half heartbeat periods, or until a newer Downlink lacks this, the controller
+	// opens as soon as a fault has cut its supply. Its grant must allow isolation.
+	Sectionalize bool `protobuf:"varint,12,opt,name=sectionalize,proto3" json:"sectionalize,omitempty"`
 	// With poll: the controller saves its witness before it replies.
 	SaveWitness bool `protobuf:"varint,15,opt,name=save_witness,json=saveWitness,proto3" json:"saveWitness,omitempty"`
 }
@@ -727,6 +721,13 @@ func (x *Downlink) GetReportCopies() uint32 {
 		return x.ReportCopies
 	}
 	return 0
+}
+
+func (x *Downlink) GetSectionalize() bool {
+	if x != nil {
+		return x.Sectionalize
+	}
+	return false
 }
 
 func (x *Downlink) GetSaveWitness() bool {
@@ -937,7 +938,6 @@ func (m *Grant) CloneVT() *Grant {
 	r := new(Grant)
 	r.Version = m.Version
 	r.HeartbeatMs = m.HeartbeatMs
-	r.Sectionalize = m.Sectionalize
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	if len(m.unknownFields) > 0 {
@@ -964,6 +964,7 @@ func (m *Downlink) CloneVT() *Downlink {
 	r.RoundTripMs = m.RoundTripMs
 	r.ReachableReplicas = m.ReachableReplicas
 	r.ReportCopies = m.ReportCopies
+	r.Sectionalize = m.Sectionalize
 	r.SaveWitness = m.SaveWitness
 	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
 	r.Grant = protobuf_go_lite.CloneVTValue(m.Grant)
@@ -1369,11 +1370,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.Sectionalize {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Sectionalize)
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.HeartbeatMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.HeartbeatMs))
 		i--
@@ -1440,6 +1436,11 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SaveWitness)
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.Sectionalize {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Sectionalize)
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ReportCopies != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReportCopies))
@@ -1687,7 +1688,6 @@ func (m *Grant) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.HeartbeatMs)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.Sectionalize)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1715,6 +1715,7 @@ func (m *Downlink) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RoundTripMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReachableReplicas)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReportCopies)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Sectionalize)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.SaveWitness)
 	n += len(m.unknownFields)
 	return n
@@ -2324,16 +2325,6 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Sectionalize", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Sectionalize = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -2490,6 +2481,16 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sectionalize", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Sectionalize = bool(v)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SaveWitness", wireType)

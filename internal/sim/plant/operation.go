@@ -160,7 +160,7 @@ func (t *transaction) tripProtection(faulted *regionSegment) {
 	}
 	t.sagged = root.supply.feeder.Layout.Siblings
 	for _, segment := range t.segments {
-		if segment.supply != nil && !segment.isSuppliedThrough(protected) {
+		if segment.supply != nil {
 			segment.supply.sense.Sag = true
 		}
 	}

@@ -16,7 +16,7 @@ func env(name string, value int) int {
 	return value
 }
 
-var envMin, envSize, envWait, envNormal = env("CUT_MIN", 1000), env("CUT_SIZE", 4), env("CUT_WAIT", 150), env("CUT_NORMAL", 0)
+var envMin, envSize, envA, envB = env("CUT_MIN", 8), env("CUT_SIZE", 3), env("A", 0), env("B", 0)
 
 func chooseCutPoints(model *grid.Model) []bool {
 	cuts := make([]bool, len(model.Switches))
@@ -30,7 +30,7 @@ func chooseCutPoints(model *grid.Model) []bool {
 			for _, sw := range model.Segments[segment].Switches {
 				device := &model.Switches[sw]
 				if parent := device.Across(segment); !device.NormallyOpen && slices.Contains(feeder.Segments[:i], parent) {
-					if cuts[sw] = sizes[segment] >= envSize && device.Remote && device.LineTest; !cuts[sw] {
+					if cuts[sw] = sizes[segment] >= max(envSize, envA*len(feeder.Segments)/100) && device.Remote && device.LineTest; !cuts[sw] {
 						sizes[parent] += sizes[segment]
 					}
 				}
@@ -40,12 +40,14 @@ func chooseCutPoints(model *grid.Model) []bool {
 	return cuts
 }
 
-func (l *Leader) expectCuts(view *planView) {
-	for _, segment := range view.area {
-		for _, sw := range l.model.Segments[segment].Switches {
-			if l.cutPoints[sw] && view.IsClosed(sw) && view.CanOpen(sw) && l.now < l.draft.SegmentTimes(segment).DiedBefore+2*time.Second {
-				view.addOpen(sw)
-			}
-		}
-	}
+var envArr, envI2, envI3, envI4 = env("ARR", 85), env("I2", 1), env("I3", 1), env("I4", 1)
+
+// isSectionalizing reports a dead switch that is logged as closed, and has probably begun to open by itself.
+func (l *Leader) isSectionalizing(sw grid.SwitchIndex) bool {
+	return l.cutPoints[sw] && l.draft.IsClosed(sw) && l.isDeadSwitch(sw) && !l.isSilent(sw) && l.mayHaveOpenedAlone(sw, l.model.Switches[sw].Segments[grid.From]) && l.isStorm()
+}
+
+func (l *Leader) isStorm() bool {
+	count := max(4, len(l.model.Segments)/4000)
+	return len(l.faultTimes) >= count && l.faultTimes[len(l.faultTimes)-count] > l.now-30*time.Second
 }

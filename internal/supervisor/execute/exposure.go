@@ -30,6 +30,16 @@ func (l *Leader) recordFaultTime(segment grid.SegmentIndex) {
 	l.faultTimes = append(l.faultTimes[max(0, len(l.faultTimes)-maxCount):], l.getLossTime(segment))
 }
 
+// recallFaultTimes takes the times of the faults that earlier leaders located from the log.
+func (l *Leader) recallFaultTimes() {
+	for _, segment := range l.draft.DeadSegments() {
+		if eventMs := l.draft.Segment(segment).SuspectEventMs; eventMs != 0 {
+			l.faultTimes = append(l.faultTimes, l.draft.FromEventMS(eventMs))
+		}
+	}
+	slices.Sort(l.faultTimes)
+}
+
 // divideExposedPickups cuts, in view, the pickups of its closes that are likely to fail their line test.
 func (l *Leader) divideExposedPickups(view *planView) {
 	for _, step := range view.steps {

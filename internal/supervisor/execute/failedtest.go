@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -110,7 +111,8 @@ func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 // mayHaveOpenedAlone reports a switch that can trip or open under a grant, and has not reported the outage of segment.
 func (l *Leader) mayHaveOpenedAlone(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	_, hasReported := l.getDeadTerminal(sw, segment)
-	return !hasReported && (l.model.Switches[sw].IsProtective() || l.model.Switches[sw].Remote)
+	isOpening := l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MOVING) && l.draft.Switch(sw).Pending == nil
+	return (!hasReported || isOpening) && (l.model.Switches[sw].IsProtective() || l.model.Switches[sw].Remote)
 }
 
 // reviewFailedTests brings the tests of a dead area up to date with the switches, faults and repairs.

@@ -32,7 +32,6 @@ func (l *Leader) getMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	}
 	return &fieldpb.Grant{
 		Version: version, HeartbeatMs: uint32(l.getHeartbeatInterval(sw).Milliseconds()),
-		Sectionalize: l.cutPoints[sw],
 		From: l.buildGrantSide(sw, grid.From), To: l.buildGrantSide(sw, grid.To),
 	}
 }

@@ -50,6 +50,7 @@ type Tools struct {
 	admission *admit.Checker
 	planner   *plan.Planner
 	solver    *powerflow.Solver
+	// cutPoints marks the switches that sectionalize in a storm.
 	cutPoints []bool
 }
 
@@ -251,6 +252,7 @@ func (l *Leader) resumeWork() {
 			l.switchTimers.schedule(sw, l.now)
 		}
 	}
+	l.recallFaultTimes()
 	l.wakeAllAreas()
 	for _, active := range l.draft.ActivePlans() {
 		l.planTimers.schedule(active.Id, l.now)

@@ -64,6 +64,9 @@ func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) gr
 	if !l.model.Switches[sw].Remote || l.Links.Link(sw).SampledAfter > testedAt {
 		return grantUseUnknown
 	}
+	if l.cutPoints[sw] {
+		return grantUsePossible
+	}
 	since := testedAt - l.Links.RoundTrip(sw)
 	tallies := [2]peerTally{l.countPeerReports(segments[grid.From], since), l.countPeerReports(segments[grid.To], since)}
 	if tallies[grid.From].faultedCount+tallies[grid.To].faultedCount > 0 {

@@ -35,9 +35,6 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 		maxContactAge = l.getHeartbeatInterval(sw) + 3*l.Links.RoundTrip(sw)
 	}
 	isDeadOpen := !step.Close && !step.UnderLoad
-	if isDeadOpen && l.cutPoints[sw] && l.now < l.Links.LostAfter(l.model.Switches[sw].Segments[0])+time.Duration(envWait)*time.Millisecond+l.Links.RoundTrip(sw) {
-		return errAwaitingStatus
-	}
 	stampMs := link.Status.TimeMs
 	if isDeadOpen && l.canExtrapolateStamp(sw, maxContactAge) {
 		stampMs = link.ExtrapolateClockMS(l.now)

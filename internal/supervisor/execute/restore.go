@@ -163,7 +163,6 @@ func (l *Leader) planArea(area []grid.SegmentIndex) (*planView, plan.Result) {
 	if l.draft.Policy().ClosingStopped || !l.excludeAwaitingTransfer(view) {
 		return view, plan.Result{}
 	}
-	l.expectCuts(view)
 	testZones := l.divideFailedTests(view)
 	l.encloseUnreportedSwitches(view)
 	// What can be restored without an approval does not wait for one.
@@ -197,7 +196,6 @@ func (l *Leader) runPlanner(view *planView, options plan.Options) plan.Result {
 		return plan.Result{}
 	}
 	l.Counters["planner_run"]++
-	options.PrefersNormal = envNormal > 0 && !slices.ContainsFunc(view.area, func(s grid.SegmentIndex) bool { return len(l.draft.FailedTestsOf(s)) > 0 })
 	options.PeakScale, options.IsClosing = view.peakScale, l.draft.IsInDoubt
 	result := l.planner.Plan(l.selectPlannerView(view), view.area, options)
 	l.workInStep += result.Work

@@ -45,7 +45,6 @@ type Options struct {
 	WorkLimit int
 	// IsClosing, if not nil, reports a switch that the View has as closed, and whose line test may still fail.
 	IsClosing func(grid.SwitchIndex) bool
-	PrefersNormal bool
 	// Explain fills Result.Unrestored.
 	Explain bool
 }

@@ -60,9 +60,6 @@ func (p *Planner) computeScore() score {
 		}
 		result.margin = min(result.margin, p.evaluateFeeder(p.segments[child].feeder).margin)
 	}
-	if p.options.PrefersNormal {
-		result.closeDepth += result.tieCount << 20
-	}
 	return result
 }
 
