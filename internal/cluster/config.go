@@ -40,6 +40,10 @@ type Settings struct {
 	PeakScale      float64  `json:"peak_scale"`
 	CollectorKbitS float64  `json:"collector_kbit_s"`
 	ColdLoad       ColdLoad `json:"cold_load"`
+	// SectionSegments is the size of the sections into which a long feeder opens at a fault, in a storm. 0 turns that off.
+	SectionSegments int `json:"section_segments"`
+	// StormFaults located faults within 30 s make a storm. With 0, there always is one.
+	StormFaults int `json:"storm_faults"`
 }
 
 // ColdLoad describes the extra load of a bus that has been dead.
@@ -51,7 +55,10 @@ type ColdLoad struct {
 
 // DefaultSettings returns the reference conditions.
 func DefaultSettings() Settings {
-	return Settings{CloseMS: 400, TripMS: 20, PeakScale: 1, CollectorKbitS: 256, ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900}}
+	return Settings{
+		CloseMS: 400, TripMS: 20, PeakScale: 1, CollectorKbitS: 256, ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900},
+		SectionSegments: 3, StormFaults: 4,
+	}
 }
 
 // Config is a replica's config.json, the one file that an administrator edits.
@@ -140,6 +147,8 @@ func (s *Settings) check(problems *input.Error) {
 		{"cold_load.factor", s.ColdLoad.Factor, 1, 1000},
 		{"cold_load.ramp_s", s.ColdLoad.RampS, 0, 1e9},
 		{"cold_load.hold_s", s.ColdLoad.HoldS, 0, 1e9},
+		{"section_segments", float64(s.SectionSegments), 0, 1e6},
+		{"storm_faults", float64(s.StormFaults), 0, 1e6},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
 			problems.Addf("settings.%s is %g, expected %g to %g", field.name, field.value, field.minimum, field.maximum)

@@ -19,6 +19,8 @@ type Pacing struct {
 
 	// UrgentCopies statuses, CopyGap apart, report a move or a command's result.
 	UrgentCopies int
+	// RoutineCopies statuses report a completed close or a sectionalizing open instead.
+	RoutineCopies int
 	// EvidenceCopies statuses report a loss of voltage with fault passage, or at an open switch.
 	EvidenceCopies int
 	CopyGap        time.Duration
@@ -32,6 +34,8 @@ type Pacing struct {
 	// RetryBackoff times longer, until the heartbeats take over.
 	Retry        time.Duration
 	RetryBackoff float64
+	// While the collector is busy, an event has one copy, and its first wait is at least BusyRetry.
+	BusyRetry time.Duration
 	// RoundTrip is the uplink round trip for which Retry and HeartbeatTimeout are
 	// given. They grow in proportion when the leader announces a longer one.
 	RoundTrip time.Duration
@@ -61,6 +65,7 @@ func DefaultPacing() Pacing {
 		HeartbeatRetries: 2,
 		BootJitter:       500 * time.Millisecond,
 		UrgentCopies:     3,
+		RoutineCopies:    2,
 		EvidenceCopies:   1,
 		CopyGap:          10 * time.Millisecond,
 		LossJitter:       30 * time.Millisecond,
@@ -68,6 +73,7 @@ func DefaultPacing() Pacing {
 		ReturnJitter:     300 * time.Millisecond,
 		Retry:            150 * time.Millisecond,
 		RetryBackoff:     1.6,
+		BusyRetry:        400 * time.Millisecond,
 		RoundTrip:        170 * time.Millisecond,
 		ReplyGap:         20 * time.Millisecond,
 		CommandReplyGap:  80 * time.Millisecond,
@@ -83,7 +89,7 @@ func (p *Pacing) Validate() error {
 	if min(p.Heartbeat, p.HeartbeatTimeout, p.CopyGap, p.Retry, p.RoundTrip, p.PeerRetry) < time.Millisecond {
 		return fmt.Errorf("pacing fields Heartbeat, HeartbeatTimeout, CopyGap, Retry, RoundTrip and PeerRetry must be at least 1ms, got %+v", *p)
 	}
-	if min(p.UrgentCopies, p.EvidenceCopies, p.PeerCopies) < 1 || !(p.RetryBackoff > 1) || !(p.RadioKbitS > 0) || p.RadioBacklog < 0 {
+	if min(p.UrgentCopies, p.RoutineCopies, p.EvidenceCopies, p.PeerCopies) < 1 || !(p.RetryBackoff > 1) || !(p.RadioKbitS > 0) || p.RadioBacklog < 0 {
 		return fmt.Errorf("pacing copy counts must be at least 1, RetryBackoff above 1, RadioKbitS above 0 and RadioBacklog at least 0, got %+v", *p)
 	}
 	return nil

@@ -41,7 +41,5 @@ func (c *Controller) sectionalize(now time.Duration) {
 	c.counters.add(sectionalizingOpens)
 	c.logger.Debug("sectionalizing under grant")
 	c.actuate(&switchio.Request{OnlyIfDead: true, Deadline: c.sensor.Terminals[fromSide].LossTime + sectionalizeDeadline, Cause: switchio.CauseGrant})
-	if envQuiet > 0 && (envQuiet > 1 || !c.sensor.hasPassage()) {
-		c.uplink.eventAt = now + c.pacing.Retry
-	}
+	c.uplink.eventAt = now + c.pacing.Retry
 }

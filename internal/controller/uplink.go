@@ -19,7 +19,13 @@ const (
 	unansweredBeforeRestraint = 9
 	maxReportCopies           = 8
 	maxRoundTripScale         = 10
-	minHeartbeat              = 100 * time.Millisecond
+	// The collector counts as busy for sagBurstHold after sagBurstCount sags within sagBurstWindow,
+	// and while the leader announces a round trip above busyRoundTrip on a link that is not usually slow.
+	sagBurstCount  = 3
+	sagBurstWindow = 700 * time.Millisecond
+	sagBurstHold   = time.Second
+	busyRoundTrip  = 300 * time.Millisecond
+	minHeartbeat   = 100 * time.Millisecond
 )
 
 // uplink schedules the statuses that go to the replicas.
@@ -37,7 +43,7 @@ type uplink struct {
 	heartbeatRetries int // sent in this period
 
 	// sagTimes holds the times of the latest sags, newest first.
-	sagTimes [4]time.Duration
+	sagTimes     [sagBurstCount]time.Duration
 	eventReading uint64 // the reading of the newest unacknowledged event, or 0
 	sagReading   uint64
 	eventAt      time.Duration
@@ -118,10 +124,8 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	}
 	hasOutcome := s.Outcome != switchio.OutcomeMoving && (s.RequestID != previous.RequestID || s.Outcome != previous.Outcome)
 	switch {
-	case s.Closed && !previous.Closed && s.Cause == switchio.CauseCommand:
-		c.reportEvent(now, c.getReportCopies(envDone))
-	case !s.Closed && previous.Closed && s.Cause == switchio.CauseGrant && !c.isolation.sides[0].hasActed && !c.isolation.sides[1].hasActed:
-		c.reportEvent(now, c.getReportCopies(envCut))
+	case s.Closed != previous.Closed && c.isRoutineMove():
+		c.reportEvent(now, c.getReportCopies(p.RoutineCopies))
 	case s.Closed != previous.Closed || hasOutcome:
 		c.reportEvent(now, c.getReportCopies(p.UrgentCopies))
 	case hasLost && (!s.Closed || s.hasPassage()):
@@ -135,6 +139,22 @@ func (c *Controller) reportChange(now time.Duration, previous *switchio.Reading)
 	}
 }
 
+// isRoutineMove reports that the last move was a commanded close or a sectionalizing open, of which a storm has many.
+func (c *Controller) isRoutineMove() bool {
+	if c.sensor.Closed {
+		return c.sensor.Cause == switchio.CauseCommand
+	}
+	return c.sensor.Cause == switchio.CauseGrant && !c.isolation.sides[fromSide].hasActed && !c.isolation.sides[toSide].hasActed
+}
+
+// isCollectorBusy reports that copies and early retries would probably only lengthen the collector's queue.
+// Each fault under the same source sags the voltage, so a burst of them is known here before the leader can say so.
+func (c *Controller) isCollectorBusy(at time.Duration) bool {
+	u := &c.uplink
+	newest, oldest := u.sagTimes[0], u.sagTimes[len(u.sagTimes)-1]
+	return oldest != 0 && newest-oldest < sagBurstWindow && at-newest < sagBurstHold || u.reportCopies == 0 && u.roundTrip > busyRoundTrip
+}
+
 // reportEvent merges an event with any unacknowledged one: the earlier time and
 // the larger number of copies apply.
 func (c *Controller) reportEvent(at time.Duration, copies int) {
@@ -145,8 +165,8 @@ func (c *Controller) reportEvent(at time.Duration, copies int) {
 		return
 	}
 	u.retryWait = c.scaleByRoundTrip(c.pacing.Retry)
-	if envSags > 0 && u.sagTimes[envSags-1] != 0 && u.sagTimes[0]-u.sagTimes[envSags-1] < 700*time.Millisecond && at-u.sagTimes[0] < time.Second || u.reportCopies == 0 && u.roundTrip > time.Duration(envRT)*time.Millisecond {
-		copies, u.retryWait = 1, max(u.retryWait, time.Duration(envRW)*time.Millisecond)
+	if c.isCollectorBusy(at) {
+		copies, u.retryWait = 1, max(u.retryWait, c.pacing.BusyRetry)
 	}
 	u.eventAt, u.copiesLeft = min(u.eventAt, at), max(u.copiesLeft, copies)
 }
@@ -219,7 +239,8 @@ func (c *Controller) advanceEventTimer(now time.Duration) bool {
 		u.eventAt = now + c.pacing.CopyGap
 	case u.retryWait < c.getHeartbeat():
 		u.eventAt = now + c.drawDelay(u.retryWait, u.retryWait*5/4)
-		if envI4 == 0 || c.sensor.Closed || c.sensor.Cause != switchio.CauseProtection {
+		// One report of a trip tells of the whole outage, so it should be the first through a collector that returns.
+		if c.sensor.Closed || c.sensor.Cause != switchio.CauseProtection {
 			u.retryWait = time.Duration(float64(u.retryWait) * c.pacing.RetryBackoff)
 		}
 	default:

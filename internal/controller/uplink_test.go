@@ -196,7 +196,8 @@ func TestLivePassageIsReportedUntilLossOrWindowEnd(t *testing.T) {
 }
 
 func TestLeaderSetsReportCopiesWithinLimit(t *testing.T) {
-	for announced, expected := range map[uint32]int{0: 3, 6: 6, 1000: maxReportCopies} {
+	// A long round trip with no announced copies means a queue, not a slow link.
+	for announced, expected := range map[uint32]int{0: 1, 6: 6, 1000: maxReportCopies} {
 		f := createFixture(t, 0, true)
 		f.acknowledgeHeartbeat(0b111)
 		f.sendDownlink(&fieldpb.Downlink{RoundTripMs: 800, ReportCopies: announced})

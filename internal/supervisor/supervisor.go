@@ -26,7 +26,8 @@ type ColdLoad = execute.ColdLoad
 func DefaultSettings() Settings {
 	return Settings{
 		CloseTime: 400 * time.Millisecond, TripTime: 20 * time.Millisecond, PeakScale: 1, CollectorKbitS: 256,
-		ColdLoad: ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
+		ColdLoad:    ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
+		SectionSize: 3, StormFaultCount: 4,
 	}
 }
 
@@ -64,7 +65,7 @@ type Supervisor struct {
 func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
-		config: config, tools: execute.NewTools(config.Model), Counters: map[string]uint64{},
+		config: config, tools: execute.NewTools(config.Model, config.Settings), Counters: map[string]uint64{},
 		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
 }

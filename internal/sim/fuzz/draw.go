@@ -48,6 +48,7 @@ var features = []feature{
 	{name: "majority-loss", probability: 0.2, changeScenario: (*drawer).drawMajorityLoss},
 	{name: "disk-loss", probability: 0.2, changeScenario: (*drawer).drawDiskLoss},
 	{name: "clocks", probability: 0.25, changeScenario: (*drawer).drawClockSkew},
+	{name: "sectionalizing", probability: 0.2, changeScenario: func(d *drawer) { d.options.SectionSize = d.DrawInteger(1, 3) }},
 	{name: "perturb", probability: 0.6, changeScenario: func(d *drawer) { d.options.Perturb = true }},
 }
 

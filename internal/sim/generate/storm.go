@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
@@ -84,9 +83,6 @@ func Storm(model *grid.Model, options StormOptions) (*scenario.Scenario, error) 
 	s := scenario.Default()
 	s.Name = fmt.Sprintf("storm-%d-faults-seed-%d", len(faults), options.Seed)
 	s.DurationS, s.Replicas, s.QueriesPerS = (options.Duration + options.Tail).Seconds(), options.ReplicaCount, options.QueriesPerS
-	if os.Getenv("X_BW") != "" {
-		s.Radio.CollectorKbitS *= 20
-	}
 	if options.SlowMesh {
 		s.Radio.UplinkMS, s.Radio.Loss = scenario.Delay{Median: 400, P99: 2000}, 0.1
 	}

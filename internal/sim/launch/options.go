@@ -92,11 +92,10 @@ func (w *Workload) writeInputs(directory string) error {
 }
 
 func (w *Workload) buildSettings() cluster.Settings {
-	s := w.Scenario
-	return cluster.Settings{
-		CloseMS: s.Switching.CloseMS, TripMS: s.Switching.TripMS, PeakScale: s.Load.PeakScaleFrom(0),
-		CollectorKbitS: s.Radio.CollectorKbitS, ColdLoad: cluster.ColdLoad(s.Load.ColdLoad),
-	}
+	s, settings := w.Scenario, cluster.DefaultSettings()
+	settings.CloseMS, settings.TripMS, settings.PeakScale = s.Switching.CloseMS, s.Switching.TripMS, s.Load.PeakScaleFrom(0)
+	settings.CollectorKbitS, settings.ColdLoad = s.Radio.CollectorKbitS, cluster.ColdLoad(s.Load.ColdLoad)
+	return settings
 }
 
 // initializeCluster creates a cluster in path. Every replica's manifest holds

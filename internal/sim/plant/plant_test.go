@@ -143,7 +143,7 @@ func TestRecloserTripsInOneReading(t *testing.T) {
 	if tie := f.getReading("tie"); tie.Terminals[grid.To].Live || !tie.Terminals[grid.From].Live {
 		t.Errorf("the other feeder's tie reads %+v, expected only its `to` side dead", tie)
 	}
-	for id, expected := range map[string]uint32{"cb3": 1, "sw1": 1, "cb2": 0, "sw2": 0} {
+	for id, expected := range map[string]uint32{"cb3": 1, "sw1": 1, "cb2": 0, "sw2": 1} {
 		if actual := f.getReading(id).SagCount; actual != expected {
 			t.Errorf("switch %s: sag count is %d, expected %d", id, actual, expected)
 		}

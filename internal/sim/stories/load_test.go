@@ -25,6 +25,8 @@ type story struct {
 	// Scenario is a scenario file without format and duration_s.
 	Scenario object    `json:"scenario"`
 	Expect   []outcome `json:"expect"`
+	// SectionSize is virtual.Options.SectionSize.
+	SectionSize int `json:"section_size"`
 	// Counters names counters that must be above 0, to prove that the story reaches its path.
 	Counters []string `json:"counters"`
 

@@ -69,6 +69,9 @@ func (s *simulation) createSettings() supervisor.Settings {
 	settings.CloseTime, settings.TripTime = scenario.Milliseconds(s.scenario.Switching.CloseMS), scenario.Milliseconds(s.scenario.Switching.TripMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS
+	if s.SectionSize != 0 {
+		settings.SectionSize, settings.StormFaultCount = s.SectionSize, 0
+	}
 	settings.ColdLoad.Factor = coldLoad.Factor
 	settings.ColdLoad.Ramp = scenario.Seconds(coldLoad.RampS)
 	settings.ColdLoad.Hold = scenario.Seconds(coldLoad.HoldS)

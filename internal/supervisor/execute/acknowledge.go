@@ -50,7 +50,7 @@ func (l *Leader) sendAnswer(sw grid.SwitchIndex) {
 	link, message := l.Links.Link(sw), &l.acknowledgement
 	*message = fieldpb.Downlink{AcknowledgedReading: link.Status.Reading, Grant: l.getMissingGrant(sw)}
 	message.Poll = message.Grant != nil || l.contacts[sw].wasSilent || l.now-link.SampledAfter > fieldlink.CommandLifetime
-	message.Poll = message.Poll || envI4 > 0 && l.now-link.ContactAt > l.getHeartbeatTimeout(sw) && slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.draft.IsDead)
+	message.Poll = message.Poll || l.now-link.ContactAt > l.getHeartbeatTimeout(sw) && slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.draft.IsDead)
 	// The copies of an event share one acknowledgement. If that is lost, a retry gets another.
 	c := &l.contacts[sw]
 	if message.Poll || c.acknowledgedReading != link.Status.Reading || link.SampledAfter >= c.acknowledgedAt {

@@ -33,7 +33,7 @@ func (l *Leader) findEnergizingClose(segment grid.SegmentIndex) *statepb.Command
 		if pending := l.draft.Switch(sw).Pending; pending.GetClose() && pending.StartAfterLossMs != 0 && !l.isSilent(sw) {
 			return pending
 		}
-		if l.draft.IsInDoubt(sw) || envI2 > 0 && l.isSectionalizing(sw) {
+		if l.draft.IsInDoubt(sw) || l.isSectionalizing(sw) {
 			break
 		}
 	}
@@ -58,7 +58,7 @@ func (l *Leader) wakeNextCloses(command *statepb.Command) {
 func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex, command *statepb.Command) bool {
 	link, roundTrip := l.Links.Link(sw), l.Links.RoundTrip(sw)
 	// start counts from the status's timestamp. By then the command has almost always arrived.
-	start := l.now - link.SampledAfter + roundTrip*time.Duration(envArr-arrivalPercentPerCopy*(l.getCopyCount(sw)-commandCopies))/100
+	start := l.now - link.SampledAfter + roundTrip*time.Duration(arrivalPercent-arrivalPercentPerCopy*(l.getCopyCount(sw)-commandCopies))/100
 	if supply := l.model.Switches[sw].Across(energized); l.draft.IsDead(supply) {
 		terminal, ok := l.getTerminal(sw, supply), l.Links.ShowsLatestLoss(sw, supply)
 		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap

@@ -134,9 +134,7 @@ func (l *Leader) addUnloggedColdLoads(sw grid.SwitchIndex) {
 		}
 		// The last record does not cover an outage that is later than its own, whatever its factor.
 		last, coveredFactor := l.getLastColdLoad(segment), 1.0
-		if !slices.ContainsFunc(last.GetLosses(), func(loss *statepb.Loss) bool {
-			return int(loss.Address) == l.model.GetAddress(sw) && loss.Reading < terminal.LossNumber
-		}) {
+		if !l.followsLoss(last.GetLosses(), sw, terminal) {
 			coveredFactor = max(1, last.GetFactor())
 		}
 		if l.getColdFactor(terminal.DeadFor) < coveredFactor+minColdFactorRevision {

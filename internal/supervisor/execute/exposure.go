@@ -24,9 +24,9 @@ const (
 	sameFaultWindow = time.Second
 )
 
-// recordFaultTime notes when a located fault began. It keeps as many as can affect a cut.
+// recordFaultTime notes when a located fault began. It keeps as many as can affect a cut, or make a storm.
 func (l *Leader) recordFaultTime(segment grid.SegmentIndex) {
-	maxCount := 1 + int(minExpectedFaults*float64(len(l.model.Segments)))
+	maxCount := max(l.getStormFaultCount(), 1+int(minExpectedFaults*float64(len(l.model.Segments))))
 	l.faultTimes = append(l.faultTimes[max(0, len(l.faultTimes)-maxCount):], l.getLossTime(segment))
 }
 

@@ -108,7 +108,7 @@ func (l *Leader) findCertain(test *statepb.FailedTest) []int32 {
 	return certain
 }
 
-// mayHaveOpenedAlone reports a switch that can trip or open under a grant, and has not reported the outage of segment.
+// mayHaveOpenedAlone reports a switch that can trip or open under a grant, and has not reported the outage of segment, or only an open under way.
 func (l *Leader) mayHaveOpenedAlone(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	_, hasReported := l.getDeadTerminal(sw, segment)
 	isOpening := l.Links.Link(sw).Has(fieldpb.Flag_FLAG_MOVING) && l.draft.Switch(sw).Pending == nil

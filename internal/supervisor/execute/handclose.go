@@ -59,7 +59,9 @@ func (l *Leader) recordHandClose(sw grid.SwitchIndex, previous *statepb.Switch) 
 }
 
 // isTestWidened reports that a crew's close joined a segment of test to an untested one during it.
-func (l *Leader) isTestWidened(test *statepb.FailedTest) bool { return len(l.listJoinedByHand(test)) > 0 }
+func (l *Leader) isTestWidened(test *statepb.FailedTest) bool {
+	return len(l.listJoinedByHand(test)) > 0
+}
 
 // listJoinedByHand returns the segments that widened test. The time of an assumed test is too uncertain for that.
 func (l *Leader) listJoinedByHand(test *statepb.FailedTest) (joined []grid.SegmentIndex) {
@@ -104,6 +106,5 @@ func (l *Leader) doubtFaultsBeside(sw grid.SwitchIndex) {
 // suspect, and that the switch no longer shows whether the current left through it.
 func (l *Leader) wasUnseenExit(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	record := l.draft.Segment(segment)
-	isCounted := slices.ContainsFunc(record.SuspectLosses, func(loss *statepb.Loss) bool { return int(loss.Address) == l.model.GetAddress(sw) })
-	return !isCounted && !l.getTerminal(sw, segment).PassageIn && l.wasClosedByHand(sw, l.draft.FromEventMS(record.SuspectEventMs))
+	return l.findLoss(record.SuspectLosses, sw) == nil && !l.getTerminal(sw, segment).PassageIn && l.wasClosedByHand(sw, l.draft.FromEventMS(record.SuspectEventMs))
 }

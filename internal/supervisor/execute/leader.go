@@ -50,14 +50,17 @@ type Tools struct {
 	admission *admit.Checker
 	planner   *plan.Planner
 	solver    *powerflow.Solver
-	// cutPoints marks the switches that sectionalize in a storm.
-	cutPoints []bool
+	// isCutPoint marks the switches that sectionalize in a storm.
+	isCutPoint []bool
 }
 
 // NewTools returns the work areas for model.
-func NewTools(model *grid.Model) *Tools {
+func NewTools(model *grid.Model, settings Settings) *Tools {
 	checker := limits.NewChecker(model)
-	return &Tools{topology.NewWalker(model), locate.NewLocator(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model), chooseCutPoints(model)}
+	return &Tools{
+		topology.NewWalker(model), locate.NewLocator(model), checker, admit.NewChecker(model, checker),
+		plan.NewPlanner(model), powerflow.NewSolver(model), chooseCutPoints(model, settings.SectionSize),
+	}
 }
 
 // Config connects a Leader to its replica.

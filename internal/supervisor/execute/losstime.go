@@ -52,11 +52,26 @@ func (l *Leader) recordLosses(area []grid.SegmentIndex) {
 	}
 }
 
+// findLoss returns the loss that the controller of sw reported, or nil.
+func (l *Leader) findLoss(losses []*statepb.Loss, sw grid.SwitchIndex) *statepb.Loss {
+	for _, loss := range losses {
+		if int(loss.Address) == l.model.GetAddress(sw) {
+			return loss
+		}
+	}
+	return nil
+}
+
 // containsLoss reports that the latest outage at a terminal of sw is the one that losses identify.
 func (l *Leader) containsLoss(losses []*statepb.Loss, sw grid.SwitchIndex, terminal telemetry.Terminal) bool {
-	return slices.ContainsFunc(losses, func(loss *statepb.Loss) bool {
-		return int(loss.Address) == l.model.GetAddress(sw) && loss.Reading == terminal.LossNumber
-	})
+	loss := l.findLoss(losses, sw)
+	return loss != nil && loss.Reading == terminal.LossNumber
+}
+
+// followsLoss reports that the latest outage at a terminal of sw is later than the one that losses identify.
+func (l *Leader) followsLoss(losses []*statepb.Loss, sw grid.SwitchIndex, terminal telemetry.Terminal) bool {
+	loss := l.findLoss(losses, sw)
+	return loss != nil && loss.Reading < terminal.LossNumber
 }
 
 // precedesEnergization reports that a local time is before any close that ends the outage of
@@ -122,9 +137,7 @@ func (l *Leader) getLoggedLossTime(segment grid.SegmentIndex) time.Duration {
 	}
 	for _, sw := range l.model.Segments[segment].Switches {
 		supply := l.Links.Link(sw).Supplies[l.model.Switches[sw].SideOf(segment)]
-		if supply.LossNumber == 0 || slices.ContainsFunc(l.draft.Segment(segment).Losses, func(loss *statepb.Loss) bool {
-			return int(loss.Address) == l.model.GetAddress(sw) && loss.Reading > supply.LossNumber
-		}) {
+		if supply.LossNumber == 0 || l.findLoss(l.draft.Segment(segment).Losses, sw).GetReading() > supply.LossNumber {
 			bound = max(bound, supply.LiveAt)
 		}
 	}

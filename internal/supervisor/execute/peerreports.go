@@ -52,7 +52,7 @@ type grantUse uint8
 
 const (
 	grantUseUnknown grantUse = iota
-	// grantUsePossible: a peer's status is awaited, or the controller runs and no peer reports on one side.
+	// grantUsePossible: the switch is a cut point, a peer's status is awaited, or the controller runs and no peer reports on one side.
 	grantUsePossible
 	grantUseLikely
 	grantUseExcluded
@@ -64,13 +64,13 @@ func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) gr
 	if !l.model.Switches[sw].Remote || l.Links.Link(sw).SampledAfter > testedAt {
 		return grantUseUnknown
 	}
-	if l.cutPoints[sw] {
-		return grantUsePossible
-	}
 	since := testedAt - l.Links.RoundTrip(sw)
 	tallies := [2]peerTally{l.countPeerReports(segments[grid.From], since), l.countPeerReports(segments[grid.To], since)}
 	if tallies[grid.From].faultedCount+tallies[grid.To].faultedCount > 0 {
 		return grantUseLikely
+	}
+	if l.isCutPoint[sw] {
+		return grantUsePossible
 	}
 	use := grantUseExcluded
 	for side, tally := range tallies {

@@ -26,6 +26,8 @@ type planView struct {
 	testZone []grid.SegmentIndex
 	// barredEntries are the segments of testZone onto which no switch may close directly.
 	barredEntries []grid.SegmentIndex
+	// limitedRetest is the view of a retest for which no supply has room, or nil.
+	limitedRetest *planView
 	// allowsApproval admits closes that touch a feeder in advisory mode.
 	allowsApproval bool
 	// isAutomaticOnly leaves the feeders in advisory mode as they stand, since their steps may never be approved.

@@ -46,7 +46,7 @@ func (l *Leader) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, is
 	switch overdueAt := l.draft.SegmentTimes(segment).DiedBefore + roundTrip; {
 	case l.isAwareOfOutage(sw, segment):
 		l.requestStatus(sw, 0) // Its report has come, and cannot be dated well enough.
-	case envI4 > 0 && l.Links.LostAfter(segment) != state.Never && l.Links.LostAfter(segment) < l.draft.SegmentTimes(segment).DiedBefore-spareRoundTrips*roundTrip:
+	case l.Links.LostAfter(segment) != state.Never && l.Links.LostAfter(segment) < l.draft.SegmentTimes(segment).DiedBefore-spareRoundTrips*roundTrip:
 		l.requestStatus(sw, 0) // The outage began out of contact, and its reports have backed off.
 		l.contacts[sw].isUrgent = true
 	case !isBlocking:

@@ -63,6 +63,8 @@ func (l *Leader) reconcileArea(seed grid.SegmentIndex) {
 	}
 	if result.Limited && len(result.Steps) == 0 {
 		l.makeRoom(view)
+	} else if view.limitedRetest != nil {
+		l.makeRoom(view.limitedRetest)
 	}
 	if result.Limited || len(result.Steps) > 0 {
 		l.addCompetitors(sources, view.area)

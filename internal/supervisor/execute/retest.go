@@ -45,12 +45,17 @@ func (l *Leader) planRetests(view *planView) {
 			continue
 		}
 		zone := l.walkWithin(view, view.area, grid.None, segment)
-		view.barredEntries = slices.DeleteFunc(slices.Clone(zone), func(entry grid.SegmentIndex) bool {
+		barred := slices.DeleteFunc(slices.Clone(zone), func(entry grid.SegmentIndex) bool {
 			return !l.repeatsFailedTest(l.walkWithin(view, zone, grid.None, entry))
 		})
-		if len(view.barredEntries) < len(zone) {
-			view.testZone = zone
-			view.addSteps(l.runPlanner(view, plan.Options{}).Steps...)
+		if len(barred) == len(zone) {
+			continue
+		}
+		view.testZone, view.barredEntries = zone, barred
+		result := l.runPlanner(view, plan.Options{})
+		if view.addSteps(result.Steps...); result.Limited && len(result.Steps) == 0 {
+			limited := *view
+			view.limitedRetest = &limited
 		}
 	}
 	view.testZone, view.barredEntries = nil, nil

@@ -87,11 +87,18 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 	switch {
 	case l.getSupplyDuration(segment) > l.getMaxTripTime():
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
-	case hasSame && hasLater:
+	case hasSame && hasLater || l.showsUncountedExit(segment):
 		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
 	case hasSame && verdict == locate.Traversed:
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	}
+}
+
+// showsUncountedExit reports that fault current left a suspect segment in the earlier outage, through a switch that had not reported then.
+func (l *Leader) showsUncountedExit(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return l.Links.Link(sw).EarlierOutage(l.model.Switches[sw].SideOf(segment)).PassageOut && l.findLoss(l.draft.Segment(segment).SuspectLosses, sw) == nil
+	})
 }
 
 // getSupplyDuration returns how long a suspect segment had supply before a later outage, or 0 if no status tells.

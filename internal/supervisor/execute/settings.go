@@ -13,6 +13,10 @@ type Settings struct {
 	PeakScale float64
 	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
 	CollectorKbitS float64
+	// SectionSize is the number of segments between two cut points. 0 means no cut points.
+	SectionSize int
+	// StormFaultCount located faults within stormWindow make a storm. With 0, there always is one.
+	StormFaultCount int
 }
 
 // ColdLoad models the extra demand after an outage: a load that was dead for D

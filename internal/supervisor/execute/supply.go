@@ -56,10 +56,8 @@ func (l *Leader) hasLostSupplyAgain(segment grid.SegmentIndex) bool {
 
 // showsLaterLoss reports that sw shows segment in a later outage than the logged one.
 func (l *Leader) showsLaterLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	terminal, address := l.getTerminal(sw, segment), l.model.GetAddress(sw)
-	return !terminal.Live && slices.ContainsFunc(l.draft.Segment(segment).Losses, func(loss *statepb.Loss) bool {
-		return int(loss.Address) == address && terminal.LossNumber > loss.Reading
-	})
+	terminal := l.getTerminal(sw, segment)
+	return !terminal.Live && l.followsLoss(l.draft.Segment(segment).Losses, sw, terminal)
 }
 
 // hasStayedLive reports that a segment with a known fault, which the status of sw

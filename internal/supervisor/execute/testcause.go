@@ -2,6 +2,7 @@ package execute
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -58,8 +59,8 @@ func (l *Leader) isRepairedSince(segment grid.SegmentIndex, test *statepb.Failed
 	if test.Version != 0 && record.RepairedVersion > test.Version || test.EndedMs != 0 && record.RepairedMs > test.EndedMs {
 		return true
 	}
-	// A repair at about the time of the test counts only if dividing the segments cannot settle the matter.
-	minDelay := -testTimeError
+	// A repair that only just followed the test counts only if dividing the segments cannot settle the matter.
+	minDelay := time.Duration(0)
 	if slices.ContainsFunc(test.Joins, func(join int32) bool {
 		record := l.draft.Switch(grid.SwitchIndex(join))
 		return !l.isSilent(grid.SwitchIndex(join)) && !record.Stuck && !record.Local

@@ -50,7 +50,7 @@ func (l *Leader) pauseTransfers(transfer *statepb.Plan) {
 func (l *Leader) makeRoom(view *planView) {
 	transferCount := 0
 	for _, segment := range view.area {
-		if envI3 > 0 && view.isUnsettled(segment) || l.now < l.transfers[segment].notBefore || slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
+		if view.isUnsettled(segment) || l.now < l.transfers[segment].notBefore || slices.ContainsFunc(l.draft.PlansServing(segment), func(id uint64) bool {
 			return !l.isStalled(l.draft.ActivePlan(id))
 		}) {
 			return

@@ -97,7 +97,7 @@ func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	}
 	// The tracked value pairs the fastest downlink with a typical uplink, so it understates a typical round trip.
 	message.RoundTripMs = uint32(l.Links.RoundTrip(sw).Milliseconds() * 3 / 2)
-	message.Sectionalize = l.cutPoints[sw] && l.isStorm()
+	message.Sectionalize = l.shouldSectionalize(sw)
 	if l.isSlowLink(sw) {
 		message.ReportCopies = uint32(l.getCopyCount(sw))
 	}
