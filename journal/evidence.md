@@ -139,9 +139,28 @@ The total moved little. It was 10 failures in 100,000 seeds before, then 9.3, 8.
 gain is not established. The old cases overstate a fix's gain, since every new sweep brings causes that none had shown. Violations of promise 1 went from 5 in 304,000 seeds to 5 in 816,000.
 The largest remaining class is the first row below.
 
+## Closes that are safe in both worlds
+
+I had treated a silent switch's position as something to guess. Some closes do not depend on it. Each row fixed the seeds that it names; together they took the failing cases that I had kept from 438 to 373.
+
+| Counterexample | Change |
+| --- | --- |
+| A test across a silent switch failed, and the far side was repaired (50476, 66655). I had listed this as undecidable. | Supply it from the far side. If the switch is open, the close stops there. If it is closed, the repair explains the failure. |
+| A close went unanswered, and its supply side then died too (34338639) | A failed test would have left the switch open, so a close on its supply side repeats nothing. |
+| A transfer's close failed unreported, was taken not to have run, and was repeated after its controller had reported it (33017805) | The log keeps such a close until its controller answers. |
+| A crew closed a tie whose radio was down, and nothing could be supplied from there (33329694) | The only switch that can supply a live segment is logged as closed. |
+| An uplink delay of 0.66 s put a repair before a test that it had followed (33311943) | A controller's fastest earlier status bounds its clock. With that, a repair no longer gets 25 ms in its favour, which had repeated tests. |
+| A repair followed an unanswered test by 5 s, and every clock that dated them restarted (48345) | Log time orders them. |
+| A false indicator beyond a transfer's open made a located fault doubtful (33056840) | Doubt does not cross a switch whose sides lost voltage separately. |
+| A crew reached a plan's last step after an unproved election, and the plan was cancelled (34397152) | A switch seen closed is closed, verified or not. |
+| A segment that a crew had opened was energized for 80 ms unseen, and stayed held (984) | Its losses are logged once all reports are in, not only with another entry. |
+
+`fuzz` demanded the impossible in the first pair below (seed 13234). I did not excuse it by its stated cause, which would also hide a close sent needlessly to a dead controller.
+The fuzzer now builds the other world for each such case, and accepts the wait only if the replicas receive the same bytes. That holds in about half of the kept cases with a stuck switch. In most of the others the command never arrived, and they still count as failures.
+
 ## Two worlds that look the same
 
-In each pair every reachable node sees the same, and the promises ask for opposite actions. Fenmark's choice is in bold.
+In each pair every reachable node sees the same, and the promises ask for opposite actions. Fenmark's choice is in bold. The second and third arise only if the far side has no other supply.
 `TestStuckTieIsIndistinguishableFromFailedTest` plays the first pair, and requires that the replicas receive the same statuses at the same times.
 
 | What the leader sees | World A | World B |
@@ -150,7 +169,7 @@ In each pair every reachable node sees the same, and the promises ask for opposi
 | A test across a silent recloser fails, and the far side is repaired. An indicated fault lay there earlier. | **It had tripped, and the near side has a fault of its own.** | It was closed, and the repair explains the failure. |
 | An open is sent to a controller that has just gone silent. A test across its switch fails, and the far side is repaired. | **It opened, and the near side has a fault of its own.** | The command never ran, and the repair explains the failure. |
 | A test across a silent recloser fails, with no current unaccounted for or a near side that had just been repaired, and the far side is repaired | It tripped, and an indicator erred or the near side failed again; the retest is a repeat. | **It was closed.** That needs two faults, and the other world three. |
-| A repair is reported within 25 ms of a failed test that cannot be divided | The test came later, and found another fault. | **The repair came later.** |
+| A repair is reported within about 10 ms of a failed test that cannot be divided | The test came later, and found another fault. | The repair came later. **The estimated times decide.** |
 | Fault current enters a segment and leaves through no switch that reports | **It holds a fault.** | A crew has closed a tie whose controller is silent, and the current left there. |
 | A segment with a located fault is live for under 500 ms after a close by hand, then another fault trips | **The first fault is still there.** | It was temporary. |
 | Controllers that were down through a trip return after a crew has closed onto the fault, and a second fault masks the first | The first fault was shown, and no switch without a line test may energize it. | **There was one trip.** The switch keeps only its last passage. |

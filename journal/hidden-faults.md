@@ -141,7 +141,7 @@ Not built, with my estimates:
 
 | Design | Why not |
 | --- | --- |
-| Every dead switch opens under its grant | It avoids the commands' delay, but not the closes' traffic or the tripled operations, and each radio failure would leave a switch open. |
+| Every dead switch opens under its grant | It avoids the commands' delay, but not the closes' traffic or the tripled operations, and each radio failure would leave a switch open. Later [built for every third switch](sectionalizing.md), it was the largest gain. |
 | One command that opens and recloses | The first close must still await one read-back, or it could repeat the failed test. About 0.08 s, and two epochs in one command. |
 | Searching from several ties | The planner already does, since it prefers fewer consecutive closes. |
 | A shorter expiry, for a close whose controller has just gone silent | It would cut such waits from about 3.5 to 2.4 s, which is still above p99, and expire more commands in a failover. |
