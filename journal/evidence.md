@@ -149,14 +149,23 @@ I had treated a silent switch's position as something to guess. Some closes do n
 | A close went unanswered, and its supply side then died too (34338639) | A failed test would have left the switch open, so a close on its supply side repeats nothing. |
 | A transfer's close failed unreported, was taken not to have run, and was repeated after its controller had reported it (33017805) | The log keeps such a close until its controller answers. |
 | A crew closed a tie whose radio was down, and nothing could be supplied from there (33329694) | The only switch that can supply a live segment is logged as closed. |
-| An uplink delay of 0.66 s put a repair before a test that it had followed (33311943) | A controller's fastest earlier status bounds its clock. With that, a repair no longer gets 25 ms in its favour, which had repeated tests. |
+| An uplink delay of 0.66 s put a repair before a test that it had followed (33311943) | A controller's fastest earlier status bounds its clock. With that, a repair gets 25 ms in its favour only if one segment was tested. With several, that had repeated tests. |
 | A repair followed an unanswered test by 5 s, and every clock that dated them restarted (48345) | Log time orders them. |
 | A false indicator beyond a transfer's open made a located fault doubtful (33056840) | Doubt does not cross a switch whose sides lost voltage separately. |
 | A crew reached a plan's last step after an unproved election, and the plan was cancelled (34397152) | A switch seen closed is closed, verified or not. |
 | A segment that a crew had opened was energized for 80 ms unseen, and stayed held (984) | Its losses are logged once all reports are in, not only with another entry. |
 
 `fuzz` demanded the impossible in the first pair below (seed 13234). I did not excuse it by its stated cause, which would also hide a close sent needlessly to a dead controller.
-The fuzzer now builds the other world for each such case, and accepts the wait only if the replicas receive the same bytes. That holds in about half of the kept cases with a stuck switch. In most of the others the command never arrived, and they still count as failures.
+The fuzzer now builds the other world for each such case, and accepts the wait only if the replicas receive the same bytes. A review planted a defect that my first form of this excused in 19 of 20 runs: a tested set
+that could have been divided. The set must now be indivisible, and the load must have no other supply. A radio failure shifts the radio's random draws, so those cases cannot be proved, and still count as failures.
+
+A change of pacing reshuffles those draws, and with them which seeds fail. The next run of seeds 1 to 100,000 gave these:
+
+| Counterexample | Change |
+| --- | --- |
+| After a failover, a pickup kept the cold load of its admission, which allows for a close 2.6 s later (77425) | A status from within the logged outage bounds its length. |
+| A new leader logged an outage of 0.1 s in its first step, and lost the bound on its start (32905) | It keeps that bound. |
+| A crew closed a switch 9 ms after its grant had opened it, with no majority (62816) | The grant opens it again, if the close came within 500 ms of the loss. I had twice rejected this with no limit. With 3 s, it erased the evidence of closes by hand during line tests, and stranded as much as it saved. |
 
 ## Two worlds that look the same
 
@@ -178,6 +187,6 @@ In each pair every reachable node sees the same, and the promises ask for opposi
 
 | Case | Why Fenmark does not comply |
 | --- | --- |
-| A crew closes a dead tie onto a located fault while there is no majority. Promise 6 wants it open within 3 s. | A controller does not undo a crew's move by itself. The supervisor opens it when it returns. |
+| A crew closes a dead tie onto a located fault while there is no majority. Promise 6 wants it open within 3 s. | After the first 500 ms of an outage, a controller does not undo a crew's move by itself. The supervisor opens it when it returns. |
 | A switch opens between a fault and its trip. `isolate_s` counts from the fault, once a later close trips on it. | Nothing shows the fault until then. |
 | Seed 16195102: the leader stores a close, its disk fills, and 8 ms later a second replica returns and stores it too. No majority could write at any one time, so promise 5 forbids the close. | The entry is on a majority of disks, each written after the command's timestamp. The leader cannot know of a full disk before it writes. |

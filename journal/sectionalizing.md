@@ -43,6 +43,8 @@ That prototype also opened at every transfer and every open by hand, and on a ca
 
 Those last changes are a tripped switch that retries without backoff, immediate polls for an outage that began out of contact, and a poll in the acknowledgement. Alone, such changes had
 [gained nothing](radio-pacing.md#reports-that-a-pickup-need-not-wait-for) while hidden faults set the tail.
+A review then filled a collector with the retries of 100 tripped breakers whose downlink was down, which broke promise 7 in 20 of 20 runs, so I removed that one.
+It also found that treating every silent cut point as possibly open stranded load on a calm day. Only one that may have held a lease now counts.
 
 On `slow-mesh` (32 storms), p99 went from 4.50 to 3.78, since the cuts need no round trip. A cascade margin of 125% of a round trip lost (1.69 against 1.64).
 Leaving out the cut point's report of the loss changed nothing measurable; it is kept because it saves a datagram.

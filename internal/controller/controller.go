@@ -201,7 +201,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 	c.observeWitness(now, m)
 	if c.echo.observeStamp(now, m.Clock, m.StampMs) {
 		c.uplink.followLeader(replica, m)
-		c.renewSectionalizing(now, m.Sectionalize)
+		c.renewSectionalizing(now, m)
 	}
 	c.uplink.acknowledge(m.AcknowledgedReading)
 	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)

@@ -11,6 +11,9 @@ import (
 const (
 	// authorityWindow is how long after a loss of voltage a grant may act on it.
 	authorityWindow = time.Minute
+	// A close by hand within earlyCloseWindow of a loss of voltage was made in ignorance of the fault, and before
+	// any line test, so the grant still isolates. A later one is the crew's decision, and is left to the supervisor.
+	earlyCloseWindow = 500 * time.Millisecond
 	// maxSensingSkew bounds how far apart two switches sense one loss of voltage.
 	maxSensingSkew    = 250 * time.Millisecond
 	grantOpenLifetime = time.Second
@@ -109,6 +112,9 @@ func (c *Controller) forgetOutage(side int) {
 func (c *Controller) observeVoltage(now time.Duration, previous *switchio.Reading) {
 	for side, terminal := range c.sensor.Terminals {
 		before := previous.Terminals[side]
+		if c.sensor.Closed && !previous.Closed {
+			c.isolation.sides[side].hasActed = false
+		}
 		if terminal.Live == before.Live && terminal.LossNumber == before.LossNumber {
 			continue
 		}
@@ -163,13 +169,13 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 }
 
 // hasAuthority reports whether the grant lets the controller open for the
-// side's present loss of voltage. Any command or move since the loss ends it.
+// side's present loss of voltage. Any command or move since the loss ends it, except an early close by hand.
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	terminal := s.Terminals[side]
+	isUnmoved := terminal.LossNumber > s.MoveNumber || s.Cause == switchio.CauseManual && s.MoveTime-terminal.LossTime < earlyCloseWindow
 	return view.mayIsolate && !c.isInhibited() && !view.hasActed && s.Closed && s.isDead() &&
-		terminal.LossNumber > max(c.durable.commandReading, s.MoveNumber) &&
-		now-terminal.LossTime <= authorityWindow
+		terminal.LossNumber > c.durable.commandReading && isUnmoved && now-terminal.LossTime <= authorityWindow
 }
 
 func (c *Controller) hasEvidence(side int, p *peer) bool {

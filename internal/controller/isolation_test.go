@@ -196,7 +196,8 @@ func TestAuthorityEnds(t *testing.T) {
 			f.rebootController()
 		},
 		"manual close": func(f *fixture) {
-			f.changeReading(func(r *switchio.Reading) { r.Cause, r.MoveNumber = switchio.CauseManual, r.Number })
+			f.advanceTime(earlyCloseWindow)
+			f.closeByHand()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -206,6 +207,24 @@ func TestAuthorityEnds(t *testing.T) {
 			exchangeReports(time.Second, a, b, c)
 			a.expectRequestCount(0)
 		})
+	}
+}
+
+func (f *fixture) closeByHand() {
+	f.changeReading(func(r *switchio.Reading) {
+		r.Closed, r.Cause, r.MoveNumber, r.MoveTime = true, switchio.CauseManual, r.Number, f.now
+	})
+}
+
+func TestGrantUndoesOnlyAnEarlyCloseByHand(t *testing.T) {
+	for delay, expectedCount := range map[time.Duration]int{earlyCloseWindow - ms: 2, earlyCloseWindow: 1} {
+		f := createFixture(t, 0, true)
+		grantSegment(f)
+		tripFeeder(1, f)
+		f.answerRequest(switchio.OutcomeDone)
+		f.advanceTime(delay)
+		f.closeByHand()
+		f.expectRequestCount(expectedCount)
 	}
 }
 

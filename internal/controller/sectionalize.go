@@ -3,6 +3,8 @@ package controller
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -12,12 +14,12 @@ import (
 // sectionalizeDeadline is how long after the loss of voltage such an open may start.
 const sectionalizeDeadline = 100 * time.Millisecond
 
-// renewSectionalizing follows the leader's newest Downlink. The lease is short, since a
-// switch that opens out of contact would keep the load behind it dead.
-func (c *Controller) renewSectionalizing(now time.Duration, isRequested bool) {
+// renewSectionalizing follows the leader's newest Downlink. A delayed one gives a shorter lease.
+func (c *Controller) renewSectionalizing(now time.Duration, m *fieldpb.Downlink) {
 	c.isolation.sectionalizeUntil = 0
-	if isRequested {
-		c.isolation.sectionalizeUntil = now + c.getHeartbeat()*5/2
+	if m.Sectionalize {
+		delay := time.Duration(c.echo.getBoundMs(now)-m.StampMs) * time.Millisecond
+		c.isolation.sectionalizeUntil = now - delay + fieldlink.GetSectionalizingLease(c.getHeartbeat())
 	}
 }
 

@@ -33,6 +33,12 @@ func TestSectionalizingNeedsALeaseAGrantAndASag(t *testing.T) {
 			f.sendDownlink(&fieldpb.Downlink{})
 			f.loseVoltageAfterSag()
 		}, 0},
+		"lease delayed": {func(f *fixture) {
+			delayed := &fieldpb.Downlink{Clock: testClock, StampMs: toMilliseconds(f.now), WitnessTerm: 2, Sectionalize: true}
+			f.advanceTime(6 * time.Second)
+			f.sendRawDownlink(1, delayed)
+			f.loseVoltageAfterSag()
+		}, 0},
 		"lease after the loss": {func(f *fixture) {
 			f.sendDownlink(&fieldpb.Downlink{})
 			f.loseVoltageAfterSag()

@@ -239,10 +239,7 @@ func (c *Controller) advanceEventTimer(now time.Duration) bool {
 		u.eventAt = now + c.pacing.CopyGap
 	case u.retryWait < c.getHeartbeat():
 		u.eventAt = now + c.drawDelay(u.retryWait, u.retryWait*5/4)
-		// One report of a trip tells of the whole outage, so it should be the first through a collector that returns.
-		if c.sensor.Closed || c.sensor.Cause != switchio.CauseProtection {
-			u.retryWait = time.Duration(float64(u.retryWait) * c.pacing.RetryBackoff)
-		}
+		u.retryWait = time.Duration(float64(u.retryWait) * c.pacing.RetryBackoff)
 	default:
 		u.eventAt = Never
 	}

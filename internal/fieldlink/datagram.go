@@ -132,3 +132,7 @@ func splitDatagram(data []byte) (header, []byte, error) {
 	}
 	return header{fields[0], Address(fields[1]), Address(fields[2])}, rest, nil
 }
+
+// GetSectionalizingLease returns how long Downlink.sectionalize holds. It is short, since
+// a switch that opens out of contact keeps the load behind it dead.
+func GetSectionalizingLease(heartbeat time.Duration) time.Duration { return heartbeat * 5 / 2 }

@@ -4,61 +4,133 @@ import (
 	"context"
 	"slices"
 
+	"fenmark.example/fenmark/internal/audit"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/trace"
 )
 
+// A command that goes unanswered may have been carried out. Promise 6 can then require a close that
+// promise 1 forbids in a counterpart: a scenario in which the replicas receive the same bytes at the same times.
+
 // hiddenFaultDelayS separates the fault of a counterpart from the loss of supply that hides it.
 const hiddenFaultDelayS = 0.001
 
-// provesConflict reports that promise 1 forbids the close that promise 6 requires onto a segment, dead since lossS, beside a stuck switch.
-// It plays a counterpart in which that switch works and the segment holds a hidden fault. The replicas
-// must receive the same bytes at the same times in both, and the counterpart's line test must fail, with no repair after it.
-func (c *Case) provesConflict(ctx context.Context, segment grid.SegmentIndex, lossS float64) bool {
+// haltDelaysS are the times for which a controller that halts runs on unheard in a counterpart.
+var haltDelaysS = []float64{0, 0.25, 0.5, 1, 2}
+
+// provesConflict reports that a counterpart forbids every close that could restore stranded.
+// In it, segment holds a hidden fault, and one of its switches has carried out its last command.
+func (c *Case) provesConflict(ctx context.Context, segment grid.SegmentIndex, stranded audit.DeadSegment) bool {
 	options := c.Options
 	options.DigestStatuses, options.Log = true, nil
 	original, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
 		return false
 	}
-	return slices.ContainsFunc(c.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		counterpart, wasStuck := c.removeStuckEvents(sw)
-		if !wasStuck {
-			return false
-		}
-		counterpart.Events = append(counterpart.Events, scenario.Event{AtS: lossS + hiddenFaultDelayS, Type: scenario.Fault, Bus: c.Model.SegmentID(segment)})
-		result, err := virtual.Run(ctx, c.Model, counterpart, options)
-		return err == nil && result.StatusDigest == original.StatusDigest && c.endsWithFailedTest(result.Records, sw, segment)
-	})
-}
-
-// removeStuckEvents returns the scenario in which sw is never stuck, and whether that differs.
-func (c *Case) removeStuckEvents(sw grid.SwitchIndex) (_ *scenario.Scenario, wasStuck bool) {
-	changed, id := *c.Scenario, c.Model.Switches[sw].ID
-	changed.Events = nil
-	for _, e := range c.Scenario.Events {
-		if e.Type == scenario.SwitchStuck && slices.Contains(e.Switches, id) {
-			wasStuck = true
-			if e.Switches = slices.DeleteFunc(slices.Clone(e.Switches), func(other string) bool { return other == id }); len(e.Switches) == 0 {
+	for _, sw := range c.Model.Segments[segment].Switches {
+		for _, delayS := range haltDelaysS {
+			counterpart := *c.Scenario
+			counterpart.Events = append(c.freeSwitch(sw, delayS), scenario.Event{AtS: stranded.LossT + hiddenFaultDelayS, Type: scenario.Fault, Bus: c.Model.SegmentID(segment)})
+			result, err := virtual.Run(ctx, c.Model, &counterpart, options)
+			if err != nil || result.StatusDigest != original.StatusDigest {
 				continue
 			}
+			if tested := c.findLastingFailedTest(result.Records, segment, stranded.LossT); tested != nil && !c.hasOtherSupply(original, stranded.Segment, tested) {
+				return true
+			}
 		}
-		changed.Events = append(changed.Events, e)
 	}
-	return &changed, wasStuck
+	return false
 }
 
-// endsWithFailedTest reports a failed line test of sw that no repair of segment follows.
-func (c *Case) endsWithFailedTest(records []trace.Record, sw grid.SwitchIndex, segment grid.SegmentIndex) (hasFailed bool) {
-	for i := range records {
-		switch r := &records[i]; r.Type {
-		case trace.TypeLineTestFailed:
-			hasFailed = hasFailed || r.Switch == c.Model.Switches[sw].ID
-		case trace.TypeRepairReported:
-			hasFailed = hasFailed && c.Model.Buses[c.Model.BusByID[r.Bus]].Segment != segment
+// freeSwitch returns the events with sw never stuck. A lasting kill or pause of its controller comes delayS later, with the uplink down meanwhile.
+func (c *Case) freeSwitch(sw grid.SwitchIndex, delayS float64) (events []scenario.Event) {
+	id := c.Model.Switches[sw].ID
+	for _, e := range c.Scenario.Events {
+		isHalt := delayS > 0 && e.ForS == 0 && (e.Type == scenario.ControllerKill || e.Type == scenario.ControllerPause)
+		if !slices.Contains(e.Switches, id) || !isHalt && e.Type != scenario.SwitchStuck {
+			events = append(events, e)
+			continue
+		}
+		if isHalt {
+			delayed := e
+			delayed.AtS, delayed.Switches = e.AtS+delayS, []string{id}
+			events = append(events, delayed, scenario.Event{AtS: e.AtS, After: e.After, Type: scenario.UplinkDown, Switches: delayed.Switches, Direction: scenario.DirectionUp})
+		}
+		if e.Switches = slices.DeleteFunc(slices.Clone(e.Switches), func(other string) bool { return other == id }); len(e.Switches) > 0 {
+			events = append(events, e)
 		}
 	}
-	return hasFailed
+	return events
+}
+
+// findLastingFailedTest returns the segments of a failed line test after lossS that any later close onto segment
+// would repeat: no repair of them follows it, and no switch between them works or moves.
+func (c *Case) findLastingFailedTest(records []trace.Record, segment grid.SegmentIndex, lossS float64) []grid.SegmentIndex {
+	isClosed := make([]bool, len(c.Model.Switches))
+	for index, s := range c.Model.Switches {
+		isClosed[index] = !s.NormallyOpen
+	}
+	var tested []grid.SegmentIndex
+	isTested := func(side grid.SegmentIndex) bool { return slices.Contains(tested, side) }
+	for i := range records {
+		switch r := &records[i]; r.Type {
+		case trace.TypeSwitch:
+			sw := c.Model.SwitchByID[r.Switch]
+			if isClosed[sw] = r.Position == trace.Closed; isTested(c.Model.Switches[sw].Segments[grid.From]) && isTested(c.Model.Switches[sw].Segments[grid.To]) {
+				tested = nil
+			}
+		case trace.TypeLineTestFailed:
+			joined, isDivisible := c.findJoined(segment, isClosed)
+			if r.T.Seconds() > lossS && !isDivisible && slices.ContainsFunc(c.Model.Switches[c.Model.SwitchByID[r.Switch]].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
+				tested = joined
+			}
+		case trace.TypeRepairReported:
+			if isTested(c.Model.Buses[c.Model.BusByID[r.Bus]].Segment) {
+				tested = nil
+			}
+		}
+	}
+	return tested
+}
+
+// findJoined returns the segments that closed switches join to segment, and whether one of those switches can be opened at the end.
+func (c *Case) findJoined(segment grid.SegmentIndex, isClosed []bool) (joined []grid.SegmentIndex, isDivisible bool) {
+	joined = []grid.SegmentIndex{segment}
+	for i := 0; i < len(joined); i++ {
+		for _, sw := range c.Model.Segments[joined[i]].Switches {
+			if far := c.Model.Switches[sw].Across(joined[i]); isClosed[sw] && !slices.Contains(joined, far) {
+				joined = append(joined, far)
+				isDivisible = isDivisible || c.isOperableAtEnd(sw)
+			}
+		}
+	}
+	return joined, isDivisible
+}
+
+// hasOtherSupply reports a path from a live segment to the dead one that avoids the tested segments and those stated to be faulted.
+// It ignores ratings, and takes an inoperable switch in its normal position.
+func (c *Case) hasOtherSupply(result *virtual.Result, deadID string, tested []grid.SegmentIndex) bool {
+	reached := []grid.SegmentIndex{c.Model.Buses[c.Model.BusByID[deadID]].Segment}
+	for i := 0; i < len(reached); i++ {
+		outage, isDead := result.Outages[c.Model.SegmentID(reached[i])]
+		if !isDead {
+			return true
+		}
+		for _, sw := range c.Model.Segments[reached[i]].Switches {
+			far := c.Model.Switches[sw].Across(reached[i])
+			if !slices.Contains(tested, reached[i]) && outage.Cause != "faulted" && !slices.Contains(reached, far) && (c.isOperableAtEnd(sw) || !c.Model.Switches[sw].NormallyOpen) {
+				reached = append(reached, far)
+			}
+		}
+	}
+	return false
+}
+
+func (c *Case) isOperableAtEnd(sw grid.SwitchIndex) bool {
+	return c.Model.Switches[sw].Remote && !slices.ContainsFunc(c.Scenario.Events, func(e scenario.Event) bool {
+		return e.ForS == 0 && (silencesControllers(&e) || e.Type == scenario.SwitchStuck) && slices.Contains(e.ResolveSwitches(c.Model), sw)
+	})
 }

@@ -79,7 +79,7 @@ func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, 
 		if slices.ContainsFunc(related, isAtLimit) {
 			excused[dead.Segment] = true
 		} else if slices.ContainsFunc(related, func(segment grid.SegmentIndex) bool {
-			return result.Outages[model.SegmentID(segment)].Cause == "unreported_line_test" && c.provesConflict(ctx, segment, dead.LossT)
+			return strings.HasSuffix(result.Outages[model.SegmentID(segment)].Cause, "_line_test") && c.provesConflict(ctx, segment, dead)
 		}) {
 			excused[dead.Segment], result.Counters["audit.cases_with_proved_conflict"] = true, 1
 		}

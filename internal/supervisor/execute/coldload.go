@@ -81,7 +81,7 @@ func (l *Leader) getEnergizedFactor(segment grid.SegmentIndex) float64 {
 	if admitted > 0 && (admitted < factor || !l.precedesEnergization(segment, l.getPickupLossTime(segment))) {
 		factor = admitted
 	}
-	factor = min(factor, l.getMeasuredColdFactor(segment, record.Losses))
+	factor = min(factor, l.getMeasuredColdFactor(segment, record.Losses), l.getElapsedColdFactor(segment))
 	// A crew may have energized it after an admitted close had failed.
 	for _, sw := range l.model.Segments[segment].Switches {
 		if terminal := l.getTerminal(sw, segment); terminal.Live && l.Links.Link(sw).SampledAfter > l.draft.SegmentTimes(segment).DiedBefore {
@@ -89,6 +89,19 @@ func (l *Leader) getEnergizedFactor(segment grid.SegmentIndex) float64 {
 		}
 	}
 	return factor
+}
+
+// getElapsedColdFactor returns the factor for the time since the logged outage of segment began,
+// by a status from within that outage, or the highest factor without one.
+func (l *Leader) getElapsedColdFactor(segment grid.SegmentIndex) float64 {
+	duration := l.Settings.ColdLoad.Ramp
+	for _, sw := range l.model.Segments[segment].Switches {
+		link, terminal := l.Links.Link(sw), l.getTerminal(sw, segment)
+		if !terminal.Live && link.IsTimed && l.containsLoss(l.draft.Segment(segment).Losses, sw, terminal) {
+			duration = min(duration, telemetry.Lengthen(l.now-link.SampledAfter+terminal.DeadFor)+outageTolerance)
+		}
+	}
+	return l.getColdFactor(duration)
 }
 
 // getMeasuredColdFactor returns the factor for the duration that a boundary switch

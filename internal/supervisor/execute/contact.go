@@ -33,6 +33,8 @@ type contact struct {
 	copyCount int
 	// wasSilent is the value of isSilent that the dead areas were last told.
 	wasSilent bool
+	// leasedAt is when a sectionalizing lease was last sent, by this leader or, at its start, by an earlier one.
+	leasedAt time.Duration
 	// avoidUntil keeps a switch that failed a command out of plans.
 	avoidUntil time.Duration
 	// refusal is why admission last refused a close of the switch.
@@ -79,7 +81,7 @@ func (l *Leader) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 }
 
 // isSilent reports that plans should go around the controller. It decides only
-// what to wait for: no safety argument rests on it.
+// what to wait for, and which of two safe closes to choose.
 func (l *Leader) isSilent(sw grid.SwitchIndex) bool {
 	return !l.model.Switches[sw].Remote || l.contacts[sw].wasSilent || l.now >= l.getSilenceDeadline(sw)
 }

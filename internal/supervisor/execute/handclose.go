@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -106,5 +107,17 @@ func (l *Leader) doubtFaultsBeside(sw grid.SwitchIndex) {
 // suspect, and that the switch no longer shows whether the current left through it.
 func (l *Leader) wasUnseenExit(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	record := l.draft.Segment(segment)
-	return l.findLoss(record.SuspectLosses, sw) == nil && !l.getTerminal(sw, segment).PassageIn && l.wasClosedByHand(sw, l.draft.FromEventMS(record.SuspectEventMs))
+	return l.findLoss(record.SuspectLosses, sw) == nil && !l.hasObservedSuspectLoss(sw, segment) && !l.getTerminal(sw, segment).PassageIn && l.wasClosedByHand(sw, l.draft.FromEventMS(record.SuspectEventMs))
+}
+
+// hasObservedSuspectLoss reports that the controller of sw has run since the trip that made segment suspect, and shows no passage in it.
+func (l *Leader) hasObservedSuspectLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	terminal, isReported := l.getDeadTerminal(sw, segment)
+	link, side := l.Links.Link(sw), l.model.Switches[sw].SideOf(segment)
+	return l.draft.Segment(segment).Condition == statepb.Condition_CONDITION_SUSPECT && isReported && !terminal.PassageOut &&
+		terminal.DeadFor >= fieldlink.PeerExchangeTime && !link.PeerActions(side).HasMissedLoss() && !link.EarlierOutage(side).PassageOut &&
+		slices.ContainsFunc(l.model.Segments[segment].Switches, func(other grid.SwitchIndex) bool {
+			shown, isShown := l.getDeadTerminal(other, segment)
+			return isShown && l.containsLoss(l.draft.Segment(segment).SuspectLosses, other, shown)
+		})
 }

@@ -157,7 +157,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 		explanations:      map[grid.SegmentIndex]explanation{},
 	}
 	for i := range l.contacts {
-		l.contacts[i] = contact{askedAt: state.Never, heardAt: now}
+		l.contacts[i] = contact{askedAt: state.Never, heardAt: now, leasedAt: now}
 	}
 	return l
 }

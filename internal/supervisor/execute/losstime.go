@@ -77,8 +77,7 @@ func (l *Leader) followsLoss(losses []*statepb.Loss, sw grid.SwitchIndex, termin
 // precedesEnergization reports that a local time is before any close that ends the outage of
 // segment. DiedBefore shows that only if this leader logged the outage: a state reload resets it.
 func (l *Leader) precedesEnergization(segment grid.SegmentIndex, at time.Duration) bool {
-	diedBefore := l.draft.SegmentTimes(segment).DiedBefore
-	return diedBefore > l.since && at < diedBefore
+	return l.reviews[segment].isOwnOutage && at < l.draft.SegmentTimes(segment).DiedBefore
 }
 
 // getLossTime returns a lower bound on when a dead segment lost supply. A live status
@@ -132,7 +131,7 @@ func (l *Leader) isMeasured(segment grid.SegmentIndex) bool {
 // getLoggedLossTime returns a lower bound on the start of the outage that the log holds for segment, which a later one may have replaced.
 func (l *Leader) getLoggedLossTime(segment grid.SegmentIndex) time.Duration {
 	bound := state.Never
-	if l.draft.SegmentTimes(segment).DiedBefore > l.since {
+	if l.reviews[segment].isOwnOutage {
 		bound = l.reviews[segment].lostAfter
 	}
 	for _, sw := range l.model.Segments[segment].Switches {
@@ -150,6 +149,8 @@ func (l *Leader) getDeadTime(segment grid.SegmentIndex) time.Duration {
 	lossTime := l.getPickupLossTime(segment)
 	if l.draft.Segment(segment).AdmittedColdFactor == 0 && l.hasLostSupplyAgain(segment) {
 		lossTime = l.getLoggedLossTime(segment)
+	} else if l.reviews[segment].isOwnOutage {
+		lossTime = max(lossTime, l.reviews[segment].lostAfter)
 	}
 	return telemetry.Lengthen(l.now - lossTime)
 }

@@ -27,7 +27,7 @@ func (l *Leader) countPeerReports(segment grid.SegmentIndex, since time.Duration
 		link := l.Links.Link(sw)
 		peers := link.PeerActions(l.model.Switches[sw].SideOf(segment))
 		terminal, isReported := l.getDeadTerminal(sw, segment)
-		if !isReported || peers.MayHaveOpened && peers.IsAnyUnheard {
+		if !isReported || peers.HasMissedLoss() {
 			continue
 		}
 		tally.reportCount++
@@ -52,7 +52,7 @@ type grantUse uint8
 
 const (
 	grantUseUnknown grantUse = iota
-	// grantUsePossible: the switch is a cut point, a peer's status is awaited, or the controller runs and no peer reports on one side.
+	// grantUsePossible: the switch may have held a lease, a peer's status is awaited, or the controller runs and no peer reports on one side.
 	grantUsePossible
 	grantUseLikely
 	grantUseExcluded
@@ -69,7 +69,7 @@ func (l *Leader) checkGrantUse(sw grid.SwitchIndex, test *statepb.FailedTest) gr
 	if tallies[grid.From].faultedCount+tallies[grid.To].faultedCount > 0 {
 		return grantUseLikely
 	}
-	if l.isCutPoint[sw] {
+	if l.mayHaveSectionalized(sw) {
 		return grantUsePossible
 	}
 	use := grantUseExcluded

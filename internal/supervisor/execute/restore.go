@@ -21,8 +21,9 @@ type areaReview struct {
 	notBefore time.Duration
 	// liveAt is when a status first showed the segment live in spite of a known fault.
 	liveAt time.Duration
-	// lostAfter bounds the start of the outage as known when this leader logged it.
-	lostAfter time.Duration
+	// isOwnOutage means that this leader logged the outage. lostAfter then bounds its start, as known at that time.
+	isOwnOutage bool
+	lostAfter   time.Duration
 	// briefSupplyCount counts the latest supplies that each ended at once, since any repair.
 	briefSupplyCount int
 	// isInZone means that the last conclusive verdict was locate.InZone.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -48,17 +49,23 @@ func (l *Leader) getStormFaultCount() int {
 	return l.Settings.StormFaultCount * max(1, len(l.model.Segments)/stormSegmentCount)
 }
 
-// shouldSectionalize reports that sw is to open at a fault, which needs a storm and a leader that may close it again.
+// shouldSectionalize reports that sw is to open at a fault, which needs a storm and a leader that can close it again.
 func (l *Leader) shouldSectionalize(sw grid.SwitchIndex) bool {
-	if !l.isCutPoint[sw] || l.draft.Policy().ClosingStopped {
+	if !l.isCutPoint[sw] || l.draft.Policy().ClosingStopped || l.isSilent(sw) {
 		return false
 	}
 	count := l.getStormFaultCount()
 	return count == 0 || len(l.faultTimes) >= count && l.faultTimes[len(l.faultTimes)-count] > l.now-stormWindow
 }
 
+// mayHaveSectionalized reports that sw may have held a lease when it lost supply. A lease counts
+// from its sending, as the controller estimates that, and one more heartbeat period covers the error.
+func (l *Leader) mayHaveSectionalized(sw grid.SwitchIndex) bool {
+	sides, heartbeat := l.model.Switches[sw].Segments, l.getHeartbeatInterval(sw)
+	return l.isCutPoint[sw] && l.contacts[sw].leasedAt+fieldlink.GetSectionalizingLease(heartbeat)+heartbeat > min(l.getLossTime(sides[grid.From]), l.getLossTime(sides[grid.To]))
+}
+
 // isSectionalizing reports a dead switch that is logged as closed, and has probably begun to open.
 func (l *Leader) isSectionalizing(sw grid.SwitchIndex) bool {
-	return l.shouldSectionalize(sw) && l.draft.IsClosed(sw) && l.isDeadSwitch(sw) && !l.isSilent(sw) &&
-		l.mayHaveOpenedAlone(sw, l.model.Switches[sw].Segments[grid.From])
+	return l.shouldSectionalize(sw) && l.draft.IsClosed(sw) && l.isDeadSwitch(sw) && l.mayHaveOpenedAlone(sw, l.model.Switches[sw].Segments[grid.From])
 }

@@ -142,7 +142,8 @@ func (l *Leader) markDead(segment grid.SegmentIndex) {
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, l.draft.WallMS()
 	})
-	l.verdicts[segment], l.reviews[segment].lostAfter = locate.Pending, l.getLossTime(segment)
+	l.verdicts[segment], l.reviews[segment].isOwnOutage = locate.Pending, true
+	l.reviews[segment].lostAfter = l.getLossTime(segment)
 	l.wakeSegment(segment)
 }
 

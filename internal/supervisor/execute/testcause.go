@@ -59,12 +59,14 @@ func (l *Leader) isRepairedSince(segment grid.SegmentIndex, test *statepb.Failed
 	if test.Version != 0 && record.RepairedVersion > test.Version || test.EndedMs != 0 && record.RepairedMs > test.EndedMs {
 		return true
 	}
-	// A repair that only just followed the test counts only if dividing the segments cannot settle the matter.
 	minDelay := time.Duration(0)
-	if slices.ContainsFunc(test.Joins, func(join int32) bool {
+	switch {
+	case len(test.Segments) == 1: // Had the repair come first, a new fault must have followed it within milliseconds.
+		minDelay = -testTimeError
+	case slices.ContainsFunc(test.Joins, func(join int32) bool { // Dividing the segments can settle the matter.
 		record := l.draft.Switch(grid.SwitchIndex(join))
 		return !l.isSilent(grid.SwitchIndex(join)) && !record.Stuck && !record.Local
-	}) {
+	}):
 		minDelay = testTimeError
 	}
 	return l.getTimeSinceTest(l.getRepairTime(segment), test) > minDelay

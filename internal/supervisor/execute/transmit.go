@@ -97,7 +97,9 @@ func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	}
 	// The tracked value pairs the fastest downlink with a typical uplink, so it understates a typical round trip.
 	message.RoundTripMs = uint32(l.Links.RoundTrip(sw).Milliseconds() * 3 / 2)
-	message.Sectionalize = l.shouldSectionalize(sw)
+	if message.Sectionalize = l.shouldSectionalize(sw); message.Sectionalize {
+		l.contacts[sw].leasedAt = l.now
+	}
 	if l.isSlowLink(sw) {
 		message.ReportCopies = uint32(l.getCopyCount(sw))
 	}

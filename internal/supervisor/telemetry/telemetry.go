@@ -117,6 +117,9 @@ func (l *Link) EarlierOutage(side grid.Side) EarlierOutage {
 // PeerActions is what a controller has heard from its peers on one side in the present outage.
 type PeerActions struct{ MayHaveOpened, IsAnyUnheard bool }
 
+// HasMissedLoss reports that the controller has rebooted, or received a new grant, since the outage began.
+func (p PeerActions) HasMissedLoss() bool { return p.MayHaveOpened && p.IsAnyUnheard }
+
 // PeerActions returns what the status says about the peers on one side.
 func (l *Link) PeerActions(side grid.Side) PeerActions {
 	if side == grid.From {
