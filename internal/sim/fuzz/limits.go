@@ -76,8 +76,8 @@ func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, 
 				}
 			}
 		}
-		if slices.ContainsFunc(related, isAtLimit) {
-			excused[dead.Segment] = true
+		if index := slices.IndexFunc(related, isAtLimit); index >= 0 {
+			excused[dead.Segment], result.Counters["audit.cases_excused_as_"+result.Outages[model.SegmentID(related[index])].Cause] = true, 1
 		} else if slices.ContainsFunc(related, func(segment grid.SegmentIndex) bool {
 			return strings.HasSuffix(result.Outages[model.SegmentID(segment)].Cause, "_line_test") && c.provesConflict(ctx, segment, dead)
 		}) {

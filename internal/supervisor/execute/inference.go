@@ -148,8 +148,7 @@ func (l *Leader) hasOpenedUnseen(sw grid.SwitchIndex) bool {
 // wasDeadAround reports a status that shows segment in its latest outage from well before a local time until after it.
 func (l *Leader) wasDeadAround(segment grid.SegmentIndex, at time.Duration) bool {
 	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		link := l.Links.Link(sw)
-		return l.Links.ShowsLatestLoss(sw, segment) && link.SampledAfter > at && link.LostBefore[l.model.Switches[sw].SideOf(segment)]+l.Settings.CloseTime < at
+		return l.Links.Link(sw).SampledAfter > at && l.showsLossBefore(sw, segment, at-l.Settings.CloseTime)
 	})
 }
 

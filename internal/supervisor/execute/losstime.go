@@ -15,6 +15,11 @@ func (l *Leader) getTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex) tel
 	return l.Links.Link(sw).Terminal(l.model.Switches[sw].SideOf(segment))
 }
 
+// showsLossBefore reports that the status of sw shows segment in its latest outage, and that this began before a local time.
+func (l *Leader) showsLossBefore(sw grid.SwitchIndex, segment grid.SegmentIndex, at time.Duration) bool {
+	return l.Links.ShowsLatestLoss(sw, segment) && l.Links.Link(sw).LostBefore[l.model.Switches[sw].SideOf(segment)] < at
+}
+
 // listReportedLosses identifies the outage of a dead segment at each boundary controller that has reported it.
 func (l *Leader) listReportedLosses(segment grid.SegmentIndex) (losses []*statepb.Loss) {
 	for _, sw := range l.model.Segments[segment].Switches {

@@ -50,7 +50,7 @@ func (l *Leader) wasDeadThroughout(segment grid.SegmentIndex, test *statepb.Fail
 		testedAfter = testedAt
 	}
 	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return l.Links.ShowsLatestLoss(sw, segment) && l.Links.Link(sw).LostBefore[l.model.Switches[sw].SideOf(segment)] < testedAfter
+		return l.showsLossBefore(sw, segment, testedAfter)
 	})
 }
 

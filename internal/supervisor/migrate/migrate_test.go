@@ -107,7 +107,7 @@ func getSegment(s *state.State, busID string) grid.SegmentIndex {
 func buildBusyRecords() *statepb.Entry {
 	return &statepb.Entry{
 		Switches: []*statepb.Switch{
-			{Index: switchS1, Reading: 7, Stuck: true},
+			{Index: switchS1, Reading: 7, Stuck: true, UnreportedClose: &statepb.Command{Epoch: 8, Close: true, Energizes: []int32{segmentB}}},
 			{Index: switchTie, Pending: &statepb.Command{Epoch: 9, Close: true, Plan: 3, Energizes: []int32{segmentC}}},
 		},
 		Segments: []*statepb.Segment{
@@ -136,6 +136,7 @@ func TestReorderKeepsEveryRecordByID(t *testing.T) {
 	expectEqual(t, "the switch at the tie's address", model.FindSwitchAt(switchTie), tie)
 	expectEqual(t, "s1 is stuck and tagged", reversed.Switch(model.SwitchByID["s1"]).Stuck && reversed.IsSwitchTagged(model.SwitchByID["s1"]), true)
 	expectEqual(t, "the pending close's segments", reversed.Switch(tie).Pending.Energizes, []int32{int32(c)})
+	expectEqual(t, "the unreported close's segments", reversed.Switch(model.SwitchByID["s1"]).UnreportedClose.Energizes, []int32{int32(b)})
 	expectEqual(t, "the plan is reserving the tie", reversed.IsReserved(tie), true)
 	expectEqual(t, "b is tagged", reversed.IsSegmentTagged(b), true)
 	expectEqual(t, "the failed test's joins", reversed.FailedTestsOf(c)[0].Joins, []int32{int32(model.SwitchByID["s2"])})
