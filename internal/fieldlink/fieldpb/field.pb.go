@@ -61,36 +61,39 @@ const (
 	Flag_FLAG_TO_PEER_UNHEARD   Flag = 4194304
 	// Fault current passed within fieldlink.PriorPassageWindow before the present loss of voltage on a side.
 	Flag_FLAG_PRIOR_PASSAGE Flag = 8388608
+	// Passage is flagged for a loss of voltage that the controller saw come with no sag.
+	Flag_FLAG_PASSAGE_WITHOUT_SAG Flag = 16777216
 )
 
 // Enum value maps for Flag.
 var (
 	Flag_name = map[int32]string{
-		0:       "FLAG_NONE",
-		1:       "FLAG_CLOSED",
-		2:       "FLAG_FROM_LIVE",
-		4:       "FLAG_TO_LIVE",
-		8:       "FLAG_MOVING",
-		16:      "FLAG_LOCAL",
-		32:      "FLAG_EVENT",
-		64:      "FLAG_REPLY",
-		128:     "FLAG_FROM_IN",
-		256:     "FLAG_FROM_OUT",
-		512:     "FLAG_TO_IN",
-		1024:    "FLAG_TO_OUT",
-		2048:    "FLAG_TRIPPED",
-		4096:    "FLAG_MANUAL",
-		8192:    "FLAG_SAG",
-		16384:   "FLAG_WITNESS_SAVED",
-		32768:   "FLAG_EARLIER_FROM_IN",
-		65536:   "FLAG_EARLIER_FROM_OUT",
-		131072:  "FLAG_EARLIER_TO_IN",
-		262144:  "FLAG_EARLIER_TO_OUT",
-		524288:  "FLAG_FROM_PEERS_MAY_OPEN",
-		1048576: "FLAG_TO_PEERS_MAY_OPEN",
-		2097152: "FLAG_FROM_PEER_UNHEARD",
-		4194304: "FLAG_TO_PEER_UNHEARD",
-		8388608: "FLAG_PRIOR_PASSAGE",
+		0:        "FLAG_NONE",
+		1:        "FLAG_CLOSED",
+		2:        "FLAG_FROM_LIVE",
+		4:        "FLAG_TO_LIVE",
+		8:        "FLAG_MOVING",
+		16:       "FLAG_LOCAL",
+		32:       "FLAG_EVENT",
+		64:       "FLAG_REPLY",
+		128:      "FLAG_FROM_IN",
+		256:      "FLAG_FROM_OUT",
+		512:      "FLAG_TO_IN",
+		1024:     "FLAG_TO_OUT",
+		2048:     "FLAG_TRIPPED",
+		4096:     "FLAG_MANUAL",
+		8192:     "FLAG_SAG",
+		16384:    "FLAG_WITNESS_SAVED",
+		32768:    "FLAG_EARLIER_FROM_IN",
+		65536:    "FLAG_EARLIER_FROM_OUT",
+		131072:   "FLAG_EARLIER_TO_IN",
+		262144:   "FLAG_EARLIER_TO_OUT",
+		524288:   "FLAG_FROM_PEERS_MAY_OPEN",
+		1048576:  "FLAG_TO_PEERS_MAY_OPEN",
+		2097152:  "FLAG_FROM_PEER_UNHEARD",
+		4194304:  "FLAG_TO_PEER_UNHEARD",
+		8388608:  "FLAG_PRIOR_PASSAGE",
+		16777216: "FLAG_PASSAGE_WITHOUT_SAG",
 	}
 	Flag_value = map[string]int32{
 		"FLAG_NONE":                0,
@@ -118,6 +121,7 @@ var (
 		"FLAG_FROM_PEER_UNHEARD":   2097152,
 		"FLAG_TO_PEER_UNHEARD":     4194304,
 		"FLAG_PRIOR_PASSAGE":       8388608,
+		"FLAG_PASSAGE_WITHOUT_SAG": 16777216,
 	}
 )
 

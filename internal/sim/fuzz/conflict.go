@@ -29,6 +29,7 @@ func (c *Case) provesConflict(ctx context.Context, segment grid.SegmentIndex, st
 	if err != nil {
 		return false
 	}
+	end := readEndState(c.Model, c.Scenario, original.Records)
 	for _, sw := range c.Model.Segments[segment].Switches {
 		for _, delayS := range haltDelaysS {
 			counterpart := *c.Scenario
@@ -37,7 +38,7 @@ func (c *Case) provesConflict(ctx context.Context, segment grid.SegmentIndex, st
 			if err != nil || result.StatusDigest != original.StatusDigest {
 				continue
 			}
-			if tested := c.findLastingFailedTest(result.Records, segment, stranded.LossT); tested != nil && !c.hasOtherSupply(original, stranded.Segment, tested) {
+			if tested := c.findLastingFailedTest(result.Records, end, segment, stranded.LossT); tested != nil && !c.hasOtherSupply(original, end, stranded.Segment, tested) {
 				return true
 			}
 		}
@@ -68,7 +69,7 @@ func (c *Case) freeSwitch(sw grid.SwitchIndex, delayS float64) (events []scenari
 
 // findLastingFailedTest returns the segments of a failed line test after lossS that any later close onto segment
 // would repeat: no repair of them follows it, and no switch between them works or moves.
-func (c *Case) findLastingFailedTest(records []trace.Record, segment grid.SegmentIndex, lossS float64) []grid.SegmentIndex {
+func (c *Case) findLastingFailedTest(records []trace.Record, end *endState, segment grid.SegmentIndex, lossS float64) []grid.SegmentIndex {
 	isClosed := make([]bool, len(c.Model.Switches))
 	for index, s := range c.Model.Switches {
 		isClosed[index] = !s.NormallyOpen
@@ -83,12 +84,12 @@ func (c *Case) findLastingFailedTest(records []trace.Record, segment grid.Segmen
 				tested = nil
 			}
 		case trace.TypeLineTestFailed:
-			joined, isDivisible := c.findJoined(segment, isClosed)
+			joined, isDivisible := c.findJoined(segment, isClosed, end)
 			if r.T.Seconds() > lossS && !isDivisible && slices.ContainsFunc(c.Model.Switches[c.Model.SwitchByID[r.Switch]].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
 				tested = joined
 			}
 		case trace.TypeRepairReported:
-			if isTested(c.Model.Buses[c.Model.BusByID[r.Bus]].Segment) {
+			if isTested(getSegment(c.Model, r.Bus)) {
 				tested = nil
 			}
 		}
@@ -97,40 +98,32 @@ func (c *Case) findLastingFailedTest(records []trace.Record, segment grid.Segmen
 }
 
 // findJoined returns the segments that closed switches join to segment, and whether one of those switches can be opened at the end.
-func (c *Case) findJoined(segment grid.SegmentIndex, isClosed []bool) (joined []grid.SegmentIndex, isDivisible bool) {
+func (c *Case) findJoined(segment grid.SegmentIndex, isClosed []bool, end *endState) (joined []grid.SegmentIndex, isDivisible bool) {
 	joined = []grid.SegmentIndex{segment}
 	for i := 0; i < len(joined); i++ {
 		for _, sw := range c.Model.Segments[joined[i]].Switches {
 			if far := c.Model.Switches[sw].Across(joined[i]); isClosed[sw] && !slices.Contains(joined, far) {
 				joined = append(joined, far)
-				isDivisible = isDivisible || c.isOperableAtEnd(sw)
+				isDivisible = isDivisible || end.isOperable(sw)
 			}
 		}
 	}
 	return joined, isDivisible
 }
 
-// hasOtherSupply reports a path from a live segment to the dead one that avoids the tested segments and those stated to be faulted.
-// It ignores ratings, and takes an inoperable switch in its normal position.
-func (c *Case) hasOtherSupply(result *virtual.Result, deadID string, tested []grid.SegmentIndex) bool {
-	reached := []grid.SegmentIndex{c.Model.Buses[c.Model.BusByID[deadID]].Segment}
+// hasOtherSupply reports a path from a live segment to the dead one that avoids the tested segments and the faults. It ignores ratings.
+func (c *Case) hasOtherSupply(result *virtual.Result, end *endState, deadID string, tested []grid.SegmentIndex) bool {
+	reached := []grid.SegmentIndex{getSegment(c.Model, deadID)}
 	for i := 0; i < len(reached); i++ {
-		outage, isDead := result.Outages[c.Model.SegmentID(reached[i])]
-		if !isDead {
+		if _, isDead := result.Outages[c.Model.SegmentID(reached[i])]; !isDead {
 			return true
 		}
 		for _, sw := range c.Model.Segments[reached[i]].Switches {
 			far := c.Model.Switches[sw].Across(reached[i])
-			if !slices.Contains(tested, reached[i]) && outage.Cause != "faulted" && !slices.Contains(reached, far) && (c.isOperableAtEnd(sw) || !c.Model.Switches[sw].NormallyOpen) {
+			if !slices.Contains(tested, reached[i]) && end.faultCounts[reached[i]] == 0 && !slices.Contains(reached, far) && (end.isOperable(sw) || end.isClosed[sw]) {
 				reached = append(reached, far)
 			}
 		}
 	}
 	return false
-}
-
-func (c *Case) isOperableAtEnd(sw grid.SwitchIndex) bool {
-	return c.Model.Switches[sw].Remote && !slices.ContainsFunc(c.Scenario.Events, func(e scenario.Event) bool {
-		return e.ForS == 0 && (silencesControllers(&e) || e.Type == scenario.SwitchStuck) && slices.Contains(e.ResolveSwitches(c.Model), sw)
-	})
 }

@@ -26,6 +26,7 @@ func TestConflictIsProvedOnlyIfEveryCloseWouldRepeatATest(t *testing.T) {
 		"the close cannot arrive":        {"a4", "a45", `"type": "radio_down"`, "a5", false},
 		"the result arrives late":        {"a4", "a45", uplinkDown + `, "for_s": 5`, "a5", false},
 		"the tested set can be divided":  {"a2", "a23", uplinkDown, "a5", false},
+		"a short delay leaves it so":     {"a2", "a23", uplinkDown + `}, {"at_s": 0, "type": "radio_delay", "delay_s": 0.1, "switches": ["a34", "a45"]`, "a5", false},
 		"the segment has another supply": {"a4", "a45", uplinkDown, "a4", false},
 	} {
 		played, err := scenario.Parse(name, fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 60, "events": [
@@ -35,7 +36,7 @@ func TestConflictIsProvedOnlyIfEveryCloseWouldRepeatATest(t *testing.T) {
 			t.Fatal(err)
 		}
 		c, stranded := &Case{model, played, virtual.Options{Seed: 1}}, audit.DeadSegment{Segment: test.stranded, LossT: 1.08}
-		if isProved := c.provesConflict(t.Context(), model.Buses[model.BusByID["a5"]].Segment, stranded); isProved != test.isProved {
+		if isProved := c.provesConflict(t.Context(), getSegment(model, "a5"), stranded); isProved != test.isProved {
 			t.Errorf("%s: provesConflict is %t, expected %t", name, isProved, test.isProved)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // findExcusedSegments returns the stranded segments that the supervisor leaves
@@ -17,33 +16,13 @@ import (
 // must be that of the segment, of a dead one on its path, or of one joined to
 // those by closed switches, and the case must have the limit's precondition.
 func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, stranded []audit.DeadSegment) map[string]bool {
-	model := c.Model
-	isClosed, isSilent := make([]bool, len(model.Switches)), make([]bool, len(model.Switches))
-	lacksLineTest := false
-	for index, s := range model.Switches {
-		isClosed[index], isSilent[index], lacksLineTest = !s.NormallyOpen, !s.Remote, lacksLineTest || !s.LineTest
-	}
-	faultCounts := map[grid.SegmentIndex]int{}
-	for i := range result.Records {
-		switch r := &result.Records[i]; r.Type {
-		case trace.TypeSwitch:
-			isClosed[model.SwitchByID[r.Switch]] = r.Position == trace.Closed
-		case trace.TypeFault:
-			faultCounts[model.Buses[model.BusByID[r.Bus]].Segment]++
-		case trace.TypeFaultCleared:
-			faultCounts[model.Buses[model.BusByID[r.Bus]].Segment]--
-		}
-	}
+	model, end := c.Model, readEndState(c.Model, c.Scenario, result.Records)
+	lacksLineTest := slices.ContainsFunc(model.Switches, func(s grid.Switch) bool { return !s.LineTest })
 	hasWrongIndicator := make([]bool, len(model.Switches))
 	for _, e := range c.Scenario.Events {
 		if e.Type == scenario.IndicatorFail {
 			for _, index := range e.ResolveSwitches(model) {
 				hasWrongIndicator[index] = true
-			}
-		}
-		if silencesControllers(&e) && e.ForS == 0 {
-			for _, index := range e.ResolveSwitches(model) {
-				isSilent[index] = true
 			}
 		}
 	}
@@ -54,24 +33,24 @@ func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, 
 		case "held":
 			return slices.ContainsFunc(c.Scenario.Events, holdsSegments)
 		case "faulted":
-			return faultCounts[segment] == 0 && slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return hasWrongIndicator[index] })
+			return end.faultCounts[segment] == 0 && slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return hasWrongIndicator[index] })
 		case "close_refused":
-			return result.Counters["replica.unproved_election"] > 0 && slices.Contains(isSilent, true) &&
+			return result.Counters["replica.unproved_election"] > 0 && slices.Contains(end.isSilent, true) &&
 				(strings.Contains(detail, "could form a loop") || strings.Contains(detail, "could join two") || strings.Contains(detail, "may have been lost"))
 		case "switch_in_doubt", "unheard", "fault_zone":
 			return result.Counters["replica.unproved_election"] > 0 &&
-				slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return isSilent[index] })
+				slices.ContainsFunc(model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return end.isSilent[index] })
 		}
 		return false
 	}
 	excused := map[string]bool{}
 	for _, dead := range stranded {
-		related := []grid.SegmentIndex{model.Buses[model.BusByID[dead.Segment]].Segment}
+		related := []grid.SegmentIndex{getSegment(model, dead.Segment)}
 		for i := 0; i < len(related); i++ {
 			for _, index := range model.Segments[related[i]].Switches {
 				next := model.Switches[index].Across(related[i])
 				_, isDead := result.Outages[model.SegmentID(next)]
-				if isDead && (isClosed[index] || slices.Contains(dead.Path, model.Switches[index].ID)) && !slices.Contains(related, next) {
+				if isDead && (end.isClosed[index] || slices.Contains(dead.Path, model.Switches[index].ID)) && !slices.Contains(related, next) {
 					related = append(related, next)
 				}
 			}

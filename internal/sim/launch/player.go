@@ -44,7 +44,7 @@ func (h *host) playScenario(ctx context.Context) error {
 		p.followHosts(ctx)
 	}
 	if h.isRejoining {
-		p.startedAt = h.getTime()
+		p.startedAt, p.failure = h.getTime(), loadFailure(h.stateDirectory)
 		h.printProgress("rejoining the run at %.1f s", p.startedAt.Seconds())
 	} else {
 		h.printProgress("ready with %d processes", h.fleet.ProcessCount()+len(h.replicas))
@@ -208,8 +208,10 @@ func (p *player) reportFailure(err error) {
 	if err != nil && (p.placement != nil || p.lasting) {
 		p.printProgress("%5.0f s: %v", p.getTime().Seconds(), err)
 	}
-	if p.failure == nil {
-		p.failure = err
+	if p.failure == nil && err != nil {
+		if p.failure = err; p.placement != nil {
+			p.failure = errors.Join(err, saveFailure(p.stateDirectory, err))
+		}
 	}
 }
 

@@ -84,6 +84,8 @@ func (e evidence) GetPassage(sw grid.SwitchIndex, segment grid.SegmentIndex) loc
 		return locate.Awaited
 	case !ok || e.draft.Switch(sw).IndicatorBad:
 		return locate.Unavailable
+	case e.reviews[segment].isInterrupted && e.Links.Link(sw).Has(fieldpb.Flag_FLAG_PASSAGE_WITHOUT_SAG):
+		return locate.NoPassage
 	case terminal.PassageIn:
 		return locate.In
 	case terminal.PassageOut:

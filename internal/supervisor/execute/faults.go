@@ -38,6 +38,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 		}
 	}
 	l.traceSupplyCuts(area)
+	l.traceInterruptions(area)
 	verdicts := l.locator.Locate(evidence{l}, area)
 	for _, segment := range area {
 		verdict, condition := verdicts[segment], l.draft.Segment(segment).Condition

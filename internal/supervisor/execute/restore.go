@@ -30,6 +30,8 @@ type areaReview struct {
 	isInZone bool
 	// isSupplyTraced means that reporting switches lead to the one that cut the supply.
 	isSupplyTraced bool
+	// isInterrupted means that the supply was cut by a command or by hand, and not by protection.
+	isInterrupted bool
 	// supplyLostAt is when a supply that may have reached the segment unseen failed. Earlier statuses are no evidence.
 	supplyLostAt time.Duration
 }

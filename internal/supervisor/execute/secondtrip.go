@@ -89,7 +89,7 @@ func (l *Leader) reviewSuspicion(segment grid.SegmentIndex, verdict locate.Verdi
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	case hasSame && hasLater || l.showsUncountedExit(segment):
 		l.setCondition(segment, statepb.Condition_CONDITION_DOUBTFUL)
-	case hasSame && verdict == locate.Traversed:
+	case hasSame && (verdict == locate.Traversed || l.reviews[segment].isInterrupted):
 		l.setCondition(segment, statepb.Condition_CONDITION_NONE)
 	}
 }

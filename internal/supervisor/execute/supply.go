@@ -176,7 +176,7 @@ func (l *Leader) markLive(segment grid.SegmentIndex, liveBefore time.Duration) {
 	for _, sw := range l.model.Segments[segment].Switches {
 		l.wakeSwitch(sw)
 	}
-	l.reviews[segment].isInZone, l.reviews[segment].isSupplyTraced = false, false
+	l.reviews[segment].isInZone, l.reviews[segment].isSupplyTraced, l.reviews[segment].isInterrupted = false, false, false
 	delete(l.transfers, segment)
 	if feeder := l.model.Segments[segment].Feeder; l.draft.Feeder(feeder).ReturnRequested {
 		l.feederTimers.schedule(feeder, l.now)

@@ -24,6 +24,22 @@ func (l *Leader) traceSupplyCuts(area []grid.SegmentIndex) {
 	}
 }
 
+// traceInterruptions notes the segments of area whose supply was cut by a command or by hand. Passage there
+// is a false flag, unless it came with a sag: a fault may have begun just before the switch opened.
+func (l *Leader) traceInterruptions(area []grid.SegmentIndex) {
+	interrupted := slices.DeleteFunc(slices.Clone(area), func(segment grid.SegmentIndex) bool {
+		return !l.reviews[segment].isInterrupted && !slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			pending := l.draft.Switch(sw).Pending
+			return pending != nil && !pending.Close && !pending.OnlyIfDead || l.hasCutSupply(sw, segment) && !l.Links.Link(sw).Has(fieldpb.Flag_FLAG_TRIPPED)
+		})
+	})
+	for _, segment := range l.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return l.draft.IsDead(far) && (l.draft.IsClosed(sw) || l.wasClosedAtLoss(sw, far))
+	}, interrupted...).Segments {
+		l.reviews[segment].isInterrupted = true
+	}
+}
+
 // wasClosedAtLoss reports that both sides of sw lost voltage together at the present loss of supply of segment.
 func (l *Leader) wasClosedAtLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	status := &l.Links.Link(sw).Status
