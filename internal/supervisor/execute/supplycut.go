@@ -40,11 +40,13 @@ func (l *Leader) traceInterruptions(area []grid.SegmentIndex) {
 	}
 }
 
-// wasClosedAtLoss reports that both sides of sw lost voltage together at the present loss of supply of segment.
+// wasClosedAtLoss reports that both sides of sw lost voltage together at the present loss of supply
+// of segment, and that it has not been open since before. One trip can cut both sides of an open tie.
 func (l *Leader) wasClosedAtLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	status := &l.Links.Link(sw).Status
-	_, isReported := l.getDeadTerminal(sw, segment)
-	return isReported && status.FromLoss == status.ToLoss
+	link := l.Links.Link(sw)
+	terminal, isReported := l.getDeadTerminal(sw, segment)
+	hasMovedSince := link.Status.MovedMs != 0 && telemetry.FromMilliseconds(link.Status.MovedMs) <= terminal.DeadFor+outageTolerance
+	return isReported && link.Status.FromLoss == link.Status.ToLoss && (link.Has(fieldpb.Flag_FLAG_CLOSED) || hasMovedSince)
 }
 
 // hasCutSupply reports that sw opened as segment lost voltage, and that its other side did not.
