@@ -30,7 +30,8 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(other)
 		wasInDoubt := record.Unverified || record.Pending.GetClose() && record.Pending.Epoch < command.Epoch
-		return slices.Contains(energizes, far) && (record.Closed || wasInDoubt || l.wasOpenedAfter(other, test))
+		isWidened := !slices.Contains(energizes, l.model.Switches[other].Across(far)) || record.Closed && l.isClosedByHandDuring(other, test)
+		return (slices.Contains(energizes, far) || isWidened && l.draft.IsDead(far)) && (record.Closed || wasInDoubt || l.wasOpenedAfter(other, test))
 	}, energizes[0])
 	test.Joins, test.Certain = state.ConvertIndexes[int32](tested.Parents[1:]), command.Energizes[:1]
 	// A segment that has been live since the close was released does not hold this fault.
@@ -202,10 +203,14 @@ func (l *Leader) recordPassedTest(segment grid.SegmentIndex, liveBefore time.Dur
 			continue
 		}
 		test = test.CloneVT()
-		test.Segments = slices.DeleteFunc(test.Segments, func(member int32) bool { return member == int32(segment) })
 		if slices.Contains(test.Certain, int32(segment)) {
 			test.Certain = nil
 		}
+		test.Segments = slices.DeleteFunc(test.Segments, func(index int32) bool {
+			member := grid.SegmentIndex(index)
+			// Its repair may yet prove to explain the failure.
+			return (member == segment || !l.draft.IsDead(member)) && (len(test.Certain) == 0 || !l.isRepairedSince(member, test))
+		})
 		if len(test.Segments) == 0 {
 			l.draft.Remove(test.Id)
 		} else {

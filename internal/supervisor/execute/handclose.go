@@ -64,18 +64,24 @@ func (l *Leader) isTestWidened(test *statepb.FailedTest) bool {
 	return len(l.listJoinedByHand(test)) > 0
 }
 
-// listJoinedByHand returns the segments that widened test. The time of an assumed test is too uncertain for that.
+// listJoinedByHand returns the segments that widened test.
 func (l *Leader) listJoinedByHand(test *statepb.FailedTest) (joined []grid.SegmentIndex) {
 	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](test.Segments) {
 		for _, sw := range l.model.Segments[segment].Switches {
-			handClose, far := l.draft.Switch(sw).HandClose, l.model.Switches[sw].Across(segment)
-			if !test.Assumed && handClose != nil && handClose.Version >= test.Epoch && l.wasClosedByHand(sw, l.getTestTime(test)) &&
-				l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw)) {
+			far := l.model.Switches[sw].Across(segment)
+			if l.isClosedByHandDuring(sw, test) && l.draft.IsDead(far) && !slices.Contains(test.Segments, int32(far)) && !slices.Contains(test.Joins, int32(sw)) {
 				joined = append(joined, far)
 			}
 		}
 	}
 	return joined
+}
+
+// isClosedByHandDuring reports that a crew closed sw between the release of test and its
+// failure. The time of an assumed test is too uncertain for that.
+func (l *Leader) isClosedByHandDuring(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
+	handClose := l.draft.Switch(sw).HandClose
+	return !test.Assumed && handClose != nil && handClose.Version >= test.Epoch && l.wasClosedByHand(sw, l.getTestTime(test))
 }
 
 // wasClosedByHand reports that a crew kept sw closed at a local time.

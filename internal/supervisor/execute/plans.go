@@ -210,8 +210,9 @@ const lateAnswerFailure = "the controller's answer was late or lost, and the swi
 func (l *Leader) retryStep(sw grid.SwitchIndex, command *statepb.Command, result fieldpb.Result) {
 	active, _ := l.draft.FindStep(sw)
 	isRestoration := active.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION
-	// Each of the two moves and the reboot takes at least one reading.
-	if isRestoration && result == fieldpb.Result_RESULT_UNKNOWN && l.Links.Link(sw).Status.Reading >= command.Reading+3 {
+	// Each of the two moves and the reboot takes at least one reading, and only a crew can undo an open.
+	link := l.Links.Link(sw)
+	if isRestoration && result == fieldpb.Result_RESULT_UNKNOWN && link.Status.Reading >= command.Reading+3 && (command.Close || link.Has(fieldpb.Flag_FLAG_MANUAL)) {
 		l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, lateAnswerFailure)
 		return
 	}
