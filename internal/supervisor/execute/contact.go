@@ -137,6 +137,10 @@ func (l *Leader) noteCollectorContact(sw grid.SwitchIndex, contactAt time.Durati
 			c.askedAt, c.heardAt, c.wasSilent, c.sendAt = state.Never, l.now, false, l.now
 			l.switchTimers.schedule(other, l.now)
 			l.wakeSwitch(other)
+			if device := &l.model.Switches[other]; xHeads >= 1 && device.Heads != grid.None || xHeads >= 2 && device.IsProtective() {
+				l.requestStatus(other, 0)
+				c.isUrgent = true
+			}
 		}
 	}
 }

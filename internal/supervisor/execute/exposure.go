@@ -61,7 +61,7 @@ func (l *Leader) divideExposedPickups(view *planView) {
 // estimateFaultDensity returns the faults per segment of the network since segment lost supply, or 0 if that was recent.
 func (l *Leader) estimateFaultDensity(segment grid.SegmentIndex) float64 {
 	lossTime := l.getLossTime(segment)
-	if lossTime == state.Never || l.now-lossTime < minExposure {
+	if lossTime == state.Never || l.now-lossTime < time.Duration(xExposure)*time.Millisecond {
 		return 0
 	}
 	faultCount := 0
@@ -74,7 +74,7 @@ func (l *Leader) estimateFaultDensity(segment grid.SegmentIndex) float64 {
 }
 
 func (l *Leader) divideExposedSection(view *planView, section []grid.SegmentIndex, faultDensity float64) {
-	if len(section) <= maxUncutSegments || faultDensity*float64(len(section)) < minExpectedFaults {
+	if len(section) <= xUncut || faultDensity*float64(len(section)) < minExpectedFaults {
 		return
 	}
 	if middle := l.findMiddleSwitch(view, section); middle != grid.None {

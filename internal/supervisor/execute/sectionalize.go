@@ -22,9 +22,12 @@ const (
 // chooseCutPoints marks the switches that divide each feeder of at least two sections, in
 // its normal state, into sections of about sectionSize segments. Each needs a line test.
 func chooseCutPoints(model *grid.Model, sectionSize int) []bool {
+	if xSize > 0 {
+		sectionSize = xSize
+	}
 	isCutPoint, sizes := make([]bool, len(model.Switches)), make([]int, len(model.Segments))
 	for _, feeder := range model.Feeders {
-		if sectionSize == 0 || len(feeder.Segments) < 2*sectionSize {
+		if sectionSize == 0 || len(feeder.Segments) < xMin {
 			continue
 		}
 		// A segment follows its parent, which is the only neighbour whose size is not yet final.
@@ -40,6 +43,11 @@ func chooseCutPoints(model *grid.Model, sectionSize int) []bool {
 					}
 				}
 			}
+		}
+	}
+	for i := range model.Switches {
+		if device := &model.Switches[i]; xTies > 0 && device.NormallyOpen && device.Remote && device.LineTest {
+			isCutPoint[i] = true
 		}
 	}
 	return isCutPoint

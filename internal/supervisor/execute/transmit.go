@@ -72,7 +72,7 @@ func (l *Leader) noteAsked(sw grid.SwitchIndex) {
 	if c.askedAt == state.Never {
 		c.askedAt = l.now
 	}
-	c.sendAt = l.now + max(minPollInterval, l.Links.RoundTrip(sw)*3/4)
+	c.sendAt = l.now + max(minPollInterval, l.Links.RoundTrip(sw)*time.Duration(xRetry)/100)
 	if c.wasSilent {
 		c.sendAt = max(c.sendAt, l.now+silentPollInterval)
 	}
