@@ -94,10 +94,6 @@ type runData struct {
 	summary  *Summary
 }
 
-func (d *runData) getSegmentOfBus(id string) grid.SegmentIndex {
-	return d.model.Buses[d.model.BusByID[id]].Segment
-}
-
 // hasReferenceRadio reports whether no radio setting is worse than its default.
 func (d *runData) hasReferenceRadio() bool {
 	actual, reference := d.scenario.Radio, scenario.Default().Radio

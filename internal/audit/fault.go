@@ -52,7 +52,7 @@ func (r *replay) isLocated(f *fault) bool {
 }
 
 func (r *replay) handleFault(record *trace.Record) {
-	segment := r.getSegmentOfBus(record.Bus)
+	segment := r.model.GetSegmentOfBus(record.Bus)
 	state := &r.segments[segment]
 	f := &fault{
 		bus: record.Bus, segment: segment, start: r.now, onLiveBus: state.live,
@@ -65,7 +65,7 @@ func (r *replay) handleFault(record *trace.Record) {
 }
 
 func (r *replay) handleFaultCleared(record *trace.Record) {
-	segment := r.getSegmentOfBus(record.Bus)
+	segment := r.model.GetSegmentOfBus(record.Bus)
 	state := &r.segments[segment]
 	for _, f := range state.faults {
 		if f.bus == record.Bus {
@@ -98,7 +98,7 @@ func (r *replay) scheduleRepairs() {
 		if i, _ := slices.BinarySearch(times, due); i < len(times) && times[i] <= due+maxEventLateness {
 			due = times[i]
 		}
-		r.setTimer(due, func() { r.handleRepair(r.getSegmentOfBus(event.Bus)) })
+		r.setTimer(due, func() { r.handleRepair(r.model.GetSegmentOfBus(event.Bus)) })
 	}
 }
 

@@ -55,7 +55,7 @@ func (r *replay) scheduleLoadChanges() {
 		}
 		var targets []grid.SegmentIndex
 		if f.event.Bus != "" {
-			targets = []grid.SegmentIndex{r.getSegmentOfBus(f.event.Bus)}
+			targets = []grid.SegmentIndex{r.model.GetSegmentOfBus(f.event.Bus)}
 		} else {
 			targets = r.model.Feeders[r.model.FeederByID[f.event.Feeder]].Segments
 		}

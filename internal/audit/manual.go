@@ -137,14 +137,14 @@ func (r *replay) scheduleOperations() {
 	for index := range r.scenario.Events {
 		switch event := &r.scenario.Events[index]; {
 		case event.Type == scenario.Tag:
-			period, segment := r.timeline.getScheduledInterval(index, event), r.getSegmentOfBus(event.Bus)
+			period, segment := r.timeline.getScheduledInterval(index, event), r.model.GetSegmentOfBus(event.Bus)
 			r.setTimer(period.start, func() { r.notifySegment(segment) })
 			r.setTimer(period.end, func() { r.notifySegment(segment) })
 		case event.Action == scenario.ActionReleaseHold:
-			r.setTimer(o.acceptedAt[index], func() { r.setHold(r.getSegmentOfBus(event.Bus), false) })
+			r.setTimer(o.acceptedAt[index], func() { r.setHold(r.model.GetSegmentOfBus(event.Bus), false) })
 		case event.Action == scenario.ActionReportRepair:
-			r.setTimer(r.timeline.eventStarts[index], func() { r.forgetFailedTests(r.getSegmentOfBus(event.Bus)) })
-			r.setTimer(o.acceptedAt[index], func() { r.handleRepair(r.getSegmentOfBus(event.Bus)) })
+			r.setTimer(r.timeline.eventStarts[index], func() { r.forgetFailedTests(r.model.GetSegmentOfBus(event.Bus)) })
+			r.setTimer(o.acceptedAt[index], func() { r.handleRepair(r.model.GetSegmentOfBus(event.Bus)) })
 		case event.Action == scenario.ActionSetMode, event.Action == scenario.ActionStopClosing, event.Action == scenario.ActionResumeClosing:
 			r.setTimer(r.timeline.eventStarts[index], r.notifyAll)
 			r.setTimer(o.acceptedAt[index], r.notifyAll)

@@ -45,7 +45,7 @@ func (t *timeline) addOperations(d *runData) {
 		switch event := &d.scenario.Events[index]; {
 		case t.eventStarts[index] == forever:
 		case event.Type == scenario.Tag:
-			segment := d.getSegmentOfBus(event.Bus)
+			segment := d.model.GetSegmentOfBus(event.Bus)
 			o.tags[segment] = unite(o.tags[segment], []interval{t.getScheduledInterval(index, event)})
 		case event.Action == scenario.ActionTagSwitch:
 			for _, target := range event.ResolveSwitches(d.model) {

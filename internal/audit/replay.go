@@ -148,7 +148,7 @@ func (r *replay) handleRecord(record *trace.Record) {
 	case trace.TypeTagReleased:
 		r.countTag(record.Bus, -1)
 	case trace.TypeRepairReported:
-		r.forgetFailedTests(r.getSegmentOfBus(record.Bus))
+		r.forgetFailedTests(r.model.GetSegmentOfBus(record.Bus))
 	case trace.TypeTagLost:
 		r.summary.addViolation(CloseOntoFault, record.T, []string{record.Bus}, "the confirmed tag on bus %q was lost", record.Bus)
 	case trace.TypeQuery:
@@ -159,7 +159,7 @@ func (r *replay) handleRecord(record *trace.Record) {
 }
 
 func (r *replay) countTag(bus string, change int) {
-	segment := r.getSegmentOfBus(bus)
+	segment := r.model.GetSegmentOfBus(bus)
 	r.segments[segment].confirmedTags = max(0, r.segments[segment].confirmedTags+change)
 	r.notifySegment(segment)
 }

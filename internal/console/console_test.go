@@ -80,7 +80,7 @@ func TestOperatorHandlesAStorm(t *testing.T) {
 	b.saveScreenshot("tagged")
 	b.clickElement("#simulator button", "Send crew to repair")
 	b.waitForElement(`[aria-label="Dead segments"]`, "do-not-energize tag")
-	b.searchFor(model.Switches[model.Segments[model.Buses[model.BusByID[buses[0]]].Segment].Switches[0]].ID)
+	b.searchFor(model.Switches[model.Segments[model.GetSegmentOfBus(buses[0])].Switches[0]].ID)
 	b.clickElement("button.control:enabled", "Close")
 	b.waitForElement("#confirmation[open] .refused", "do-not-energize tag")
 	b.waitForElement("#confirmation[open] button:disabled", "Confirm")

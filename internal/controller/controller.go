@@ -1,7 +1,7 @@
 // Package controller is the field controller of one switch, as a pure state
 // machine. It reports the switch to the supervisor, carries out fenced and
 // expiring commands, and isolates an adjacent faulted segment with its peers
-// under a grant.
+// under a grant. In a storm it also sectionalizes, under a lease.
 //
 // The runtime calls Flush after each batch of inputs and at NextDeadline. It
 // must deliver every pending switch reading before a datagram or a Flush, since

@@ -11,7 +11,7 @@ import (
 const (
 	// authorityWindow is how long after a loss of voltage a grant may act on it.
 	authorityWindow = time.Minute
-	// A close by hand within earlyCloseWindow of a loss of voltage was made in ignorance of the fault, and before
+	// A close by hand within earlyCloseWindow of a loss of voltage precedes any report of the fault, and
 	// any line test, so the grant still isolates. A later one is the crew's decision, and is left to the supervisor.
 	earlyCloseWindow = 500 * time.Millisecond
 	// maxSensingSkew bounds how far apart two switches sense one loss of voltage.

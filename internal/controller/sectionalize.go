@@ -8,7 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// In a storm, the leader has a few switches of each long feeder open whenever a fault cuts their
+// In a storm, the leader has the ties and a few switches of each feeder open whenever a fault cuts their
 // supply. The first closes then test short sections, so a hidden fault delays only its own.
 
 // sectionalizeDeadline is how long after the loss of voltage such an open may start.
@@ -26,9 +26,14 @@ func (c *Controller) renewSectionalizing(now time.Duration, m *fieldpb.Downlink)
 // observeFaultedLoss decides whether to sectionalize. A fault sags the voltage before protection cuts it, and a transfer or a crew does not.
 func (c *Controller) observeFaultedLoss(now time.Duration, previous *switchio.Reading) {
 	s := &c.sensor
-	if now < c.isolation.sectionalizeUntil && s.SagCount != previous.SagCount && previous.Terminals[fromSide].Live && c.hasAuthority(now, fromSide) {
+	if now < c.isolation.sectionalizeUntil && s.SagCount != previous.SagCount && previous.Terminals[fromSide].Live && c.hasAuthorityOnEitherSide(now) {
 		c.isolation.isSectionalizeDue = true
 	}
+}
+
+// hasAuthorityOnEitherSide suffices, since a mode or a tag withdraws both. A side with an unusable peer has no grant.
+func (c *Controller) hasAuthorityOnEitherSide(now time.Duration) bool {
+	return c.hasAuthority(now, fromSide) || c.hasAuthority(now, toSide)
 }
 
 // sectionalize starts the open that observeFaultedLoss has decided. Its result also reports the loss of voltage.
@@ -37,7 +42,7 @@ func (c *Controller) sectionalize(now time.Duration) {
 		return
 	}
 	c.isolation.isSectionalizeDue = false
-	if !c.canOpenAlone() || !c.hasAuthority(now, fromSide) {
+	if !c.canOpenAlone() || !c.hasAuthorityOnEitherSide(now) {
 		return
 	}
 	c.counters.add(sectionalizingOpens)

@@ -44,6 +44,10 @@ func TestSectionalizingNeedsALeaseAGrantAndASag(t *testing.T) {
 			f.loseVoltageAfterSag()
 			f.sendDownlink(&fieldpb.Downlink{Sectionalize: true})
 		}, 0},
+		"grant on the other side": {func(f *fixture) {
+			f.sendDownlink(&fieldpb.Downlink{Sectionalize: true, Grant: &fieldpb.Grant{Version: 2, To: &fieldpb.GrantSide{Segment: 2, Isolate: true}}})
+			f.loseVoltageAfterSag()
+		}, 1},
 		"grant revoked": {func(f *fixture) {
 			f.sendDownlink(&fieldpb.Downlink{Sectionalize: true, Grant: &fieldpb.Grant{Version: 2, From: &fieldpb.GrantSide{Segment: 1}}})
 			f.loseVoltageAfterSag()

@@ -32,8 +32,8 @@ type sensor struct {
 	wasConducting [2]bool
 	// passages keeps what was latched at each side's loss of voltage, which a later passage replaces in the switch.
 	passages [2]switchio.Direction
-	// lackedSag tells for each side that its loss of voltage was observed, and came with no sag.
-	lackedSag [2]bool
+	// isLossWithoutSag tells for each side that its loss of voltage was observed, and came with no sag.
+	isLossWithoutSag [2]bool
 	// shown is what each side's latest outage indicated. earlier is what the first
 	// of a series of outages did, when only brief supply separates them.
 	shown, earlier [2]indication
@@ -58,7 +58,7 @@ func (s *sensor) update(reading switchio.Reading) {
 		} else if !s.earlier[side].isValid {
 			s.earlier[side] = s.shown[side]
 		}
-		s.passages[side], s.lackedSag[side] = switchio.NoPassage, s.isAttached && reading.SagCount == s.SagCount
+		s.passages[side], s.isLossWithoutSag[side] = switchio.NoPassage, s.isAttached && reading.SagCount == s.SagCount
 		if reading.PassageNumber == terminal.LossNumber {
 			s.passages[side] = reading.Passage
 		}
@@ -117,6 +117,7 @@ func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Termin
 func (s *sensor) getFlags() uint32 {
 	fromIn, fromOut := s.getPassage(fromSide)
 	toIn, toOut := s.getPassage(toSide)
+	hasPassageWithSag := (fromIn || fromOut) && !s.isLossWithoutSag[fromSide] || (toIn || toOut) && !s.isLossWithoutSag[toSide]
 	return selectFlag(s.Closed, fieldpb.Flag_FLAG_CLOSED) |
 		selectFlag(s.Terminals[fromSide].Live, fieldpb.Flag_FLAG_FROM_LIVE) |
 		selectFlag(s.Terminals[toSide].Live, fieldpb.Flag_FLAG_TO_LIVE) |
@@ -129,8 +130,7 @@ func (s *sensor) getFlags() uint32 {
 		s.getEarlierFlags(fromSide, fieldpb.Flag_FLAG_EARLIER_FROM_IN, fieldpb.Flag_FLAG_EARLIER_FROM_OUT) |
 		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
 		selectFlag(s.hasPriorPassage(fromSide) || s.hasPriorPassage(toSide), fieldpb.Flag_FLAG_PRIOR_PASSAGE) |
-		selectFlag((fromIn || fromOut || toIn || toOut) && (s.lackedSag[fromSide] || !fromIn && !fromOut) && (s.lackedSag[toSide] || !toIn && !toOut),
-			fieldpb.Flag_FLAG_PASSAGE_WITHOUT_SAG) |
+		selectFlag(s.hasPassage() && !hasPassageWithSag, fieldpb.Flag_FLAG_PASSAGE_WITHOUT_SAG) |
 		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
 }

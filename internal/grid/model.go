@@ -174,6 +174,9 @@ type Substation struct {
 	Switches []SwitchIndex // those whose Substation is this one, ascending
 }
 
+// GetSegmentOfBus returns the segment of the bus with the given id, which must exist.
+func (m *Model) GetSegmentOfBus(id string) SegmentIndex { return m.Buses[m.BusByID[id]].Segment }
+
 // SegmentID returns the id of the segment's first bus, which names the segment.
 func (m *Model) SegmentID(segment SegmentIndex) string {
 	return m.Buses[m.Segments[segment].Buses[0]].ID

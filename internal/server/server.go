@@ -135,7 +135,7 @@ func convertSettings(from cluster.Settings) supervisor.Settings {
 	settings.CloseTime, settings.TripTime = convertSeconds(from.CloseMS/1000), convertSeconds(from.TripMS/1000)
 	settings.PeakScale = from.PeakScale
 	settings.CollectorKbitS = from.CollectorKbitS
-	settings.SectionSize, settings.StormFaultCount = from.SectionSegments, from.StormFaults
+	settings.SectionSize, settings.StormFaultCount = from.SectionSize, from.StormFaultCount
 	settings.ColdLoad.Factor = from.ColdLoad.Factor
 	settings.ColdLoad.Ramp = convertSeconds(from.ColdLoad.RampS)
 	settings.ColdLoad.Hold = convertSeconds(from.ColdLoad.HoldS)

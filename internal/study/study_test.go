@@ -43,7 +43,7 @@ func TestPlanFaults(t *testing.T) {
 	} {
 		var segments []grid.SegmentIndex
 		for id := range strings.FieldsSeq(faults) {
-			segments = append(segments, model.Buses[model.BusByID[id]].Segment)
+			segments = append(segments, model.GetSegmentOfBus(id))
 		}
 		report, err := planner.PlanFaults(segments)
 		actual := fmt.Sprint(err)

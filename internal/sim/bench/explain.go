@@ -132,7 +132,7 @@ func (e *explainer) addFailure(event *scenario.Event, t float64) {
 }
 
 func (e *explainer) getFeeder(busID string) grid.FeederIndex {
-	return e.model.Segments[e.model.Buses[e.model.BusByID[busID]].Segment].Feeder
+	return e.model.Segments[e.model.GetSegmentOfBus(busID)].Feeder
 }
 
 func (e *explainer) explainSample(outage audit.OutageSample) Sample {

@@ -31,7 +31,7 @@ func NewNarrator(model *grid.Model) *Narrator {
 func (n *Narrator) DescribeRecord(record trace.Record, event *scenario.Event) string {
 	switch record.Type {
 	case trace.TypeFault:
-		feeder := n.model.Segments[n.model.Buses[n.model.BusByID[record.Bus]].Segment].Feeder
+		feeder := n.model.Segments[n.model.GetSegmentOfBus(record.Bus)].Feeder
 		return fmt.Sprintf("FAULT at bus %s on feeder %s", record.Bus, n.model.Feeders[feeder].ID)
 	case trace.TypeFaultCleared:
 		return "the fault at bus " + record.Bus + " is repaired"
@@ -60,7 +60,7 @@ func (n *Narrator) describeMove(record trace.Record) string {
 	case trace.CauseProtection:
 		sentence = record.Switch + " trips"
 	case trace.CauseGrant:
-		sentence += " to isolate the fault, on its controller's own decision"
+		sentence += " to isolate or sectionalize, on its controller's own decision"
 	case trace.CauseCommand:
 		sentence += fmt.Sprintf(" on the supervisor's command (plan %s, epoch %d)", record.Plan, record.Epoch)
 	case trace.CauseManual:

@@ -20,7 +20,7 @@ const (
 	sweepLead   = 950 * time.Millisecond
 	sweepSpread = 400 * time.Millisecond
 	// maxSweepRequests bounds the sweep's rate: past it, a request covers several feeders.
-	maxSweepRequests = 1500
+	maxSweepRequests = 150
 	// No query starts within queryMargin of the end, where it would be cut off.
 	queryMargin = 200 * time.Millisecond
 )

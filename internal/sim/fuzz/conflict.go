@@ -33,7 +33,7 @@ func (c *Case) provesConflict(ctx context.Context, segment grid.SegmentIndex, st
 	for _, sw := range c.Model.Segments[segment].Switches {
 		for _, delayS := range haltDelaysS {
 			counterpart := *c.Scenario
-			counterpart.Events = append(c.freeSwitch(sw, delayS), scenario.Event{AtS: stranded.LossT + hiddenFaultDelayS, Type: scenario.Fault, Bus: c.Model.SegmentID(segment)})
+			counterpart.Events = append(c.buildCounterpartEvents(sw, delayS), scenario.Event{AtS: stranded.LossT + hiddenFaultDelayS, Type: scenario.Fault, Bus: c.Model.SegmentID(segment)})
 			result, err := virtual.Run(ctx, c.Model, &counterpart, options)
 			if err != nil || result.StatusDigest != original.StatusDigest {
 				continue
@@ -46,8 +46,8 @@ func (c *Case) provesConflict(ctx context.Context, segment grid.SegmentIndex, st
 	return false
 }
 
-// freeSwitch returns the events with sw never stuck. A lasting kill or pause of its controller comes delayS later, with the uplink down meanwhile.
-func (c *Case) freeSwitch(sw grid.SwitchIndex, delayS float64) (events []scenario.Event) {
+// buildCounterpartEvents returns the events with sw never stuck. A lasting kill or pause of its controller comes delayS later, with the uplink down meanwhile.
+func (c *Case) buildCounterpartEvents(sw grid.SwitchIndex, delayS float64) (events []scenario.Event) {
 	id := c.Model.Switches[sw].ID
 	for _, e := range c.Scenario.Events {
 		isHalt := delayS > 0 && e.ForS == 0 && (e.Type == scenario.ControllerKill || e.Type == scenario.ControllerPause)
@@ -70,10 +70,7 @@ func (c *Case) freeSwitch(sw grid.SwitchIndex, delayS float64) (events []scenari
 // findLastingFailedTest returns the segments of a failed line test after lossS that any later close onto segment
 // would repeat: no repair of them follows it, and no switch between them works or moves.
 func (c *Case) findLastingFailedTest(records []trace.Record, end *endState, segment grid.SegmentIndex, lossS float64) []grid.SegmentIndex {
-	isClosed := make([]bool, len(c.Model.Switches))
-	for index, s := range c.Model.Switches {
-		isClosed[index] = !s.NormallyOpen
-	}
+	isClosed := listNormalPositions(c.Model)
 	var tested []grid.SegmentIndex
 	isTested := func(side grid.SegmentIndex) bool { return slices.Contains(tested, side) }
 	for i := range records {
@@ -84,12 +81,14 @@ func (c *Case) findLastingFailedTest(records []trace.Record, end *endState, segm
 				tested = nil
 			}
 		case trace.TypeLineTestFailed:
-			joined, isDivisible := c.findJoined(segment, isClosed, end)
-			if r.T.Seconds() > lossS && !isDivisible && slices.ContainsFunc(c.Model.Switches[c.Model.SwitchByID[r.Switch]].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
+			joined, isDivisible := c.findJoinedSegments(segment, isClosed, end)
+			sides := c.Model.Switches[c.Model.SwitchByID[r.Switch]].Segments
+			isTestOfJoined := slices.Contains(joined, sides[grid.From]) || slices.Contains(joined, sides[grid.To])
+			if r.T.Seconds() > lossS && !isDivisible && isTestOfJoined {
 				tested = joined
 			}
 		case trace.TypeRepairReported:
-			if isTested(getSegment(c.Model, r.Bus)) {
+			if isTested(c.Model.GetSegmentOfBus(r.Bus)) {
 				tested = nil
 			}
 		}
@@ -97,8 +96,8 @@ func (c *Case) findLastingFailedTest(records []trace.Record, end *endState, segm
 	return tested
 }
 
-// findJoined returns the segments that closed switches join to segment, and whether one of those switches can be opened at the end.
-func (c *Case) findJoined(segment grid.SegmentIndex, isClosed []bool, end *endState) (joined []grid.SegmentIndex, isDivisible bool) {
+// findJoinedSegments returns the segments that closed switches join to segment, and whether one of those switches can be opened at the end.
+func (c *Case) findJoinedSegments(segment grid.SegmentIndex, isClosed []bool, end *endState) (joined []grid.SegmentIndex, isDivisible bool) {
 	joined = []grid.SegmentIndex{segment}
 	for i := 0; i < len(joined); i++ {
 		for _, sw := range c.Model.Segments[joined[i]].Switches {
@@ -113,7 +112,7 @@ func (c *Case) findJoined(segment grid.SegmentIndex, isClosed []bool, end *endSt
 
 // hasOtherSupply reports a path from a live segment to the dead one that avoids the tested segments and the faults. It ignores ratings.
 func (c *Case) hasOtherSupply(result *virtual.Result, end *endState, deadID string, tested []grid.SegmentIndex) bool {
-	reached := []grid.SegmentIndex{getSegment(c.Model, deadID)}
+	reached := []grid.SegmentIndex{c.Model.GetSegmentOfBus(deadID)}
 	for i := 0; i < len(reached); i++ {
 		if _, isDead := result.Outages[c.Model.SegmentID(reached[i])]; !isDead {
 			return true

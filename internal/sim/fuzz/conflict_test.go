@@ -36,7 +36,7 @@ func TestConflictIsProvedOnlyIfEveryCloseWouldRepeatATest(t *testing.T) {
 			t.Fatal(err)
 		}
 		c, stranded := &Case{model, played, virtual.Options{Seed: 1}}, audit.DeadSegment{Segment: test.stranded, LossT: 1.08}
-		if isProved := c.provesConflict(t.Context(), getSegment(model, "a5"), stranded); isProved != test.isProved {
+		if isProved := c.provesConflict(t.Context(), model.GetSegmentOfBus("a5"), stranded); isProved != test.isProved {
 			t.Errorf("%s: provesConflict is %t, expected %t", name, isProved, test.isProved)
 		}
 	}

@@ -18,18 +18,18 @@ type endState struct {
 
 func readEndState(model *grid.Model, played *scenario.Scenario, records []trace.Record) *endState {
 	count := len(model.Switches)
-	end := &endState{make([]bool, count), make([]bool, count), make([]bool, count), map[grid.SegmentIndex]int{}}
+	end := &endState{listNormalPositions(model), make([]bool, count), make([]bool, count), map[grid.SegmentIndex]int{}}
 	for index, s := range model.Switches {
-		end.isClosed[index], end.isSilent[index] = !s.NormallyOpen, !s.Remote
+		end.isSilent[index] = !s.Remote
 	}
 	for i := range records {
 		switch r := &records[i]; r.Type {
 		case trace.TypeSwitch:
 			end.isClosed[model.SwitchByID[r.Switch]] = r.Position == trace.Closed
 		case trace.TypeFault:
-			end.faultCounts[getSegment(model, r.Bus)]++
+			end.faultCounts[model.GetSegmentOfBus(r.Bus)]++
 		case trace.TypeFaultCleared:
-			end.faultCounts[getSegment(model, r.Bus)]--
+			end.faultCounts[model.GetSegmentOfBus(r.Bus)]--
 		case trace.TypeFailureStart:
 			if e := &played.Events[r.Event]; e.ForS == 0 && (e.Type != scenario.RadioDelay || e.DelayS >= minInoperableDelayS) {
 				for _, sw := range e.ResolveSwitches(model) {
@@ -43,6 +43,9 @@ func readEndState(model *grid.Model, played *scenario.Scenario, records []trace.
 
 func (e *endState) isOperable(sw grid.SwitchIndex) bool { return !e.isSilent[sw] && !e.isStuck[sw] }
 
-func getSegment(model *grid.Model, busID string) grid.SegmentIndex {
-	return model.Buses[model.BusByID[busID]].Segment
+func listNormalPositions(model *grid.Model) (isClosed []bool) {
+	for _, s := range model.Switches {
+		isClosed = append(isClosed, !s.NormallyOpen)
+	}
+	return isClosed
 }

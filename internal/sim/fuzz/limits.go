@@ -45,7 +45,7 @@ func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, 
 	}
 	excused := map[string]bool{}
 	for _, dead := range stranded {
-		related := []grid.SegmentIndex{getSegment(model, dead.Segment)}
+		related := []grid.SegmentIndex{model.GetSegmentOfBus(dead.Segment)}
 		for i := 0; i < len(related); i++ {
 			for _, index := range model.Segments[related[i]].Switches {
 				next := model.Switches[index].Across(related[i])
@@ -58,7 +58,8 @@ func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, 
 		if index := slices.IndexFunc(related, isAtLimit); index >= 0 {
 			excused[dead.Segment], result.Counters["audit.cases_excused_as_"+result.Outages[model.SegmentID(related[index])].Cause] = true, 1
 		} else if slices.ContainsFunc(related, func(segment grid.SegmentIndex) bool {
-			return strings.HasSuffix(result.Outages[model.SegmentID(segment)].Cause, "_line_test") && c.provesConflict(ctx, segment, dead)
+			cause := result.Outages[model.SegmentID(segment)].Cause
+			return (cause == "failed_line_test" || cause == "unreported_line_test") && c.provesConflict(ctx, segment, dead)
 		}) {
 			excused[dead.Segment], result.Counters["audit.cases_with_proved_conflict"] = true, 1
 		}

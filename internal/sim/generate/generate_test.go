@@ -170,7 +170,7 @@ func TestStormOptionsOnReferenceUtility(t *testing.T) {
 	})
 	substations := map[grid.SubstationIndex]bool{}
 	for _, e := range selectFaults(burst) {
-		substations[model.Switches[model.Feeders[model.Segments[model.Buses[model.BusByID[e.Bus]].Segment].Feeder].Breaker].Substation] = true
+		substations[model.Switches[model.Feeders[model.Segments[model.GetSegmentOfBus(e.Bus)].Feeder].Breaker].Substation] = true
 	}
 	if spanS := math.Abs(burst.Events[50].AtS - burst.Events[0].AtS); spanS >= 1 || len(substations) > 3 {
 		t.Errorf("burst and leader kill span %g s and %d substations", spanS, len(substations))

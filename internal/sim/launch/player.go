@@ -209,7 +209,8 @@ func (p *player) reportFailure(err error) {
 		p.printProgress("%5.0f s: %v", p.getTime().Seconds(), err)
 	}
 	if p.failure == nil && err != nil {
-		if p.failure = err; p.placement != nil {
+		p.failure = err
+		if p.placement != nil {
 			p.failure = errors.Join(err, saveFailure(p.stateDirectory, err))
 		}
 	}

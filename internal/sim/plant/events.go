@@ -83,7 +83,7 @@ func (t *Translator) getEventNumber(e *scenario.Event, begin bool) int {
 // and an event there has no effect.
 func (t *Translator) translateBusEvent(bus string, operation Operation) Effects {
 	m := t.index.model
-	operation.Bus, operation.Target = bus, t.index.segments[m.Buses[m.BusByID[bus]].Segment]
+	operation.Bus, operation.Target = bus, t.index.segments[m.GetSegmentOfBus(bus)]
 	if operation.Target.isSource() {
 		return Effects{}
 	}

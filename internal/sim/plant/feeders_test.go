@@ -95,7 +95,7 @@ func (r *replay) energizesFault(index grid.SwitchIndex) (found bool) {
 	after := r.findLive()
 	r.closed[index] = false
 	for bus := range r.faults {
-		segment := r.model.Buses[r.model.BusByID[bus]].Segment
+		segment := r.model.GetSegmentOfBus(bus)
 		found = found || after[segment] && !before[segment]
 	}
 	return found
@@ -184,7 +184,7 @@ func TestConcurrentTransactionsGiveSerialTrace(t *testing.T) {
 			}
 		}
 		for bus := range r.faults {
-			if live[model.Buses[model.BusByID[bus]].Segment] {
+			if live[model.GetSegmentOfBus(bus)] {
 				t.Fatalf("seed %d: the fault on bus %s is still live", seed, bus)
 			}
 		}

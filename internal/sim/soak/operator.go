@@ -163,7 +163,7 @@ func (o *operator) drawSegment() grid.SegmentIndex {
 		nextIndex = len(o.faults)
 	}
 	fault := o.faults[min(max(nextIndex+seeded.DrawElement(o.Random, -1, -1, 0, 0, 1), 0), len(o.faults)-1)]
-	feeder := o.model.Segments[o.model.Buses[o.model.BusByID[fault.Bus]].Segment].Feeder
+	feeder := o.model.Segments[o.model.GetSegmentOfBus(fault.Bus)].Feeder
 	return seeded.DrawElement(o.Random, o.model.Feeders[feeder].Segments...)
 }
 
@@ -208,7 +208,7 @@ func (o *operator) closeOntoTag(ctx context.Context) {
 	tag := seeded.DrawElement(o.Random, o.listed...)
 	request := Request{Method: OperateSwitch, Key: o.createKey(), Switch: tag.Switch}
 	if tag.Bus != "" {
-		segment := &o.model.Segments[o.model.Buses[o.model.BusByID[tag.Bus]].Segment]
+		segment := &o.model.Segments[o.model.GetSegmentOfBus(tag.Bus)]
 		request.Switch = o.model.Switches[seeded.DrawElement(o.Random, segment.Switches...)].ID
 	}
 	o.write(ctx, request)

@@ -106,7 +106,7 @@ func (b *scenarioBuilder) addWave(startS float64, duration time.Duration) error 
 			b.addEvent(event)
 			continue
 		}
-		segment := b.model.Buses[b.model.BusByID[event.Bus]].Segment
+		segment := b.model.GetSegmentOfBus(event.Bus)
 		if event.AtS < b.freeAtS[segment] {
 			continue
 		}

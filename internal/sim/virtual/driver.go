@@ -130,7 +130,7 @@ func (s *simulation) collectOutages() {
 		listed, _ := response.Message.(*fenmarkv1.ListOutagesResponse)
 		for _, segment := range listed.GetSegments() {
 			// A model change may have given the segment another first bus.
-			s.outages[s.model.SegmentID(s.model.Buses[s.model.BusByID[segment.Id]].Segment)] = Outage{segment.Cause, segment.Detail}
+			s.outages[s.model.SegmentID(s.model.GetSegmentOfBus(segment.Id))] = Outage{segment.Cause, segment.Detail}
 		}
 	}
 }

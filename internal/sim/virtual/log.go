@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"log/slog"
 
@@ -30,16 +29,7 @@ func (s *simulation) formatTime() string {
 	return fmt.Sprintf("%.4fs", (s.now - s.timeZero).Seconds())
 }
 
-func (s *simulation) digestStatus(data []byte) {
-	if _, to, _ := fieldlink.ParseHeader(data); to.IsReplica() {
-		s.statusDigest = sha256.Sum256(fmt.Appendf(nil, "%x %d %x", s.statusDigest, s.now, data))
-	}
-}
-
 func (s *simulation) logDatagram(data []byte) {
-	if s.DigestStatuses {
-		s.digestStatus(data)
-	}
 	if !s.LogDatagrams || s.driver == nil {
 		return
 	}

@@ -162,6 +162,9 @@ func (s *simulation) runStep() {
 		s.prefetchDeliveries()
 		for _, datagram := range datagrams {
 			s.logDatagram(datagram.Data)
+			if s.DigestStatuses {
+				s.digestStatus(datagram.Data)
+			}
 			s.deliverDatagram(datagram)
 			if s.injector != nil {
 				s.injector.observeDatagram(datagram)

@@ -56,10 +56,5 @@ func (l *Leader) sendAnswer(sw grid.SwitchIndex) {
 	if message.Poll || c.acknowledgedReading != link.Status.Reading || link.SampledAfter >= c.acknowledgedAt {
 		c.acknowledgedReading, c.acknowledgedAt = link.Status.Reading, l.now
 		l.send(sw, message)
-		if xAck > 0 && message.Poll && !c.wasSilent && l.draft.Switch(sw).Pending == nil && slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.draft.IsDead) {
-			c.requested = true
-			l.noteAsked(sw)
-			l.switchTimers.schedule(sw, c.sendAt)
-		}
 	}
 }

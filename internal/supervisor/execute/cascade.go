@@ -58,10 +58,10 @@ func (l *Leader) wakeNextCloses(command *statepb.Command) {
 func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex, command *statepb.Command) bool {
 	link, roundTrip := l.Links.Link(sw), l.Links.RoundTrip(sw)
 	// start counts from the status's timestamp. By then the command has almost always arrived.
-	start := l.now - link.SampledAfter + roundTrip*time.Duration(xArrival-arrivalPercentPerCopy*(l.getCopyCount(sw)-commandCopies))/100
+	start := l.now - link.SampledAfter + roundTrip*time.Duration(arrivalPercent-arrivalPercentPerCopy*(l.getCopyCount(sw)-commandCopies))/100
 	if supply := l.model.Switches[sw].Across(energized); l.draft.IsDead(supply) {
 		terminal, ok := l.getTerminal(sw, supply), l.Links.ShowsLatestLoss(sw, supply)
-		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + time.Duration(xGap)*time.Millisecond
+		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap
 		if !ok || delay > fieldlink.CommandLifetime-cascadeGap {
 			l.requestStatus(sw, 0)
 			return false

@@ -33,7 +33,7 @@ type contact struct {
 	copyCount int
 	// wasSilent is the value of isSilent that the dead areas were last told.
 	wasSilent bool
-	// leasedAt is when a sectionalizing lease was last sent, by this leader or, at its start, by an earlier one.
+	// leasedAt is when a sectionalizing lease may last have been sent, by any leader, or state.Never.
 	leasedAt time.Duration
 	// avoidUntil keeps a switch that failed a command out of plans.
 	avoidUntil time.Duration
@@ -137,10 +137,6 @@ func (l *Leader) noteCollectorContact(sw grid.SwitchIndex, contactAt time.Durati
 			c.askedAt, c.heardAt, c.wasSilent, c.sendAt = state.Never, l.now, false, l.now
 			l.switchTimers.schedule(other, l.now)
 			l.wakeSwitch(other)
-			if device := &l.model.Switches[other]; xHeads >= 1 && device.Heads != grid.None || xHeads >= 2 && device.IsProtective() {
-				l.requestStatus(other, 0)
-				c.isUrgent = true
-			}
 		}
 	}
 }

@@ -24,22 +24,6 @@ const (
 	sameFaultWindow = time.Second
 )
 
-// recordFaultTime notes when a located fault began. It keeps as many as can affect a cut, or make a storm.
-func (l *Leader) recordFaultTime(segment grid.SegmentIndex) {
-	maxCount := max(l.getStormFaultCount(), 1+int(minExpectedFaults*float64(len(l.model.Segments))))
-	l.faultTimes = append(l.faultTimes[max(0, len(l.faultTimes)-maxCount):], l.getLossTime(segment))
-}
-
-// recallFaultTimes takes the times of the faults that earlier leaders located from the log.
-func (l *Leader) recallFaultTimes() {
-	for _, segment := range l.draft.DeadSegments() {
-		if eventMs := l.draft.Segment(segment).SuspectEventMs; eventMs != 0 {
-			l.faultTimes = append(l.faultTimes, l.draft.FromEventMS(eventMs))
-		}
-	}
-	slices.Sort(l.faultTimes)
-}
-
 // divideExposedPickups cuts, in view, the pickups of its closes that are likely to fail their line test.
 func (l *Leader) divideExposedPickups(view *planView) {
 	for _, step := range view.steps {
@@ -61,7 +45,7 @@ func (l *Leader) divideExposedPickups(view *planView) {
 // estimateFaultDensity returns the faults per segment of the network since segment lost supply, or 0 if that was recent.
 func (l *Leader) estimateFaultDensity(segment grid.SegmentIndex) float64 {
 	lossTime := l.getLossTime(segment)
-	if lossTime == state.Never || l.now-lossTime < time.Duration(xExposure)*time.Millisecond {
+	if lossTime == state.Never || l.now-lossTime < minExposure {
 		return 0
 	}
 	faultCount := 0
@@ -74,7 +58,7 @@ func (l *Leader) estimateFaultDensity(segment grid.SegmentIndex) float64 {
 }
 
 func (l *Leader) divideExposedSection(view *planView, section []grid.SegmentIndex, faultDensity float64) {
-	if len(section) <= xUncut || faultDensity*float64(len(section)) < minExpectedFaults {
+	if len(section) <= maxUncutSegments || faultDensity*float64(len(section)) < minExpectedFaults {
 		return
 	}
 	if middle := l.findMiddleSwitch(view, section); middle != grid.None {

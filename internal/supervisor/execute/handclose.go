@@ -113,7 +113,8 @@ func (l *Leader) doubtFaultsBeside(sw grid.SwitchIndex) {
 // suspect, and that the switch no longer shows whether the current left through it.
 func (l *Leader) wasUnseenExit(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	record := l.draft.Segment(segment)
-	return l.findLoss(record.SuspectLosses, sw) == nil && !l.hasObservedSuspectLoss(sw, segment) && !l.getTerminal(sw, segment).PassageIn && l.wasClosedByHand(sw, l.draft.FromEventMS(record.SuspectEventMs))
+	hasIndication := l.findLoss(record.SuspectLosses, sw) != nil || l.hasObservedSuspectLoss(sw, segment) || l.getTerminal(sw, segment).PassageIn
+	return !hasIndication && l.wasClosedByHand(sw, l.draft.FromEventMS(record.SuspectEventMs))
 }
 
 // hasObservedSuspectLoss reports that the controller of sw has run since the trip that made segment suspect, and shows no passage in it.

@@ -156,8 +156,9 @@ func NewLeader(config Config, now time.Duration) *Leader {
 		transfers:         map[grid.SegmentIndex]transferPace{},
 		explanations:      map[grid.SegmentIndex]explanation{},
 	}
+	leasedAt := min(now, l.getStormEnd())
 	for i := range l.contacts {
-		l.contacts[i] = contact{askedAt: state.Never, heardAt: now, leasedAt: now}
+		l.contacts[i] = contact{askedAt: state.Never, heardAt: now, leasedAt: leasedAt}
 	}
 	return l
 }
@@ -255,7 +256,7 @@ func (l *Leader) resumeWork() {
 			l.switchTimers.schedule(sw, l.now)
 		}
 	}
-	l.recallFaultTimes()
+	l.loadFaultTimes()
 	l.wakeAllAreas()
 	for _, active := range l.draft.ActivePlans() {
 		l.planTimers.schedule(active.Id, l.now)

@@ -8,8 +8,8 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// A controller that the leader cannot hear may still talk to its peers. It needs all their reports to open
-// under its grant, and they would then have drawn the same conclusion, which their statuses show.
+// A controller that the leader cannot hear may still talk to its peers. Without a sectionalizing lease, it needs all
+// their reports to open under its grant, and they would then have drawn the same conclusion, which their statuses show.
 // That only decides which segments a line test reached. It never counts as a read-back.
 
 // peerTally counts what the boundary controllers of a segment have heard from each other in its outage.

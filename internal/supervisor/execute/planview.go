@@ -24,8 +24,8 @@ type planView struct {
 	excluded  map[grid.SegmentIndex]bool
 	// testZone, when set, is the only set that may be energized, and only through a line test.
 	testZone []grid.SegmentIndex
-	// barredEntries are the segments of testZone onto which no switch may close directly.
-	barredEntries []grid.SegmentIndex
+	// excludedTargets are the segments of testZone onto which no switch may close directly.
+	excludedTargets []grid.SegmentIndex
 	// limitedRetest is the view of a retest for which no supply has room, or nil.
 	limitedRetest *planView
 	// allowsApproval admits closes that touch a feeder in advisory mode.
@@ -178,7 +178,7 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
 		(v.testZone == nil || v.model.Switches[sw].LineTest) &&
-		!slices.ContainsFunc(v.barredEntries, func(segment grid.SegmentIndex) bool {
+		!slices.ContainsFunc(v.excludedTargets, func(segment grid.SegmentIndex) bool {
 			return slices.Contains(v.model.Switches[sw].Segments[:], segment)
 		})
 }

@@ -49,14 +49,6 @@ func (l *Leader) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, is
 	case l.Links.LostAfter(segment) != state.Never && l.Links.LostAfter(segment) < l.draft.SegmentTimes(segment).DiedBefore-spareRoundTrips*roundTrip:
 		l.requestStatus(sw, 0) // The outage began out of contact, and its reports have backed off.
 		l.contacts[sw].isUrgent = true
-		if xPath > 0 {
-			for _, upstream := range l.walker.FindSupplyPath(l.draft.IsClosed, segment) {
-				if l.Links.Link(upstream).ReceivedAt < l.Links.LostAfter(segment) && !l.isSilent(upstream) && (xPath == 1 || l.model.Switches[upstream].IsProtective()) {
-					l.requestStatus(upstream, 0)
-					l.contacts[upstream].isUrgent = true
-				}
-			}
-		}
 	case !isBlocking:
 		l.requestStatus(sw, spareRoundTrips*roundTrip)
 	case l.now < overdueAt:

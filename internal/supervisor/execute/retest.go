@@ -45,20 +45,20 @@ func (l *Leader) planRetests(view *planView) {
 			continue
 		}
 		zone := l.walkWithin(view, view.area, grid.None, segment)
-		barred := slices.DeleteFunc(slices.Clone(zone), func(entry grid.SegmentIndex) bool {
+		targets := slices.DeleteFunc(slices.Clone(zone), func(entry grid.SegmentIndex) bool {
 			return !l.repeatsFailedTest(l.walkWithin(view, zone, grid.None, entry))
 		})
-		if len(barred) == len(zone) {
+		if len(targets) == len(zone) {
 			continue
 		}
-		view.testZone, view.barredEntries = zone, barred
+		view.testZone, view.excludedTargets = zone, targets
 		result := l.runPlanner(view, plan.Options{})
 		if view.addSteps(result.Steps...); result.Limited && len(result.Steps) == 0 {
 			limited := *view
 			view.limitedRetest = &limited
 		}
 	}
-	view.testZone, view.barredEntries = nil, nil
+	view.testZone, view.excludedTargets = nil, nil
 }
 
 // isCertainlyTestedBeyond reports that a failed test reached segment, and may have stopped at its switch sw.

@@ -13,7 +13,7 @@ type Settings struct {
 	PeakScale float64
 	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
 	CollectorKbitS float64
-	// SectionSize is the number of segments between two cut points. 0 means no cut points.
+	// SectionSize is the least number of segments between two cut points of a feeder. 0 means no cut points.
 	SectionSize int
 	// StormFaultCount located faults within stormWindow make a storm. With 0, there always is one.
 	StormFaultCount int

@@ -39,18 +39,18 @@ func (l *Leader) hasLoggedSupply(segment grid.SegmentIndex) bool {
 // Every other switch to a segment that may be live must have shown itself open since the segment was logged as live.
 func (l *Leader) findSilentSupplier(live grid.SegmentIndex) grid.SwitchIndex {
 	members := l.walker.WalkClosed(l.draft.MayBeClosed, live).Segments
-	liveAt, isMeasured := l.draft.SegmentTimes(live).EnergizedBefore, false
+	liveAt, isReportedLive := l.draft.SegmentTimes(live).EnergizedBefore, false
 	var candidates []grid.SwitchIndex
 	for _, member := range members {
 		for _, sw := range l.model.Segments[member].Switches {
 			far, isReported := l.model.Switches[sw].Across(member), l.Links.Link(sw).SampledAfter > liveAt && !l.isSilent(sw)
-			isMeasured = isMeasured || member == live && isReported && l.getTerminal(sw, member).Live
+			isReportedLive = isReportedLive || member == live && isReported && l.getTerminal(sw, member).Live
 			if !isReported && (!l.draft.IsDead(far) || !l.isMeasured(far)) && !slices.Contains(members, far) {
 				candidates = append(candidates, sw)
 			}
 		}
 	}
-	if !isMeasured || len(candidates) != 1 {
+	if !isReportedLive || len(candidates) != 1 {
 		return grid.None
 	}
 	device := &l.model.Switches[candidates[0]]

@@ -72,7 +72,7 @@ func (l *Leader) noteAsked(sw grid.SwitchIndex) {
 	if c.askedAt == state.Never {
 		c.askedAt = l.now
 	}
-	c.sendAt = l.now + max(minPollInterval, l.Links.RoundTrip(sw)*time.Duration(xRetry)/100)
+	c.sendAt = l.now + max(minPollInterval, l.Links.RoundTrip(sw)*3/4)
 	if c.wasSilent {
 		c.sendAt = max(c.sendAt, l.now+silentPollInterval)
 	}
@@ -97,7 +97,8 @@ func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	}
 	// The tracked value pairs the fastest downlink with a typical uplink, so it understates a typical round trip.
 	message.RoundTripMs = uint32(l.Links.RoundTrip(sw).Milliseconds() * 3 / 2)
-	if message.Sectionalize = l.shouldSectionalize(sw); message.Sectionalize {
+	message.Sectionalize = l.shouldSectionalize(sw)
+	if message.Sectionalize {
 		l.contacts[sw].leasedAt = l.now
 	}
 	if l.isSlowLink(sw) {

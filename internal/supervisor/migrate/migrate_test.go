@@ -101,7 +101,7 @@ func removeSegmentC(n *grid.Network) {
 }
 
 func getSegment(s *state.State, busID string) grid.SegmentIndex {
-	return s.Model.Buses[s.Model.BusByID[busID]].Segment
+	return s.Model.GetSegmentOfBus(busID)
 }
 
 func buildBusyRecords() *statepb.Entry {
@@ -271,7 +271,7 @@ func TestDifferencesNameFields(t *testing.T) {
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
 		&statepb.Entry{}: 17, &statepb.Switch{}: 16, &statepb.Command{}: 14, &statepb.Segment{}: 20, &statepb.Feeder{}: 4,
-		&statepb.Plan{}: 8, &statepb.Step{}: 8, &statepb.Tag{}: 8, &statepb.FailedTest{}: 12, &statepb.Policy{}: 10,
+		&statepb.Plan{}: 8, &statepb.Step{}: 8, &statepb.Tag{}: 8, &statepb.FailedTest{}: 12, &statepb.Policy{}: 11,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)

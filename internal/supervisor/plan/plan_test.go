@@ -114,7 +114,7 @@ func TestPlanScenarios(t *testing.T) {
 			model := buildModel(t, network)
 			v := newTestView(model)
 			for _, id := range test.faults {
-				v.excluded[model.Buses[model.BusByID[id]].Segment], v.closed[model.SwitchByID[id[:1]+"1"]] = true, false
+				v.excluded[model.GetSegmentOfBus(id)], v.closed[model.SwitchByID[id[:1]+"1"]] = true, false
 			}
 			for _, id := range test.inoperable {
 				v.inoperable[model.SwitchByID[id]] = true

@@ -1465,6 +1465,8 @@ type Policy struct {
 	// The lowest index of an entry that may have been lost and may have closed a switch
 	// that is now unverified; 0 if that is not known, or a switch is unverified for another reason.
 	UnprovedFrom uint64 `protobuf:"varint,20,opt,name=unproved_from,json=unprovedFrom,proto3" json:"unprovedFrom,omitempty"`
+	// The log time until which a leader may send sectionalizing leases; 0 if there has been no storm.
+	StormUntilMs uint64 `protobuf:"varint,21,opt,name=storm_until_ms,json=stormUntilMs,proto3" json:"stormUntilMs,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -1539,6 +1541,13 @@ func (x *Policy) GetUnprovedVersion() uint64 {
 func (x *Policy) GetUnprovedFrom() uint64 {
 	if x != nil {
 		return x.UnprovedFrom
+	}
+	return 0
+}
+
+func (x *Policy) GetStormUntilMs() uint64 {
+	if x != nil {
+		return x.StormUntilMs
 	}
 	return 0
 }
@@ -2002,6 +2011,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.EntriesLost = m.EntriesLost
 	r.UnprovedVersion = m.UnprovedVersion
 	r.UnprovedFrom = m.UnprovedFrom
+	r.StormUntilMs = m.StormUntilMs
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	if len(m.unknownFields) > 0 {
@@ -3329,6 +3339,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.StormUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StormUntilMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.UnprovedFrom != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedFrom))
 		i--
@@ -3816,6 +3833,7 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnprovedFrom)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.StormUntilMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6093,6 +6111,15 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnprovedFrom = 0
 			m.UnprovedFrom, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StormUntilMs", wireType)
+			}
+			m.StormUntilMs = 0
+			m.StormUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
