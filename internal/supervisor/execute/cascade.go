@@ -62,6 +62,8 @@ func (l *Leader) scheduleClose(sw grid.SwitchIndex, energized grid.SegmentIndex,
 	if supply := l.model.Switches[sw].Across(energized); l.draft.IsDead(supply) {
 		terminal, ok := l.getTerminal(sw, supply), l.Links.ShowsLatestLoss(sw, supply)
 		delay := telemetry.FromMilliseconds(l.findEnergizingClose(supply).StartAfterLossMs) - terminal.DeadFor + cascadeGap
+		// The earlier close may have been timed from an earlier loss, if its controller had yet to report this one.
+		delay = min(delay, start+roundTrip+l.Settings.CloseTime/2)
 		if !ok || delay > fieldlink.CommandLifetime-cascadeGap {
 			l.requestStatus(sw, 0)
 			return false

@@ -30,7 +30,7 @@ func (l *Leader) resolveSilentSwitch(sw grid.SwitchIndex) {
 		} else {
 			l.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the supply may come through a switch closed by hand")
 		}
-		l.contacts[sw].requested = true
+		l.resumePolling(sw)
 		for _, segment := range l.model.Switches[sw].Segments {
 			if !l.draft.IsDead(segment) && l.model.Segments[segment].Source == grid.None {
 				l.spreadSupply(segment, settledAt, l.now)
@@ -70,7 +70,7 @@ func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
 	} else if previous.Pending != nil {
 		l.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 	}
-	l.contacts[sw].requested = true
+	l.resumePolling(sw)
 	l.updateSupply(sw, false)
 }
 

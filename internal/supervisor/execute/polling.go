@@ -105,6 +105,14 @@ func (l *Leader) requestStatus(sw grid.SwitchIndex, delay time.Duration) {
 	}
 }
 
+// resumePolling follows the end of a pending command or of a doubt, so that the return of a silent controller is noticed at once.
+func (l *Leader) resumePolling(sw grid.SwitchIndex) {
+	l.contacts[sw].requested = true
+	if l.model.Switches[sw].Remote {
+		l.switchTimers.schedule(sw, max(l.now, l.contacts[sw].sendAt))
+	}
+}
+
 // ensureStamp reports whether the newest status is recent enough to tie a command
 // to, and the controller has heard the leader within maxContactAge. Otherwise it polls.
 func (l *Leader) ensureStamp(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
