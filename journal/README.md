@@ -10,7 +10,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [level-triggered-leader](level-triggered-leader.md) | The leader derives each action from the log and the newest statuses, which every replica holds. |
 | [evidence](evidence.md) | Which status describes the present outage, with the counterexample behind each rule. |
 | [hidden-faults](hidden-faults.md) | How a failed line test is divided to find a fault that no indicator showed. |
-| [sectionalizing](sectionalizing.md) | In a storm, long feeders open into sections at the trip, which saves a round of that search. |
+| [sectionalizing](sectionalizing.md) | In a storm, feeders open into sections at the trip, which saves a round of that search. |
 | [close-release](close-release.md) | Peers isolate, and the supervisor closes after it reads the opens back; two other designs lost. |
 | [silence-timeout](silence-timeout.md) | How long to wait for a controller before planning around it. |
 | [planner-search](planner-search.md) | The restoration search, against exhaustive search and the best known plans. |

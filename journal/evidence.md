@@ -167,6 +167,20 @@ A change of pacing reshuffles those draws, and with them which seeds fail. The n
 | A new leader logged an outage of 0.1 s in its first step, and lost the bound on its start (32905) | It keeps that bound. |
 | A crew closed a switch 9 ms after its grant had opened it, with no majority (62816) | The grant opens it again, if the close came within 500 ms of the loss. I had twice rejected this with no limit. With 3 s, it erased the evidence of closes by hand during line tests, and stranded as much as it saved. |
 
+Later ranges, and the check on separate machines, gave these:
+
+| Counterexample | Change |
+| --- | --- |
+| A false indicator flagged passage when a transfer interrupted a segment, which stayed dead as faulted | Passage at a loss that a command or a crew caused counts only with a sag. |
+| One trip cut both sides of an open tie, which was taken as closed; a located fault was tested (42089649) | It must be closed, or have moved since the loss. |
+| A crew closed a switch during a test, and its radio then failed. The test counted as void, and was repeated (43206771). | The segments beyond that switch join the tested set. |
+| A repaired segment was inferred live across a silent recloser, which put the failed test's fault in a healthy one (43084359) | A repaired segment stays in the set. |
+| An open was fenced by a reboot, and its plan failed although the retry succeeded (43079538) | Only a crew can undo an open, so without a move by hand it is retried. |
+
+Seeds 1 to 100,000 pass, but I fixed what failed there, so they are no sample. New ranges failed 10, 7, 5.7 and 6.3 seeds in 100,000 (41000001, 42000001, 43000001, 44000001).
+Seed 43214177 is not fixed: three faults, no line test and a close by hand made three outages in a row behind a silent controller, which keeps only the first and the last.
+The shrunk case of 23017260 had passed only because a new leader took every cut point as leased. It is the fourth pair below.
+
 ## Two worlds that look the same
 
 In each pair every reachable node sees the same, and the promises ask for opposite actions. Fenmark's choice is in bold. The second and third arise only if the far side has no other supply.

@@ -119,8 +119,18 @@ hardware must provide, one more poll before a switch tag is confirmed, and a reg
 Two further helpers each ran the six-machine scenario once, and found no violation. The first added a separate script for restoration time, stranded load and repeated line tests, which only the auditor had checked.
 At 8299808, `restore_s` was 0.91 / 10.8 / 18.4 s with nothing stranded. By the wall clock, 227 healthy outages lasted over 60 s, with no majority or no supply path for most of that time.
 
-Not explained: after one election, most commands resumed only 3.4 s later, which is near the wait after an unproved election; and one plan failed during controller and radio failures although its switches reached their positions.
-The scenario is the same in every check, and has a line test on every switch. It did not reach the overload of 08533b3 that the fuzzer found ([evidence](evidence.md#causes-that-a-larger-sample-showed)).
+After one election, most commands resumed only 3.4 s later. The next check traced such a pause to the wait after an unproved election, and a failed plan to a stuck switch.
+The scenario was the same in every check so far, and has a line test on every switch. It did not reach the overload of 08533b3 that the fuzzer found ([evidence](evidence.md#causes-that-a-larger-sample-showed)).
+
+## A harder scenario
+
+The next helper used a new seed, 7003, and added 2,970 switches with no line test, 242 indicator failures and 53 stuck switches. At f3ee9de the check **failed**.
+
+| finding | outcome |
+| --- | --- |
+| A false indicator during a transfer stranded 114 kW, against promise 6. | Fixed in `f3f53ae`. |
+| A host forgot at a power cut that one of its events had been late. | Fixed. |
+| The fuzzer's proof of a conflict could excuse a planted defect. A review had shown that once before. | It now takes a switch's operability from the failures that occurred. |
 
 ## Reviews of changes to the checks
 

@@ -65,9 +65,43 @@ But every fault sags the voltage of its whole source, so a controller can count 
 
 A threshold of two sags was slightly worse on `peak` (1.74% over 1.5 s against 1.57%).
 
+## Closed ties
+
+Many second rounds opened a tie: after earlier restorations a section spanned two feeders, and the cut points came from the normal state alone.
+Commit 53a9ade has these variants behind environment variables. `peak`, seeds 12001 to 12192, which resolve about 0.03 points of the share over 1.5 s:
+
+| each by itself on its base | base | p50 | p99 | over 1.5 s | runs within 1.5 s | operations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1. sections of 3 | | 0.682 | 1.578 | 1.30% | 69 | 2,937 |
+| **2. every closed tie is a cut point** | 1 | 0.682 | 1.540 | 1.14% | 95 | 3,111 |
+| **3. short feeders are cut too** | 1 | 0.681 | 1.572 | 1.27% | 67 | 2,964 |
+| 4. cuts by command after 2.5 s, not 6 | 1 | 0.682 | 1.580 | 1.31% | 68 | 2,938 |
+| 5. those cuts into pairs | 1 | 0.682 | 1.579 | 1.32% | 68 | 2,948 |
+| 6. a cascade's margin at 65% of a round trip | 1 | 0.677 | 1.571 | 1.30% | 64 | 2,939 |
+| 7. at 105% | 1 | 0.685 | 1.587 | 1.35% | 62 | 2,938 |
+| 8. a stagger of 3 ms | 1 | 0.680 | 1.579 | 1.28% | 76 | 2,936 |
+| 9. sections of 2 | 2 | 0.697 | 1.513 | 1.04% | 104 | 3,741 |
+| **10. sections of 4** | 2 | 0.673 | 1.542 | 1.14% | 84 | 2,807 |
+| 11. breakers polled at a collector's return | 2 | 0.682 | 1.546 | 1.14% | 89 | 3,111 |
+| 12. reclosers too | 2 | 0.682 | 1.544 | 1.15% | 88 | 3,109 |
+| 13. the supply path polled when an old outage is found | 2 | 0.681 | 1.532 | 1.12% | 90 | 3,110 |
+| 14. only its protective switches | 2 | 0.682 | 1.532 | 1.11% | 95 | 3,111 |
+| 15. a poll in an acknowledgement defers the next poll | 2 | 0.681 | 1.542 | 1.15% | 88 | 3,109 |
+| 16. polls repeated after 1.2 round trips, not 0.75 | 2 | 0.682 | 1.549 | 1.16% | 86 | 3,110 |
+
+Sections of 2 cost a third more operations than sections of 4, for 0.03 s. Row 3 is kept since it removes a rule. On `burst`, row 2 took p99 from 1.97 to 1.94.
+Other seeds were less kind: on 14001 to 14128 the result has a p99 of 1.571, with 1.25% over 1.5 s and 51 runs within it. Reading those logs found two faults, together worth 0.02 points.
+A silent switch that had been inferred open was no longer polled, so its return waited for a heartbeat. And a close timed from a status that missed a second loss of supply delayed the next close by 1.2 s.
+
+A lease of 30 s, which outlasts a collector's outage, gave 1.18% against 1.23%. I left it out: each cut point whose own radio had failed would open too, and stay open.
+
+Not built: starting a pickup as soon as its transfer has opened, which would save 0.4 s. If the transfer's close then failed, the customers that it had interrupted could not return to their own feeder.
+
+A review found that a new leader took every cut point as leased, storm or not. A failover, a silent cut point and a hidden fault then stranded load in 6 of 6 runs. The end of a storm is now in the log.
+
 ## What is left above 1.5 s
 
-`peak` with 8 and 3, as shares of all samples. A p99 of 1.5 s allows 1% in all, and the worst of three runs needs about 0.6%.
+`peak` with 8 and 3 and no ties, as shares of all samples. A p99 of 1.5 s allows 1% in all, and the worst of three runs needs about 0.6%.
 
 | cause | share | why |
 | --- | --- | --- |
