@@ -43,7 +43,7 @@ func TestImportRules(t *testing.T) {
 		{
 			"the product never sees the plant or the auditor",
 			[]string{"./api/...", "./cmd/fenmark-controller", "./internal/server/...", "./internal/supervisor/...", "./internal/replica/...", "./internal/replication/...", "./internal/importer/...", "./internal/study"},
-			[]string{"internal/sim", "internal/audit", "internal/trace", "internal/cli"},
+			[]string{"internal/sim", "internal/check/audit", "internal/runfile/trace", "internal/cli"},
 		},
 		{
 			"the replica's state machine does not depend on its runtime or its views",
@@ -62,7 +62,7 @@ func TestImportRules(t *testing.T) {
 		},
 		{
 			"the auditor shares no logic with the supervisor or the plant",
-			[]string{"./internal/audit"},
+			[]string{"./internal/check/audit"},
 			[]string{"internal/supervisor", "internal/replica", "internal/controller", "internal/sim/plant"},
 		},
 	}

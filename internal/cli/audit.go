@@ -3,7 +3,7 @@ package cli
 import (
 	"context"
 
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
 )
 
 func init() {

@@ -14,14 +14,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/check/bench"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/sim/bench"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/launch"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
 

@@ -7,10 +7,10 @@ import (
 	"os"
 	"time"
 
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/demo"
 	"fenmark.example/fenmark/internal/sim/launch"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 func init() {

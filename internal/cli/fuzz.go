@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"fenmark.example/fenmark/internal/audit"
-	"fenmark.example/fenmark/internal/sim/fuzz"
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/check/fuzz"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 
+	"fenmark.example/fenmark/internal/check/soak"
 	"fenmark.example/fenmark/internal/sim/launch"
-	"fenmark.example/fenmark/internal/sim/soak"
 )
 
 func init() {

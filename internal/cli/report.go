@@ -10,10 +10,10 @@ import (
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/runreport"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 func init() {

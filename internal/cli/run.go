@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/launch"
-	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
 func init() {

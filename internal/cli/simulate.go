@@ -11,14 +11,14 @@ import (
 	"reflect"
 	"time"
 
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/memory"
 	"fenmark.example/fenmark/internal/sim/runreport"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"fenmark.example/fenmark/internal/sim/soak"
+	"fenmark.example/fenmark/internal/check/soak"
 )
 
 func init() {

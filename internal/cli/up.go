@@ -8,9 +8,9 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/launch"
 	"fenmark.example/fenmark/internal/sim/panel"
-	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
 func init() {

@@ -12,8 +12,8 @@ import (
 	"fenmark.example/fenmark/internal/importer"
 	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/powerflow"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 func init() {

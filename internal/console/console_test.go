@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/api/client"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/demo"
 	"fenmark.example/fenmark/internal/sim/generate"
-	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
 func expectMatch(t *testing.T, text, pattern string) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/generate"
-	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
 const (

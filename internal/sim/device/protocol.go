@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // firstInheritedFD is the descriptor of the first socket that follows standard error.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/schedule"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // Never is the deadline of a driver that has nothing left to do.

@@ -11,8 +11,8 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // Buses a1 and a2 share a segment.

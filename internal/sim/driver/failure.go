@@ -3,7 +3,7 @@ package driver
 import (
 	"slices"
 
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // diskSeverity orders the disk states. Of overlapping kills, the last in this order applies.

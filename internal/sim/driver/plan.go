@@ -7,7 +7,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 const tagPollPeriod = 100 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 var (

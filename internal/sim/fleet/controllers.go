@@ -14,7 +14,7 @@ import (
 	"fenmark.example/fenmark/internal/controller/host"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // cabinet is one switch process and the process of its controllers.

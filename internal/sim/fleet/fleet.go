@@ -21,11 +21,11 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/device"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // Two substations: s1 -cb1- a1 -sw- a2 -tie- b1 -cb2- s2. The tie belongs to the second feeder.

@@ -14,10 +14,10 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/generate"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const conditionTimeout = 3 * time.Minute

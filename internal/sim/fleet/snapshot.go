@@ -13,11 +13,11 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/posix"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/device"
 	"fenmark.example/fenmark/internal/sim/plant"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/seeded"
 )
 

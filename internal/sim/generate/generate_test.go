@@ -11,7 +11,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/powerflow"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 func generateModel(t testing.TB, options NetworkOptions) *grid.Model {

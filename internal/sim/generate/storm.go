@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // AutomaticCount selects a number of replica failures that suits the duration.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
 // maxLateness is how long after its scheduled time an event may start.

@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"time"
 
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // The names in a bundle, besides the network and the scenario.

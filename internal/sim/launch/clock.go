@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 const (

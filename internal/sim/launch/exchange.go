@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 const (

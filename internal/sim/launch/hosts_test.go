@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // Each host has its own address in a random loopback subnet, so tests can share a machine.

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/audit"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // waitTimeout is far above what any step needs, even on a busy machine.

@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // ExternalFormat is the value of the `format` field of a file of external failures.

@@ -13,12 +13,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 const loopbackAddress = "127.0.0.1"

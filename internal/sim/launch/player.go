@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/api/client"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // getTracePath returns the file of one host's records, which are not sorted.

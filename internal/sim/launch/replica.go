@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
 // The names that the launcher uses in a replica's directory.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/launch"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 var smallNetwork = getScenarioPath("failover-mid-plan", "network.json")

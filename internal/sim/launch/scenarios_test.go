@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 func runNamedScenario(t *testing.T, name string) result {

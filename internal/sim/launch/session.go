@@ -12,7 +12,7 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // lastingDurationS, a year, is the duration of a utility that runs until it is interrupted.

@@ -2,7 +2,7 @@ package plant
 
 import (
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/switchio"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/schedule"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const (

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/generate"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // cluster runs each feeder as its own machine, with skewed clocks and links

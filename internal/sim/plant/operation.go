@@ -5,8 +5,8 @@ import (
 	"strconv"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 var traceCauses = map[switchio.Cause]trace.Cause{

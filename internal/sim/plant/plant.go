@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // Plant is every switch and feeder of a model, on one clock.

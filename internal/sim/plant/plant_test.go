@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/switchio"
 )

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/switchio"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // clockStep separates the timestamps of two transactions that share a feeder.

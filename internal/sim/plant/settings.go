@@ -4,7 +4,7 @@ import (
 	"sort"
 	"time"
 
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // Settings holds the operating times and the load model of a scenario.

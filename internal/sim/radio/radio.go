@@ -11,7 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/prefetch"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 )
 

@@ -9,7 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/supervisor/topology"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 // The names of the report in a run's output directory.

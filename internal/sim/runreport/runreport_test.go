@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/sim/demo"
 	"fenmark.example/fenmark/internal/sim/runreport"

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 )
 

@@ -9,8 +9,8 @@ import (
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/switchio"
 )

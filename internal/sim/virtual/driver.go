@@ -7,8 +7,8 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // Switch s2 is restricted, every replica dies, and its controller returns on a disk from

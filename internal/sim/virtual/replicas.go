@@ -8,8 +8,8 @@ import (
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/driver"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/supervisor"
 )

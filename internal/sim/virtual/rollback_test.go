@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/sim/scenario"
-	"fenmark.example/fenmark/internal/trace"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // In each scenario a tag on b3 is confirmed while replica 2 is down. Replica 0 then

@@ -16,12 +16,12 @@ import (
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
-	"fenmark.example/fenmark/internal/sim/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
-	"fenmark.example/fenmark/internal/trace"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/audit"
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/generate"
-	"fenmark.example/fenmark/internal/sim/scenario"
 )
 
 func generateStorm(t testing.TB, feederCount, faultCount int, duration time.Duration) (*grid.Model, *scenario.Scenario) {

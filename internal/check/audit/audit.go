@@ -1,0 +1,123 @@
+// Package audit checks a trace against the system's seven promises and computes
+// the run's measures. It reads only the network, the scenario and the trace,
+// and shares no logic with the supervisor. docs/audit.md states each rule.
+package audit
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// The files of a run's output directory, besides trace.FileName.
+const (
+	NetworkFileName  = "network.json"
+	ScenarioFileName = "scenario.json"
+	SummaryFileName  = "summary.json"
+)
+
+// Check audits records, which it does not modify. The scenario must have been
+// validated against model. A trace that names unknown elements or has no end
+// record gives only violations of kind InvalidTrace.
+func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Summary {
+	summary := &Summary{Violations: []Violation{}}
+	problems := validateRecords(model, s, records)
+	for _, problem := range problems.Problems {
+		summary.addViolation(InvalidTrace, 0, nil, "%s", problem)
+	}
+	if problems.Err() != nil {
+		return summary
+	}
+	isSorted := slices.IsSortedFunc(records, func(a, b trace.Record) int { return cmp.Compare(a.T, b.T) })
+	if !isSorted || records[len(records)-1].Type != trace.TypeEnd {
+		records = trace.Merge(records)
+	}
+	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary}
+	run.history = buildHistory(model, records)
+	run.timeline = buildTimeline(run)
+
+	countRecords(run)
+	newReplay(run).playRecords()
+	checkPlans(run)
+	checkTagConfirmations(run)
+	checkQueries(run)
+	slices.SortStableFunc(summary.Violations, func(a, b Violation) int { return cmp.Compare(a.T, b.T) })
+	return summary
+}
+
+// Directory audits the files in a run's output directory, and writes
+// summary.json there. A missing or malformed file gives an *input.Error.
+func Directory(directory string) (*Summary, error) {
+	model, err := grid.Load(filepath.Join(directory, NetworkFileName))
+	if err != nil {
+		return nil, err
+	}
+	s, err := scenario.Load(filepath.Join(directory, ScenarioFileName), model)
+	if err != nil {
+		return nil, err
+	}
+	tracePath := filepath.Join(directory, trace.FileName)
+	records, err := trace.ReadFile(tracePath)
+	if formatError, ok := errors.AsType[*trace.FormatError](err); ok {
+		return nil, &input.Error{File: tracePath, Problems: formatError.Problems}
+	}
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok {
+		return nil, input.Errorf(tracePath, "%v", pathError.Err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if problems := validateRecords(model, s, records); problems.Err() != nil {
+		problems.File = tracePath
+		return nil, problems
+	}
+	summary := Check(model, s, records)
+	return summary, summary.WriteFile(directory)
+}
+
+// runData is the input of every check, with what is derived from it up front.
+type runData struct {
+	model    *grid.Model
+	scenario *scenario.Scenario
+	records  []trace.Record // sorted by T
+	end      time.Duration
+	history  history
+	timeline *timeline
+	summary  *Summary
+}
+
+// hasReferenceRadio reports whether no radio setting is worse than its default.
+func (d *runData) hasReferenceRadio() bool {
+	actual, reference := d.scenario.Radio, scenario.Default().Radio
+	return actual.UplinkMS.Median <= reference.UplinkMS.Median && actual.UplinkMS.P99 <= reference.UplinkMS.P99 &&
+		actual.PeerMS.Median <= reference.PeerMS.Median && actual.PeerMS.P99 <= reference.PeerMS.P99 &&
+		actual.Loss <= reference.Loss && actual.Duplicate <= reference.Duplicate &&
+		actual.CollectorKbitS >= reference.CollectorKbitS
+}
+
+func countRecords(d *runData) {
+	for i := range d.records {
+		switch record := &d.records[i]; record.Type {
+		case trace.TypeFault:
+			d.summary.Faults++
+		case trace.TypeSwitch:
+			d.summary.SwitchOperations++
+		case trace.TypeLineTestFailed:
+			d.summary.LineTestsFailed++
+		case trace.TypeReports:
+			d.summary.Reports += record.Count
+		case trace.TypeProcesses:
+			d.summary.ProcessCount += record.Count
+		}
+	}
+	d.summary.ProcessCount = max(d.summary.ProcessCount, 1)
+	d.summary.DurationS = d.end.Seconds()
+}

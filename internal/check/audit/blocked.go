@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"fmt"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+const (
+	// recentMoveTime is how long before an outage the move of an inoperable switch still blocks it.
+	recentMoveTime = time.Second
+	// tieLossTime is how long after a loss of supply a tie that becomes inoperable blocks the segment.
+	tieLossTime = 3 * time.Second
+	// Growing cold load can block a segment with no event, so an unblocked one is
+	// evaluated every recheckPeriod, and less often once it is past every time limit.
+	recheckPeriod     = time.Second
+	lateRecheckPeriod = 10 * time.Second
+)
+
+// updateBlocking evaluates a dead segment, and with it every dead segment that a path could share.
+func (r *replay) updateBlocking(start grid.SegmentIndex) {
+	search := newPathSearch(r, start)
+	search.findPaths()
+	for _, g := range search.groups {
+		for _, segment := range g.segments {
+			o := r.segments[segment].outage
+			r.accountOutage(o)
+			if o.blockedBy = g.describeBlocking(); o.blockedBy == "" {
+				o.path = g.path
+			}
+			r.watchers.isNotified[segment] = false
+			if o.isMeasured {
+				r.watchers.watch(segment, search.keys)
+				r.scheduleRecheck(o)
+			}
+		}
+	}
+}
+
+func (r *replay) scheduleRecheck(o *outage) {
+	if o.blockedBy != "" || o.isRecheckScheduled || r.now-o.start >= scenario.Seconds(r.scenario.Load.ColdLoad.RampS) {
+		return
+	}
+	period := recheckPeriod
+	if o.unblocked > stormRestoreLimit {
+		period = lateRecheckPeriod
+	}
+	o.isRecheckScheduled = true
+	// Aligning the times lets the segments of one region share an evaluation.
+	r.setTimer(r.now.Truncate(period)+period, func() {
+		if o.isRecheckScheduled = false; o.restoredBy == nil {
+			r.watchers.enqueue(o.segment)
+		}
+	})
+}
+
+// findObstacle returns why no path may include a dead segment, or "".
+func (r *replay) findObstacle(segment grid.SegmentIndex) string {
+	state, operations := &r.segments[segment], &r.timeline.operations
+	o, id := state.outage, r.model.SegmentID(segment)
+	switch {
+	case len(state.faults) > 0:
+		return fmt.Sprintf("segment %q is not healthy", id)
+	case state.confirmedTags > 0 || operations.tags[segment].contains(r.now):
+		return fmt.Sprintf("segment %q is tagged", id)
+	case o.isHeld:
+		return fmt.Sprintf("segment %q is held by an operator or a crew", id)
+	case operations.closingStopped.contains(r.now):
+		return "an operator has stopped automatic closing"
+	case operations.notRestored[r.model.Segments[segment].Feeder].contains(r.now):
+		return fmt.Sprintf("the feeder mode of segment %q forbids restoration", id)
+	case o.trip != nil && r.isInFaultZone(segment, o.trip):
+		return fmt.Sprintf("the indications place segment %q in the zone of a fault", id)
+	}
+	for _, index := range r.model.Segments[segment].Switches {
+		if r.isOperable(index) {
+			continue
+		}
+		s := &r.model.Switches[index]
+		if r.switches[index].movedAt >= o.start-recentMoveTime {
+			return fmt.Sprintf("segment %q borders switch %q, which moved and is inoperable", id, s.ID)
+		}
+		for _, period := range r.timeline.switches[index].inoperable.getSuffix(o.start) {
+			if s.NormallyOpen && period.start >= o.start && period.start <= min(o.start+tieLossTime, r.now) {
+				return fmt.Sprintf("segment %q borders tie %q, which became inoperable just after the loss of supply", id, s.ID)
+			}
+		}
+	}
+	return ""
+}

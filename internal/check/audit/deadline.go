@@ -1,0 +1,127 @@
+package audit
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// The limits of promise 6.
+const (
+	isolateLimit       = 3 * time.Second
+	singleRestoreLimit = 30 * time.Second
+	stormRestoreLimit  = 60 * time.Second
+	tagLimit           = 10 * time.Second
+	// stormWindow is how long before a fault another makes it part of a storm.
+	stormWindow = 60 * time.Second
+)
+
+// isSingle reports whether at most one fault began from stormWindow before start until end.
+func (r *replay) isSingle(start, end time.Duration) bool {
+	first := sort.Search(len(r.faults), func(i int) bool { return r.faults[i].start >= start-stormWindow })
+	return first+1 >= len(r.faults) || r.faults[first+1].start > end
+}
+
+func (r *replay) finishFaults() {
+	var all, located []time.Duration
+	for _, f := range r.faults {
+		isIsolated := f.isolatedAt != forever
+		end := min(f.isolatedAt, f.endedAt, r.end)
+		if !f.onLiveBus || (!isIsolated && f.trippedAt == forever) {
+			continue
+		}
+		sample := FaultSample{
+			Bus: f.bus, FaultT: f.start.Seconds(), TripT: min(f.trippedAt, end).Seconds(), IsolateS: (end - f.start).Seconds(),
+			IsIsolated: isIsolated, IsShown: f.isShown(), IsLocated: r.isLocated(f), IsSingle: r.isSingle(f.start, end),
+		}
+		r.summary.FaultSamples = append(r.summary.FaultSamples, sample)
+		if !isIsolated {
+			r.summary.FaultsNotIsolated++
+		}
+		if isIsolated || sample.IsShown {
+			all = append(all, end-f.start)
+		}
+		if sample.IsLocated {
+			located = append(located, end-f.start)
+		}
+		if sample.IsShown && end-f.start > isolateLimit && r.hasReferenceRadio() {
+			r.checkLateIsolation(f, sample)
+		}
+	}
+	r.summary.IsolateS, r.summary.IsolateLocatedS = summarize(all), summarize(located)
+}
+
+// checkLateIsolation reports a shown fault that took longer than isolateLimit, if that limit applies to it.
+func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
+	deadline, condition := f.start+isolateLimit, "a single fault with a majority reachable"
+	isPromised := sample.IsSingle
+	if unreachable := r.timeline.majority.unreachable; unreachable.overlaps(f.start, deadline) {
+		condition = "boundary controllers that hold grants and hear each other"
+		isPromised = !slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
+			return r.timeline.switches[index].noLocalIsolation.overlaps(f.start, deadline)
+		})
+	}
+	if !isPromised || f.shownAt != f.trippedAt {
+		return
+	}
+	outcome := "was isolated after"
+	if !sample.IsIsolated {
+		outcome = "was still not isolated after"
+	}
+	r.summary.addViolation(TimeLimit, deadline, []string{f.bus}, "the fault on bus %q at t=%.3f %s %.3f s; the limit for %s is %g s",
+		f.bus, sample.FaultT, outcome, sample.IsolateS, condition, isolateLimit.Seconds())
+}
+
+func (r *replay) checkRestorationTime(o *outage) {
+	limit, measure := stormRestoreLimit, "restore_s"
+	if o.trip == nil {
+		if measure = "transfer_s"; r.isSingle(o.start, o.end) {
+			limit = singleRestoreLimit
+		}
+	} else if f := o.trip.cause; f != nil && f.isShown() && r.isSingle(f.start, o.end) {
+		limit = singleRestoreLimit
+	}
+	if o.unblocked <= limit || !r.hasReferenceRadio() {
+		return
+	}
+	id, outcome := r.model.SegmentID(o.segment), "was restored"
+	if o.restoredBy == nil {
+		outcome = "was never restored,"
+	}
+	r.summary.addViolation(TimeLimit, o.end, []string{id}, "segment %q lost supply at t=%.3f and %s with %s %.3f; the limit is %g s (last feasible path: %q)",
+		id, o.start.Seconds(), outcome, measure, o.unblocked.Seconds(), limit.Seconds(), r.listSwitchIDs(o.path))
+}
+
+// checkTagConfirmations checks that each tag is confirmed in time when nothing has failed.
+func checkTagConfirmations(d *runData) {
+	if !d.hasReferenceRadio() {
+		return
+	}
+	confirmations := map[string][]time.Duration{}
+	for i := range d.records {
+		if record := &d.records[i]; record.Type == trace.TypeTagConfirmed {
+			confirmations[record.Bus] = append(confirmations[record.Bus], record.T)
+		}
+	}
+	var failed []interval
+	for _, f := range d.timeline.failures {
+		failed = append(failed, f.interval)
+	}
+	failedSet := unite(failed, d.timeline.majority.unreachable)
+	for index := range d.scenario.Events {
+		event := &d.scenario.Events[index]
+		period := d.timeline.getScheduledInterval(index, event)
+		deadline := period.start + tagLimit
+		if event.Type != scenario.Tag || deadline >= min(d.end, period.end) || failedSet.overlaps(period.start, deadline) {
+			continue
+		}
+		if !slices.ContainsFunc(confirmations[event.Bus], func(t time.Duration) bool { return t >= period.start && t <= deadline }) {
+			d.summary.addViolation(TimeLimit, deadline, []string{event.Bus}, "the tag placed on bus %q at t=%.3f was not confirmed within %g s",
+				event.Bus, period.start.Seconds(), tagLimit.Seconds())
+		}
+	}
+}

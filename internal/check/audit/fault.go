@@ -1,0 +1,161 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// reportTime is how long after the trip, with a majority to hear them, a fault's boundary switches must stay
+// operable for it to be located, unless isolating it takes longer.
+const reportTime = time.Second
+
+// fault is one fault record, and what became of it.
+type fault struct {
+	bus     string
+	segment grid.SegmentIndex
+	start   time.Duration
+	// The following times are forever until the event happens.
+	clearedAt, trippedAt, isolatedAt time.Duration
+	// endedAt is when the segment became healthy again.
+	endedAt time.Duration
+
+	onLiveBus bool
+	// shownAt is the time of the first trip that showed the fault, or forever.
+	shownAt           time.Duration
+	indicatorsCorrect bool // on the whole feeder, at shownAt
+	probed            bool
+}
+
+func (f *fault) isGone() bool    { return f.clearedAt != forever }
+func (f *fault) isPresent() bool { return !f.isGone() }
+func (f *fault) isShown() bool   { return f.shownAt != forever }
+
+// isLocated reports whether the fault counts as located at time now.
+func (r *replay) isLocated(f *fault) bool {
+	if !f.isShown() || !f.indicatorsCorrect {
+		return false
+	}
+	first, last := f.shownAt, r.timeline.majority.unreachable.findGapEnd(f.shownAt, reportTime)
+	if f.onLiveBus && f.shownAt == f.trippedAt {
+		first = f.start
+	}
+	if f.isolatedAt != forever {
+		last = max(last, f.isolatedAt)
+	}
+	return !slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
+		return r.timeline.switches[index].inoperable.overlaps(first, min(last, r.now))
+	})
+}
+
+func (r *replay) handleFault(record *trace.Record) {
+	segment := r.model.GetSegmentOfBus(record.Bus)
+	state := &r.segments[segment]
+	f := &fault{
+		bus: record.Bus, segment: segment, start: r.now, onLiveBus: state.live,
+		clearedAt: forever, trippedAt: forever, isolatedAt: forever, endedAt: forever, shownAt: forever,
+	}
+	r.faults = append(r.faults, f)
+	state.faults = append(state.faults, f)
+	r.notifySegment(segment)
+	r.watchers.enqueue(segment)
+}
+
+func (r *replay) handleFaultCleared(record *trace.Record) {
+	segment := r.model.GetSegmentOfBus(record.Bus)
+	state := &r.segments[segment]
+	for _, f := range state.faults {
+		if f.bus == record.Bus {
+			f.clearedAt = min(f.clearedAt, r.now)
+		}
+	}
+	switch {
+	case state.live:
+		r.discardGoneFaults(segment)
+	case state.repairPending:
+		r.handleRepair(segment)
+	}
+}
+
+// scheduleRepairs times each repair event by its fault_cleared record, or by
+// its schedule if the fault had gone already.
+func (r *replay) scheduleRepairs() {
+	clearedTimes := map[string][]time.Duration{}
+	for i := range r.records {
+		if record := &r.records[i]; record.Type == trace.TypeFaultCleared {
+			clearedTimes[record.Bus] = append(clearedTimes[record.Bus], record.T)
+		}
+	}
+	for index := range r.scenario.Events {
+		event, due := &r.scenario.Events[index], r.timeline.eventStarts[index]
+		if event.Type != scenario.Repair {
+			continue
+		}
+		times := clearedTimes[event.Bus]
+		if i, _ := slices.BinarySearch(times, due); i < len(times) && times[i] <= due+maxEventLateness {
+			due = times[i]
+		}
+		r.setTimer(due, func() { r.handleRepair(r.model.GetSegmentOfBus(event.Bus)) })
+	}
+}
+
+// handleRepair makes the segment healthy, or does so once its other faults have gone.
+func (r *replay) handleRepair(segment grid.SegmentIndex) {
+	r.forgetFailedTests(segment)
+	state := &r.segments[segment]
+	if state.repairPending = slices.ContainsFunc(state.faults, (*fault).isPresent); !state.repairPending {
+		r.discardGoneFaults(segment)
+		if state.outage != nil {
+			state.outage.wasRepaired = true
+			if state.outage.trip != nil {
+				state.outage.trip.repairedAt = min(state.outage.trip.repairedAt, r.now)
+			}
+		}
+	}
+}
+
+func (r *replay) discardGoneFaults(segment grid.SegmentIndex) {
+	state := &r.segments[segment]
+	state.faults = slices.DeleteFunc(state.faults, func(f *fault) bool {
+		if f.isGone() {
+			f.endedAt = r.now
+		}
+		return f.isGone()
+	})
+	if len(state.faults) == 0 {
+		state.clearedAt, state.repairPending = r.now, false
+	}
+	r.notifySegment(segment)
+}
+
+// updateIsolation records the moment at which open switches enclose each fault
+// of the segment in a zone no larger than operable switches allow.
+func (r *replay) updateIsolation(segment grid.SegmentIndex) {
+	for _, f := range r.segments[segment].faults {
+		if !f.onLiveBus || f.isolatedAt != forever {
+			continue
+		}
+		isExcused := func(index grid.SwitchIndex) bool {
+			return r.timeline.switches[index].inoperable.overlaps(f.start, r.now)
+		}
+		zone := r.collectSegments(segment, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+			return r.switches[index].closed && isExcused(index)
+		})
+		isEnclosed := !r.segments[segment].live
+		var keys []watchKey
+		for _, member := range zone {
+			keys = r.appendSegmentKey(keys, member)
+			for _, index := range r.model.Segments[member].Switches {
+				isEnclosed = isEnclosed && (!r.switches[index].closed || isExcused(index))
+			}
+		}
+		if isEnclosed {
+			f.isolatedAt = r.now
+		} else {
+			r.watchers.watch(segment, keys)
+		}
+	}
+}

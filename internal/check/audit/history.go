@@ -1,0 +1,71 @@
+package audit
+
+import (
+	"sort"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// history holds the switch records of each switch, in order. Period 0 of a
+// switch is its normal position; period k begins with its kth move.
+type history struct {
+	model *grid.Model
+	moves [][]*trace.Record
+}
+
+func buildHistory(model *grid.Model, records []trace.Record) history {
+	h := history{model: model, moves: make([][]*trace.Record, len(model.Switches))}
+	for i := range records {
+		if record := &records[i]; record.Type == trace.TypeSwitch {
+			index := model.SwitchByID[record.Switch]
+			h.moves[index] = append(h.moves[index], record)
+		}
+	}
+	return h
+}
+
+func (h history) getPosition(index grid.SwitchIndex, period int) trace.Position {
+	if period == 0 {
+		return trace.PositionOf(!h.model.Switches[index].NormallyOpen)
+	}
+	return h.moves[index][period-1].Position
+}
+
+func (h history) getPeriodStart(index grid.SwitchIndex, period int) time.Duration {
+	if period == 0 {
+		return -forever
+	}
+	return h.moves[index][period-1].T
+}
+
+// findPeriod returns the period in force after every move up to and including time t.
+func (h history) findPeriod(index grid.SwitchIndex, t time.Duration) int {
+	moves := h.moves[index]
+	return sort.Search(len(moves), func(i int) bool { return moves[i].T > t })
+}
+
+// findFirstMove returns the time of the switch's first move to position, or forever.
+func (h history) findFirstMove(index grid.SwitchIndex, position trace.Position) time.Duration {
+	for _, move := range h.moves[index] {
+		if move.Position == position {
+			return move.T
+		}
+	}
+	return forever
+}
+
+// findClosedWithin returns the parts of span during which the switch is closed.
+func (h history) findClosedWithin(index grid.SwitchIndex, span interval) (closed []interval) {
+	for period := range len(h.moves[index]) + 1 {
+		part := interval{max(span.start, h.getPeriodStart(index, period)), span.end}
+		if period < len(h.moves[index]) {
+			part.end = min(part.end, h.moves[index][period].T)
+		}
+		if h.getPosition(index, period) == trace.Closed && part.start < part.end {
+			closed = append(closed, part)
+		}
+	}
+	return closed
+}

@@ -1,0 +1,112 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// coldLoad is the multiplier of one re-energization, which applies until end.
+type coldLoad struct {
+	multiplier float64
+	end        time.Duration
+}
+
+// computePickupMultiplier returns the cold-load multiplier of a dead segment that is energized now.
+func (r *replay) computePickupMultiplier(o *outage) float64 {
+	settings, progress := r.scenario.Load.ColdLoad, 1.0
+	if settings.HoldS == 0 {
+		return 1
+	}
+	if deadS := (r.now - o.start).Seconds(); deadS < settings.RampS {
+		progress = deadS / settings.RampS
+	}
+	return 1 + (settings.Factor-1)*progress
+}
+
+// getColdMultiplier returns the segment's multiplier, or what it would be if the segment were energized now.
+func (r *replay) getColdMultiplier(segment grid.SegmentIndex) float64 {
+	state, multiplier := &r.segments[segment], 1.0
+	if state.outage != nil {
+		multiplier = r.computePickupMultiplier(state.outage)
+	}
+	for _, earlier := range state.coldLoads {
+		if r.now < earlier.end {
+			multiplier = max(multiplier, earlier.multiplier)
+		}
+	}
+	return multiplier
+}
+
+func (r *replay) beginColdLoad(segment grid.SegmentIndex, o *outage) {
+	state := &r.segments[segment]
+	next := coldLoad{r.computePickupMultiplier(o), r.now + scenario.Seconds(r.scenario.Load.ColdLoad.HoldS)}
+	state.coldLoads = slices.DeleteFunc(state.coldLoads, func(earlier coldLoad) bool { return earlier.end <= r.now })
+	state.coldLoads = append(state.coldLoads, next)
+	r.setTimer(next.end, func() { r.notifySegment(segment) })
+}
+
+func (r *replay) scheduleLoadChanges() {
+	for index, f := range r.timeline.failures {
+		if f.event.Type != scenario.LoadChange {
+			continue
+		}
+		var targets []grid.SegmentIndex
+		if f.event.Bus != "" {
+			targets = []grid.SegmentIndex{r.model.GetSegmentOfBus(f.event.Bus)}
+		} else {
+			targets = r.model.Feeders[r.model.FeederByID[f.event.Feeder]].Segments
+		}
+		for _, segment := range targets {
+			r.segments[segment].loadChanges = append(r.segments[segment].loadChanges, index)
+		}
+		r.setTimer(f.start, r.notifyAll)
+		r.setTimer(f.end, r.notifyAll)
+	}
+}
+
+// getUnforecastFactor returns the product of the load increases that a
+// controller can measure on the segment: for a dead one, those at its loss of supply too.
+func (r *replay) getUnforecastFactor(segment grid.SegmentIndex) float64 {
+	state, factor, measuredAt := &r.segments[segment], 1.0, r.now
+	if state.outage != nil {
+		measuredAt = state.outage.start
+	}
+	for _, index := range state.loadChanges {
+		if f := r.timeline.failures[index]; f.start <= r.now && measuredAt < f.end {
+			factor *= max(1, f.event.Factor)
+		}
+	}
+	return factor
+}
+
+// loadCase is a powerflow.State: the present switch positions with some replaced, at one forecast scale.
+type loadCase struct {
+	replay          *replay
+	positions       map[grid.SwitchIndex]bool
+	scale           float64
+	withoutColdLoad bool
+	withUnforecast  bool
+}
+
+// IsClosed implements powerflow.State.
+func (c *loadCase) IsClosed(index grid.SwitchIndex) bool {
+	if closed, replaced := c.positions[index]; replaced {
+		return closed
+	}
+	return c.replay.switches[index].closed
+}
+
+// LoadScale implements powerflow.State.
+func (c *loadCase) LoadScale(segment grid.SegmentIndex) float64 {
+	scale := c.scale
+	if !c.withoutColdLoad {
+		scale *= c.replay.getColdMultiplier(segment)
+	}
+	if c.withUnforecast {
+		scale *= c.replay.getUnforecastFactor(segment)
+	}
+	return scale
+}

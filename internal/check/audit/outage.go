@@ -1,0 +1,145 @@
+package audit
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// outage is one segment's loss of supply.
+type outage struct {
+	segment grid.SegmentIndex
+	start   time.Duration
+	trip    *trip // nil unless protection caused it
+	// isMeasured: the segment was healthy, and neither a crew nor an operator interrupted it.
+	isMeasured bool
+	// isHeld: an operator or a crew is responsible for the segment being dead.
+	isHeld      bool
+	wasRepaired bool
+
+	// blockedBy is the reason, apart from the majority, why the segment is blocked; "" if none.
+	blockedBy string
+	// path lists the switches of the last path that could have restored the segment.
+	path []grid.SwitchIndex
+	// unblocked is the time that counts, up to accountedAt.
+	unblocked, accountedAt time.Duration
+	isRecheckScheduled     bool
+
+	end        time.Duration
+	restoredBy *trace.Record // nil if the run ended first
+}
+
+func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, isHeld bool) {
+	state := &r.segments[segment]
+	state.lostSupply = true
+	state.outage = &outage{
+		segment: segment, start: r.now, accountedAt: r.now, trip: tripped,
+		isMeasured: len(state.faults) == 0 && !isHeld, isHeld: isHeld,
+	}
+	r.outages = append(r.outages, state.outage)
+	r.watchers.enqueue(segment)
+}
+
+// accountOutage adds the time since the last call, if the segment was not blocked in it.
+func (r *replay) accountOutage(o *outage) {
+	if o.blockedBy == "" {
+		o.unblocked += r.timeline.majority.unreachable.measureGaps(o.accountedAt, r.now)
+	}
+	o.accountedAt, o.end = r.now, r.now
+}
+
+func (r *replay) endOutage(segment grid.SegmentIndex, restoredBy *trace.Record) {
+	o := r.segments[segment].outage
+	r.accountOutage(o)
+	o.restoredBy = restoredBy
+	r.beginColdLoad(segment, o)
+	r.segments[segment].outage = nil
+}
+
+func (r *replay) finishOutages() {
+	for _, o := range r.outages {
+		if o.restoredBy == nil {
+			r.watchers.isNotified[o.segment] = true
+		}
+	}
+	for _, o := range r.outages {
+		if o.restoredBy == nil && r.watchers.isNotified[o.segment] {
+			r.updateBlocking(o.segment)
+		}
+	}
+	var restoreTimes, outageTimes, transferTimes []time.Duration
+	for _, o := range r.outages {
+		r.summary.CustomerMinutesInterrupted += float64(r.model.Segments[o.segment].Customers) * (o.end - o.start).Minutes()
+		if !o.isMeasured {
+			continue
+		}
+		if o.trip != nil && o.restoredBy != nil && !o.wasRepaired && o.end <= o.trip.repairedAt {
+			outageTimes = append(outageTimes, o.end-o.start)
+		}
+		if o.unblocked == 0 {
+			r.summary.OutagesBlockedThroughout++
+			continue
+		}
+		if o.trip != nil {
+			restoreTimes = append(restoreTimes, o.unblocked)
+		} else {
+			transferTimes = append(transferTimes, o.unblocked)
+		}
+		r.checkRestorationTime(o)
+		r.summary.OutageSamples = append(r.summary.OutageSamples, r.makeOutageSample(o))
+	}
+	r.summary.RestoreS, r.summary.OutageS, r.summary.TransferS = summarize(restoreTimes), summarize(outageTimes), summarize(transferTimes)
+	r.totalLoads()
+}
+
+func (r *replay) makeOutageSample(o *outage) OutageSample {
+	sample := OutageSample{
+		Segment: r.model.SegmentID(o.segment), KW: r.model.Segments[o.segment].KW, IsTransfer: o.trip == nil,
+		FaultT: o.start.Seconds(), LossT: o.start.Seconds(), EndT: o.end.Seconds(),
+		BlockedS: (o.end - o.start - o.unblocked).Seconds(), RestoreS: o.unblocked.Seconds(),
+	}
+	if o.trip != nil && o.trip.cause != nil {
+		sample.FaultBus, sample.FaultT = o.trip.cause.bus, o.trip.cause.start.Seconds()
+	}
+	if move := o.restoredBy; move != nil {
+		sample.Switch, sample.Plan, sample.CommandT = move.Switch, move.Plan, move.CommandT.Seconds()
+	}
+	return sample
+}
+
+// totalLoads classifies the segments that lost supply and are healthy at the end.
+func (r *replay) totalLoads() {
+	s := r.summary
+	for index := range r.segments {
+		state, kw := &r.segments[index], r.model.Segments[index].KW
+		if !state.lostSupply || len(state.faults) > 0 {
+			continue
+		}
+		if state.live {
+			s.RestoredKW += kw
+			continue
+		}
+		o := state.outage
+		dead := DeadSegment{Segment: r.model.SegmentID(o.segment), KW: kw, LossT: o.start.Seconds(), BlockedBy: o.blockedBy}
+		if r.timeline.majority.unreachable.contains(r.now) {
+			dead.BlockedBy = "no majority is reachable"
+		}
+		s.UnrestoredKW += kw
+		if dead.BlockedBy != "" {
+			s.Blocked = append(s.Blocked, dead)
+			continue
+		}
+		dead.Path = r.listSwitchIDs(o.path)
+		s.StrandedKW += kw
+		s.Stranded = append(s.Stranded, dead)
+	}
+}
+
+func (r *replay) listSwitchIDs(indexes []grid.SwitchIndex) []string {
+	ids := make([]string, len(indexes))
+	for i, index := range indexes {
+		ids[i] = r.model.Switches[index].ID
+	}
+	return ids
+}

@@ -1,0 +1,192 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/sim/schedule"
+)
+
+// replay rebuilds the plant's state from the trace, one moment at a time. It
+// checks promises 1, 2, 3 and 5 and the time limits, and takes the measures.
+type replay struct {
+	*runData
+	now      time.Duration
+	segments []segmentState
+	switches []switchState
+	timers   schedule.Queue[func()]
+
+	faults      []*fault // in order of their start
+	outages     []*outage
+	failedTests []*failedTest
+	manualMoves []manualMove
+	// usedOperatorOpens holds the operate_switch events that have been matched to a move.
+	usedOperatorOpens map[operatorOpen]bool
+	// inDoubt lists the switches that became inoperable beside a dead segment, and still are.
+	inDoubt []grid.SwitchIndex
+	// switchedSources marks the sources whose island has ever had a close.
+	switchedSources []bool
+
+	watchers      watchers
+	solver        *powerflow.Solver
+	normalExcess  map[normalKey]map[element]float64
+	componentMark int
+}
+
+type segmentState struct {
+	// supplier is the feeder that supplies the segment, or None if it is dead or a source's.
+	supplier grid.FeederIndex
+	live     bool
+	// parent is the switch toward the source. A dead segment keeps its last one.
+	parent        grid.SwitchIndex
+	energizedAt   time.Duration
+	componentMark int
+
+	outage     *outage // nil while live
+	lostSupply bool
+	coldLoads  []coldLoad
+	// loadChanges indexes the load_change failures that affect the segment.
+	loadChanges []int
+
+	// faults holds those that are present, or gone without a repair or re-energization.
+	faults []*fault
+	// repairPending: a repair was made while the segment held another fault.
+	repairPending bool
+	// clearedAt is when the segment was last repaired, or re-energized after a fault.
+	clearedAt     time.Duration
+	confirmedTags int
+}
+
+type switchState struct {
+	closed    bool
+	movedAt   time.Duration
+	hasEpoch  bool
+	lastEpoch uint64
+	// excused: the last move was manual, or was admitted before a manual move was reported.
+	excused bool
+	// inDoubt: the switch is in replay.inDoubt.
+	inDoubt bool
+}
+
+func newReplay(d *runData) *replay {
+	r := &replay{
+		runData:           d,
+		segments:          make([]segmentState, len(d.model.Segments)),
+		switches:          make([]switchState, len(d.model.Switches)),
+		usedOperatorOpens: map[operatorOpen]bool{},
+		switchedSources:   make([]bool, len(d.model.Sources)),
+		watchers:          newWatchers(d.model),
+		solver:            powerflow.NewSolver(d.model),
+		normalExcess:      map[normalKey]map[element]float64{},
+	}
+	for index := range r.switches {
+		r.switches[index] = switchState{closed: !d.model.Switches[index].NormallyOpen, movedAt: -forever}
+	}
+	for index := range r.segments {
+		r.segments[index] = segmentState{supplier: grid.None, parent: grid.None, live: true, energizedAt: -forever, clearedAt: -forever}
+	}
+	for index := range d.model.Feeders {
+		if breaker := d.model.Feeders[index].Breaker; r.switches[breaker].closed {
+			r.assignSupplier(breaker)
+		}
+	}
+	r.scheduleTimeline()
+	return r
+}
+
+// scheduleTimeline sets a timer for every change that no plant record announces.
+func (r *replay) scheduleTimeline() {
+	for index := range r.timeline.switches {
+		for _, period := range r.timeline.switches[index].inoperable {
+			r.setTimer(period.start, func() { r.handleInoperable(grid.SwitchIndex(index)) })
+			r.setTimer(period.end, func() { r.handleOperable(grid.SwitchIndex(index)) })
+		}
+	}
+	profile := r.scenario.Load.Profile
+	for i := 1; i < len(profile); i++ {
+		r.setTimer(scenario.Seconds(profile[i].AtS), func() {
+			r.checkForecastStep(profile[i-1].Scale, profile[i].Scale)
+			r.notifyAll()
+		})
+	}
+	r.scheduleLoadChanges()
+	r.scheduleRepairs()
+	r.scheduleOperations()
+}
+
+func (r *replay) playRecords() {
+	for next := 0; next < len(r.records); {
+		r.now = min(r.records[next].T, r.timers.NextDeadline())
+		for ; next < len(r.records) && r.records[next].T == r.now; next++ {
+			r.handleRecord(&r.records[next])
+		}
+		for handle, isDue := r.timers.PopDue(r.now); isDue; handle, isDue = r.timers.PopDue(r.now) {
+			handle()
+		}
+		r.evaluateNotified()
+	}
+	r.finishFaults()
+	r.finishOutages()
+}
+
+func (r *replay) handleRecord(record *trace.Record) {
+	switch record.Type {
+	case trace.TypeFault:
+		r.handleFault(record)
+	case trace.TypeFaultCleared:
+		r.handleFaultCleared(record)
+	case trace.TypeSwitch:
+		r.handleMove(record)
+	case trace.TypeLineTestFailed:
+		r.handleFailedTest(record)
+	case trace.TypeTagConfirmed:
+		r.countTag(record.Bus, +1)
+	case trace.TypeTagReleased:
+		r.countTag(record.Bus, -1)
+	case trace.TypeRepairReported:
+		r.forgetFailedTests(r.model.GetSegmentOfBus(record.Bus))
+	case trace.TypeTagLost:
+		r.summary.addViolation(CloseOntoFault, record.T, []string{record.Bus}, "the confirmed tag on bus %q was lost", record.Bus)
+	case trace.TypeQuery:
+		r.noteReportedManualMoves(record)
+	case trace.TypePlan:
+		r.holdCancelledPlan(record)
+	}
+}
+
+func (r *replay) countTag(bus string, change int) {
+	segment := r.model.GetSegmentOfBus(bus)
+	r.segments[segment].confirmedTags = max(0, r.segments[segment].confirmedTags+change)
+	r.notifySegment(segment)
+}
+
+func (r *replay) isOperable(index grid.SwitchIndex) bool {
+	return !r.timeline.switches[index].inoperable.contains(r.now)
+}
+
+func (r *replay) handleInoperable(index grid.SwitchIndex) {
+	if sides := r.model.Switches[index].Segments; !r.segments[sides[grid.From]].live || !r.segments[sides[grid.To]].live {
+		r.switches[index].inDoubt = true
+		r.inDoubt = append(r.inDoubt, index)
+	}
+	r.notifySwitch(index)
+}
+
+func (r *replay) handleOperable(index grid.SwitchIndex) {
+	if r.switches[index].inDoubt {
+		r.switches[index].inDoubt = false
+		r.inDoubt = slices.DeleteFunc(r.inDoubt, func(other grid.SwitchIndex) bool { return other == index })
+	}
+	r.notifySwitch(index)
+}
+
+// setTimer calls handle at time due, after the records of that moment.
+func (r *replay) setTimer(due time.Duration, handle func()) {
+	if due > -forever && due <= r.end {
+		r.timers.Push(due, handle)
+	}
+}

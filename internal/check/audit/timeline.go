@@ -1,0 +1,170 @@
+package audit
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+const (
+	// inoperableDelayS is the uplink delay from which a switch is inoperable.
+	inoperableDelayS = 0.5
+	// maxEventLateness is how long after its schedule an event may start.
+	maxEventLateness = 500 * time.Millisecond
+	// contactTime is the unbroken contact between a controller and a majority
+	// after which a grant or a report is taken to have arrived.
+	contactTime = 5 * time.Second
+)
+
+// failure is one injected failure, as the trace recorded it.
+type failure struct {
+	interval
+	event    *scenario.Event
+	replicas []int
+}
+
+// switchConditions lists when each failure affects one switch.
+type switchConditions struct {
+	inoperable intervalSet
+	noUplink   intervalSet
+	// noLocalIsolation: the controller lacks its grant, its peers or its mechanism.
+	noLocalIsolation intervalSet
+	indicatorMiss    intervalSet
+	indicatorFalse   intervalSet
+	// grantLosses are the periods at whose end the controller has no grant yet.
+	grantLosses []interval
+}
+
+// timeline holds the conditions that do not depend on switch positions.
+type timeline struct {
+	// eventStarts is the scheduled time of each event, or forever if it never happens.
+	eventStarts []time.Duration
+	failures    []failure
+	switches    []switchConditions
+	majority    majority
+	operations  operations
+}
+
+func buildTimeline(d *runData) *timeline {
+	t := &timeline{
+		eventStarts: resolveEventStarts(d),
+		failures:    collectFailures(d),
+		switches:    make([]switchConditions, len(d.model.Switches)),
+	}
+	t.majority = computeMajority(d.scenario.Replicas, t.failures)
+	for _, f := range t.failures {
+		for _, index := range f.event.ResolveSwitches(d.model) {
+			t.switches[index].addFailure(f)
+		}
+	}
+	t.addOperations(d)
+	for index := range t.switches {
+		c := &t.switches[index]
+		if !d.model.Switches[index].Remote {
+			c.addControllerLoss(interval{-forever, forever})
+		}
+		c.inoperable, c.noUplink = unite(c.inoperable), unite(c.noUplink)
+		c.indicatorMiss, c.indicatorFalse = unite(c.indicatorMiss), unite(c.indicatorFalse)
+		for _, loss := range c.grantLosses {
+			granted := t.findContactEnd(grid.SwitchIndex(index), loss.end)
+			c.noLocalIsolation = append(c.noLocalIsolation, interval{loss.start, granted})
+		}
+		c.noLocalIsolation = unite(c.noLocalIsolation)
+	}
+	return t
+}
+
+// findContactEnd returns when the controller has first had contactTime of
+// unbroken contact with a majority since start.
+func (t *timeline) findContactEnd(index grid.SwitchIndex, start time.Duration) time.Duration {
+	return unite(t.switches[index].noUplink, t.majority.unreachable).findGapEnd(start, contactTime)
+}
+
+func resolveEventStarts(d *runData) []time.Duration {
+	starts := make([]time.Duration, len(d.scenario.Events))
+	for i := range starts {
+		event := &d.scenario.Events[i]
+		if after := event.After; after != nil {
+			starts[i] = d.history.findFirstMove(d.model.SwitchByID[after.Switch], trace.Position(after.Position))
+		}
+		if starts[i] += scenario.Seconds(event.AtS); starts[i] > d.end {
+			starts[i] = forever
+		}
+	}
+	return starts
+}
+
+// getScheduledInterval returns when an event is in force by its schedule.
+func (t *timeline) getScheduledInterval(index int, event *scenario.Event) interval {
+	if event.ForS == 0 {
+		return interval{t.eventStarts[index], forever}
+	}
+	return interval{t.eventStarts[index], t.eventStarts[index] + scenario.Seconds(event.ForS)}
+}
+
+func collectFailures(d *runData) []failure {
+	var failures []failure
+	indexByEvent := map[int]int{}
+	for i := range d.records {
+		switch record := &d.records[i]; record.Type {
+		case trace.TypeFailureStart:
+			switch event := &d.scenario.Events[record.Event]; event.Type {
+			case scenario.Fault, scenario.Repair, scenario.Tag, scenario.Operator, scenario.ManualSwitch:
+			default:
+				indexByEvent[record.Event] = len(failures)
+				failures = append(failures, failure{interval{record.T, forever}, event, record.Replicas})
+			}
+		case trace.TypeFailureEnd:
+			if index, started := indexByEvent[record.Event]; started {
+				failures[index].end = record.T
+			}
+		}
+	}
+	return failures
+}
+
+// addFailure appends to the sets; buildTimeline sorts and merges them afterwards.
+func (c *switchConditions) addFailure(f failure) {
+	switch f.event.Type {
+	case scenario.ControllerKill:
+		c.addControllerLoss(f.interval)
+		if f.event.Disk == scenario.DiskEmpty || f.event.Disk == scenario.DiskCorrupt {
+			c.grantLosses = append(c.grantLosses, f.interval)
+		}
+	case scenario.RadioDown, scenario.ControllerPause:
+		c.addControllerLoss(f.interval)
+	case scenario.UplinkDown:
+		c.addUplinkLoss(f.interval)
+	case scenario.RadioDelay:
+		if f.event.DelayS >= inoperableDelayS {
+			c.addUplinkLoss(f.interval)
+		}
+	case scenario.SwitchStuck, scenario.SwitchLocal:
+		c.inoperable = append(c.inoperable, f.interval)
+		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
+	case scenario.IndicatorFail:
+		if f.event.Mode == scenario.ModeMiss {
+			c.indicatorMiss = append(c.indicatorMiss, f.interval)
+		} else {
+			c.indicatorFalse = append(c.indicatorFalse, f.interval)
+		}
+	}
+}
+
+func (c *switchConditions) addUplinkLoss(period interval) {
+	c.inoperable = append(c.inoperable, period)
+	c.noUplink = append(c.noUplink, period)
+}
+
+func (c *switchConditions) addControllerLoss(period interval) {
+	c.addUplinkLoss(period)
+	c.noLocalIsolation = append(c.noLocalIsolation, period)
+}
+
+// addRestriction records an operator's tag or mode, which also revokes the grant.
+func (c *switchConditions) addRestriction(periods ...interval) {
+	c.inoperable = append(c.inoperable, periods...)
+	c.grantLosses = append(c.grantLosses, periods...)
+}

@@ -1,0 +1,146 @@
+package fuzz
+
+import (
+	"fmt"
+	"hash/fnv"
+	"math"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+// quietTailS follows the end of the last failure, so that progress can be judged.
+const quietTailS = 35
+
+// feature is one kind of difficulty. Each case enables a random subset, since
+// a case with all of them would rarely get far enough to close a switch.
+type feature struct {
+	name        string
+	probability float64
+	// Network features run first, and change the network file.
+	changeNetwork  func(*drawer, *grid.Network)
+	changeScenario func(*drawer)
+}
+
+var features = []feature{
+	{name: "tight-ratings", probability: 0.5, changeNetwork: (*drawer).tightenRatings},
+	{name: "no-line-test", probability: 0.3, changeNetwork: (*drawer).removeLineTests},
+	{name: "no-controller", probability: 0.1, changeNetwork: (*drawer).removeControllers},
+	{name: "five-replicas", probability: 0.3, changeScenario: func(d *drawer) { d.scenario.Replicas = 5 }},
+	{name: "storm", probability: 0.7, changeScenario: (*drawer).drawStorm},
+	{name: "hidden-faults", probability: 0.3, changeScenario: (*drawer).drawHiddenFaults},
+	{name: "temporary-faults", probability: 0.1, changeScenario: (*drawer).makeFaultsTemporary},
+	{name: "repairs", probability: 0.3, changeScenario: (*drawer).drawRepairs},
+	{name: "tags", probability: 0.25, changeScenario: (*drawer).drawTags},
+	{name: "load", probability: 0.25, changeScenario: (*drawer).drawLoad},
+	{name: "timing", probability: 0.15, changeScenario: (*drawer).drawTiming},
+	{name: "indicators", probability: 0.2, changeScenario: (*drawer).drawIndicatorFailures},
+	{name: "stuck-switches", probability: 0.2, changeScenario: (*drawer).drawStuckSwitches},
+	{name: "crews", probability: 0.12, changeScenario: (*drawer).drawCrews},
+	{name: "operators", probability: 0.2, changeScenario: (*drawer).drawOperatorActions},
+	{name: "radio-outages", probability: 0.35, changeScenario: (*drawer).drawRadioOutages},
+	{name: "late-datagrams", probability: 0.35, changeScenario: (*drawer).drawLateDatagrams},
+	{name: "controller-failures", probability: 0.3, changeScenario: (*drawer).drawControllerFailures},
+	{name: "replica-failures", probability: 0.4, changeScenario: (*drawer).drawReplicaFailures},
+	{name: "majority-loss", probability: 0.2, changeScenario: (*drawer).drawMajorityLoss},
+	{name: "disk-loss", probability: 0.2, changeScenario: (*drawer).drawDiskLoss},
+	{name: "clocks", probability: 0.25, changeScenario: (*drawer).drawClockSkew},
+	{name: "sectionalizing", probability: 0.2, changeScenario: func(d *drawer) { d.options.SectionSize = d.DrawInteger(1, 3) }},
+	{name: "perturb", probability: 0.6, changeScenario: func(d *drawer) { d.options.Perturb = true }},
+}
+
+// ListFeatures returns the names that Draw can exclude.
+func ListFeatures() []string {
+	names := make([]string, len(features))
+	for i, f := range features {
+		names[i] = f.name
+	}
+	return names
+}
+
+// drawer builds one case. Each feature has its own random stream, so excluding
+// one changes the draws of the others as little as possible.
+type drawer struct {
+	seeded.Random
+	model    *grid.Model
+	scenario *scenario.Scenario
+	options  virtual.Options
+	faults   []fault
+}
+
+// Draw returns the case of a seed, without the excluded features.
+func Draw(seed uint64, excluded []string) (*Case, error) {
+	d := &drawer{scenario: scenario.Default(), options: virtual.Options{Seed: seed}}
+	isEnabled := func(f feature) bool {
+		d.selectStream(f.name)
+		return d.DrawBool(f.probability) && !slices.Contains(excluded, f.name)
+	}
+	d.selectStream("network")
+	network, err := d.drawNetwork()
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range features {
+		if f.changeNetwork != nil && isEnabled(f) {
+			f.changeNetwork(d, network)
+		}
+	}
+	if d.model, err = network.Build(); err != nil {
+		return nil, err
+	}
+	d.selectStream("first fault")
+	d.addFault(d.drawUniform(1, 8), d.drawSegment())
+	for _, f := range features {
+		if f.changeScenario != nil && isEnabled(f) {
+			f.changeScenario(d)
+		}
+	}
+	d.enforceAssumptions()
+	d.scenario.Name = fmt.Sprintf("fuzz seed %d", seed)
+	d.scenario.DurationS = d.findQuietTime() + quietTailS
+	if err := d.scenario.Validate(d.model); err != nil {
+		return nil, err
+	}
+	return &Case{d.model, d.scenario, d.options}, nil
+}
+
+func (d *drawer) selectStream(name string) {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	d.Random = seeded.NewRandom(d.options.Seed, hash.Sum64())
+}
+
+// findQuietTime estimates when the last event ends. A triggered one counts from the last fault.
+func (d *drawer) findQuietTime() float64 {
+	var lastFaultS, quietS float64
+	for _, f := range d.faults {
+		lastFaultS = max(lastFaultS, f.atS)
+	}
+	for _, e := range d.scenario.Events {
+		endS := e.AtS + e.ForS + e.DelayS
+		if e.After != nil {
+			endS += lastFaultS + 2
+		}
+		quietS = max(quietS, endS)
+	}
+	return math.Ceil(quietS)
+}
+
+// addEvent rounds times to milliseconds, which keeps the scenario file readable.
+func (d *drawer) addEvent(e scenario.Event) {
+	for _, seconds := range []*float64{&e.AtS, &e.ForS, &e.DelayS} {
+		*seconds = math.Round(max(*seconds, 0)*1000) / 1000
+	}
+	d.scenario.Events = append(d.scenario.Events, e)
+}
+
+// drawUniform is DrawUniform rounded to three decimals.
+func (d *drawer) drawUniform(low, high float64) float64 {
+	return math.Round(d.DrawUniform(low, high)*1000) / 1000
+}
+
+// drawCount returns 1 to limit, with smaller counts more likely.
+func (d *drawer) drawCount(limit int) int { return 1 + d.IntN(1+d.IntN(limit)) }

@@ -1,0 +1,105 @@
+package fuzz
+
+import (
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
+)
+
+var uplinkDirections = []string{scenario.DirectionBoth, scenario.DirectionUp, scenario.DirectionDown}
+
+// addFailure adds a failure, and makes some of those of single devices permanent.
+func (d *drawer) addFailure(e scenario.Event) {
+	if e.Substation == "" && d.DrawBool(0.15) {
+		e.ForS = 0
+	}
+	d.addEvent(e)
+}
+
+func (d *drawer) drawIndicatorFailures() {
+	for range d.drawCount(2) {
+		e := d.placeSwitchEvent(scenario.IndicatorFail, 2)
+		e.AtS, e.After, e.ForS = 0, nil, 0
+		e.Mode = seeded.DrawElement(d, scenario.ModeMiss, scenario.ModeFalse)
+		d.addEvent(e)
+	}
+}
+
+// drawStuckSwitches draws only permanent failures: no signal tells the supervisor that a mechanism is free again.
+func (d *drawer) drawStuckSwitches() {
+	e := d.placeSwitchEvent(scenario.SwitchStuck, 3)
+	e.ForS = 0
+	if d.DrawBool(0.6) {
+		e.AtS, e.After = 0, nil
+	}
+	d.addEvent(e)
+}
+
+// crewReportDelayS is how long a crew takes to report a move that no controller can.
+const crewReportDelayS = 0.3
+
+func (d *drawer) drawCrews() {
+	for range d.drawCount(3) {
+		if d.DrawBool(0.5) {
+			d.addFailure(d.placeSwitchEvent(scenario.SwitchLocal, 2))
+			continue
+		}
+		e := d.placeSwitchEvent(scenario.ManualSwitch, 1)
+		e.ForS, e.Position = 0, seeded.DrawElement(d, scenario.PositionOpen, scenario.PositionOpen, scenario.PositionClosed)
+		d.addEvent(e)
+		if !d.model.Switches[d.model.SwitchByID[e.Switches[0]]].Remote {
+			d.addEvent(scenario.Event{
+				Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: e.Switches, Mode: e.Position,
+				AtS: e.AtS + crewReportDelayS, After: e.After,
+			})
+		}
+	}
+}
+
+func (d *drawer) drawRadioOutages() {
+	for range d.drawCount(4) {
+		e := d.placeControllerEvent(seeded.DrawElement(d, scenario.RadioDown, scenario.UplinkDown, scenario.UplinkDown))
+		if e.Type == scenario.UplinkDown {
+			e.Direction = seeded.DrawElement(d, uplinkDirections...)
+		}
+		d.addFailure(e)
+	}
+}
+
+func (d *drawer) drawLateDatagrams() {
+	for range d.drawCount(4) {
+		e := d.placeControllerEvent(seeded.DrawElement(d, scenario.RadioDelay, scenario.RadioReplay))
+		e.DelayS = seeded.DrawElement(d, d.drawUniform(0.3, 2.2), d.DrawLogUniform(1, 20))
+		if e.Type == scenario.RadioDelay {
+			e.Direction = seeded.DrawElement(d, uplinkDirections...)
+		}
+		d.addEvent(e)
+	}
+}
+
+func (d *drawer) drawControllerFailures() {
+	for range d.drawCount(4) {
+		e := d.placeControllerEvent(seeded.DrawElement(d, scenario.ControllerKill, scenario.ControllerKill, scenario.ControllerPause))
+		if e.Type == scenario.ControllerKill {
+			e.Disk = seeded.DrawElement(d, scenario.DiskKept, scenario.DiskTorn, scenario.DiskTorn, scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt)
+		}
+		d.addFailure(e)
+	}
+}
+
+// drawClockSkew keeps every clock within half of the assumed bound on the difference between two.
+func (d *drawer) drawClockSkew() {
+	const limitPPM = fieldlink.MaxDriftPPM / 2
+	for range d.drawCount(4) {
+		e := d.placeSwitchEvent(scenario.ClockSkew, 8)
+		if d.DrawBool(0.5) {
+			e.Switches, e.Replicas = nil, d.drawReplicas(d.drawCount(2))
+			e.JumpS = seeded.DrawElement(d, 0.0, -1, 1) * float64(int(d.DrawLogUniform(1, 100_000)))
+		}
+		e.DriftPPM = seeded.DrawElement(d, -limitPPM, limitPPM, d.drawUniform(-limitPPM, limitPPM))
+		if d.DrawBool(0.5) {
+			e.AtS, e.After, e.ForS = 0, nil, 0
+		}
+		d.addEvent(e)
+	}
+}

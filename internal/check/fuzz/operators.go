@@ -1,0 +1,54 @@
+package fuzz
+
+import (
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/sim/seeded"
+)
+
+func (d *drawer) drawOperatorActions() {
+	for range d.drawCount(5) {
+		d.drawOperatorAction()
+	}
+}
+
+func (d *drawer) drawOperatorAction() {
+	e, near := d.placeEvent(scenario.Operator)
+	holdS := e.ForS
+	e.ForS = 0
+	feeder := d.model.Feeders[d.model.Segments[near].Feeder]
+	switches := []string{d.model.Switches[d.drawSwitchNear(near)].ID}
+	addLater := func(delayS float64, action, mode string) {
+		later := e
+		later.AtS, later.Action, later.Mode = e.AtS+delayS, action, mode
+		d.addEvent(later)
+	}
+	switch e.Action = seeded.DrawElement(d,
+		scenario.ActionSetMode, scenario.ActionSetMode, scenario.ActionStopClosing, scenario.ActionOperateSwitch,
+		scenario.ActionOperateSwitch, scenario.ActionTagSwitch, scenario.ActionAbortPlan, scenario.ActionProbeSegment,
+		scenario.ActionReleaseHold, scenario.ActionReturnToNormal, scenario.ActionMarkSwitch); e.Action {
+	case scenario.ActionSetMode:
+		e.Mode = seeded.DrawElement(d, "advisory", "advisory", "supply_only", "disabled")
+		if d.DrawBool(0.7) {
+			e.Feeder = feeder.ID
+		}
+		if e.Mode == "advisory" {
+			addLater(holdS*d.Float64(), seeded.DrawElement(d, scenario.ActionApprovePlan, scenario.ActionApprovePlan, scenario.ActionRejectPlan), "")
+		}
+		addLater(holdS, scenario.ActionSetMode, "automatic")
+	case scenario.ActionStopClosing:
+		addLater(holdS, scenario.ActionResumeClosing, "")
+	case scenario.ActionOperateSwitch:
+		e.Switches, e.Position = switches, seeded.DrawElement(d, scenario.PositionOpen, scenario.PositionClosed, scenario.PositionClosed)
+	case scenario.ActionTagSwitch:
+		e.Switches, e.ForS = switches, holdS
+	case scenario.ActionProbeSegment:
+		e.Bus = d.drawBus(near)
+	case scenario.ActionReleaseHold:
+		e.Bus = d.drawBus(seeded.DrawElement(d, feeder.Segments...))
+	case scenario.ActionMarkSwitch:
+		e.Switches, e.Mode = switches, seeded.DrawElement(d, "indicator_good", "fixed")
+	default:
+		e.Feeder = feeder.ID
+	}
+	d.addEvent(e)
+}

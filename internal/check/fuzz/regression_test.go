@@ -1,0 +1,67 @@
+package fuzz
+
+import (
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+const (
+	regressionDirectory = "testdata/regressions"
+	regressionSeedCount = 6
+)
+
+// TestRegressions plays the shrunk cases of fixed faults, each under several seeds.
+func TestRegressions(t *testing.T) {
+	entries, err := os.ReadDir(regressionDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, entry := range entries {
+		t.Run(entry.Name(), func(t *testing.T) {
+			t.Parallel()
+			model, err := grid.Load(filepath.Join(regressionDirectory, entry.Name(), audit.NetworkFileName))
+			if err != nil {
+				t.Fatal(err)
+			}
+			played, err := scenario.Load(filepath.Join(regressionDirectory, entry.Name(), audit.ScenarioFileName), model)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, options := range listRegressionOptions(t, entry.Name()) {
+				outcome, err := (&Case{model, played, options}).Run(t.Context())
+				if err != nil {
+					t.Fatal(err)
+				}
+				if outcome.Failure != nil {
+					t.Errorf("seed %d: %s: %s", options.Seed, outcome.Failure.Kind, outcome.Failure.Message)
+				}
+			}
+		})
+	}
+}
+
+// listRegressionOptions returns the fixed seeds, and the options with which the case
+// first failed if it has an options.json, such as {"seed": 278, "perturb": true}.
+func listRegressionOptions(t *testing.T, name string) (list []virtual.Options) {
+	for seed := uint64(1); seed <= regressionSeedCount; seed++ {
+		list = append(list, virtual.Options{Seed: seed})
+	}
+	data, err := os.ReadFile(filepath.Join(regressionDirectory, name, "options.json"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return list
+	}
+	var original virtual.Options
+	if err := errors.Join(err, json.Unmarshal(data, &original)); err != nil {
+		t.Fatalf("options.json: %v", err)
+	}
+	return append(list, original)
+}

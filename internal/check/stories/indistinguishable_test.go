@@ -1,0 +1,58 @@
+package stories
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/sim/virtual"
+)
+
+// playEvents returns the audit of a scenario, and every status that reached a replica, with its time.
+func playEvents(t *testing.T, model *grid.Model, events string, seed uint64) (*audit.Summary, []string) {
+	t.Helper()
+	played, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 90, "events": [%s]}`, events), model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var log bytes.Buffer
+	result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: seed, Log: &log, LogDatagrams: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	statuses := slices.DeleteFunc(strings.Split(log.String(), "\n"), func(line string) bool { return !strings.Contains(line, "msg=status") })
+	return audit.Check(model, played, result.Records), statuses
+}
+
+// The tie ab loses its uplink just before its close. If it is stuck, promise 6 requires a close of a45 once a4 is repaired.
+// If its line test failed, promise 1 forbids that close. The replicas receive the same, and must wait in both cases.
+func TestStuckTieIsIndistinguishableFromFailedTest(t *testing.T) {
+	const (
+		seedCount    = 3
+		commonEvents = `{"at_s": 1, "type": "fault", "bus": "a4"},
+			{"at_s": 0, "after": {"switch": "a45", "position": "open"}, "type": "uplink_down", "switches": ["ab"], "direction": "up"},
+			{"at_s": 10, "type": "repair", "bus": "a4"}, `
+	)
+	model, err := grid.Load("testdata/networks/two-feeders.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for seed := uint64(1); seed <= seedCount; seed++ {
+		stuck, stuckStatuses := playEvents(t, model, commonEvents+`{"at_s": 0, "type": "switch_stuck", "switches": ["ab"]}`, seed)
+		faulted, faultedStatuses := playEvents(t, model, commonEvents+`{"at_s": 1.3, "type": "fault", "bus": "a5"}`, seed)
+		if len(stuckStatuses) == 0 || !slices.Equal(stuckStatuses, faultedStatuses) {
+			t.Errorf("seed %d: the replicas received %d and %d statuses, expected the same ones", seed, len(stuckStatuses), len(faultedStatuses))
+		}
+		if faulted.LineTestsFailed != 1 || len(faulted.Violations) > 0 {
+			t.Errorf("seed %d: with the fault, %d line tests failed and the violations are %v, expected 1 and none", seed, faulted.LineTestsFailed, faulted.Violations)
+		}
+		if len(stuck.Stranded) != 1 || stuck.Stranded[0].Segment != "a5" {
+			t.Errorf("seed %d: with the stuck tie, the stranded segments are %v, expected a5", seed, stuck.Stranded)
+		}
+	}
+}
