@@ -26,13 +26,16 @@ const (
 	ReplicaPause     = "replica_pause"
 	ReplicaPartition = "replica_partition"
 	ReplicaDiskFull  = "replica_disk_full"
+	ReplicaFieldDown = "replica_field_down"
+	ReplicaDiskSlow  = "replica_disk_slow"
+	ReplicaDelay     = "replica_delay"
 	ClockSkew        = "clock_skew"
 	LoadChange       = "load_change"
 	Tag              = "tag"
 	Operator         = "operator"
 )
 
-// The values of Event.Direction: up and down for uplinks, out and in for partitions.
+// The values of Event.Direction: up and down for uplinks, out and in for replicas.
 const (
 	DirectionBoth = "both"
 	DirectionUp   = "up"
@@ -100,6 +103,12 @@ type Event struct {
 	Factor     float64           `json:"factor,omitzero"`
 	DriftPPM   float64           `json:"drift_ppm,omitzero"`
 	JumpS      float64           `json:"jump_s,omitzero"`
+	SyncMS     float64           `json:"sync_ms,omitzero"`
+
+	// Loss is nil unless the file gives it. GetLoss applies the default.
+	Loss *float64 `json:"loss,omitzero"`
+	// ClockStopped makes a ReplicaPause a suspend: the monotonic clock does not advance during it.
+	ClockStopped bool `json:"clock_stopped,omitzero"`
 
 	// ForS is 0 if the event lasts to the end of the run.
 	ForS float64 `json:"for_s,omitzero" input:"positive"`
@@ -144,6 +153,14 @@ func (r ReplicaSelector) MarshalJSON() ([]byte, error) {
 		return []byte(`"follower"`), nil
 	}
 	return strconv.AppendInt(nil, int64(r), 10), nil
+}
+
+// GetLoss returns the fraction of field datagrams that a ReplicaFieldDown event drops.
+func (e *Event) GetLoss() float64 {
+	if e.Loss == nil {
+		return 1
+	}
+	return *e.Loss
 }
 
 // ResolveSwitches returns the switches that a validated event lists, or else

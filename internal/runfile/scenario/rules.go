@@ -12,35 +12,36 @@ type eventRule struct {
 const controllerTargets = "switches|substation"
 
 var (
-	positions        = []string{PositionOpen, PositionClosed}
-	uplinkDirections = map[string][]string{"direction": {DirectionBoth, DirectionUp, DirectionDown}}
-	diskStates       = map[string][]string{"disk": {DiskKept, DiskEmpty, DiskOld, DiskCorrupt, DiskTorn}}
+	positions         = []string{PositionOpen, PositionClosed}
+	uplinkDirections  = map[string][]string{"direction": {DirectionBoth, DirectionUp, DirectionDown}}
+	replicaDirections = map[string][]string{"direction": {DirectionBoth, DirectionOut, DirectionIn}}
+	diskStates        = map[string][]string{"disk": {DiskKept, DiskEmpty, DiskOld, DiskCorrupt, DiskTorn}}
 )
 
 var eventRules = map[string]eventRule{
-	Fault:           {required: []string{"bus"}, optional: []string{"for_s"}},
-	Repair:          {required: []string{"bus"}},
-	Tag:             {required: []string{"bus"}, optional: []string{"for_s"}},
-	RadioDown:       {required: []string{controllerTargets}, optional: []string{"for_s"}},
-	UplinkDown:      {[]string{controllerTargets}, []string{"direction", "for_s"}, uplinkDirections},
-	RadioDelay:      {[]string{controllerTargets, "delay_s"}, []string{"direction", "for_s"}, uplinkDirections},
-	RadioReplay:     {required: []string{controllerTargets, "delay_s"}, optional: []string{"for_s"}},
-	ControllerKill:  {[]string{controllerTargets}, []string{"disk", "for_s"}, diskStates},
-	ControllerPause: {required: []string{controllerTargets}, optional: []string{"for_s"}},
-	SwitchStuck:     {required: []string{"switches"}, optional: []string{"for_s"}},
-	SwitchLocal:     {required: []string{"switches"}, optional: []string{"for_s"}},
-	ManualSwitch:    {required: []string{"switches", "position"}, keywords: map[string][]string{"position": positions}},
-	IndicatorFail:   {[]string{"switches", "mode"}, []string{"for_s"}, map[string][]string{"mode": {ModeMiss, ModeFalse}}},
-	ReplicaKill:     {[]string{"replicas"}, []string{"disk", "for_s"}, diskStates},
-	ReplicaPause:    {required: []string{"replicas"}, optional: []string{"for_s"}},
-	ReplicaPartition: {
-		[]string{"replicas"}, []string{"direction", "for_s"},
-		map[string][]string{"direction": {DirectionBoth, DirectionOut, DirectionIn}},
-	},
-	ReplicaDiskFull: {required: []string{"replicas"}, optional: []string{"for_s"}},
-	ClockSkew:       {required: []string{"replicas|switches"}, optional: []string{"drift_ppm", "jump_s", "for_s"}},
-	LoadChange:      {required: []string{"bus|feeder", "factor"}, optional: []string{"for_s"}},
-	Operator:        {}, // see actionRules
+	Fault:            {required: []string{"bus"}, optional: []string{"for_s"}},
+	Repair:           {required: []string{"bus"}},
+	Tag:              {required: []string{"bus"}, optional: []string{"for_s"}},
+	RadioDown:        {required: []string{controllerTargets}, optional: []string{"for_s"}},
+	UplinkDown:       {[]string{controllerTargets}, []string{"direction", "for_s"}, uplinkDirections},
+	RadioDelay:       {[]string{controllerTargets, "delay_s"}, []string{"direction", "for_s"}, uplinkDirections},
+	RadioReplay:      {required: []string{controllerTargets, "delay_s"}, optional: []string{"for_s"}},
+	ControllerKill:   {[]string{controllerTargets}, []string{"disk", "for_s"}, diskStates},
+	ControllerPause:  {required: []string{controllerTargets}, optional: []string{"for_s"}},
+	SwitchStuck:      {required: []string{"switches"}, optional: []string{"for_s"}},
+	SwitchLocal:      {required: []string{"switches"}, optional: []string{"for_s"}},
+	ManualSwitch:     {required: []string{"switches", "position"}, keywords: map[string][]string{"position": positions}},
+	IndicatorFail:    {[]string{"switches", "mode"}, []string{"for_s"}, map[string][]string{"mode": {ModeMiss, ModeFalse}}},
+	ReplicaKill:      {[]string{"replicas"}, []string{"disk", "for_s"}, diskStates},
+	ReplicaPause:     {required: []string{"replicas"}, optional: []string{"clock_stopped", "for_s"}},
+	ReplicaPartition: {[]string{"replicas"}, []string{"direction", "for_s"}, replicaDirections},
+	ReplicaFieldDown: {[]string{"replicas"}, []string{"direction", "loss", "for_s"}, replicaDirections},
+	ReplicaDiskSlow:  {required: []string{"replicas", "sync_ms"}, optional: []string{"for_s"}},
+	ReplicaDelay:     {required: []string{"replicas", "delay_s"}, optional: []string{"for_s"}},
+	ReplicaDiskFull:  {required: []string{"replicas"}, optional: []string{"for_s"}},
+	ClockSkew:        {required: []string{"replicas|switches"}, optional: []string{"drift_ppm", "jump_s", "for_s"}},
+	LoadChange:       {required: []string{"bus|feeder", "factor"}, optional: []string{"for_s"}},
+	Operator:         {}, // see actionRules
 }
 
 // actionRules replaces eventRules for an Operator event.

@@ -80,6 +80,28 @@ func TestParseNamesEventAndCause(t *testing.T) {
 	}
 }
 
+func TestParsePartialReplicaFailures(t *testing.T) {
+	parseEvent := func(fields string) (*Scenario, error) {
+		return Parse("sample", []byte(`{"format": "fenmark-scenario/1", "events": [{"at_s": 1, "replicas": ["leader"], `+fields+`}]}`), nil)
+	}
+	for fields, expectedLoss := range map[string]float64{``: 1, `, "loss": 0`: 0, `, "loss": 0.8`: 0.8} {
+		s, err := parseEvent(`"type": "replica_field_down"` + fields)
+		if err != nil || s.Events[0].GetLoss() != expectedLoss || s.Events[0].Direction != DirectionBoth {
+			t.Errorf("with %q: scenario is %+v and error %v, expected loss %g in both directions", fields, s, err, expectedLoss)
+		}
+	}
+	for fields, expected := range map[string]string{
+		`"type": "replica_field_down", "loss": 80`:        "loss is 80, expected 0 to 1",
+		`"type": "replica_field_down", "direction": "up"`: "expected one of: both, out, in",
+		`"type": "replica_disk_slow"`:                     "sync_ms is missing",
+		`"type": "replica_delay", "sync_ms": 5`:           `field "sync_ms" does not apply`,
+	} {
+		if _, err := parseEvent(fields); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("with %s: error is %v, expected it to contain %s", fields, err, expected)
+		}
+	}
+}
+
 // FuzzParse checks that a file is either refused as bad input or survives a round trip.
 func FuzzParse(f *testing.F) {
 	model := loadModel(f)

@@ -112,6 +112,8 @@ func (v validator) checkEvent(e *Event, replicaCount int) {
 	v.checkRange("factor", e.Factor, 0, maxScale)
 	v.checkRange("drift_ppm", e.DriftPPM, -5e5, 5e5)
 	v.checkRange("jump_s", e.JumpS, -maxSeconds, maxSeconds)
+	v.checkRange("loss", e.GetLoss(), 0, 1)
+	v.checkRange("sync_ms", e.SyncMS, 0, maxMilliseconds)
 	if e.After != nil {
 		v.checkKeyword("after.position", &e.After.Position, positions)
 	}
@@ -138,7 +140,7 @@ func (v validator) checkFields(e *Event, rule eventRule) {
 		"switches": len(e.Switches) > 0, "substation": e.Substation != "", "replicas": len(e.Replicas) > 0,
 		"direction": e.Direction != "", "disk": e.Disk != "", "mode": e.Mode != "", "position": e.Position != "",
 		"delay_s": e.DelayS != 0, "factor": e.Factor != 0, "drift_ppm": e.DriftPPM != 0, "jump_s": e.JumpS != 0,
-		"for_s": e.ForS != 0,
+		"for_s": e.ForS != 0, "loss": e.Loss != nil, "sync_ms": e.SyncMS != 0, "clock_stopped": e.ClockStopped,
 	}
 	allowed := slices.Clone(rule.optional)
 	for _, requirement := range rule.required {
