@@ -39,7 +39,10 @@ func (c *circuit) emitNetwork(options Options) *grid.Network {
 			c.problems.Addf("--remote lists %.80q, which is no switch; an import with --remote all shows the ids", id)
 		}
 	}
-	c.addNote("assumed: feeders have no rating of their own, every switch has a line test, and every bus has priority 1 and 0 customers")
+	c.addNote("assumed: feeders have no rating of their own, and every bus has priority 1 and 0 customers")
+	if options.LineTest == LineTestNone {
+		c.addNote("assumed: no switch can test a line; select those that can with --line-test")
+	}
 	return e.network
 }
 

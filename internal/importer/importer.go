@@ -28,11 +28,23 @@ const (
 	RemoteList
 )
 
+// LineTestMode selects the switches that can test a line, which no imported format records.
+type LineTestMode int
+
+// The line test modes.
+const (
+	LineTestNone LineTestMode = iota
+	// LineTestProtective selects breakers and reclosers.
+	LineTestProtective
+	LineTestAll
+)
+
 // Options control an import. The zero value is the default.
 type Options struct {
 	Remote RemoteMode
 	// RemoteSwitches holds ids as an import with RemoteAll gives them.
 	RemoteSwitches []string
+	LineTest       LineTestMode
 	MinVoltagePU   *float64
 	// PerPhase says whether a MATPOWER case lists one phase's powers and
 	// line-to-neutral voltages. If nil, the base voltages decide.

@@ -221,3 +221,16 @@ func FuzzImport(f *testing.F) {
 		}
 	})
 }
+
+func TestLineTestModeSelectsSwitches(t *testing.T) {
+	for mode, expected := range map[LineTestMode]string{
+		LineTestNone:       "",
+		LineTestProtective: "branch1-from-switch branch3-from-switch",
+		LineTestAll:        "branch1-from-switch branch2-to-switch branch3-from-switch branch4-to-switch",
+	} {
+		model, _ := importModel(t, matpowerSample, readText(t, matpowerSample), Options{LineTest: mode})
+		if actual := listSwitches(model, func(s grid.Switch) bool { return s.LineTest }); actual != expected {
+			t.Errorf("mode %d: the switches with a line test are %q, expected %q", mode, actual, expected)
+		}
+	}
+}

@@ -81,6 +81,9 @@ func (e *emitter) emitSwitch(p placement, index int, to string, isToSourceBus bo
 			record.Remote = new(false)
 		}
 	}
+	if mode := e.options.LineTest; mode == LineTestNone || mode == LineTestProtective && record.Kind == grid.Sectionalizer.String() {
+		record.LineTest = new(false)
+	}
 	if record.RatingA == 0 {
 		e.addNote("assumed: switches without a rating are unlimited", record.ID)
 	}
