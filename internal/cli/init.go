@@ -22,6 +22,7 @@ type initCommand struct {
 	Gateway    string            `placeholder:"HOST:PORT" help:"The UDP address of the radio gateway."`
 	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The gateway of one substation, instead of --gateway."`
 	CloseMS    float64           `name:"close-ms" default:"400" help:"The longest time that a switch takes to close."`
+	SenseMS    float64           `name:"sense-ms" default:"40" help:"The longest delay with which a switch senses a change."`
 }
 
 func (c *initCommand) Run(_ context.Context, console *Console) error {
@@ -33,7 +34,7 @@ func (c *initCommand) Run(_ context.Context, console *Console) error {
 		return err
 	}
 	spec := cluster.Spec{Model: model, Gateway: c.Gateway, Gateways: c.Substation, Settings: cluster.DefaultSettings()}
-	spec.Settings.CloseMS = c.CloseMS
+	spec.Settings.CloseMS, spec.Settings.SenseMS = c.CloseMS, c.SenseMS
 	for _, address := range c.Replica {
 		endpoints, err := parseEndpoints("--replica", address)
 		if err != nil {

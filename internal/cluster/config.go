@@ -34,6 +34,8 @@ func NewEndpoints(host string, basePort int) Endpoints {
 type Settings struct {
 	// CloseMS is the longest time that a switch takes to close.
 	CloseMS float64 `json:"close_ms"`
+	// SenseMS is the longest delay with which a switch senses a change.
+	SenseMS float64 `json:"sense_ms"`
 	// TripMS is the shortest time that protection takes to clear a fault.
 	TripMS float64 `json:"trip_ms"`
 	// PeakScale multiplies every load until a forecast is set.
@@ -56,7 +58,7 @@ type ColdLoad struct {
 // DefaultSettings returns the reference conditions.
 func DefaultSettings() Settings {
 	return Settings{
-		CloseMS: 400, TripMS: 20, PeakScale: 1, CollectorKbitS: 256, ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900},
+		CloseMS: 400, SenseMS: 40, TripMS: 20, PeakScale: 1, CollectorKbitS: 256, ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900},
 		SectionSize: 4, StormFaultCount: 4,
 	}
 }
@@ -141,6 +143,7 @@ func (s *Settings) check(problems *input.Error) {
 		value, minimum, maximum float64
 	}{
 		{"close_ms", s.CloseMS, 0, 3.6e6},
+		{"sense_ms", s.SenseMS, 0, 3.6e6},
 		{"trip_ms", s.TripMS, 0, 3.6e6},
 		{"peak_scale", s.PeakScale, 0, 1000},
 		{"collector_kbit_s", s.CollectorKbitS, 0.001, 1e12},

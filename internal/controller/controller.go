@@ -37,6 +37,8 @@ type Config struct {
 	Store Store
 	// WitnessSaveDelay bounds how long a witness stays unsaved. It is at least 30 s.
 	WitnessSaveDelay time.Duration
+	// SenseTime is the longest delay with which a switch senses a change.
+	SenseTime time.Duration
 	// Pacing defaults to DefaultPacing.
 	Pacing Pacing
 	// Logger may be nil.

@@ -12,6 +12,9 @@ import (
 // maxMagnitude bounds every number in a network, so that sums stay finite.
 const maxMagnitude = 1e12
 
+// maxTravelMS, one hour, bounds a switch's open_ms and close_ms.
+const maxTravelMS = 3.6e6
+
 // builder checks each element by itself and resolves its references.
 type builder struct {
 	model    *Model
@@ -156,9 +159,11 @@ func (b *builder) addSwitches(records []SwitchRecord) {
 			b.problems.Addf("%v: kind is %.80q, expected breaker, recloser or sectionalizer", e, r.Kind)
 			kind = int(Breaker) // valid anywhere, so no second problem follows
 		}
+		b.checkRange(e, "open_ms", applyDefault(r.OpenMS, 0), 0, maxTravelMS)
+		b.checkRange(e, "close_ms", applyDefault(r.CloseMS, 0), 0, maxTravelMS)
 		m.Switches[index] = Switch{
 			ID: r.ID, Kind: SwitchKind(kind), Buses: b.resolveTerminals(e, r.From, r.To), NormallyOpen: r.NormallyOpen,
-			LineTest: applyDefault(r.LineTest, true), Remote: applyDefault(r.Remote, true),
+			LineTest: applyDefault(r.LineTest, true), Remote: applyDefault(r.Remote, true), OpenMS: r.OpenMS, CloseMS: r.CloseMS,
 			RatingA: b.checkRating(e, "rating_a", r.RatingA), Heads: None, Feeder: None, Substation: None,
 		}
 	}

@@ -106,6 +106,8 @@ type Switch struct {
 	LineTest     bool
 	Remote       bool // false: the switch has no controller
 	RatingA      float64
+	// OpenMS and CloseMS are the switch's own travel times, or nil.
+	OpenMS, CloseMS *float64
 	// Heads is the feeder whose breaker this switch is, or None.
 	Heads FeederIndex
 	// Feeder normally supplies the From bus; for a feeder breaker it equals Heads.

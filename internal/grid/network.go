@@ -72,14 +72,16 @@ type LineRecord struct {
 
 // SwitchRecord is one element of `switches`.
 type SwitchRecord struct {
-	ID           string  `json:"id"`
-	Kind         string  `json:"kind,omitzero"`
-	From         string  `json:"from"`
-	To           string  `json:"to"`
-	NormallyOpen bool    `json:"normally_open,omitzero"`
-	RatingA      float64 `json:"rating_a,omitzero" input:"positive"`
-	LineTest     *bool   `json:"line_test,omitzero"`
-	Remote       *bool   `json:"remote,omitzero"`
+	ID           string   `json:"id"`
+	Kind         string   `json:"kind,omitzero"`
+	From         string   `json:"from"`
+	To           string   `json:"to"`
+	NormallyOpen bool     `json:"normally_open,omitzero"`
+	RatingA      float64  `json:"rating_a,omitzero" input:"positive"`
+	LineTest     *bool    `json:"line_test,omitzero"`
+	Remote       *bool    `json:"remote,omitzero"`
+	OpenMS       *float64 `json:"open_ms,omitzero"`
+	CloseMS      *float64 `json:"close_ms,omitzero"`
 }
 
 var kindNames = []string{Sectionalizer: "sectionalizer", Recloser: "recloser", Breaker: "breaker"}
@@ -159,7 +161,7 @@ func (m *Model) Network() *Network {
 		n.Switches = append(n.Switches, SwitchRecord{
 			ID: s.ID, Kind: s.Kind.String(), From: m.Buses[s.Buses[From]].ID, To: m.Buses[s.Buses[To]].ID,
 			NormallyOpen: s.NormallyOpen, RatingA: encodeRating(s.RatingA),
-			LineTest: omitDefault(s.LineTest, true), Remote: omitDefault(s.Remote, true),
+			LineTest: omitDefault(s.LineTest, true), Remote: omitDefault(s.Remote, true), OpenMS: s.OpenMS, CloseMS: s.CloseMS,
 		})
 	}
 	return n

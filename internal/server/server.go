@@ -133,6 +133,7 @@ func convertSettings(from cluster.Settings) supervisor.Settings {
 	convertSeconds := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 	settings := supervisor.DefaultSettings()
 	settings.CloseTime, settings.TripTime = convertSeconds(from.CloseMS/1000), convertSeconds(from.TripMS/1000)
+	settings.SenseTime = convertSeconds(from.SenseMS / 1000)
 	settings.PeakScale = from.PeakScale
 	settings.CollectorKbitS = from.CollectorKbitS
 	settings.SectionSize, settings.StormFaultCount = from.SectionSize, from.StormFaultCount

@@ -25,7 +25,7 @@ type ColdLoad = execute.ColdLoad
 // DefaultSettings returns the settings of the reference conditions.
 func DefaultSettings() Settings {
 	return Settings{
-		CloseTime: 400 * time.Millisecond, TripTime: 20 * time.Millisecond, PeakScale: 1, CollectorKbitS: 256,
+		CloseTime: 400 * time.Millisecond, SenseTime: 40 * time.Millisecond, TripTime: 20 * time.Millisecond, PeakScale: 1, CollectorKbitS: 256,
 		ColdLoad:    ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
 		SectionSize: 4, StormFaultCount: 4,
 	}

@@ -5,6 +5,13 @@
 // The link is ordered and lossless while the controller is attached. Attaching
 // discards the unhandled requests of any earlier attachment, increments
 // Reading.Number, and delivers a Reading.
+//
+// A Reading holds only what the switch has sensed, and its times are the times
+// of sensing. The contacts and each side's voltage are sensed separately, each
+// up to sense_ms late, so the effects of one trip arrive in separate readings,
+// in any order. The changes of one quantity stay in order. Passage and sag
+// arrive in a reading of their own, before the loss of voltage that follows.
+// Only with sense_ms 0 does one reading hold all the effects of a trip.
 package switchio
 
 import "time"
@@ -43,9 +50,9 @@ const (
 	OutcomeLocal                  // the selector is on local
 	OutcomeBusy                   // the mechanism was already moving
 	OutcomeNoMotion               // the coil was pulsed and nothing moved
-	OutcomeLive                   // a close found both sides live, or an OnlyIfDead open found a live side
+	OutcomeLive                   // a close had both sides live at its start or in its travel, or a DeadClose or an OnlyIfDead open found a live side
 	OutcomeLineTestFailed         // the line test found a fault, and the switch stayed open
-	OutcomeDead                   // a close found both sides dead at the end of its travel, and the switch stayed open
+	OutcomeDead                   // a close had no supply at its start, or lost it in its travel, and the switch stayed open
 )
 
 // Terminal is the voltage sensing on one side of the switch.
@@ -66,11 +73,13 @@ type Reading struct {
 	Closed    bool
 	Moving    bool
 	Local     bool
+	LineTest  bool // the switch tests the line before it closes
 	Cause     Cause
 	Terminals [2]Terminal // `from`, then `to`
 	CurrentA  float32
-	// Passage is latched until the next passage replaces it. It belongs to a
-	// side's loss of voltage when PassageNumber equals that side's LossNumber.
+	// Passage is latched until the next passage replaces it. The loss of voltage
+	// that belongs to it has a LossNumber of at least PassageNumber, and a
+	// LossTime at most sense_ms after PassageTime.
 	Passage       Direction
 	PassageNumber uint64
 	// PassageTime is the cabinet clock at that passage.
@@ -79,10 +88,14 @@ type Reading struct {
 	MoveNumber uint64
 	// MoveTime is the cabinet clock at that move.
 	MoveTime time.Duration
-	// SagCount counts voltage sags. One that ends in a loss of voltage is in the same reading as the loss.
-	SagCount uint32
+	// SagCount counts voltage sags. SagNumber and SagTime are the Reading.Number
+	// and the cabinet clock of the latest, which shares a reading with its passage.
+	SagCount  uint32
+	SagNumber uint64
+	SagTime   time.Duration
 	// RequestID and Outcome describe the latest request that the switch handled.
-	// A request refused as busy does not replace them.
+	// A request refused as busy does not replace them. A travel ends, with its
+	// outcome, in the reading that senses the contacts.
 	RequestID uint64
 	Outcome   Outcome
 	// FailedTestEpoch is the Request.Epoch of the latest close that failed its line
@@ -99,6 +112,10 @@ type Request struct {
 	// ID is unique across controller boots.
 	ID    uint64
 	Close bool
+	// DeadClose makes a close start only with both sides dead. It tests nothing,
+	// and completes whatever happens meanwhile. Any other close starts only with
+	// exactly one side live, and fails if either side changes during its travel.
+	DeadClose bool
 	// OnlyIfDead aborts an open if either side is live when the contacts would part.
 	OnlyIfDead bool
 	// Deadline is the latest cabinet time at which the mechanism may start.

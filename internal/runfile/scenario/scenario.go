@@ -25,6 +25,8 @@ type Scenario struct {
 	Radio       Radio        `json:"radio"`
 	Switching   Switching    `json:"switching"`
 	Load        LoadSettings `json:"load"`
+	// LineTestMismatch lists the switches whose line test in the plant is the opposite of the network file's.
+	LineTestMismatch []string `json:"line_test_mismatch,omitempty"`
 	// Events keep the order of the file, which need not be by time.
 	Events []Event `json:"events"`
 }
@@ -37,18 +39,24 @@ type Delay struct {
 
 // Radio describes the field network.
 type Radio struct {
-	UplinkMS       Delay   `json:"uplink_ms"`
-	PeerMS         Delay   `json:"peer_ms"`
-	Loss           float64 `json:"loss"`
-	Duplicate      float64 `json:"duplicate"`
+	UplinkMS  Delay   `json:"uplink_ms"`
+	PeerMS    Delay   `json:"peer_ms"`
+	Loss      float64 `json:"loss"`
+	Duplicate float64 `json:"duplicate"`
+	// CoherenceMS is how long one draw of a link's delay and loss holds. With 0, each datagram draws its own.
+	CoherenceMS    float64 `json:"coherence_ms"`
 	CollectorKbitS float64 `json:"collector_kbit_s"`
 }
 
-// Switching gives the operating times of every switch.
+// Switching gives the operating times of the switches. A switch's own open_ms and close_ms replace these.
 type Switching struct {
 	TripMS  float64 `json:"trip_ms"`
 	OpenMS  float64 `json:"open_ms"`
 	CloseMS float64 `json:"close_ms"`
+	// SenseMS is the longest delay with which a switch senses a change.
+	SenseMS float64 `json:"sense_ms"`
+	// TravelSpread shortens each travel by a uniform draw from 0 to this share of its nominal time.
+	TravelSpread float64 `json:"travel_spread,omitzero"`
 }
 
 // LoadSettings describes how load varies.
@@ -77,9 +85,9 @@ func Default() *Scenario {
 		Format: Format, DurationS: 60, Replicas: 3, QueriesPerS: 20,
 		Radio: Radio{
 			UplinkMS: Delay{Median: 60, P99: 400}, PeerMS: Delay{Median: 30, P99: 200},
-			Loss: 0.05, Duplicate: 0.01, CollectorKbitS: 256,
+			Loss: 0.05, Duplicate: 0.01, CoherenceMS: 100, CollectorKbitS: 256,
 		},
-		Switching: Switching{TripMS: 80, OpenMS: 100, CloseMS: 400},
+		Switching: Switching{TripMS: 80, OpenMS: 100, CloseMS: 400, SenseMS: 40},
 		Load: LoadSettings{
 			Profile:  []ProfilePoint{{AtS: 0, Scale: 1}},
 			ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900},
@@ -122,6 +130,19 @@ func (s *Scenario) Marshal() []byte { return input.EncodeJSON(s) }
 
 // Duration returns `duration_s`.
 func (s *Scenario) Duration() time.Duration { return Seconds(s.DurationS) }
+
+// ResolveLineTests returns, by switch index, whether the switch has a line test in the plant.
+func (s *Scenario) ResolveLineTests(model *grid.Model) []bool {
+	hasLineTest := make([]bool, len(model.Switches))
+	for index := range model.Switches {
+		hasLineTest[index] = model.Switches[index].LineTest
+	}
+	for _, id := range s.LineTestMismatch {
+		index := model.SwitchByID[id]
+		hasLineTest[index] = !model.Switches[index].LineTest
+	}
+	return hasLineTest
+}
 
 // ScaleAt returns the load scale at time now.
 func (l *LoadSettings) ScaleAt(now time.Duration) float64 { return l.Profile[l.findPoint(now)].Scale }

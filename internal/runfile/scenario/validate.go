@@ -61,10 +61,18 @@ func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
 	v.checkDelay("radio.peer_ms", s.Radio.PeerMS)
 	v.checkRange("radio.loss", s.Radio.Loss, 0, 1)
 	v.checkRange("radio.duplicate", s.Radio.Duplicate, 0, 1)
+	v.checkRange("radio.coherence_ms", s.Radio.CoherenceMS, 0, maxMilliseconds)
 	v.checkRange("radio.collector_kbit_s", s.Radio.CollectorKbitS, 1, 1e9)
 	v.checkRange("switching.trip_ms", s.Switching.TripMS, 0, maxMilliseconds)
 	v.checkRange("switching.open_ms", s.Switching.OpenMS, 0, maxMilliseconds)
 	v.checkRange("switching.close_ms", s.Switching.CloseMS, 0, maxMilliseconds)
+	v.checkRange("switching.sense_ms", s.Switching.SenseMS, 0, maxMilliseconds)
+	v.checkRange("switching.travel_spread", s.Switching.TravelSpread, 0, 1)
+	if model != nil {
+		for _, id := range s.LineTestMismatch {
+			checkReference(v, model.SwitchByID, "line_test_mismatch: switch", id)
+		}
+	}
 	v.checkLoad(&s.Load)
 	for index := range s.Events {
 		v.prefix = fmt.Sprintf("events[%d] (%.40s): ", index, cmp.Or(s.Events[index].Type, "no type"))

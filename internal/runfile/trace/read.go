@@ -84,6 +84,8 @@ type wireRecord struct {
 	Plan     planID              `json:"plan"`
 	CommandT *float64            `json:"command_t"`
 	Probe    bool                `json:"probe"`
+	Dead     bool                `json:"dead"`
+	Reason   RefusalReason       `json:"reason"`
 	Event    *int                `json:"event"`
 	Replicas []int               `json:"replicas"`
 	SentT    *float64            `json:"sent_t"`
@@ -126,7 +128,7 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 		T: convertSeconds(w.T), Type: w.Type, Bus: w.Bus,
 		Switch: w.Switch, Position: w.Position, Cause: w.Cause, Plan: string(w.Plan), CommandT: convertSeconds(w.CommandT), Probe: w.Probe,
 		Replicas: w.Replicas, SentT: convertSeconds(w.SentT), Replica: w.Replica, Refused: w.Refused, Version: w.Version,
-		ID: string(w.ID), State: w.State, Count: w.Count,
+		Dead: w.Dead, Reason: w.Reason, ID: string(w.ID), State: w.State, Count: w.Count,
 	}
 	if w.Epoch != nil {
 		r.Epoch = *w.Epoch
@@ -174,6 +176,9 @@ func (w *wireRecord) validate() error {
 			requireField("epoch", w.Cause != CauseCommand || w.Epoch != nil))
 	case TypeLineTestFailed:
 		return cmp.Or(requireField("switch", w.Switch != ""), requireField("epoch", w.Epoch != nil))
+	case TypeCloseRefused:
+		return cmp.Or(requireField("switch", w.Switch != ""), requireField("epoch", w.Epoch != nil),
+			requireOneOf("reason", w.Reason, ReasonLive, ReasonDead))
 	case TypeFailureStart, TypeFailureEnd, TypeOperator:
 		return requireField("event", w.Event != nil)
 	case TypeQuery:

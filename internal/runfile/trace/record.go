@@ -19,8 +19,9 @@ type Type string
 const (
 	TypeFault          Type = "fault"            // Bus
 	TypeFaultCleared   Type = "fault_cleared"    // Bus
-	TypeSwitch         Type = "switch"           // Switch, Position, Cause; with CauseCommand: Epoch, Plan, CommandT, Probe
-	TypeLineTestFailed Type = "line_test_failed" // Switch, Epoch, Plan, Probe
+	TypeSwitch         Type = "switch"           // Switch, Position, Cause; with CauseCommand: Epoch, Plan, CommandT, Probe, Dead
+	TypeLineTestFailed Type = "line_test_failed" // Switch, Epoch, Plan, CommandT (0 if the line has none), Probe
+	TypeCloseRefused   Type = "close_refused"    // Switch, Epoch, Plan, Reason, Dead
 	TypeFailureStart   Type = "failure_start"    // Event, Replicas
 	TypeFailureEnd     Type = "failure_end"      // Event, Replicas
 	TypeQuery          Type = "query"            // SentT, Replica, Refused, Version, Switches
@@ -64,6 +65,15 @@ const (
 	CauseManual     Cause = "manual"
 )
 
+// RefusalReason is why an interlock stopped a close.
+type RefusalReason string
+
+// The reasons. A dead close is refused as ReasonLive if either side is live.
+const (
+	ReasonLive RefusalReason = "live" // both sides were live
+	ReasonDead RefusalReason = "dead" // the close had no supply, or lost it
+)
+
 // PlanState is the state in which the client saw a plan.
 type PlanState string
 
@@ -98,6 +108,8 @@ type Record struct {
 	Plan     string        // the plan's id
 	CommandT time.Duration // when the mechanism started
 	Probe    bool          // a deliberate test for a temporary fault
+	Dead     bool          // a close commanded as a dead close
+	Reason   RefusalReason
 
 	Event    int   // index in the scenario's events
 	Replicas []int // resolved indexes, for replica events

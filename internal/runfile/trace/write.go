@@ -68,6 +68,11 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 	case TypeLineTestFailed:
 		e.putString("switch", r.Switch)
 		e.putCommand(r)
+		e.putSeconds("command_t", r.CommandT)
+	case TypeCloseRefused:
+		e.putString("switch", r.Switch)
+		e.putCommand(r)
+		e.putString("reason", string(r.Reason))
 	case TypeFailureStart, TypeFailureEnd:
 		e.putInt("event", r.Event)
 		if len(r.Replicas) > 0 {
@@ -125,6 +130,9 @@ func (e *encoder) putCommand(r *Record) {
 	e.putString("plan", r.Plan)
 	if r.Probe {
 		e.putBool("probe", true)
+	}
+	if r.Dead {
+		e.putBool("dead", true)
 	}
 }
 

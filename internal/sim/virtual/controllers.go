@@ -83,6 +83,7 @@ func (s *simulation) startController(index grid.SwitchIndex) {
 		Seed:         s.random.Uint64(),
 		Store:        &node.disk,
 		Pacing:       s.Pacing,
+		SenseTime:    scenario.Milliseconds(s.scenario.Switching.SenseMS),
 		Logger:       s.logger.With("switch", s.model.Switches[index].ID),
 	}
 	var err error

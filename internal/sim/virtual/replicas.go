@@ -67,6 +67,7 @@ func (s *simulation) createReplicas() {
 func (s *simulation) createSettings() supervisor.Settings {
 	settings, coldLoad := supervisor.DefaultSettings(), s.scenario.Load.ColdLoad
 	settings.CloseTime, settings.TripTime = scenario.Milliseconds(s.scenario.Switching.CloseMS), scenario.Milliseconds(s.scenario.Switching.TripMS)
+	settings.SenseTime = scenario.Milliseconds(s.scenario.Switching.SenseMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS
 	if s.SectionSize != 0 {

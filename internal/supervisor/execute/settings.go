@@ -6,6 +6,8 @@ import "time"
 type Settings struct {
 	// CloseTime is the longest time that a mechanism takes to close.
 	CloseTime time.Duration
+	// SenseTime is the longest delay with which a switch senses a change.
+	SenseTime time.Duration
 	// TripTime is the shortest time that protection takes to clear a fault.
 	TripTime time.Duration
 	ColdLoad ColdLoad
