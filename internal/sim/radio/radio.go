@@ -49,6 +49,8 @@ func NewConfig(model *grid.Model, s *scenario.Scenario, seed uint64) Config {
 // Counters counts the datagrams that entered the radio, and those dropped by cause.
 type Counters struct {
 	Sent, Malformed, Outage, ControllerOverflow, CollectorOverflow, Lost int
+	// CollectorBytes sums what the collectors carried, headers included, by direction.
+	CollectorBytes [2]int
 }
 
 // Add adds other to c.
@@ -59,12 +61,15 @@ func (c *Counters) Add(other Counters) {
 	c.ControllerOverflow += other.ControllerOverflow
 	c.CollectorOverflow += other.CollectorOverflow
 	c.Lost += other.Lost
+	c.CollectorBytes[Up] += other.CollectorBytes[Up]
+	c.CollectorBytes[Down] += other.CollectorBytes[Down]
 }
 
 // Radio holds the datagrams in flight. Several instances can share one network
 // if each substation's traffic enters only one of them.
 type Radio struct {
 	config      Config
+	coherence   time.Duration
 	random      *rand.Rand
 	controllers []controller
 	hasFailures []bool           // by controller; dense, so it stays in the cache
@@ -78,6 +83,8 @@ type Radio struct {
 
 type controller struct {
 	transmitter     transmitter
+	uplinks         [2]link    // by direction
+	peerLinks       []peerLink // from this controller
 	failures        []Effect
 	reportedReading uint64
 }
@@ -108,6 +115,7 @@ func (t *transmitter) enqueuePacket(now time.Duration, p *packet, kbitS float64)
 func New(config Config) *Radio {
 	return &Radio{
 		config:      config,
+		coherence:   scenario.Milliseconds(config.Settings.CoherenceMS),
 		random:      rand.New(rand.NewPCG(config.Seed, 0x7261_6469_6f)),
 		controllers: make([]controller, len(config.Substations)),
 		hasFailures: make([]bool, len(config.Substations)),
@@ -155,27 +163,36 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 func (r *Radio) transmitPacket(now time.Duration, p *packet) {
 	settings := &r.config.Settings
 	delay := settings.PeerMS
+	var l *link
 	if p.from.IsReplica() || p.to.IsReplica() {
-		end, direction := p.from, 0
+		end, direction := p.from, Up
 		if p.from.IsReplica() {
-			end, direction = p.to, 1
+			end, direction = p.to, Down
 		}
 		var ok bool
 		if now, ok = r.collectors[r.config.Substations[end.Index()]][direction].enqueuePacket(now, p, settings.CollectorKbitS); !ok {
 			r.counters.CollectorOverflow++
 			return
 		}
-		delay = settings.UplinkMS
+		r.counters.CollectorBytes[direction] += len(p.data) + overheadBytes
+		l, delay = &r.controllers[end.Index()].uplinks[direction], settings.UplinkMS
+	} else {
+		l = r.controllers[p.from.Index()].getPeerLink(p.to)
 	}
-	if r.random.Float64() < settings.Loss {
+	arrival, isDelivered := r.crossLink(now, l, delay)
+	if !isDelivered {
 		r.counters.Lost++
 		return
 	}
 	p.arrived = true
-	arrival := now + p.extraDelay + r.drawDelay(delay)
+	arrival += p.extraDelay
 	r.schedulePacket(arrival, p)
 	if r.random.Float64() < settings.Duplicate {
-		r.schedulePacket(now+p.extraDelay+r.drawDelay(delay), p)
+		duplicateArrival := now + p.extraDelay + r.drawDelay(delay)
+		if r.coherence > 0 {
+			duplicateArrival = max(duplicateArrival, arrival) // a duplicate does not escape the link's delay
+		}
+		r.schedulePacket(duplicateArrival, p)
 	}
 	if p.replayDelay > 0 {
 		r.schedulePacket(arrival+p.replayDelay, p)
@@ -237,5 +254,5 @@ func (r *Radio) Flush(now time.Duration) []fieldlink.Datagram {
 	}
 }
 
-// GetCounters returns the datagram counts since New.
+// GetCounters returns the datagram counts since New, and the collectors' bytes since ResetReportCount.
 func (r *Radio) GetCounters() Counters { return r.counters }

@@ -45,5 +45,5 @@ func peekFlags(payload []byte) uint64 {
 // have sent: the distinct readings in statuses that flag an event or a sag.
 func (r *Radio) ReportCount() int { return r.reportCount }
 
-// ResetReportCount discards the reports so far, such as the boots before time 0.
-func (r *Radio) ResetReportCount() { r.reportCount = 0 }
+// ResetReportCount discards the reports and the collectors' bytes so far, such as the boots before time 0.
+func (r *Radio) ResetReportCount() { r.reportCount, r.counters.CollectorBytes = 0, [2]int{} }
