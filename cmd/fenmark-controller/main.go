@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"fenmark.example/fenmark/internal/controller/host"
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -25,6 +26,9 @@ const (
 // 4 MiB to 200 KiB, in a process that hosts one controller.
 const singleGCPercent = 5
 
+// maxSenseMS is one hour, as in the scenario and the replica configuration.
+const maxSenseMS = 3_600_000
+
 func main() {
 	config := host.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))}
 	keyFile := flag.String("keys", "", "key `file`: one line for each controller, with its switch index and its key (required)")
@@ -32,6 +36,7 @@ func main() {
 	flag.StringVar(&config.SwitchSocket, "switch", "", "`path` of the Unix socket of the switch (required)")
 	flag.StringVar(&config.StateDirectory, "state", "", "`directory` for each controller's state file (required)")
 	flag.IntVar(&config.ReplicaCount, "replicas", 3, "`number` of supervisor replicas")
+	senseMS := flag.Float64("sense-ms", 40, "the longest delay, in `milliseconds`, with which a switch senses a change")
 	isControlled := flag.Bool("control", false, "take stop, start, pause and resume commands from the socket on standard input, and exit when it closes")
 	flag.Parse()
 	if *keyFile == "" || !config.Gateway.IsValid() || config.SwitchSocket == "" || config.StateDirectory == "" || flag.NArg() > 0 {
@@ -40,6 +45,10 @@ func main() {
 	if config.ReplicaCount < 1 || config.ReplicaCount > fieldlink.MaxReplicas {
 		exitOnError(statusUsage, fmt.Errorf("--replicas is %d, expected 1 to %d", config.ReplicaCount, fieldlink.MaxReplicas))
 	}
+	if !(*senseMS >= 0 && *senseMS <= maxSenseMS) {
+		exitOnError(statusUsage, fmt.Errorf("--sense-ms is %g, expected 0 to %d", *senseMS, maxSenseMS))
+	}
+	config.SenseTime = time.Duration(*senseMS * float64(time.Millisecond))
 	var err error
 	config.Controllers, err = host.LoadKeyFile(*keyFile)
 	exitOnError(statusUsage, err)

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/posix"
@@ -23,6 +24,8 @@ const maxDiskThreads = 16
 type Config struct {
 	Controllers  []Identity
 	ReplicaCount int
+	// SenseTime is the longest delay with which a switch senses a change.
+	SenseTime time.Duration
 	// Gateway is the radio, which routes every datagram by its header.
 	Gateway        netip.AddrPort
 	SwitchSocket   string

@@ -63,8 +63,8 @@ func (i *instance) runController() error {
 	machine, err := controller.New(controller.Config{
 		Address: fieldlink.ControllerAddress(i.identity.Switch), Key: i.identity.Key, ReplicaCount: config.ReplicaCount,
 		Boot: i.boot, Seed: rand.Uint64(), WitnessSaveDelay: time.Duration(len(config.Controllers)) * witnessSaveSpacing,
-		Logger: config.Logger.With("switch", i.identity.Switch),
-		Store:  &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots, gate: &i.gate},
+		SenseTime: config.SenseTime, Logger: config.Logger.With("switch", i.identity.Switch),
+		Store: &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots, gate: &i.gate},
 	}, posix.ReadClock())
 	if err != nil {
 		return err

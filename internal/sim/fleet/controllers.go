@@ -64,6 +64,7 @@ func (f *Fleet) spawnControllers(c *cabinet) error {
 	arguments := []string{
 		controllerProgram, "--control", "--keys", c.getKeyPath(), "--switch", c.getSocketPath(), "--state", stateDirectory,
 		"--gateway", c.gateway.String(), "--replicas", fmt.Sprint(f.config.Scenario.Replicas),
+		"--sense-ms", fmt.Sprint(f.config.Scenario.Switching.SenseMS),
 	}
 	name := fmt.Sprintf("the controller process of switch %q", f.config.Model.Switches[c.remote[0]].ID)
 	p, err := f.spawnProcess(name, arguments, nil, func(p *process) {

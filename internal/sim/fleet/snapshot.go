@@ -73,10 +73,19 @@ func (s *snapshot) restoreReading(id string, reading *switchio.Reading) {
 	now := posix.ReadClock() // The monotonic clock restarts with the host.
 	reading.MoveTime = min(saved.MoveTime, now)
 	reading.PassageTime = now - time.Hour // Its age is unknown, so it must not count as recent.
+	reading.SagNumber, reading.SagTime = saved.SagNumber, reading.PassageTime
 	reading.FailedTestEpoch, reading.FailedTestTime = saved.FailedTestEpoch, min(saved.FailedTestTime, now)
 	for side, terminal := range saved.Terminals {
 		reading.Terminals[side].OutageDuration = terminal.OutageDuration
 		reading.Terminals[side].LossNumber, reading.Terminals[side].LossTime = terminal.LossNumber, min(terminal.LossTime, now)
+		// A passage or a sag before a loss of voltage keeps its distance from that loss.
+		shift := reading.Terminals[side].LossTime - terminal.LossTime
+		if saved.PassageNumber != 0 && saved.PassageNumber <= terminal.LossNumber {
+			reading.PassageTime = saved.PassageTime + shift
+		}
+		if saved.SagNumber != 0 && saved.SagNumber <= terminal.LossNumber {
+			reading.SagTime = saved.SagTime + shift
+		}
 	}
 }
 

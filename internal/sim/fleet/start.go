@@ -140,12 +140,12 @@ func (f *Fleet) startRadios(replicas []netip.AddrPort) error {
 
 func (f *Fleet) startPlant(ctx context.Context) error {
 	model := f.config.Model
-	index := plant.NewIndex(model)
+	index := plant.NewIndex(model, f.config.Scenario)
 	f.translator = plant.NewTranslator(index)
 	feeders := index.BuildFeeders(f.saved.getPositions(model))
 	faults := f.saved.listFaults(model, f.translator)
 	setup := device.FeederSetup{
-		Settings: plant.NewSettings(f.config.Scenario), Processes: f.layout.groupOfFeeder, Token: sha256.Sum256([]byte(f.config.Token)),
+		Settings: plant.NewSettings(f.config.Scenario, f.config.Seed), Processes: f.layout.groupOfFeeder, Token: sha256.Sum256([]byte(f.config.Token)),
 	}
 	for _, g := range f.layout.groups {
 		setup.Addresses = append(setup.Addresses, g.address)
@@ -156,7 +156,7 @@ func (f *Fleet) startPlant(ctx context.Context) error {
 		for _, feeder := range g.feeders {
 			setup.Feeders, setup.Faults = append(setup.Feeders, feeders[feeder]), append(setup.Faults, faults[feeder]...)
 		}
-		if err := errors.Join(context.Cause(ctx), f.startGroup(groupIndex, setup)); err != nil {
+		if err := errors.Join(context.Cause(ctx), f.startGroup(index, groupIndex, setup)); err != nil {
 			return err
 		}
 	}
@@ -164,11 +164,11 @@ func (f *Fleet) startPlant(ctx context.Context) error {
 }
 
 // startGroup starts one feeder process and its switch processes.
-func (f *Fleet) startGroup(groupIndex int32, setup device.FeederSetup) error {
+func (f *Fleet) startGroup(index *plant.Index, groupIndex int32, setup device.FeederSetup) error {
 	model, g := f.config.Model, &f.layout.groups[groupIndex]
 	switchSetups := map[grid.SwitchIndex]plant.SwitchSetup{}
 	for _, feeder := range setup.Feeders {
-		for _, s := range feeder.ListSwitches() {
+		for _, s := range index.ListSwitches(feeder) {
 			f.saved.restoreReading(model.Switches[s.Index].ID, &s.Reading)
 			switchSetups[s.Index] = s
 		}

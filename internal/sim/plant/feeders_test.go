@@ -24,6 +24,7 @@ type cluster struct {
 	links    []*testLink // by sender, then receiver
 	records  []trace.Record
 	sensed   map[grid.SwitchIndex]SwitchState
+	isMoving map[grid.SwitchIndex]bool
 	answers  int
 }
 
@@ -42,6 +43,7 @@ func (c *cluster) flushMachine(index int) {
 		}
 		if sense.Outcome != switchio.OutcomeNone {
 			c.answers++
+			c.isMoving[sense.Switch] = false
 		}
 	}
 	for _, message := range output.Messages {
@@ -119,8 +121,8 @@ func (r *replay) applyRecord(t *testing.T, record trace.Record) {
 			t.Fatalf("%+v: the switch already has that position", record)
 		case record.Cause == trace.CauseGrant && (live[sides[0]] || live[sides[1]]):
 			t.Fatalf("%+v: the switch is live", record)
-		case record.Cause == trace.CauseCommand && closes && (live[sides[0]] && live[sides[1]] || r.energizesFault(index)):
-			t.Fatalf("%+v: the close joins two live sides or energizes a fault", record)
+		case record.Cause == trace.CauseCommand && closes && (live[sides[0]] == live[sides[1]] || r.energizesFault(index)):
+			t.Fatalf("%+v: the close joins two live or two dead sides, or energizes a fault", record)
 		}
 		r.closed[index] = !r.closed[index]
 	}
@@ -143,10 +145,10 @@ func TestConcurrentTransactionsGiveSerialTrace(t *testing.T) {
 			model.Switches[index].LineTest = true
 			r.closed = append(r.closed, !model.Switches[index].NormallyOpen)
 		}
-		index := NewIndex(model)
-		c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Minute, sensed: map[grid.SwitchIndex]SwitchState{}}
+		index := NewIndex(model, scenario.Default())
+		c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Minute, sensed: map[grid.SwitchIndex]SwitchState{}, isMoving: map[grid.SwitchIndex]bool{}}
 		for _, feeder := range index.BuildFeeders(func(s grid.SwitchIndex) bool { return r.closed[s] }) {
-			machine := NewFeeders(NewSettings(scenario.Default()), []Feeder{feeder})
+			machine := NewFeeders(NewSettings(scenario.Default(), seed), []Feeder{feeder})
 			machine.SetTimeZero(time.Duration(c.random.IntN(300)) * time.Millisecond)
 			c.machines = append(c.machines, machine)
 			for range model.Feeders {
@@ -158,7 +160,16 @@ func TestConcurrentTransactionsGiveSerialTrace(t *testing.T) {
 		for range operationCount {
 			operation := drawOperation(c.random, index)
 			if operation.Kind == OperationMove && operation.Request.Cause != switchio.CauseManual {
+				moved := model.Feeders[operation.Target.Feeder].Switches[operation.Target.Index]
+				if c.isMoving[moved] {
+					continue
+				}
 				requestCount++
+				c.isMoving[moved], operation.TravelNumber = true, uint64(requestCount)
+				if start := operation; start.Request.Close {
+					start.Kind = OperationStartClose
+					c.machines[start.Target.Feeder].Submit(c.now, start)
+				}
 			}
 			c.machines[operation.Target.Feeder].Submit(c.now, operation)
 			c.advanceTime(10 * time.Millisecond)

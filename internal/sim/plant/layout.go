@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -60,6 +61,7 @@ type State struct {
 	Clock       time.Duration
 	Segments    []SegmentState
 	Switches    []SwitchState
+	Closes      []Close
 	Faults      []Fault
 	LoadChanges []LoadChange
 }
@@ -86,6 +88,16 @@ type SwitchState struct {
 	Flow switchio.Direction
 }
 
+// Close is the latest close of one switch that has started and not ended.
+type Close struct {
+	Switch       int32 // index in State.Switches
+	TravelNumber uint64
+	StartedAt    time.Duration
+	// Live holds the voltages at the start. Refusal is set when they first change.
+	Live    [2]bool
+	Refusal switchio.Outcome
+}
+
 // Fault is a short circuit on one bus.
 type Fault struct {
 	Bus     string
@@ -106,14 +118,19 @@ type LoadChange struct {
 
 // Index maps the elements of a model to their feeders.
 type Index struct {
-	model    *grid.Model
-	segments []Ref
-	switches []Ref
+	model       *grid.Model
+	switching   scenario.Switching
+	hasLineTest []bool
+	segments    []Ref
+	switches    []Ref
 }
 
-// NewIndex indexes model.
-func NewIndex(model *grid.Model) *Index {
-	x := &Index{model: model, segments: make([]Ref, len(model.Segments)), switches: make([]Ref, len(model.Switches))}
+// NewIndex indexes model, with the switchgear of a validated scenario.
+func NewIndex(model *grid.Model, played *scenario.Scenario) *Index {
+	x := &Index{
+		model: model, switching: played.Switching, hasLineTest: played.ResolveLineTests(model),
+		segments: make([]Ref, len(model.Segments)), switches: make([]Ref, len(model.Switches)),
+	}
 	for index := range x.segments {
 		x.segments[index] = Ref{Feeder: grid.None, Index: sourceIndex}
 	}
@@ -144,6 +161,25 @@ func (x *Index) BuildFeeders(isClosed func(grid.SwitchIndex) bool) []Feeder {
 		feeders[index] = Feeder{Layout: x.buildLayout(grid.FeederIndex(index)), State: state}
 	}
 	return feeders
+}
+
+// ListSwitches returns the initial state of a feeder's switches.
+func (x *Index) ListSwitches(feeder Feeder) []SwitchSetup {
+	setups := make([]SwitchSetup, len(feeder.Layout.Switches))
+	for index, state := range feeder.State.Switches {
+		layout := &feeder.Layout.Switches[index]
+		setups[index] = SwitchSetup{
+			Index:     layout.Index,
+			Ref:       Ref{feeder.Layout.Index, int32(index)},
+			OpenTime:  x.model.Switches[layout.Index].GetOpenTime(scenario.Milliseconds(x.switching.OpenMS)),
+			CloseTime: x.model.Switches[layout.Index].GetCloseTime(scenario.Milliseconds(x.switching.CloseMS)),
+			Reading: switchio.Reading{
+				Number: 1, Closed: state.Closed, LineTest: layout.LineTest,
+				Terminals: [2]switchio.Terminal{{Live: state.Live[0]}, {Live: state.Live[1]}},
+			},
+		}
+	}
+	return setups
 }
 
 func findLiveSegments(model *grid.Model, isClosed func(grid.SwitchIndex) bool) []bool {
@@ -186,7 +222,7 @@ func (x *Index) buildLayout(index grid.FeederIndex) *Layout {
 	for _, switchIndex := range feeder.Switches {
 		s := &m.Switches[switchIndex]
 		layout.Switches = append(layout.Switches, SwitchLayout{
-			Index: switchIndex, ID: s.ID, Protective: s.IsProtective(), LineTest: s.LineTest,
+			Index: switchIndex, ID: s.ID, Protective: s.IsProtective(), LineTest: x.hasLineTest[switchIndex],
 			Buses:    [2]string{m.Buses[s.Buses[0]].ID, m.Buses[s.Buses[1]].ID},
 			Segments: [2]Ref{x.segments[s.Segments[0]], x.segments[s.Segments[1]]},
 		})

@@ -14,7 +14,8 @@ type OperationKind uint8
 const (
 	OperationRefresh       OperationKind = iota // Target: a segment whose currents are recomputed
 	OperationRefreshFeeder                      // Target: the breaker of a feeder whose currents are recomputed
-	OperationMove                               // Target: a switch; Request, Elapsed
+	OperationStartClose                         // Target: a switch; Request, TravelNumber
+	OperationMove                               // Target: a switch; Request, TravelNumber, Elapsed
 	OperationFault                              // Target: a segment; Bus, Event
 	OperationEndFault                           // Target: a segment; Bus, Event
 	OperationRepair                             // Target: a segment; Bus
@@ -32,6 +33,8 @@ type Operation struct {
 	Factor float64
 	// Request describes a move. Its Cause is CauseManual for a move by hand.
 	Request switchio.Request
+	// TravelNumber counts the travels of the switch's mechanism.
+	TravelNumber uint64
 	// Elapsed is the time from the start of the mechanism to the submission.
 	Elapsed time.Duration
 	// SubmittedAt counts from time 0. Feeders.Submit sets it.
@@ -64,6 +67,7 @@ type Release struct {
 }
 
 // Sense tells a switch, in one update, all that a transaction changed for it.
+// The switch then senses each part with its own delay.
 type Sense struct {
 	Switch grid.SwitchIndex
 	// State is nil in a Sense that only reports a sag.
@@ -72,6 +76,7 @@ type Sense struct {
 	Moved   switchio.Cause
 	Passage switchio.Direction
 	Sag     bool
-	// Outcome answers the switch's own OperationMove.
-	Outcome switchio.Outcome
+	// Outcome ends the switch's travel with that TravelNumber.
+	Outcome      switchio.Outcome
+	TravelNumber uint64
 }

@@ -2,19 +2,10 @@ package plant
 
 import (
 	"slices"
-	"strconv"
 
-	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/switchio"
 )
-
-var traceCauses = map[switchio.Cause]trace.Cause{
-	switchio.CauseProtection: trace.CauseProtection,
-	switchio.CauseGrant:      trace.CauseGrant,
-	switchio.CauseCommand:    trace.CauseCommand,
-	switchio.CauseManual:     trace.CauseManual,
-}
 
 // applyOperation changes the locked state. collectRegion must have succeeded.
 func (t *transaction) applyOperation() {
@@ -22,6 +13,9 @@ func (t *transaction) applyOperation() {
 	feeder, _ := t.findFeeder(operation.Target.Feeder)
 	state := feeder.State
 	switch operation.Kind {
+	case OperationStartClose:
+		t.startClose(t.switches[0])
+		return
 	case OperationMove:
 		t.moveSwitch(t.switches[0])
 	case OperationFault:
@@ -68,66 +62,6 @@ func (t *transaction) removeFault(state *State) {
 		state.Faults = slices.Delete(state.Faults, index, index+1)
 		t.addRecord(trace.Record{Type: trace.TypeFaultCleared, Bus: t.operation.Bus})
 	}
-}
-
-// moveSwitch decides the end of a mechanism's travel, or a move by hand, which
-// has no interlock and no line test.
-func (t *transaction) moveSwitch(s *regionSwitch) {
-	request := &t.operation.Request
-	record := trace.Record{Switch: s.layout.ID}
-	if request.Cause == switchio.CauseCommand {
-		record.Epoch, record.Plan, record.Probe = request.Epoch, strconv.FormatUint(request.Plan, 10), request.Probe
-		record.CommandT = max(t.operation.SubmittedAt-t.operation.Elapsed, 0)
-	}
-	outcome := switchio.OutcomeDone
-	if request.Cause != switchio.CauseManual {
-		outcome = checkInterlocks(s, request)
-		s.sense.Outcome = outcome
-	}
-	switch {
-	case outcome == switchio.OutcomeLineTestFailed:
-		record.Type = trace.TypeLineTestFailed
-		t.addRecord(record)
-	case outcome == switchio.OutcomeDone && s.Closed != request.Close:
-		t.moveContacts(s, request.Cause, record)
-	}
-}
-
-func (t *transaction) moveContacts(s *regionSwitch, cause switchio.Cause, record trace.Record) {
-	s.Closed, s.sense.Moved = !s.Closed, cause
-	record.Type, record.Position, record.Cause = trace.TypeSwitch, trace.PositionOf(s.Closed), traceCauses[cause]
-	t.addRecord(record)
-}
-
-func checkInterlocks(s *regionSwitch, request *switchio.Request) switchio.Outcome {
-	fromLive, toLive := s.Live[grid.From], s.Live[grid.To]
-	switch {
-	case s.Closed == request.Close:
-	case request.Close && fromLive && toLive, !request.Close && request.OnlyIfDead && (fromLive || toLive):
-		return switchio.OutcomeLive
-	case request.Close && !fromLive && !toLive:
-		return switchio.OutcomeDead
-	case request.Close && s.layout.LineTest && fromLive && reachesFault(s.sides[grid.To]),
-		request.Close && s.layout.LineTest && toLive && reachesFault(s.sides[grid.From]):
-		return switchio.OutcomeLineTestFailed
-	}
-	return switchio.OutcomeDone
-}
-
-// reachesFault reports whether closed switches join the dead segment start to a fault.
-func reachesFault(start *regionSegment) bool {
-	reached := []*regionSegment{start}
-	for next := 0; next < len(reached); next++ {
-		if len(reached[next].listFaults()) > 0 {
-			return true
-		}
-		for _, s := range reached[next].boundary {
-			if across := s.getAcross(reached[next]); s.Closed && !slices.Contains(reached, across) {
-				reached = append(reached, across)
-			}
-		}
-	}
-	return false
 }
 
 // tripProtection opens the nearest protective switch toward the source, unless
@@ -210,6 +144,7 @@ func (t *transaction) updateSupply() {
 				s.Live[side] = segment.Live
 			}
 		}
+		s.checkCloseSupply()
 	}
 	for _, tree := range trees {
 		t.updateCurrents(tree)

@@ -31,13 +31,13 @@ type Output struct {
 	Records  []trace.Record
 }
 
-// New returns the plant of model in its normal state.
-func New(model *grid.Model, settings Settings) *Plant {
-	index := NewIndex(model)
+// New returns the plant of model in its normal state, under a validated scenario.
+func New(model *grid.Model, played *scenario.Scenario, seed uint64) *Plant {
+	index, settings := NewIndex(model, played), NewSettings(played, seed)
 	feeders := index.BuildFeeders(func(s grid.SwitchIndex) bool { return !model.Switches[s].NormallyOpen })
 	var setups []SwitchSetup
 	for _, feeder := range feeders {
-		setups = append(setups, feeder.ListSwitches()...)
+		setups = append(setups, index.ListSwitches(feeder)...)
 	}
 	return &Plant{switches: NewSwitches(settings, setups), feeders: NewFeeders(settings, feeders), translator: NewTranslator(index)}
 }

@@ -9,6 +9,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -28,22 +29,28 @@ const testNetwork = `{"format": "fenmark-network/1",
   {"id": "cb3", "kind": "breaker", "from": "s1", "to": "c1"}]}`
 
 type fixture struct {
-	t        *testing.T
-	model    *grid.Model
-	plant    *Plant
-	now      time.Duration
-	readings map[string][]switchio.Reading
-	records  []string
+	t          *testing.T
+	model      *grid.Model
+	plant      *Plant
+	now        time.Duration
+	readings   map[string][]switchio.Reading
+	records    []string
+	lastRecord trace.Record
 }
 
+// newFixture returns a plant that senses at once.
 func newFixture(t *testing.T, profile ...scenario.ProfilePoint) *fixture {
-	model, err := grid.Parse("test", []byte(testNetwork))
+	s := scenario.Default()
+	s.Switching.SenseMS, s.Load.Profile = 0, append(s.Load.Profile, profile...)
+	return newSeededFixture(t, testNetwork, s, 1)
+}
+
+func newSeededFixture(t *testing.T, network string, s *scenario.Scenario, seed uint64) *fixture {
+	model, err := grid.Parse("test", []byte(network))
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := scenario.Default()
-	s.Load.Profile = append(s.Load.Profile, profile...)
-	f := &fixture{t: t, model: model, plant: New(model, NewSettings(s)), readings: map[string][]switchio.Reading{}}
+	f := &fixture{t: t, model: model, plant: New(model, s, seed), readings: map[string][]switchio.Reading{}}
 	for index := range model.Switches {
 		f.plant.Attach(0, grid.SwitchIndex(index))
 	}
@@ -60,7 +67,8 @@ func (f *fixture) advanceTime(duration time.Duration) {
 			f.readings[id] = append(f.readings[id], r.Reading)
 		}
 		for _, r := range output.Records {
-			f.records = append(f.records, fmt.Sprint(r.T.Round(time.Millisecond), " ", r.Type, " ", r.Bus+r.Switch, r.Position, r.Cause))
+			f.records = append(f.records, fmt.Sprint(r.T.Round(time.Millisecond), " ", r.Type, " ", r.Bus+r.Switch, r.Position, r.Cause, r.Reason))
+			f.lastRecord = r
 		}
 		if f.now == end {
 			return
@@ -223,14 +231,14 @@ func TestInterlocks(t *testing.T) {
 	f.beginEvent(*stuck)
 	f.plant.EndEvent(f.now, stuck)
 	f.expectOutcome("sw1", switchio.Request{}, switchio.OutcomeNoMotion)
-	f.expectRecords()
+	f.expectRecords("1s close_refused tielive")
 }
 
 func TestCloseBetweenDeadSidesStaysOpen(t *testing.T) {
 	f := newFixture(t)
 	f.moveByHand("cb1", scenario.PositionOpen)
 	f.expectOutcome("loop", switchio.Request{Close: true}, switchio.OutcomeDead)
-	f.expectRecords("0s switch cb1openmanual")
+	f.expectRecords("0s switch cb1openmanual", "0s close_refused loopdead")
 }
 
 func TestIsolatingOpenAbortsWhenVoltageReturns(t *testing.T) {

@@ -14,7 +14,8 @@ const clockStep = time.Microsecond
 
 // transaction applies one operation to a region: every segment that closed
 // switches join to the operation's target, with all their boundary switches.
-// The sources' buses bound the region and are not part of it.
+// The sources' buses bound the region and are not part of it. The region of
+// OperationStartClose is its switch alone.
 type transaction struct {
 	settings  *Settings
 	operation Operation
@@ -106,7 +107,7 @@ func (t *transaction) collectRegion() []grid.FeederIndex {
 		state := &feeder.State.Switches[ref.Index]
 		s := &regionSwitch{SwitchState: state, ref: ref, feeder: feeder, layout: &feeder.Layout.Switches[ref.Index], before: *state}
 		switches[ref], t.switches = s, append(t.switches, s)
-		if s.Closed || isTarget {
+		if (s.Closed || isTarget) && t.operation.Kind != OperationStartClose {
 			addSegment(s.layout.Segments[grid.From])
 			addSegment(s.layout.Segments[grid.To])
 		}
@@ -114,7 +115,7 @@ func (t *transaction) collectRegion() []grid.FeederIndex {
 	}
 
 	switch target := t.operation.Target; t.operation.Kind {
-	case OperationMove, OperationRefreshFeeder:
+	case OperationStartClose, OperationMove, OperationRefreshFeeder:
 		addSwitch(target, true)
 	case OperationLoadChange, OperationEndLoadChange:
 		feeder, _ := t.findFeeder(target.Feeder)

@@ -9,7 +9,13 @@ import (
 
 // Settings holds the operating times and the load model of a scenario.
 type Settings struct {
-	TripTime, OpenTime, CloseTime time.Duration
+	TripTime time.Duration
+	// SenseTime is the longest delay with which a switch senses a change.
+	SenseTime time.Duration
+	// TravelSpread is the largest share by which a travel is shorter than its nominal time.
+	TravelSpread float64
+	// Seed drives the sensing delays and the travel times.
+	Seed uint64
 	// Profile ascends, and starts at time 0.
 	Profile                    []ProfileStep
 	ColdLoadFactor             float64
@@ -23,11 +29,12 @@ type ProfileStep struct {
 }
 
 // NewSettings returns the settings of a validated scenario.
-func NewSettings(s *scenario.Scenario) Settings {
+func NewSettings(s *scenario.Scenario, seed uint64) Settings {
 	settings := Settings{
 		TripTime:       scenario.Milliseconds(s.Switching.TripMS),
-		OpenTime:       scenario.Milliseconds(s.Switching.OpenMS),
-		CloseTime:      scenario.Milliseconds(s.Switching.CloseMS),
+		SenseTime:      scenario.Milliseconds(s.Switching.SenseMS),
+		TravelSpread:   s.Switching.TravelSpread,
+		Seed:           seed,
 		ColdLoadFactor: s.Load.ColdLoad.Factor,
 		ColdLoadRamp:   scenario.Seconds(s.Load.ColdLoad.RampS),
 		ColdLoadHold:   scenario.Seconds(s.Load.ColdLoad.HoldS),

@@ -1,6 +1,7 @@
 package plant
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -29,9 +30,10 @@ type ConditionChange struct {
 
 // SwitchSetup is the initial state of one switch.
 type SwitchSetup struct {
-	Index   grid.SwitchIndex
-	Ref     Ref
-	Reading switchio.Reading
+	Index               grid.SwitchIndex
+	Ref                 Ref
+	OpenTime, CloseTime time.Duration
+	Reading             switchio.Reading
 }
 
 // SwitchReading is a new reading of one switch.
@@ -51,41 +53,45 @@ type SwitchOutput struct {
 type Switches struct {
 	settings Settings
 	hosted   map[grid.SwitchIndex]*hostedSwitch
-	travels  schedule.Queue[*hostedSwitch]
+	random   *rand.Rand
+	travels  schedule.Queue[travel]
+	changes  schedule.Queue[change]
 	output   SwitchOutput
 }
 
 type hostedSwitch struct {
 	SwitchSetup
-	holds     [conditionCount]int
-	flow      switchio.Direction
-	request   switchio.Request
-	startedAt time.Duration
-	jammed    bool // the switch was stuck when the mechanism started
+	holds [conditionCount]int
+	// actual is the electrical truth, which Reading follows.
+	actual SwitchState
+	// sensedAt holds, for each quantity, when its latest change is sensed.
+	sensedAt [quantityCount]time.Duration
+
+	// The latest travel.
+	travelNumber uint64
+	request      switchio.Request
+	isDecided    bool
+	startedAt    time.Duration
+	jammed       bool // the switch was stuck when the mechanism started
 }
 
-// ListSwitches returns the initial state of the feeder's switches.
-func (f Feeder) ListSwitches() []SwitchSetup {
-	setups := make([]SwitchSetup, len(f.Layout.Switches))
-	for index, state := range f.State.Switches {
-		setups[index] = SwitchSetup{
-			Index: f.Layout.Switches[index].Index,
-			Ref:   Ref{f.Layout.Index, int32(index)},
-			Reading: switchio.Reading{
-				Number: 1, Closed: state.Closed, Terminals: [2]switchio.Terminal{{Live: state.Live[0]}, {Live: state.Live[1]}},
-			},
-		}
-	}
-	return setups
+// travel is one run of a switch's mechanism.
+type travel struct {
+	hosted *hostedSwitch
+	number uint64
 }
 
 // NewSwitches returns the state machine of the given switches. Its methods
 // must be called only for those.
 func NewSwitches(settings Settings, setups []SwitchSetup) *Switches {
 	s := &Switches{settings: settings, hosted: make(map[grid.SwitchIndex]*hostedSwitch, len(setups))}
+	var stream uint64 // differs between the machines of one plant
 	for _, setup := range setups {
-		s.hosted[setup.Index] = &hostedSwitch{SwitchSetup: setup}
+		r := &setup.Reading
+		actual := SwitchState{Closed: r.Closed, Live: [2]bool{r.Terminals[grid.From].Live, r.Terminals[grid.To].Live}}
+		s.hosted[setup.Index], stream = &hostedSwitch{SwitchSetup: setup, actual: actual}, uint64(setup.Index)
 	}
+	s.random = rand.New(rand.NewPCG(settings.Seed, 0x7365_6e73<<32|stream))
 	return s
 }
 
@@ -106,6 +112,7 @@ func (s *Switches) Attach(index grid.SwitchIndex) { s.advanceReading(s.hosted[in
 
 // HandleRequest takes a request from the switch's controller.
 func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, request switchio.Request) {
+	s.senseChanges(now)
 	h := s.hosted[index]
 	r := &h.Reading
 	if request.WritesInhibit {
@@ -123,18 +130,41 @@ func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, requ
 		r.Outcome = switchio.OutcomeExpired
 	case r.Closed == request.Close:
 		r.Outcome = switchio.OutcomeDone
-	case request.Close && r.Terminals[grid.From].Live && r.Terminals[grid.To].Live:
-		r.Outcome = switchio.OutcomeLive
 	default:
 		r.Outcome, r.Moving = switchio.OutcomeMoving, true
-		h.request, h.startedAt, h.jammed = request, now, h.holds[ConditionStuck] > 0
-		travelTime := s.settings.OpenTime
-		if request.Close {
-			travelTime = s.settings.CloseTime
-		}
-		s.travels.Push(now+travelTime, h)
+		s.startTravel(now, h, request)
 	}
 	s.advanceReading(h)
+}
+
+func (s *Switches) startTravel(now time.Duration, h *hostedSwitch, request switchio.Request) {
+	h.travelNumber++
+	h.request, h.startedAt, h.jammed, h.isDecided = request, now, h.holds[ConditionStuck] > 0, false
+	travelTime := h.OpenTime
+	if request.Close {
+		travelTime = h.CloseTime
+	}
+	travelTime -= s.drawDelay(time.Duration(float64(travelTime) * s.settings.TravelSpread))
+	s.travels.Push(now+travelTime, travel{h, h.travelNumber})
+	if request.Close && !h.jammed {
+		s.submitOperation(now, h, OperationStartClose)
+	}
+}
+
+func (s *Switches) submitOperation(now time.Duration, h *hostedSwitch, kind OperationKind) {
+	s.output.Operations = append(s.output.Operations, Operation{
+		Kind: kind, Target: h.Ref, Request: h.request, TravelNumber: h.travelNumber, Elapsed: now - h.startedAt,
+	})
+}
+
+// isTravelling reports whether the travel with that number still has no outcome.
+func (h *hostedSwitch) isTravelling(number uint64) bool {
+	return number == h.travelNumber && !h.isDecided
+}
+
+// drawDelay returns a uniform duration from 0 to limit.
+func (s *Switches) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit) + 1))
 }
 
 // ChangeCondition begins or ends a condition.
@@ -151,87 +181,24 @@ func (s *Switches) ChangeCondition(change ConditionChange) {
 	}
 }
 
-// HandleSense takes an update from the switch's feeder, and turns it into one reading.
-func (s *Switches) HandleSense(now time.Duration, sense Sense) {
-	h := s.hosted[sense.Switch]
-	r, before := &h.Reading, h.Reading
-	number := r.Number + 1
-	if sense.Sag {
-		r.SagCount++
-	}
-	if sense.Outcome != switchio.OutcomeNone {
-		r.Outcome, r.Moving = sense.Outcome, false
-	}
-	if sense.Outcome == switchio.OutcomeLineTestFailed {
-		r.FailedTestEpoch, r.FailedTestTime = h.request.Epoch, now
-	}
-	if sense.Moved != switchio.CauseNone {
-		r.Cause, r.MoveNumber, r.MoveTime = sense.Moved, number, now
-	}
-	if sense.State != nil {
-		h.updateSensors(now, number, sense)
-	}
-	if *r != before {
-		r.Number = number
-	}
-	if sense.State != nil {
-		r.CurrentA = sense.State.CurrentA
-	}
-	if *r != before {
-		s.emitReading(h)
-	}
+// NextDeadline returns the time at which the next travel ends or the next change is sensed.
+func (s *Switches) NextDeadline() time.Duration {
+	return min(s.travels.NextDeadline(), s.changes.NextDeadline())
 }
 
-func (h *hostedSwitch) updateSensors(now time.Duration, number uint64, sense Sense) {
-	r := &h.Reading
-	passage := sense.Passage
-	if h.holds[ConditionIndicatorMiss] > 0 {
-		passage = switchio.NoPassage
-	}
-	for side, live := range sense.State.Live {
-		terminal := &r.Terminals[side]
-		if terminal.Live && !live {
-			terminal.LossNumber, terminal.LossTime = number, now
-			if passage == switchio.NoPassage && h.holds[ConditionIndicatorFalse] > 0 {
-				passage = h.getFalsePassage(grid.Side(side))
-			}
-		}
-		if live && !terminal.Live && terminal.LossNumber != 0 {
-			terminal.OutageDuration = now - terminal.LossTime
-		}
-		terminal.Live = live
-	}
-	if passage != switchio.NoPassage {
-		r.Passage, r.PassageNumber, r.PassageTime = passage, number, now
-	}
-	r.Closed, h.flow = sense.State.Closed, sense.State.Flow
-}
-
-// getFalsePassage returns what a defective indicator flags when a side loses
-// voltage: the direction of the load current, or with none, away from that side.
-func (h *hostedSwitch) getFalsePassage(lost grid.Side) switchio.Direction {
-	switch {
-	case h.flow != switchio.NoPassage:
-		return h.flow
-	case lost == grid.From:
-		return switchio.Forward
-	}
-	return switchio.Reverse
-}
-
-// NextDeadline returns the time at which the next mechanism ends its travel.
-func (s *Switches) NextDeadline() time.Duration { return s.travels.NextDeadline() }
-
-// Flush ends the travels that are due. The switch stays Moving until its
-// feeder has decided the move.
+// Flush senses the changes and ends the travels that are due. A switch stays
+// Moving until it senses how its feeder has decided the move.
 func (s *Switches) Flush(now time.Duration) SwitchOutput {
-	for h, ok := s.travels.PopDue(now); ok; h, ok = s.travels.PopDue(now) {
-		if h.jammed || h.holds[ConditionStuck] > 0 {
-			h.Reading.Outcome, h.Reading.Moving = switchio.OutcomeNoMotion, false
+	s.senseChanges(now)
+	for due, ok := s.travels.PopDue(now); ok; due, ok = s.travels.PopDue(now) {
+		switch h := due.hosted; {
+		case !h.isTravelling(due.number):
+		case h.jammed || h.holds[ConditionStuck] > 0:
+			h.isDecided, h.Reading.Outcome, h.Reading.Moving = true, switchio.OutcomeNoMotion, false
 			s.advanceReading(h)
-			continue
+		default:
+			s.submitOperation(now, h, OperationMove)
 		}
-		s.output.Operations = append(s.output.Operations, Operation{Kind: OperationMove, Target: h.Ref, Request: h.request, Elapsed: now - h.startedAt})
 	}
 	output := s.output
 	s.output = SwitchOutput{}

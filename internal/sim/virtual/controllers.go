@@ -113,7 +113,7 @@ func (s *simulation) deliverReading(index grid.SwitchIndex, reading switchio.Rea
 		for side := range reading.Terminals {
 			reading.Terminals[side].LossTime = node.clock.convertToLocal(reading.Terminals[side].LossTime)
 		}
-		reading.PassageTime = node.clock.convertToLocal(reading.PassageTime)
+		reading.PassageTime, reading.SagTime = node.clock.convertToLocal(reading.PassageTime), node.clock.convertToLocal(reading.SagTime)
 		reading.MoveTime, reading.FailedTestTime = node.clock.convertToLocal(reading.MoveTime), node.clock.convertToLocal(reading.FailedTestTime)
 		node.core.HandleReading(node.clock.convertToLocal(s.now), reading)
 	}

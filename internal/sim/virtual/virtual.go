@@ -110,7 +110,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		model:    model,
 		scenario: played,
 		random:   rand.New(rand.NewPCG(options.Seed, 0x7669_7274)),
-		plant:    plant.New(model, plant.NewSettings(played)),
+		plant:    plant.New(model, played, options.Seed),
 		radio:    radio.New(radio.NewConfig(model, played, options.Seed)),
 		counters: map[string]uint64{},
 	}
@@ -241,6 +241,7 @@ func (s *simulation) collectCounters() {
 	counts := s.radio.GetCounters()
 	s.addCounters("radio.", map[string]uint64{
 		"sent": uint64(counts.Sent), "lost": uint64(counts.Lost), "dropped_in_outage": uint64(counts.Outage),
+		"collector_bytes_up": uint64(counts.CollectorBytes[radio.Up]), "collector_bytes_down": uint64(counts.CollectorBytes[radio.Down]),
 		"controller_overflow": uint64(counts.ControllerOverflow), "collector_overflow": uint64(counts.CollectorOverflow),
 	})
 }

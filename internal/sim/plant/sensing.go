@@ -1,0 +1,167 @@
+package plant
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// quantity is something that a switch senses with its own delay.
+type quantity uint8
+
+// The quantities. Changes that are due at the same time are sensed in this order.
+const (
+	quantityIndicators quantity = iota // passage and sag
+	quantityFromVoltage
+	quantityToVoltage
+	quantityContacts // with the outcome of a travel
+	quantityCurrent
+	quantityCount
+)
+
+// voltageQuantities is indexed by grid.Side.
+var voltageQuantities = [2]quantity{quantityFromVoltage, quantityToVoltage}
+
+// quantitySet is indexed by quantity.
+type quantitySet [quantityCount]bool
+
+// change is the part of a Sense that goes into one reading.
+type change struct {
+	hosted     *hostedSwitch
+	sense      *Sense
+	quantities quantitySet
+}
+
+// HandleSense takes an update from the switch's feeder, and schedules a reading
+// for each quantity that it changes. With a SenseTime of 0 they share one reading.
+func (s *Switches) HandleSense(now time.Duration, sense Sense) {
+	h := s.hosted[sense.Switch]
+	changed := h.applySense(&sense)
+	if s.settings.SenseTime == 0 {
+		s.changes.Push(now, change{h, &sense, changed})
+		return
+	}
+	s.drawSenseTimes(now, h, &sense, changed)
+	for q, isChanged := range changed {
+		if isChanged {
+			part := change{hosted: h, sense: &sense}
+			part.quantities[q] = true
+			s.changes.Push(h.sensedAt[q], part)
+		}
+	}
+}
+
+// applySense updates the switch's actual state, and returns the quantities that changed.
+// It applies the indicator's defects to sense, and drops the outcome of a travel that has ended.
+func (h *hostedSwitch) applySense(sense *Sense) (changed quantitySet) {
+	if sense.Outcome != switchio.OutcomeNone && h.isTravelling(sense.TravelNumber) {
+		h.isDecided = true
+	} else {
+		sense.Outcome = switchio.OutcomeNone
+	}
+	if h.holds[ConditionIndicatorMiss] > 0 {
+		sense.Passage = switchio.NoPassage
+	}
+	if sense.State != nil {
+		for side, live := range sense.State.Live {
+			changed[voltageQuantities[side]] = live != h.actual.Live[side]
+			if h.actual.Live[side] && !live && sense.Passage == switchio.NoPassage && h.holds[ConditionIndicatorFalse] > 0 {
+				sense.Passage = h.getFalsePassage(grid.Side(side))
+			}
+		}
+		changed[quantityCurrent], h.actual = sense.State.CurrentA != h.actual.CurrentA, *sense.State
+	}
+	changed[quantityIndicators] = sense.Sag || sense.Passage != switchio.NoPassage
+	changed[quantityContacts] = sense.Moved != switchio.CauseNone || sense.Outcome != switchio.OutcomeNone
+	return changed
+}
+
+// getFalsePassage returns what a defective indicator flags when a side loses
+// voltage: the direction of the load current, or with none, away from that side.
+func (h *hostedSwitch) getFalsePassage(lost grid.Side) switchio.Direction {
+	switch {
+	case h.actual.Flow != switchio.NoPassage:
+		return h.actual.Flow
+	case lost == grid.From:
+		return switchio.Forward
+	}
+	return switchio.Reverse
+}
+
+// drawSenseTimes sets h.sensedAt of each changed quantity, to at most SenseTime after now.
+func (s *Switches) drawSenseTimes(now time.Duration, h *hostedSwitch, sense *Sense, changed quantitySet) {
+	at, earlierIndicatorsAt := &h.sensedAt, h.sensedAt[quantityIndicators]
+	for q, isChanged := range changed {
+		if isChanged {
+			at[q] = max(at[q], now+s.drawDelay(s.settings.SenseTime))
+		}
+	}
+	// No loss of voltage is sensed before a passage or a sag that preceded it.
+	for side, q := range voltageQuantities {
+		if changed[q] && !sense.State.Live[side] {
+			at[q] = max(at[q], earlierIndicatorsAt)
+			at[quantityIndicators] = min(at[quantityIndicators], at[q])
+		}
+	}
+	// An interlock's refusal and the current would reveal the other quantities, so they wait for those.
+	if sense.Outcome == switchio.OutcomeLive || sense.Outcome == switchio.OutcomeDead {
+		at[quantityContacts] = max(at[quantityContacts], at[quantityFromVoltage], at[quantityToVoltage])
+	}
+	if changed[quantityCurrent] {
+		at[quantityCurrent] = slices.Max(at[:])
+	}
+}
+
+// senseChanges makes the readings that are due. Each is stamped with its due
+// time, so a host that runs late does not spread the parts of one change further.
+func (s *Switches) senseChanges(now time.Duration) {
+	for at := s.changes.NextDeadline(); at <= now; at = s.changes.NextDeadline() {
+		c, _ := s.changes.PopDue(at)
+		r, before := &c.hosted.Reading, c.hosted.Reading
+		if c.updateReading(at, r.Number+1); *r != before {
+			r.Number++
+		}
+		if c.quantities[quantityCurrent] {
+			r.CurrentA = c.sense.State.CurrentA
+		}
+		if *r != before {
+			s.emitReading(c.hosted)
+		}
+	}
+}
+
+// updateReading applies the change, except for the current, as the reading with the given number.
+func (c *change) updateReading(now time.Duration, number uint64) {
+	r, sense := &c.hosted.Reading, c.sense
+	if c.quantities[quantityIndicators] && sense.Sag {
+		r.SagCount, r.SagNumber, r.SagTime = r.SagCount+1, number, now
+	}
+	if c.quantities[quantityIndicators] && sense.Passage != switchio.NoPassage {
+		r.Passage, r.PassageNumber, r.PassageTime = sense.Passage, number, now
+	}
+	for side, q := range voltageQuantities {
+		if !c.quantities[q] {
+			continue
+		}
+		terminal := &r.Terminals[side]
+		if terminal.Live = sense.State.Live[side]; !terminal.Live {
+			terminal.LossNumber, terminal.LossTime = number, now
+		} else if terminal.LossNumber != 0 {
+			terminal.OutageDuration = now - terminal.LossTime
+		}
+	}
+	if !c.quantities[quantityContacts] {
+		return
+	}
+	if sense.Moved != switchio.CauseNone {
+		r.Closed, r.Cause, r.MoveNumber, r.MoveTime = sense.State.Closed, sense.Moved, number, now
+	}
+	if sense.Outcome != switchio.OutcomeNone {
+		r.Outcome, r.Moving = sense.Outcome, false
+	}
+	if sense.Outcome == switchio.OutcomeLineTestFailed {
+		r.FailedTestEpoch, r.FailedTestTime = c.hosted.request.Epoch, now
+	}
+}
