@@ -47,7 +47,9 @@ func hasFlag(status *fieldpb.Status, flag fieldpb.Flag) bool { return status.Fla
 func (b *testbed) injectFault() {
 	b.applyAction(driver.Action{Event: &scenario.Event{Type: scenario.Fault, Bus: "a1"}})
 	b.waitForRecord(trace.TypeSwitch, "cb1")
-	b.pollStatus(firstBreaker, "the trip is reported", func(s *fieldpb.Status) bool { return hasFlag(s, fieldpb.Flag_FLAG_TRIPPED) })
+	b.pollStatus(firstBreaker, "the trip is reported", func(s *fieldpb.Status) bool {
+		return hasFlag(s, fieldpb.Flag_FLAG_TRIPPED) && !hasFlag(s, fieldpb.Flag_FLAG_TO_LIVE)
+	})
 }
 
 // checkRestoration tests the tie's line against a fault in the other feeder, isolates it, and picks up the rest.
@@ -58,9 +60,10 @@ func checkRestoration(b *testbed) {
 	}
 	b.waitForRecord(trace.TypeLineTestFailed, "tie")
 	b.runCommand(sectionalizer, false)
-	if status := b.runCommand(tie, true); !hasFlag(status, fieldpb.Flag_FLAG_TO_LIVE) || status.CurrentA != 46 {
-		b.t.Fatalf("the tie's status is %v, expected a live `to` side and 46 A", status)
-	}
+	b.runCommand(tie, true)
+	b.pollStatus(tie, "the tie senses a live `to` side and 46 A", func(s *fieldpb.Status) bool {
+		return hasFlag(s, fieldpb.Flag_FLAG_TO_LIVE) && s.CurrentA == 46
+	})
 	opened, closed := b.waitForRecord(trace.TypeSwitch, "sw"), b.waitForRecord(trace.TypeSwitch, "tie")
 	if closed.Plan != "7" || closed.CommandT <= opened.T || closed.T-closed.CommandT < 50*time.Millisecond {
 		b.t.Fatalf("the open is %+v and the close is %+v, expected plan 7 to start after the open and to take close_ms", opened, closed)
