@@ -32,6 +32,7 @@ type fuzzCommand struct {
 	Workers     int      `placeholder:"N" help:"Cases to run at once (default: one a core)."`
 	Without     []string `placeholder:"FEATURE" xor:"features" help:"Features never to draw (docs/simulation.md)."`
 	Only        []string `placeholder:"FEATURE" xor:"features" help:"Draw no other features."`
+	SingleFault bool     `help:"Draw one fault and no other failure, on every kind of equipment and radio."`
 	MaxFailures int      `placeholder:"N" help:"Stop after N failed seeds."`
 	Shrink      int      `default:"1" help:"Number of seeds to shrink in each class of failure."`
 	Out         string   `default:"fuzz-out" placeholder:"DIR" help:"Directory for the shrunk cases."`
@@ -56,7 +57,7 @@ func (c *fuzzCommand) Run(ctx context.Context, console *Console) error {
 	for _, group := range report.GroupFailures() {
 		c.printGroup(console, group)
 		for i := 0; i < min(c.Shrink, len(group)) && searchErr == nil; i++ {
-			searchErr = c.shrinkSeed(ctx, console, group[i].Seed, search.Excluded)
+			searchErr = c.shrinkSeed(ctx, console, group[i].Seed, search)
 		}
 	}
 	if searchErr == nil && len(report.Failures) > 0 {
@@ -72,7 +73,7 @@ func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {
 			return nil, usageError("unknown feature %q, expected one of %s", name, strings.Join(features, ", "))
 		}
 	}
-	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, MaxFailures: c.MaxFailures}
+	search := &fuzz.Search{FirstSeed: c.Seed, SeedCount: c.Seeds, Workers: c.Workers, Excluded: c.Without, IsSingleFault: c.SingleFault, MaxFailures: c.MaxFailures}
 	if len(c.Only) > 0 {
 		search.Excluded = slices.DeleteFunc(features, func(name string) bool { return slices.Contains(c.Only, name) })
 	}
@@ -95,6 +96,9 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 		seeds = append(seeds, failed.Seed)
 	}
 	replay := fmt.Sprintf("fenmark fuzz --seed %d --seeds 1", group[0].Seed)
+	if c.SingleFault {
+		replay += " --single-fault"
+	}
 	if len(c.Without) > 0 {
 		replay += " --without " + strings.Join(c.Without, ",")
 	} else if len(c.Only) > 0 {
@@ -103,8 +107,8 @@ func (c *fuzzCommand) printGroup(console *Console, group []fuzz.FailedSeed) {
 	fmt.Fprintf(console.Out, "\n%d x %s, seeds %v\n  %s\n  replay: %s\n", len(group), group[0].Kind, seeds, group[0].Message, replay)
 }
 
-func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uint64, excluded []string) error {
-	drawn, err := fuzz.Draw(seed, excluded)
+func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uint64, search *fuzz.Search) error {
+	drawn, err := search.DrawCase(seed)
 	if err != nil {
 		return err
 	}

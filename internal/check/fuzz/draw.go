@@ -20,15 +20,18 @@ const quietTailS = 35
 type feature struct {
 	name        string
 	probability float64
+	// singleFaultProbability replaces probability in DrawSingleFault. It is 0 for a failure.
+	singleFaultProbability float64
 	// Network features run first, and change the network file.
 	changeNetwork  func(*drawer, *grid.Network)
 	changeScenario func(*drawer)
 }
 
 var features = []feature{
-	{name: "tight-ratings", probability: 0.5, changeNetwork: (*drawer).tightenRatings},
-	{name: "no-line-test", probability: 0.3, changeNetwork: (*drawer).removeLineTests},
+	{name: "tight-ratings", probability: 0.5, singleFaultProbability: 0.5, changeNetwork: (*drawer).tightenRatings},
+	{name: "no-line-test", probability: 0.3, singleFaultProbability: 0.6, changeNetwork: (*drawer).removeLineTests},
 	{name: "no-controller", probability: 0.1, changeNetwork: (*drawer).removeControllers},
+	{name: "switch-times", probability: 0.15, singleFaultProbability: 0.15, changeNetwork: (*drawer).drawSwitchTimes},
 	{name: "five-replicas", probability: 0.3, changeScenario: func(d *drawer) { d.scenario.Replicas = 5 }},
 	{name: "storm", probability: 0.7, changeScenario: (*drawer).drawStorm},
 	{name: "hidden-faults", probability: 0.3, changeScenario: (*drawer).drawHiddenFaults},
@@ -36,9 +39,14 @@ var features = []feature{
 	{name: "repairs", probability: 0.3, changeScenario: (*drawer).drawRepairs},
 	{name: "tags", probability: 0.25, changeScenario: (*drawer).drawTags},
 	{name: "load", probability: 0.25, changeScenario: (*drawer).drawLoad},
-	{name: "timing", probability: 0.15, changeScenario: (*drawer).drawTiming},
+	{name: "timing", probability: 0.15, singleFaultProbability: 0.8, changeScenario: (*drawer).drawTiming},
+	{name: "sensing", probability: 0.6, singleFaultProbability: 0.9, changeScenario: (*drawer).drawSenseTime},
+	{name: "short-travel", probability: 0.5, singleFaultProbability: 0.5, changeScenario: (*drawer).shortenTravels},
+	{name: "coherence", probability: 0.2, singleFaultProbability: 0.5, changeScenario: (*drawer).drawCoherence},
+	{name: "line-test-mismatch", probability: 0.1, changeScenario: (*drawer).drawLineTestMismatch},
 	{name: "indicators", probability: 0.2, changeScenario: (*drawer).drawIndicatorFailures},
 	{name: "stuck-switches", probability: 0.2, changeScenario: (*drawer).drawStuckSwitches},
+	{name: "freed-switches", probability: 0.1, changeScenario: (*drawer).drawFreedSwitches},
 	{name: "crews", probability: 0.12, changeScenario: (*drawer).drawCrews},
 	{name: "operators", probability: 0.2, changeScenario: (*drawer).drawOperatorActions},
 	{name: "radio-outages", probability: 0.35, changeScenario: (*drawer).drawRadioOutages},
@@ -47,9 +55,10 @@ var features = []feature{
 	{name: "replica-failures", probability: 0.4, changeScenario: (*drawer).drawReplicaFailures},
 	{name: "majority-loss", probability: 0.2, changeScenario: (*drawer).drawMajorityLoss},
 	{name: "disk-loss", probability: 0.2, changeScenario: (*drawer).drawDiskLoss},
+	{name: "silent-restart", probability: 0.05, changeScenario: (*drawer).drawSilentRestart},
 	{name: "clocks", probability: 0.25, changeScenario: (*drawer).drawClockSkew},
 	{name: "sectionalizing", probability: 0.2, changeScenario: func(d *drawer) { d.options.SectionSize = d.DrawInteger(1, 3) }},
-	{name: "perturb", probability: 0.6, changeScenario: func(d *drawer) { d.options.Perturb = true }},
+	{name: "perturb", probability: 0.6, singleFaultProbability: 0.3, changeScenario: func(d *drawer) { d.options.Perturb = true }},
 }
 
 // ListFeatures returns the names that Draw can exclude.
@@ -73,10 +82,19 @@ type drawer struct {
 
 // Draw returns the case of a seed, without the excluded features.
 func Draw(seed uint64, excluded []string) (*Case, error) {
+	return drawFeatures(seed, excluded, func(f feature) float64 { return f.probability })
+}
+
+// DrawSingleFault is Draw for one fault and no other failure, with the equipment and the radio varied more often.
+func DrawSingleFault(seed uint64, excluded []string) (*Case, error) {
+	return drawFeatures(seed, excluded, func(f feature) float64 { return f.singleFaultProbability })
+}
+
+func drawFeatures(seed uint64, excluded []string, getProbability func(feature) float64) (*Case, error) {
 	d := &drawer{scenario: scenario.Default(), options: virtual.Options{Seed: seed}}
 	isEnabled := func(f feature) bool {
 		d.selectStream(f.name)
-		return d.DrawBool(f.probability) && !slices.Contains(excluded, f.name)
+		return d.DrawBool(getProbability(f)) && !slices.Contains(excluded, f.name)
 	}
 	d.selectStream("network")
 	network, err := d.drawNetwork()
@@ -98,9 +116,8 @@ func Draw(seed uint64, excluded []string) (*Case, error) {
 			f.changeScenario(d)
 		}
 	}
-	d.enforceAssumptions()
 	d.scenario.Name = fmt.Sprintf("fuzz seed %d", seed)
-	d.scenario.DurationS = d.findQuietTime() + quietTailS
+	d.scenario.DurationS = d.findQuietTime() + d.getSlowTravelAllowance() + quietTailS
 	if err := d.scenario.Validate(d.model); err != nil {
 		return nil, err
 	}

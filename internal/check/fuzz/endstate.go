@@ -1,6 +1,8 @@
 package fuzz
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -48,4 +50,10 @@ func listNormalPositions(model *grid.Model) (isClosed []bool) {
 		isClosed = append(isClosed, !s.NormallyOpen)
 	}
 	return isClosed
+}
+
+func silencesControllers(e *scenario.Event) bool {
+	return slices.Contains([]string{
+		scenario.RadioDown, scenario.UplinkDown, scenario.RadioDelay, scenario.ControllerKill, scenario.ControllerPause,
+	}, e.Type)
 }

@@ -104,9 +104,8 @@ func (d *drawer) drawTiming() {
 	case 2:
 		radio.UplinkMS, radio.PeerMS, radio.Loss = scenario.Delay{Median: 2, P99: 5}, scenario.Delay{Median: 1, P99: 3}, 0
 	default:
-		d.scenario.Switching = scenario.Switching{
-			TripMS: float64(20 + d.IntN(200)), OpenMS: float64(20 + d.IntN(300)), CloseMS: float64(50 + d.IntN(1500)),
-		}
+		times := &d.scenario.Switching
+		times.TripMS, times.OpenMS, times.CloseMS = float64(20+d.IntN(200)), float64(20+d.IntN(300)), float64(50+d.IntN(1500))
 	}
 }
 

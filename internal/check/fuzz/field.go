@@ -25,7 +25,7 @@ func (d *drawer) drawIndicatorFailures() {
 	}
 }
 
-// drawStuckSwitches draws only permanent failures: no signal tells the supervisor that a mechanism is free again.
+// drawStuckSwitches draws mechanisms that stay stuck.
 func (d *drawer) drawStuckSwitches() {
 	e := d.placeSwitchEvent(scenario.SwitchStuck, 3)
 	e.ForS = 0
@@ -33,6 +33,32 @@ func (d *drawer) drawStuckSwitches() {
 		e.AtS, e.After = 0, nil
 	}
 	d.addEvent(e)
+}
+
+// drawFreedSwitches draws mechanisms that are stuck for a while. No signal tells the supervisor that they are free again.
+func (d *drawer) drawFreedSwitches() {
+	e := d.placeSwitchEvent(scenario.SwitchStuck, 3)
+	if e.After == nil && d.DrawBool(0.6) {
+		e.AtS, e.ForS = 0, max(e.AtS, 0)+e.ForS
+	}
+	d.addEvent(e)
+}
+
+// drawSilentRestart restarts replicas while no controller is in contact, so that none is a witness.
+func (d *drawer) drawSilentRestart() {
+	restart, _ := d.placeEvent(scenario.ReplicaKill)
+	restart.Replicas = d.drawReplicas(seeded.DrawElement(d, 1, d.scenario.Replicas/2+1, d.scenario.Replicas))
+	restart.Disk = seeded.DrawElement(d, scenario.DiskKept, scenario.DiskTorn)
+	d.addEvent(restart)
+	leadS := d.drawUniform(0, 2)
+	silence := scenario.Event{
+		Type: seeded.DrawElement(d, scenario.RadioDown, scenario.UplinkDown, scenario.ControllerKill, scenario.ControllerPause),
+		AtS:  restart.AtS - leadS, After: restart.After, ForS: leadS + restart.ForS + d.drawUniform(0.5, 10),
+	}
+	for _, substation := range d.model.Substations {
+		silence.Substation = substation.ID
+		d.addEvent(silence)
+	}
 }
 
 // crewReportDelayS is how long a crew takes to report a move that no controller can.

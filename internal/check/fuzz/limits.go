@@ -66,3 +66,10 @@ func (c *Case) findExcusedSegments(ctx context.Context, result *virtual.Result, 
 	}
 	return excused
 }
+
+// holdsSegments reports whether a person's action in the event can leave
+// segments dead until an operator releases them.
+func holdsSegments(e scenario.Event) bool {
+	return e.Type == scenario.ManualSwitch || e.Action == scenario.ActionRejectPlan || e.Action == scenario.ActionAbortPlan ||
+		e.Action == scenario.ActionOperateSwitch && e.Position == scenario.PositionOpen
+}

@@ -15,6 +15,8 @@ type Search struct {
 	Workers int
 	// Excluded lists features that are never drawn.
 	Excluded []string
+	// IsSingleFault selects DrawSingleFault instead of Draw.
+	IsSingleFault bool
 	// MaxFailures, unless 0, stops the search early once that many seeds have failed.
 	MaxFailures int
 	// OnProgress, if set, is called after each case, by one goroutine at a time.
@@ -74,8 +76,16 @@ func (s *Search) Run(ctx context.Context) (*Report, error) {
 	return report, firstErr
 }
 
+// DrawCase returns the case that the search plays for a seed.
+func (s *Search) DrawCase(seed uint64) (*Case, error) {
+	if s.IsSingleFault {
+		return DrawSingleFault(seed, s.Excluded)
+	}
+	return Draw(seed, s.Excluded)
+}
+
 func (s *Search) runSeed(ctx context.Context, seed uint64) (*Outcome, error) {
-	drawn, err := Draw(seed, s.Excluded)
+	drawn, err := s.DrawCase(seed)
 	if err != nil {
 		return nil, fmt.Errorf("draw seed %d: %w", seed, err)
 	}

@@ -100,6 +100,8 @@ func (s *shrinker) simplifySettings(ctx context.Context) (isSmaller bool) {
 		func(c *Case) { c.Options.SectionSize = 0 },
 		func(c *Case) { c.Scenario.Radio = reference.Radio },
 		func(c *Case) { c.Scenario.Switching = reference.Switching },
+		func(c *Case) { c.Scenario.Switching.TravelSpread = 0 },
+		func(c *Case) { c.Scenario.LineTestMismatch = nil },
 		func(c *Case) { c.Scenario.Load = reference.Load },
 		func(c *Case) { c.Scenario.Replicas = reference.Replicas },
 	} {
