@@ -8,10 +8,13 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/diskstore"
 	"fenmark.example/fenmark/internal/server"
+	"fenmark.example/fenmark/internal/server/slowdisk"
 )
 
 func init() { register("replica", "Run one supervisor replica.", &replicaCommand{}) }
@@ -21,6 +24,7 @@ type replicaCommand struct {
 	Check            bool       `help:"Check the directory's files and exit."`
 	LogLevel         slog.Level `default:"info" help:"debug, info, warn or error. Logs are JSON lines on standard error."`
 	SimulateDiskFull bool       `hidden:"" help:"Fail writes while DIR/disk-full exists."`
+	SimulateDiskSlow bool       `hidden:"" help:"Make each sync take the time in DIR/disk-sync-time."`
 }
 
 func (c *replicaCommand) Run(ctx context.Context, console *Console) (err error) {
@@ -34,7 +38,11 @@ func (c *replicaCommand) Run(ctx context.Context, console *Console) (err error) 
 		return err
 	}
 	logger := slog.New(slog.NewJSONHandler(console.Err, &slog.HandlerOptions{Level: c.LogLevel})).With("replica", directory.Config.Index)
-	disk, err := diskstore.Open(directory.DataDirectory(), logger)
+	fileSystem := vfs.Default
+	if c.SimulateDiskSlow {
+		fileSystem = slowdisk.NewFS(c.Dir)
+	}
+	disk, err := diskstore.OpenOnFS(fileSystem, directory.DataDirectory(), logger)
 	if err != nil {
 		return err
 	}
@@ -43,7 +51,7 @@ func (c *replicaCommand) Run(ctx context.Context, console *Console) (err error) 
 	if c.SimulateDiskFull {
 		store = fillableStore{store, filepath.Join(c.Dir, "disk-full")}
 	}
-	replica, err := server.New(directory, store, logger)
+	replica, err := server.New(directory, store, fileSystem, logger)
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/history"
@@ -45,6 +47,8 @@ type Server struct {
 	routedModel *grid.Model
 
 	recorder *history.Recorder
+	// fileSystem holds the history.
+	fileSystem vfs.FS
 
 	apiListener net.Listener
 	mux         *http.ServeMux
@@ -55,9 +59,9 @@ type Server struct {
 
 // New loads the replica from store and binds its three addresses. The caller
 // must call Run, and close store afterwards.
-func New(directory *cluster.Replica, store replication.Store, logger *slog.Logger) (*Server, error) {
+func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS, logger *slog.Logger) (*Server, error) {
 	s := &Server{
-		directory: directory, logger: logger, store: timedStore{Store: store}, start: time.Now(), mux: http.NewServeMux(),
+		directory: directory, fileSystem: fileSystem, logger: logger, store: timedStore{Store: store}, start: time.Now(), mux: http.NewServeMux(),
 		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity),
 	}
 	s.metrics = newMetrics(s)

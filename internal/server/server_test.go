@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
@@ -47,7 +49,7 @@ func startServer(t *testing.T) map[string]*client.Client {
 	check(t, err)
 	store, err := diskstore.Open(replica.DataDirectory(), nil)
 	check(t, err)
-	s, err := server.New(replica, store, slog.New(slog.DiscardHandler))
+	s, err := server.New(replica, store, vfs.Default, slog.New(slog.DiscardHandler))
 	check(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)

@@ -44,10 +44,11 @@ type Store struct {
 // replaces an earlier one, and the store starts empty. An unknown format version
 // is an error. A nil logger discards.
 func Open(directory string, logger *slog.Logger) (*Store, error) {
-	return openOnFS(vfs.Default, directory, logger)
+	return OpenOnFS(vfs.Default, directory, logger)
 }
 
-func openOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
+// OpenOnFS is Open on another file system.
+func OpenOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}

@@ -39,7 +39,7 @@ func requireNoError(t testing.TB, err error) {
 
 func openStore(t testing.TB, fs vfs.FS, directory string) *Store {
 	t.Helper()
-	store, err := openOnFS(&sizedFS{fs, 1 << 40}, directory, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	store, err := OpenOnFS(&sizedFS{fs, 1 << 40}, directory, slog.New(slog.NewTextHandler(t.Output(), nil)))
 	requireNoError(t, err)
 	return store
 }
@@ -191,7 +191,7 @@ func damageFile(t *testing.T, path string, trial int, random *rand.Rand) {
 
 func TestFullDiskWritesNothingAndRecovers(t *testing.T) {
 	fs := &sizedFS{vfs.NewMem(), reserveBytes}
-	store, err := openOnFS(fs, "data", nil)
+	store, err := OpenOnFS(fs, "data", nil)
 	requireNoError(t, err)
 	defer store.Close()
 	empty := describeContents(t, store)

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
@@ -21,9 +22,9 @@ type hold struct {
 }
 
 type failures struct {
-	leader     int // the last one observed
-	holds      map[holdKey]hold
-	partitions []Action // in force
+	leader  int // the last one observed
+	holds   map[holdKey]hold
+	inForce []Action // partitions, delays and slow disks
 }
 
 // applyAction updates the failures in force, and returns the action with the targets that it changes.
@@ -33,11 +34,11 @@ func (f *failures) applyAction(action Action) Action {
 		action.Switches, action.Disks = countHolds(f, action, action.Switches)
 	case scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaDiskFull:
 		action.Replicas, action.Disks = countHolds(f, action, action.Replicas)
-	case scenario.ReplicaPartition:
+	case scenario.ReplicaPartition, scenario.ReplicaDelay, scenario.ReplicaDiskSlow:
 		if action.End {
-			f.partitions = slices.DeleteFunc(f.partitions, func(p Action) bool { return p.Index == action.Index })
+			f.inForce = slices.DeleteFunc(f.inForce, func(p Action) bool { return p.Index == action.Index })
 		} else {
-			f.partitions = append(f.partitions, action)
+			f.inForce = append(f.inForce, action)
 		}
 	}
 	return action
@@ -71,7 +72,10 @@ func countHolds[Target ~int | ~int32](f *failures, action Action, targets []Targ
 
 // CanReach reports whether the partitions in force let replica from send to replica to.
 func (d *Driver) CanReach(from, to int) bool {
-	for _, partition := range d.failures.partitions {
+	for _, partition := range d.failures.inForce {
+		if partition.Event.Type != scenario.ReplicaPartition {
+			continue
+		}
 		fromInside, toInside := slices.Contains(partition.Replicas, from), slices.Contains(partition.Replicas, to)
 		direction := partition.Event.Direction
 		if fromInside && !toInside && direction != scenario.DirectionIn || toInside && !fromInside && direction != scenario.DirectionOut {
@@ -79,6 +83,26 @@ func (d *Driver) CanReach(from, to int) bool {
 		}
 	}
 	return true
+}
+
+// GetPeerDelay returns the sum of the delays in force that list replica from or replica to.
+func (d *Driver) GetPeerDelay(from, to int) (delay time.Duration) {
+	for _, action := range d.failures.inForce {
+		if slices.Contains(action.Replicas, from) || slices.Contains(action.Replicas, to) {
+			delay += scenario.Seconds(action.Event.DelayS)
+		}
+	}
+	return delay
+}
+
+// GetSyncTime returns the longest sync time in force for a replica's disk.
+func (d *Driver) GetSyncTime(replica int) (syncTime time.Duration) {
+	for _, action := range d.failures.inForce {
+		if slices.Contains(action.Replicas, replica) {
+			syncTime = max(syncTime, scenario.Milliseconds(action.Event.SyncMS))
+		}
+	}
+	return syncTime
 }
 
 // resolveReplicas turns selectors into distinct indexes. A "follower" is dropped if no running one is left.

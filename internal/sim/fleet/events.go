@@ -54,6 +54,8 @@ func (f *Fleet) ApplyAction(action driver.Action) error {
 		return f.applyVerb(host.VerbStop, action.Switches)
 	case scenario.ControllerPause:
 		return f.pauseControllers(action.Switches, !action.End)
+	case scenario.ReplicaFieldDown:
+		f.applyRadioFailure(radio.NewReplicaFailure(event, action.Replicas), action.End)
 	case scenario.ClockSkew:
 		if len(event.Switches) > 0 {
 			return errors.New("clock_skew of switches needs `fenmark simulate`: the processes of a host share one monotonic clock")

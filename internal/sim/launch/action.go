@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/server/slowdisk"
 	"fenmark.example/fenmark/internal/sim/driver"
 )
 
@@ -22,6 +23,15 @@ func (p *player) dispatchAction(action driver.Action) {
 			r.setBlocked(!p.driver.CanReach(r.from, r.to))
 		}
 		p.finishAction(action, nil, p.getTime())
+	case scenario.ReplicaDelay:
+		for _, r := range p.relays {
+			r.delay.Store(int64(p.driver.GetPeerDelay(r.from, r.to)))
+		}
+		p.finishAction(action, nil, p.getTime())
+	case scenario.ReplicaDiskSlow:
+		for index, replica := range p.replicas {
+			p.finishAction(action, slowdisk.SetSyncTime(replica.directory, p.driver.GetSyncTime(index)), p.getTime())
+		}
 	case scenario.ControllerKill, scenario.ControllerPause:
 		p.controllerActions <- action
 	default:

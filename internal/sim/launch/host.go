@@ -154,7 +154,7 @@ func (h *host) configureReplica(index int) (*replicaProcess, error) {
 		config.Gateways[h.Model.Substations[substation].ID] = gateway.String()
 	}
 	for peer, member := range members {
-		if peer != index && h.hasEvent(scenario.ReplicaPartition) {
+		if peer != index && (h.hasEvent(scenario.ReplicaPartition) || h.hasEvent(scenario.ReplicaDelay)) {
 			r, err := startRelay(index, peer, member.Endpoints.Peer)
 			if err != nil {
 				return nil, err
@@ -168,6 +168,9 @@ func (h *host) configureReplica(index int) (*replicaProcess, error) {
 		logPath:   filepath.Join(h.OutputDirectory, logDirectory, fmt.Sprintf("replica-%d.log", index)),
 		arguments: []string{filepath.Join(h.BinaryDirectory, "fenmark"), "replica", "--dir", directory},
 		onExit:    func(err error) { h.replicaExits <- err },
+	}
+	if h.hasEvent(scenario.ReplicaDiskSlow) {
+		replica.arguments = append(replica.arguments, "--simulate-disk-slow")
 	}
 	if h.hasEvent(scenario.ReplicaDiskFull) {
 		replica.arguments = append(replica.arguments, "--simulate-disk-full")

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"fenmark.example/fenmark/internal/server/peernet"
 )
@@ -15,6 +17,7 @@ type relay struct {
 	from, to int
 	listener net.Listener
 	target   string
+	delay    atomic.Int64 // in nanoseconds, of the data to target
 
 	mutex sync.Mutex
 	// open is cancelled while the relay is blocked, which closes every connection.
@@ -54,12 +57,14 @@ func (r *relay) forwardConnection(inbound net.Conn) {
 		return
 	}
 	defer outbound.Close()
-	copyStream := func(destination, source net.Conn) {
-		_, _ = io.Copy(destination, source) // an error ends the connection, as its end does
+	go func() {
+		_, _ = io.Copy(inbound, outbound) // an error ends the connection, as its end does
 		cancel()
-	}
-	go copyStream(inbound, outbound)
-	go copyStream(outbound, inbound)
+	}()
+	go func() {
+		copyWithDelay(ctx, outbound, inbound, func() time.Duration { return time.Duration(r.delay.Load()) })
+		cancel()
+	}()
 	<-ctx.Done()
 }
 

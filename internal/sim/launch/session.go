@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -33,9 +35,9 @@ func (s *Session) InjectEvent(event scenario.Event) error {
 		return err
 	}
 	added := &single.Events[0]
-	isPrepared := added.Type != scenario.ReplicaPartition && added.Type != scenario.ReplicaDiskFull && added.Disk != scenario.DiskOld
-	if !isPrepared || added.After != nil {
-		return input.Errorf("event", "replica_partition, replica_disk_full, an old disk and after need a scenario file")
+	preparedTypes := []string{scenario.ReplicaPartition, scenario.ReplicaDelay, scenario.ReplicaDiskFull, scenario.ReplicaDiskSlow}
+	if slices.Contains(preparedTypes, added.Type) || added.Disk == scenario.DiskOld || added.After != nil {
+		return input.Errorf("event", "%s, an old disk and after need a scenario file", strings.Join(preparedTypes, ", "))
 	}
 	if err := (&Workload{Scenario: single}).checkEvents(); err != nil {
 		return err

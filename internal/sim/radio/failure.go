@@ -32,6 +32,8 @@ type Effect struct {
 type Failure struct {
 	Switches []grid.SwitchIndex
 	Effect   Effect
+	// ReplicaLosses are at the replicas' end of the uplinks.
+	ReplicaLosses []ReplicaLoss
 }
 
 // NewFailure returns the failure of a validated event, or false if the event
@@ -75,6 +77,7 @@ func (r *Radio) EndEvent(model *grid.Model, e *scenario.Event) {
 
 // BeginFailure adds one hold. Of overlapping delays, the longest applies.
 func (r *Radio) BeginFailure(failure Failure) {
+	r.replicaLosses = append(r.replicaLosses, failure.ReplicaLosses...)
 	for _, index := range failure.Switches {
 		r.controllers[index].failures = append(r.controllers[index].failures, failure.Effect)
 		r.hasFailures[index] = true
@@ -83,6 +86,7 @@ func (r *Radio) BeginFailure(failure Failure) {
 
 // EndFailure removes one hold that BeginFailure added.
 func (r *Radio) EndFailure(failure Failure) {
+	r.endReplicaLosses(failure.ReplicaLosses)
 	for _, index := range failure.Switches {
 		c := &r.controllers[index]
 		if hold := slices.Index(c.failures, failure.Effect); hold >= 0 {
@@ -121,11 +125,12 @@ func (r *Radio) applyFailures(p *packet) bool {
 	link := classifyLink(p.from, p.to)
 	sender, receiver := r.combineEffects(p.from, link), r.combineEffects(p.to, link)
 	p.extraDelay, p.replayDelay = max(sender.Delay, receiver.Delay), max(sender.ReplayDelay, receiver.ReplayDelay)
-	return !sender.Drop && !receiver.Drop
+	return !sender.Drop && !receiver.Drop && !r.drawReplicaLoss(p.from, link)
 }
 
 // CanReceive reports whether a datagram that arrives now reaches its receiver.
 // The addresses must come from ParseHeader.
 func (r *Radio) CanReceive(from, to fieldlink.Address) bool {
-	return !r.combineEffects(to, classifyLink(from, to)).Drop
+	link := classifyLink(from, to)
+	return !r.combineEffects(to, link).Drop && !r.drawReplicaLoss(to, link)
 }

@@ -68,17 +68,18 @@ func (c *Counters) Add(other Counters) {
 // Radio holds the datagrams in flight. Several instances can share one network
 // if each substation's traffic enters only one of them.
 type Radio struct {
-	config      Config
-	coherence   time.Duration
-	random      *rand.Rand
-	controllers []controller
-	hasFailures []bool           // by controller; dense, so it stays in the cache
-	collectors  [][2]transmitter // by substation, then direction
-	inFlight    schedule.Queue[*packet]
-	freePackets []*packet
-	delivered   []fieldlink.Datagram
-	reportCount int
-	counters    Counters
+	config        Config
+	coherence     time.Duration
+	random        *rand.Rand
+	controllers   []controller
+	hasFailures   []bool           // by controller; dense, so it stays in the cache
+	collectors    [][2]transmitter // by substation, then direction
+	inFlight      schedule.Queue[*packet]
+	freePackets   []*packet
+	delivered     []fieldlink.Datagram
+	replicaLosses []ReplicaLoss
+	reportCount   int
+	counters      Counters
 }
 
 type controller struct {

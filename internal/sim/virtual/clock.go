@@ -14,10 +14,14 @@ import (
 type clock struct {
 	anchor, anchorLocal time.Duration
 	drift               float64 // the rate, less 1
+	isStopped           bool
 	skews               []*scenario.Event
 }
 
 func (c *clock) convertToLocal(t time.Duration) time.Duration {
+	if c.isStopped {
+		return c.anchorLocal
+	}
 	elapsed := t - c.anchor
 	return c.anchorLocal + elapsed + time.Duration(float64(elapsed)*c.drift)
 }
@@ -33,6 +37,11 @@ func (c *clock) convertToGlobal(local time.Duration) time.Duration {
 	}
 	const roundingMargin = 4
 	return c.anchor + time.Duration(float64(elapsed)/(1+c.drift)) + roundingMargin
+}
+
+// setStopped starts or ends a suspend.
+func (c *clock) setStopped(now time.Duration, isStopped bool) {
+	c.anchor, c.anchorLocal, c.isStopped = now, c.convertToLocal(now), isStopped
 }
 
 // applySkew starts or ends a clock_skew event. Of overlapping drifts, the largest applies.

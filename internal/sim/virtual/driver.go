@@ -7,8 +7,10 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
+	"fenmark.example/fenmark/internal/sim/radio"
 )
 
 const (
@@ -77,6 +79,9 @@ func (s *simulation) flushDriver() {
 
 // applyAction gives an action to every part. Each ignores the types that do not concern it.
 func (s *simulation) applyAction(action driver.Action) {
+	if action.Event.Type == scenario.ReplicaFieldDown {
+		s.applyFieldFailure(action)
+	}
 	if action.End {
 		s.plant.EndEvent(s.now, action.Event)
 		s.radio.EndEvent(s.model, action.Event)
@@ -87,6 +92,14 @@ func (s *simulation) applyAction(action driver.Action) {
 	s.isPlantDirty = true
 	s.applyControllerAction(action)
 	s.applyReplicaAction(action)
+}
+
+func (s *simulation) applyFieldFailure(action driver.Action) {
+	if failure := radio.NewReplicaFailure(action.Event, action.Replicas); action.End {
+		s.radio.EndFailure(failure)
+	} else {
+		s.radio.BeginFailure(failure)
+	}
 }
 
 func (s *simulation) sendRequest(request driver.Request) {

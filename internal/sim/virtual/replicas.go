@@ -146,7 +146,11 @@ func (s *simulation) sendPeerMessage(from *replicaNode, message replication.Mess
 	if receiver == nil || !s.canReach(from, to) {
 		return
 	}
-	arrival := max(s.now+s.tuning.peerDelay+s.drawDelay(s.tuning.peerJitter), from.linkIdleAt[to.index])
+	delay := s.tuning.peerDelay + s.drawDelay(s.tuning.peerJitter)
+	if s.driver != nil {
+		delay += s.driver.GetPeerDelay(from.index, to.index)
+	}
+	arrival := max(s.now+delay, from.linkIdleAt[to.index])
 	from.linkIdleAt[to.index] = arrival
 	s.tasks.Push(arrival, func() {
 		if to.core == receiver && from.powerLossCount == powerLossCount && s.canReach(from, to) {
@@ -211,6 +215,7 @@ func (s *simulation) applyReplicaAction(action driver.Action) {
 				s.killReplica(node, action.Event.Disk)
 			}
 		case scenario.ReplicaPause:
+			node.clock.setStopped(s.now, action.Event.ClockStopped && !action.End)
 			s.setReplicaPaused(node, !action.End)
 		case scenario.ReplicaDiskFull:
 			node.disk.isFull = !action.End
