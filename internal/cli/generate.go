@@ -19,14 +19,24 @@ type generateCommand struct {
 }
 
 type generateNetworkCommand struct {
-	Feeders  int    `default:"1500" help:"Exact number of feeders."`
-	Switches *int   `placeholder:"N" help:"Exact number of switches, 3 to 40 a feeder (default: 8 a feeder)."`
-	Seed     uint64 `default:"1" help:"Random seed."`
+	Feeders         int                 `default:"1500" help:"Exact number of feeders."`
+	Switches        *int                `placeholder:"N" help:"Exact number of switches, 3 to 40 a feeder (default: 8 a feeder, or 16 with --sparse)."`
+	Seed            uint64              `default:"1" help:"Random seed."`
+	Sparse          bool                `help:"Draw long feeders with few ties, mixed line tests and little headroom."`
+	LineTest        *generate.LineTests `enum:"all,mixed,protective,none" placeholder:"WHICH" help:"The switches that can test a line: all, mixed, protective or none (default: all, or mixed with --sparse)."`
+	SectionalizerMS float64             `name:"sectionalizer-ms" placeholder:"MS" help:"Give every sectionalizer and tie this open_ms and close_ms."`
+	OneCollector    bool                `help:"Put all sources in one substation, so that every controller shares its collector."`
 	outputFileFlag
 }
 
 func (c *generateNetworkCommand) Run(_ context.Context, console *Console) error {
-	options := generate.NetworkOptions{FeederCount: c.Feeders, SwitchCount: 8 * c.Feeders, Seed: c.Seed}
+	options := generate.NetworkOptions{
+		FeederCount: c.Feeders, Seed: c.Seed, IsSparse: c.Sparse, SectionalizerMS: c.SectionalizerMS, HasOneCollector: c.OneCollector,
+	}
+	if c.LineTest != nil {
+		options.LineTests = *c.LineTest
+	}
+	options.SwitchCount = options.GetDefaultSwitchCount()
 	if c.Switches != nil {
 		options.SwitchCount = *c.Switches
 	}
@@ -52,6 +62,7 @@ type generateStormCommand struct {
 	ReplicaFailures  *int          `placeholder:"N" help:"Number of replica failures, one at a time; 0 for none (default: a leader kill, and one more failure every 10 minutes)."`
 	KillLeaderAtPeak bool          `help:"Also kill the leader in the second with the most faults."`
 	SlowMesh         bool          `help:"Use a slow mesh radio: uplink median 400 ms, p99 2 s, 10% loss."`
+	CollectorKbitS   float64       `default:"256" help:"Bandwidth of each collector, each way."`
 	Replicas         int           `default:"3" help:"Number of supervisor replicas."`
 	QueriesPerS      float64       `default:"20" help:"Switch-state queries per second."`
 	outputFileFlag
@@ -67,7 +78,7 @@ func (c *generateStormCommand) Run(_ context.Context, console *Console) error {
 		BurstFaultCount: c.BurstFaults, BurstSubstationCount: c.BurstSubstations,
 		RadioOutageRate: c.RadioOutages, DeviceFailureRate: c.DeviceFailures, RepairShare: c.Repairs,
 		ReplicaFailureCount: generate.AutomaticCount, KillLeaderAtPeak: c.KillLeaderAtPeak,
-		SlowMesh: c.SlowMesh, ReplicaCount: c.Replicas, QueriesPerS: c.QueriesPerS,
+		SlowMesh: c.SlowMesh, CollectorKbitS: c.CollectorKbitS, ReplicaCount: c.Replicas, QueriesPerS: c.QueriesPerS,
 	}
 	if c.ReplicaFailures != nil {
 		options.ReplicaFailureCount = *c.ReplicaFailures

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// MaxFileBytes limits the size of an input file. A network of 120,000 switches
-// takes about 80 MB.
-const MaxFileBytes = 512 << 20
+// MaxFileBytes limits the size of an input file. A network of 1,000,000 switches
+// takes about 500 MB.
+const MaxFileBytes = 2000 << 20
 
 // ReadFile returns the contents of path. Every failure is an *Error.
 func ReadFile(path string) ([]byte, error) {

@@ -38,14 +38,17 @@ type segmentLayout struct {
 // addFeeder adds all of a feeder but its ties, and returns its load in kVA.
 func (b *networkBuilder) addFeeder(substation int, sourceBus string, origin, heading complex128, switchCount int) float64 {
 	r, n := b.random, b.network
-	f := drawFeederLayout(r, switchCount)
+	f := drawFeederLayout(r, switchCount, b.isSparse)
 	f.id, f.substation = fmt.Sprintf("f%d", len(n.Feeders)+1), substation
 	b.feeders = append(b.feeders, f)
 
 	ratingA, utilization, trunkKM := seeded.DrawElement[float64](r, 400, 500, 600, 600), r.DrawUniform(0.25, 0.55), r.DrawUniform(2.2, 3.6)
-	if switchCount >= minRuralSwitches {
+	switch {
+	case b.isSparse:
+		ratingA, utilization, trunkKM = r.DrawUniform(120, 240), r.DrawUniform(0.55, 0.85), r.DrawUniform(7, 13)
+	case switchCount >= minRuralSwitches:
 		ratingA, utilization, trunkKM = 400, r.DrawUniform(0.25, 0.5), r.DrawUniform(7, 11)
-	} else if r.DrawBool(0.15) {
+	case r.DrawBool(0.15):
 		utilization = r.DrawUniform(0.65, 0.8)
 	}
 	f.spreadLoad(r, utilization*ratingA*kvaPerAmp)
@@ -78,11 +81,15 @@ func (b *networkBuilder) addFeeder(substation int, sourceBus string, origin, hea
 	return f.segments[0].throughKVA
 }
 
-func drawFeederLayout(r seeded.Random, switchCount int) *feederLayout {
+func drawFeederLayout(r seeded.Random, switchCount int, isSparse bool) *feederLayout {
 	f := &feederLayout{tieCount: 1 + (switchCount+3)/9}
+	lateralShare := 0.3
+	if isSparse {
+		f.tieCount, lateralShare = r.DrawRounded(0.5+float64(switchCount)/40), 0.5
+	}
 	segmentCount := switchCount - f.tieCount
-	lateralCount := r.DrawRounded(0.3 * float64(segmentCount-2))
-	if switchCount >= minRuralSwitches {
+	lateralCount := r.DrawRounded(lateralShare * float64(segmentCount-2))
+	if switchCount >= minRuralSwitches && !isSparse {
 		lateralCount = min(r.DrawInteger(1, 4), segmentCount-22)
 	}
 	f.trunkCount = segmentCount - lateralCount

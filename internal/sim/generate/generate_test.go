@@ -91,20 +91,53 @@ func TestNetworkHasExactCountsAndKeepsItsLimits(t *testing.T) {
 	}
 }
 
+func TestSparseFamilyKeepsItsLimitsWithFewTies(t *testing.T) {
+	for _, size := range [][2]int{{2, 6}, {2, 80}, {10, 160}, {750, 12000}} {
+		for seed := range uint64(1 + 200/size[0]) {
+			model := generateModel(t, NetworkOptions{FeederCount: size[0], SwitchCount: size[1], Seed: seed, IsSparse: true})
+			if limit := findBrokenLimit(model); limit != "" || len(model.Switches) != size[1] {
+				t.Fatalf("size %v, seed %d: %d switches, and the broken limit is %q", size, seed, len(model.Switches), limit)
+			}
+			tieCount := countSwitches(model, func(s grid.Switch) bool { return s.NormallyOpen })
+			testCount := countSwitches(model, func(s grid.Switch) bool { return s.LineTest })
+			if size[0] == 750 && (tieCount < 600 || tieCount > 750 || testCount < 6000 || testCount > 7000) {
+				t.Errorf("%d ties and %d line tests, expected under one tie a feeder, and a test at about half of the switches", tieCount, testCount)
+			}
+		}
+	}
+}
+
+func countSwitches(model *grid.Model, isCounted func(grid.Switch) bool) int {
+	return len(model.Switches) - len(slices.DeleteFunc(slices.Clone(model.Switches), isCounted))
+}
+
+func TestEquipmentOptionsKeepTheShape(t *testing.T) {
+	options := NetworkOptions{FeederCount: 40, SwitchCount: 320, Seed: 1}
+	plain := generateModel(t, options)
+	options.LineTests, options.SectionalizerMS, options.HasOneCollector = LineTestsProtective, 4000, true
+	model := generateModel(t, options)
+	expectedCount := countSwitches(model, func(s grid.Switch) bool {
+		return s.LineTest == s.IsProtective() && (s.GetOpenTime(0)+s.GetCloseTime(0) == 8*time.Second) != s.IsProtective()
+	})
+	if expectedCount != 320 || len(model.Substations) != 1 || !reflect.DeepEqual(model.Lines, plain.Lines) {
+		t.Errorf("%d of 320 switches have the expected equipment, in %d substations; expected 1, and unchanged lines", expectedCount, len(model.Substations))
+	}
+}
+
 func TestImpossibleOptionsAreRefused(t *testing.T) {
-	for _, options := range []NetworkOptions{{1, 8, 0}, {10, 29, 0}, {10, 401, 0}} {
+	for _, options := range []NetworkOptions{{FeederCount: 1, SwitchCount: 8}, {FeederCount: 10, SwitchCount: 29}, {FeederCount: 10, SwitchCount: 401}} {
 		if _, err := Network(options); err == nil {
 			t.Errorf("%+v is accepted", options)
 		}
 	}
-	if _, err := Storm(generateModel(t, NetworkOptions{2, 16, 0}), DefaultStormOptions()); err == nil {
+	if _, err := Storm(generateModel(t, NetworkOptions{FeederCount: 2, SwitchCount: 16}), DefaultStormOptions()); err == nil {
 		t.Error("400 faults on 2 feeders are accepted")
 	}
 }
 
 func TestSeedDeterminesOutput(t *testing.T) {
 	generateFiles := func(seed uint64) []byte {
-		model := generateModel(t, NetworkOptions{100, 800, seed})
+		model := generateModel(t, NetworkOptions{FeederCount: 100, SwitchCount: 800, Seed: seed})
 		storm := generateStorm(t, model, func(o *StormOptions) { o.Seed, o.BurstFaultCount, o.DeviceFailureRate = seed, 20, 0.1 })
 		return append(model.Network().Marshal(), storm.Marshal()...)
 	}
@@ -114,7 +147,7 @@ func TestSeedDeterminesOutput(t *testing.T) {
 }
 
 func TestStormKeepsMajorityAndQuietTail(t *testing.T) {
-	model := generateModel(t, NetworkOptions{100, 800, 1})
+	model := generateModel(t, NetworkOptions{FeederCount: 100, SwitchCount: 800, Seed: 1})
 	for seed := range uint64(20) {
 		storm := generateStorm(t, model, func(o *StormOptions) {
 			o.Seed, o.FaultCount, o.ReplicaFailureCount, o.KillLeaderAtPeak = seed, 60, 10, true
@@ -138,7 +171,7 @@ func TestStormKeepsMajorityAndQuietTail(t *testing.T) {
 }
 
 func TestStormOptionsOnReferenceUtility(t *testing.T) {
-	model := generateModel(t, NetworkOptions{1500, 12000, 1})
+	model := generateModel(t, NetworkOptions{FeederCount: 1500, SwitchCount: 12000, Seed: 1})
 	disableFailures := func(o *StormOptions) { o.RadioOutageRate, o.RepairShare, o.ReplicaFailureCount = 0, 0, 0 }
 	faults := selectFaults(generateStorm(t, model, func(*StormOptions) {}))
 	if !reflect.DeepEqual(faults, generateStorm(t, model, disableFailures).Events) {
@@ -178,7 +211,7 @@ func TestStormOptionsOnReferenceUtility(t *testing.T) {
 }
 
 func BenchmarkSolveSource(b *testing.B) {
-	model := generateModel(b, NetworkOptions{1500, 12000, 1})
+	model := generateModel(b, NetworkOptions{FeederCount: 1500, SwitchCount: 12000, Seed: 1})
 	solver, state := powerflow.NewSolver(model), powerflow.State(powerflow.NormalState{Model: model, Scale: 1})
 	busCount := 0
 	for index := 0; b.Loop(); index++ {

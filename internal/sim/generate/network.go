@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/cmplx"
+	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/sim/seeded"
@@ -14,28 +15,44 @@ const (
 	minFeederSwitches = 3
 	maxFeederSwitches = 40
 	// minRuralSwitches is the smallest feeder whose trunk passes 20 closed switches.
-	minRuralSwitches = 28
-	ruralShare       = 0.07
-	maxFeederCount   = 50000
-	maxSwitchCount   = 400000
+	minRuralSwitches   = 28
+	ruralShare         = 0.07
+	maxFeederCount     = 250_000
+	maxSwitchCount     = 2_000_000
+	maxSectionalizerMS = 60_000
 
 	nominalKV           = 12.47
 	kvaPerAmp           = nominalKV * 1.7320508075688772
 	substationSpacingKM = 6
 )
 
-// NetworkOptions sets the exact size of a generated utility.
+// The random streams of a network.
+const (
+	networkStream  = 0
+	lineTestStream = 100 // beyond the streams of a storm, which often has the same seed
+)
+
+// NetworkOptions sets the exact size and the equipment of a generated utility.
 type NetworkOptions struct {
 	FeederCount, SwitchCount int
 	Seed                     uint64
+	// IsSparse selects the second family: long feeders with few ties and little headroom.
+	IsSparse bool
+	// LineTests defaults to LineTestsAll, or to LineTestsMixed if IsSparse.
+	LineTests LineTests
+	// SectionalizerMS, unless 0, is the open_ms and close_ms of every sectionalizer and tie.
+	SectionalizerMS float64
+	// HasOneCollector puts every source in one substation.
+	HasOneCollector bool
 }
 
 // networkBuilder holds positions as complex numbers, in km.
 type networkBuilder struct {
-	random  seeded.Random
-	network *grid.Network
-	sites   []busSite // parallel to network.Buses
-	feeders []*feederLayout
+	random   seeded.Random
+	isSparse bool
+	network  *grid.Network
+	sites    []busSite // parallel to network.Buses
+	feeders  []*feederLayout
 }
 
 // busSite is what tie placement needs to know about a bus.
@@ -45,7 +62,7 @@ type busSite struct {
 	segment  int
 }
 
-// Network draws a utility. The error describes an impossible size.
+// Network draws a utility. The error describes an impossible option.
 func Network(options NetworkOptions) (*grid.Network, error) {
 	feederCount, switchCount := options.FeederCount, options.SwitchCount
 	if feederCount < 2 || feederCount > maxFeederCount {
@@ -55,23 +72,28 @@ func Network(options NetworkOptions) (*grid.Network, error) {
 	if switchCount < low || switchCount > high {
 		return nil, fmt.Errorf("switch count is %d, expected %d to %d for %d feeders", switchCount, low, high, feederCount)
 	}
-	b := &networkBuilder{random: seeded.NewRandom(options.Seed, 0), network: &grid.Network{
+	if !(options.SectionalizerMS >= 0 && options.SectionalizerMS <= maxSectionalizerMS) {
+		return nil, fmt.Errorf("sectionalizer travel time is %g ms, expected 0 to %d", options.SectionalizerMS, maxSectionalizerMS)
+	}
+	b := &networkBuilder{random: seeded.NewRandom(options.Seed, networkStream), isSparse: options.IsSparse, network: &grid.Network{
 		Format:       grid.Format,
 		Name:         fmt.Sprintf("generated-%d-%d-seed-%d", feederCount, switchCount, options.Seed),
 		MinVoltagePU: new(grid.DefaultMinVoltagePU),
 	}}
-	groups := groupFeeders(b.random, drawFeederSizes(b.random, feederCount, switchCount))
+	groups := groupFeeders(b.random, drawFeederSizes(b.random, feederCount, switchCount, options.IsSparse))
 	columnCount := int(math.Ceil(math.Sqrt(float64(len(groups)))))
 	for index, sizes := range groups {
 		cell := complex(float64(index%columnCount)+b.random.DrawUniform(0.8, 1.2), float64(index/columnCount)+b.random.DrawUniform(0.8, 1.2))
 		b.addSubstation(index, cell*substationSpacingKM, sizes)
 	}
 	b.addTies()
+	applyEquipment(b.network, &options)
 	return b.network, nil
 }
 
 // drawFeederSizes splits switchCount into a few long rural feeders and many short ones.
-func drawFeederSizes(r seeded.Random, feederCount, switchCount int) []int {
+// If isSparse, the sizes differ less.
+func drawFeederSizes(r seeded.Random, feederCount, switchCount int, isSparse bool) []int {
 	sizes := make([]int, feederCount)
 	remaining := switchCount - feederCount*minFeederSwitches
 	ruralCount := int(math.Round(ruralShare * float64(feederCount)))
@@ -79,6 +101,10 @@ func drawFeederSizes(r seeded.Random, feederCount, switchCount int) []int {
 	var lottery []int
 	for index := range sizes {
 		sizes[index] = minFeederSwitches
+		if isSparse {
+			lottery = append(lottery, slices.Repeat([]int{index}, r.DrawInteger(2, 6))...)
+			continue
+		}
 		extra := r.DrawInteger(minRuralSwitches+2, maxFeederSwitches) - minFeederSwitches
 		if index < ruralCount && remaining-extra >= feederCount {
 			sizes[index] += extra

@@ -34,9 +34,10 @@ type StormOptions struct {
 	// KillLeaderAtPeak adds a leader kill in the second with the most faults.
 	KillLeaderAtPeak bool
 	// SlowMesh replaces the reference radio with a metering-class mesh.
-	SlowMesh     bool
-	ReplicaCount int
-	QueriesPerS  float64
+	SlowMesh       bool
+	CollectorKbitS float64
+	ReplicaCount   int
+	QueriesPerS    float64
 }
 
 // DefaultStormOptions returns the reference ice storm.
@@ -45,7 +46,7 @@ func DefaultStormOptions() StormOptions {
 	return StormOptions{
 		FaultCount: 400, Duration: 90 * time.Minute, Tail: 30 * time.Second, Seed: 1,
 		BurstSubstationCount: 3, RadioOutageRate: 0.1, RepairShare: 0.25, ReplicaFailureCount: AutomaticCount,
-		ReplicaCount: reference.Replicas, QueriesPerS: reference.QueriesPerS,
+		CollectorKbitS: reference.Radio.CollectorKbitS, ReplicaCount: reference.Replicas, QueriesPerS: reference.QueriesPerS,
 	}
 }
 
@@ -83,6 +84,7 @@ func Storm(model *grid.Model, options StormOptions) (*scenario.Scenario, error) 
 	s := scenario.Default()
 	s.Name = fmt.Sprintf("storm-%d-faults-seed-%d", len(faults), options.Seed)
 	s.DurationS, s.Replicas, s.QueriesPerS = (options.Duration + options.Tail).Seconds(), options.ReplicaCount, options.QueriesPerS
+	s.Radio.CollectorKbitS = options.CollectorKbitS
 	if options.SlowMesh {
 		s.Radio.UplinkMS, s.Radio.Loss = scenario.Delay{Median: 400, P99: 2000}, 0.1
 	}
