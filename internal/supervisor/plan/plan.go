@@ -65,8 +65,9 @@ type Result struct {
 	// segments through which it is supplied), then closes from the source outward.
 	// It has only the opens that a close needs.
 	Steps []Step
-	// RestoredWeight and RestoredKW cover the outage segments that the plan energizes.
+	// RestoredWeight, RestoredKW and RestoredCustomers cover the outage segments that the plan energizes.
 	RestoredWeight, RestoredKW float64
+	RestoredCustomers          int
 	// UnrestoredKW covers the outage segments that may be energized and stay dead.
 	UnrestoredKW float64
 	// Unrestored has one entry for each outage segment that stays dead, if Options.Explain is set.
@@ -114,6 +115,7 @@ func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
 		if s := &p.segments[index]; s.isEnergized() {
 			result.RestoredWeight += segment.Weight
 			result.RestoredKW += segment.KW
+			result.RestoredCustomers += segment.Customers
 		} else if s.canEnergize {
 			result.UnrestoredKW += segment.KW
 		}

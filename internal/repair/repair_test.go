@@ -1,0 +1,84 @@
+package repair_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/repair"
+)
+
+// buildModel returns three chains of one-bus segments. The switch that supplies a segment has the
+// segment's id. A tie joins b3 to c2, and feeder c has room for 150 kW more.
+func buildModel(t *testing.T) *grid.Model {
+	n := &grid.Network{Sources: []grid.SourceRecord{{ID: "t", Bus: "sub", KV: 12}}, Buses: []grid.BusRecord{{ID: "sub"}}}
+	for i, loadsKW := range [][]float64{{10, 20, 30, 2000}, {400, 300, 200}, {50, 100}} {
+		name := string(rune('a' + i))
+		n.Feeders = append(n.Feeders, grid.FeederRecord{ID: name, Breaker: name + "1"})
+		from, kind := "sub", "breaker"
+		for j, kw := range loadsKW {
+			id := fmt.Sprint(name, j+1)
+			n.Buses = append(n.Buses, grid.BusRecord{ID: id, KW: kw, Customers: int(kw) / 10})
+			n.Switches = append(n.Switches, grid.SwitchRecord{ID: id, Kind: kind, From: from, To: id})
+			from, kind = id, "sectionalizer"
+		}
+	}
+	n.Feeders[2].RatingKVA = 300
+	n.Switches = append(n.Switches, grid.SwitchRecord{ID: "tie", From: "b3", To: "c2", NormallyOpen: true})
+	model, err := n.Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return model
+}
+
+func TestRankFaults(t *testing.T) {
+	model := buildModel(t)
+	ranker := repair.NewRanker(model)
+	for _, test := range []struct {
+		name, faults, tagged string
+		loadScale            float64
+		expected             string
+	}{
+		{name: "no fault"},
+		{name: "the load behind a fault counts", faults: "b1 a3", expected: "a3=2030 b1=900"},
+		{name: "a pair outranks a better single fault", faults: "b1 a3 a1", expected: "a1+a3=2060 a3+a1=2060 b1=900"},
+		{name: "adjacent faults form a pair", faults: "b1 a2 a3", expected: "a2+a3=2050 a3+a2=2050 b1=900"},
+		{name: "a tag keeps load dead", faults: "a3 b1", tagged: "a4", expected: "b1=900 a3=30"},
+		{name: "a backup without room restores nothing", faults: "b2", expected: "b2=500"},
+		{name: "load that needs no repair is not credited", faults: "b2", loadScale: 0.8, expected: "b2=300"},
+		{name: "ties go to the older fault", faults: "a4 a2 a3", tagged: "a1", expected: "a4=0 a2=0 a3=0"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			ids := strings.Fields(test.faults)
+			state := repair.State{
+				IsClosed: func(index grid.SwitchIndex) bool {
+					sw := &model.Switches[index]
+					return !sw.NormallyOpen && !slices.ContainsFunc(ids, func(id string) bool { return sw.ID == id[:1]+"1" })
+				},
+				IsOperable: func(grid.SwitchIndex) bool { return true },
+				IsTagged:   func(segment grid.SegmentIndex) bool { return model.SegmentID(segment) == test.tagged },
+				LoadScale:  test.loadScale,
+			}
+			for _, id := range ids {
+				state.Faults = append(state.Faults, []grid.SegmentIndex{model.GetSegmentOfBus(id)})
+			}
+			var words []string
+			for _, entry := range ranker.RankFaults(state) {
+				word := ids[entry.Fault]
+				if entry.Partner != grid.None {
+					word += "+" + ids[entry.Partner]
+				}
+				if entry.KW != entry.Weight || 10*entry.Customers != int(entry.KW) {
+					t.Errorf("entry %+v, expected priority 1 and 10 kW for each customer", entry)
+				}
+				words = append(words, fmt.Sprintf("%s=%g", word, entry.Weight))
+			}
+			if actual := strings.Join(words, " "); actual != test.expected {
+				t.Errorf("ranking is %q, expected %q", actual, test.expected)
+			}
+		})
+	}
+}
