@@ -26,6 +26,8 @@ type Config struct {
 	Model        *grid.Model
 	Keys         *fieldlink.Keyring
 	Store        replication.Store
+	// StartSave is replication.Config.StartSave. Pass the result of each write to FinishSave.
+	StartSave func(replication.Update)
 	// Seed must differ on every boot.
 	Seed     uint64
 	Settings supervisor.Settings
@@ -62,6 +64,7 @@ type Replica struct {
 	failure       error
 	keysChanged   bool
 	inputsPending bool
+	inputDelay    time.Duration
 	// suspendedLeader has proposed a change of the model.
 	suspendedLeader *execute.Leader
 }
@@ -78,7 +81,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	}, now)
 	r.relay = newRelay(r)
 	node, err := replication.NewNode(replication.Config{
-		Index: config.Index, Count: config.Count, Store: config.Store, Machine: machine{r},
+		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
 	}, now)
 	if err != nil {
@@ -161,7 +164,16 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 	}
 }
 
-// Flush makes the decisions that are due, persists, and returns what to send.
+// FinishSave takes the result of the write that Config.StartSave began.
+func (r *Replica) FinishSave(now time.Duration, err error) {
+	r.now = now
+	r.node.FinishSave(now, err)
+}
+
+// SetInputDelay states for how long the oldest urgent status has waited in the runtime's queues.
+func (r *Replica) SetInputDelay(delay time.Duration) { r.inputDelay = delay }
+
+// Flush makes the decisions that are due, starts any write, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.now = now
@@ -171,7 +183,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	if leader := r.getActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
-			HistoryConflict: r.status.HistoryConflict,
+			HistoryConflict: r.status.HistoryConflict, CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay,
 		})
 		if r.keysChanged {
 			leader.ReissueAllGrants()

@@ -51,15 +51,23 @@ type replica struct {
 	machine     *hashMachine
 	bootedAt    time.Duration // each boot's clock starts at 0
 	pausedUntil time.Duration
-	saveCount   int
+	// update is being written, until savedAt. saveTime is the duration of each write.
+	update            *replication.Update
+	savedAt, saveTime time.Duration
 }
 
-// Load and Save count the writes, which cluster.saveTime turns into stalls.
-func (r *replica) Load() (replication.Contents, error) { return r.store.Load() }
+func (r *replica) getDeadline() time.Duration {
+	deadline := r.bootedAt + min(r.node.NextDeadline(), 1000*time.Hour)
+	if r.update != nil {
+		return min(deadline, r.savedAt)
+	}
+	return deadline
+}
 
-func (r *replica) Save(update replication.Update) error {
-	r.saveCount++
-	return r.store.Save(update)
+func (c *cluster) setSaveTime(indexes []int, saveTime time.Duration) {
+	for _, index := range indexes {
+		c.replicas[index].saveTime = saveTime
+	}
 }
 
 type packet struct {
@@ -83,7 +91,6 @@ type cluster struct {
 	isBlocked       [replication.MaxReplicas][replication.MaxReplicas]bool // by sender and receiver
 	lossRate        float64
 	maxDelay        time.Duration
-	saveTime        time.Duration
 	isReplaceable   bool // applies to every entry
 	snapshotEntries int
 	// Controllers answer polls with witness, which follows the leaders if hasWitnesses.
@@ -139,7 +146,8 @@ func (c *cluster) startReplica(index int) {
 	r.machine, r.bootedAt, r.pausedUntil = &hashMachine{check: c.checkMachine}, c.now, 0
 	var err error
 	r.node, err = replication.NewNode(replication.Config{
-		Index: index, Count: len(c.replicas), Store: r, Machine: r.machine, Seed: c.random.Uint64(), SnapshotEntries: c.snapshotEntries,
+		Index: index, Count: len(c.replicas), Store: r.store, Machine: r.machine, Seed: c.random.Uint64(), SnapshotEntries: c.snapshotEntries,
+		StartSave:     func(update replication.Update) { r.update, r.savedAt = &update, c.now+r.saveTime },
 		IsReplaceable: func([]byte) bool { return c.isReplaceable },
 	}, 0)
 	if err != nil {
@@ -155,7 +163,7 @@ func (c *cluster) crashReplica(index int) {
 			c.counters[name] += count
 		}
 	}
-	r.node = nil
+	r.node, r.update = nil, nil
 	r.store.Crash()
 }
 
@@ -190,7 +198,10 @@ func (c *cluster) flushReplica(index int) {
 	if !c.areControllersDown && r.node.Status().NeedsWitnesses {
 		r.node.ObserveWitness(c.now-r.bootedAt, c.witness[0], c.witness[1])
 	}
-	r.saveCount = 0
+	if update := r.update; update != nil && r.savedAt <= c.now {
+		r.update = nil
+		r.node.FinishSave(c.now-r.bootedAt, r.store.Save(*update))
+	}
 	messages, err := r.node.Flush(c.now - r.bootedAt)
 	if errors.Is(err, memstore.ErrCrashed) {
 		c.crashReplica(index)
@@ -198,13 +209,12 @@ func (c *cluster) flushReplica(index int) {
 	} else if err != nil {
 		failf("flush replica %d: %v", index, err)
 	}
-	r.pausedUntil = c.now + time.Duration(r.saveCount)*c.saveTime
 	for _, message := range messages {
 		c.messageCount++
 		c.messageHash = crc64.Update(c.messageHash+uint64(c.now), hashTable, message.Data)
 		// A packet may be lost, or sent more than once.
 		for isSent := c.random.Float64() >= c.lossRate; isSent && !c.isBlocked[index][message.To]; isSent = c.random.Float64() < c.lossRate {
-			c.enqueuePacket(packet{r.pausedUntil + 1 + time.Duration(c.random.Int64N(int64(c.maxDelay))), index, message.To, message.Data})
+			c.enqueuePacket(packet{c.now + 1 + time.Duration(c.random.Int64N(int64(c.maxDelay))), index, message.To, message.Data})
 		}
 	}
 	c.checkStatus(index)
@@ -238,7 +248,7 @@ func (c *cluster) runUntil(timeout time.Duration, condition func() bool) bool {
 		next, due := end, -1
 		for index, r := range c.replicas {
 			if r.node != nil {
-				if at := max(r.bootedAt+r.node.NextDeadline(), r.pausedUntil, c.now); at < next {
+				if at := max(r.getDeadline(), r.pausedUntil, c.now); at < next {
 					next, due = at, index
 				}
 			}

@@ -75,7 +75,7 @@ func (n *Node) sendDivergenceMessages() {
 		}
 		if p.follower.isSnapshotDue && n.status.Leading {
 			snapshot, _ := n.log.Snapshot() // It never returns an error.
-			n.sendRaftMessage(&raftpb.Message{
+			n.deliverRaftMessage(&raftpb.Message{
 				Type: raftpb.MsgSnap.Enum(), From: new(toRaftID(n.config.Index)), To: new(toRaftID(replica)),
 				Term: new(n.log.term), Snapshot: snapshot,
 			})

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -18,6 +19,8 @@ const (
 	electionStagger = 40 * time.Millisecond
 	// leaderLease is how long after a leader's message a follower ignores pre-votes.
 	leaderLease = 130 * time.Millisecond
+	// maxVoteDelay bounds the time for which slow disks postpone the next campaign.
+	maxVoteDelay = 10 * time.Second
 	// stepDownHeartbeats is how many unanswered heartbeats make a follower unreachable.
 	// Counting heartbeats rather than time excludes the leader's own stalls.
 	stepDownHeartbeats = 7
@@ -54,7 +57,7 @@ type election struct {
 }
 
 // getTimeoutScale returns the factor on all timeouts. It exceeds 1 only when
-// elections keep failing to give a stable leader, as on a very slow disk.
+// elections keep failing to give a stable leader, as on a very slow network.
 func (n *Node) getTimeoutScale() time.Duration {
 	return 1 << max(n.getShortTermCount()-1, 0)
 }
@@ -98,6 +101,7 @@ func (n *Node) observeRole(role raft.StateType, leader int) {
 		return
 	}
 	e.lastLeader, e.ledTerm, e.deadline = leader, n.log.term, n.now+heartbeatInterval
+	n.latency = latencyTracker{pending: []proposal{{n.log.getLast().index, n.now}}}
 	n.peers[leader].vote = grantedVote{term: n.log.term, isProved: n.isProved()}
 	for replica := range n.peers {
 		n.peers[replica].follower = followerState{snapshotDeadline: never}
@@ -136,6 +140,8 @@ func (n *Node) runElectionTimer() {
 		// This process stalled. The leader's messages may still be queued, or the
 		// leader may have stalled with it.
 		e.deadline, e.isExtended = n.now+min(stallFactor*lateness, 2*heartbeatInterval), true
+	case n.now < n.getVotesDeadline():
+		n.resetElectionTimer()
 	default:
 		n.status.Leader = -1
 		n.resetElectionTimer()
@@ -146,6 +152,23 @@ func (n *Node) runElectionTimer() {
 			_ = n.raft.ForgetLeader() // Nor does MsgForgetLeader.
 		}
 	}
+}
+
+// getVotesDeadline returns until when the votes of a term with no leader yet may still be waiting for disks.
+// A vote waits for the running write and for its own, on the fastest majority of the replicas that are heard.
+func (n *Node) getVotesDeadline() time.Duration {
+	e := &n.election
+	if e.leaderHeardAt >= e.termStartedAt || e.ledTerm == n.log.term {
+		return longAgo
+	}
+	syncTimes := []time.Duration{n.disk.getSyncTime(n.now)}
+	for replica := range n.peers {
+		if p := &n.peers[replica]; p.heardAt > 0 && e.termStartedAt-p.heardAt < electionTimeout {
+			syncTimes = append(syncTimes, p.syncTime)
+		}
+	}
+	slices.Sort(syncTimes)
+	return e.termStartedAt + min(2*syncTimes[min(n.getQuorum(), len(syncTimes))-1], maxVoteDelay)
 }
 
 // sendHeartbeats is the leader's timer. It steps down when a majority is silent.
@@ -200,6 +223,10 @@ func (n *Node) beginLeading() {
 
 func (n *Node) getMinMatch() uint64 {
 	minMatch := uint64(math.MaxUint64)
+	if w := n.disk.running; w != nil && len(w.update.Entries) > 0 {
+		minMatch = w.update.Entries[0].Index - 1 // Raft takes the log that a leader inherits as durable.
+	}
+	minMatch = min(minMatch, n.disk.firstUnsaved-1)
 	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		minMatch = min(minMatch, progress.Match)
 	})

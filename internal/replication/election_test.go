@@ -131,15 +131,52 @@ func TestBusyNoticesPostponeFailoverOnlyWhileTheyArrive(t *testing.T) {
 
 func TestSlowDisksStillCommit(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
-		c.saveTime = 500 * millisecond
+		c.setSaveTime(order, 500*millisecond)
 		c.crashReplica(order[0])
-		c.commitEntries(20, time.Minute)
+		c.commitEntries(20, 2500*millisecond)
+	})
+}
+
+func TestSlowDisksCauseNoElectionAndAreMeasured(t *testing.T) {
+	for _, saveTime := range []time.Duration{200 * millisecond, 500 * millisecond, 3 * time.Second} {
+		runStory(t, 3, func(c *cluster, order []int) {
+			term := c.getStatus(order[0]).Term
+			c.setSaveTime(order, saveTime)
+			c.commitEntries(500, 5*time.Second+3*saveTime)
+			status := c.getStatus(order[0])
+			if !status.Leading || status.Term != term || status.CommitLatency < saveTime || status.CommitLatency > 2*saveTime+60*millisecond {
+				failf("leader has status %+v, expected it to lead term %d with a latency of one or two writes of %v", status, term, saveTime)
+			}
+			c.setSaveTime(order, 0)
+			c.commitEntries(1200, time.Minute)
+			if latency := c.getStatus(order[0]).CommitLatency; latency > 20*millisecond {
+				failf("CommitLatency is %v on fast disks", latency)
+			}
+		})
+	}
+}
+
+func TestOneHungDiskDelaysNeitherCommitsNorFailover(t *testing.T) {
+	for hung := range 3 {
+		runStory(t, 5, func(c *cluster, order []int) {
+			c.setSaveTime(order[hung:hung+1], time.Hour)
+			c.commitEntries(10, 120*millisecond)
+			c.crashReplica(order[0])
+			c.commitEntries(10, 400*millisecond)
+		})
+	}
+}
+
+func TestNothingCommitsBeforeAMajorityHasSaved(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.setSaveTime(order[:2], time.Hour)
+		c.requireNoCommit(3 * time.Second)
 	})
 }
 
 func TestLeaderWriteOverlapsFollowerWrites(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
-		c.saveTime = 10 * millisecond
+		c.setSaveTime(order, 10*millisecond)
 		index := c.replicas[order[0]].node.NextIndex()
 		c.proposeEntry()
 		c.waitUntil("the commit", 15*millisecond, func() bool { return c.getStatus(order[0]).Applied == index })

@@ -26,10 +26,10 @@ func (p *position) advanceTo(other position) {
 	}
 }
 
-// durableLog mirrors the stored log in memory, and feeds the Machine. It
+// memoryLog is the log, of which the disk may hold an earlier state. It also feeds the Machine, and
 // implements raft.Storage. It keeps no snapshot: a follower that needs one gets
 // the Machine's present state.
-type durableLog struct {
+type memoryLog struct {
 	machine    Machine
 	voters     []uint64
 	term, vote uint64
@@ -37,14 +37,14 @@ type durableLog struct {
 	base       position // precedes entries[0]
 	entries    []*raftpb.Entry
 	applied    position
-	// snapshotIndex is that of the stored snapshot, and bytesSinceSnapshot the
+	// snapshotIndex is that of the latest snapshot, and bytesSinceSnapshot the
 	// size of the entries applied after it.
 	snapshotIndex      uint64
 	bytesSinceSnapshot int
 }
 
-func newLog(contents Contents, machine Machine, replicaCount int) (*durableLog, error) {
-	l := &durableLog{machine: machine, term: contents.State.Term, vote: contents.State.Vote, commit: contents.State.Commit}
+func newLog(contents Contents, machine Machine, replicaCount int) (*memoryLog, error) {
+	l := &memoryLog{machine: machine, term: contents.State.Term, vote: contents.State.Vote, commit: contents.State.Commit}
 	for replica := range replicaCount {
 		l.voters = append(l.voters, toRaftID(replica))
 	}
@@ -59,12 +59,12 @@ func newLog(contents Contents, machine Machine, replicaCount int) (*durableLog, 
 	return l, nil
 }
 
-func (l *durableLog) getLast() position {
+func (l *memoryLog) getLast() position {
 	return l.getPosition(l.base.index + uint64(len(l.entries)))
 }
 
 // getPosition requires an index from base.index to the last index.
-func (l *durableLog) getPosition(index uint64) position {
+func (l *memoryLog) getPosition(index uint64) position {
 	if index == l.base.index {
 		return l.base
 	}
@@ -73,14 +73,14 @@ func (l *durableLog) getPosition(index uint64) position {
 
 // contradictsCommitted reports whether p differs from a committed entry. For a
 // compacted index, it detects only a term that is too high.
-func (l *durableLog) contradictsCommitted(p position) bool {
+func (l *memoryLog) contradictsCommitted(p position) bool {
 	if p.index < l.base.index {
 		return p.term > l.base.term
 	}
 	return p.index <= l.commit && l.getPosition(p.index) != p
 }
 
-func (l *durableLog) appendEntries(entries []*raftpb.Entry) {
+func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		return
 	}
@@ -91,14 +91,23 @@ func (l *durableLog) appendEntries(entries []*raftpb.Entry) {
 	l.entries = append(l.entries, entries...)
 }
 
-func (l *durableLog) applyEntry(entry *raftpb.Entry) {
+// listEntriesFrom returns the entries from index first on that the snapshot does not cover.
+func (l *memoryLog) listEntriesFrom(first uint64) (entries []Entry) {
+	first = min(max(first, l.snapshotIndex+1), l.getLast().index+1)
+	for _, entry := range l.entries[first-l.base.index-1:] {
+		entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.GetData()})
+	}
+	return entries
+}
+
+func (l *memoryLog) applyEntry(entry *raftpb.Entry) {
 	l.applied = position{entry.GetTerm(), entry.GetIndex()}
 	l.commit = max(l.commit, l.applied.index)
 	l.bytesSinceSnapshot += len(entry.GetData())
 	l.machine.Apply(l.applied.index, l.applied.term, entry.GetData())
 }
 
-func (l *durableLog) installSnapshot(snapshot Snapshot) error {
+func (l *memoryLog) installSnapshot(snapshot Snapshot) error {
 	if err := l.machine.Restore(snapshot.Index, snapshot.Data); err != nil {
 		return fmt.Errorf("restore snapshot at index %d: %w", snapshot.Index, err)
 	}
@@ -108,30 +117,30 @@ func (l *durableLog) installSnapshot(snapshot Snapshot) error {
 	return nil
 }
 
-func (l *durableLog) takeSnapshot() Snapshot {
+func (l *memoryLog) takeSnapshot() Snapshot {
 	return Snapshot{Index: l.applied.index, Term: l.applied.term, Data: l.machine.Snapshot()}
 }
 
-// compactEntries records a stored snapshot at the applied index. It retains the
+// compactEntries records a snapshot at the applied index. It retains the
 // last quarter of the entries since the previous one, for slow followers.
-func (l *durableLog) compactEntries() {
+func (l *memoryLog) compactEntries() {
 	base := l.getPosition(l.applied.index - (l.applied.index-l.snapshotIndex)/4)
 	l.entries = slices.Clone(l.entries[base.index-l.base.index:])
 	l.base, l.snapshotIndex, l.bytesSinceSnapshot = base, l.applied.index, 0
 }
 
 // InitialState implements raft.Storage.
-func (l *durableLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := &raftpb.HardState{Term: new(l.term), Vote: new(l.vote), Commit: new(l.commit)}
 	return state, l.getConfState(), nil
 }
 
-func (l *durableLog) getConfState() *raftpb.ConfState {
+func (l *memoryLog) getConfState() *raftpb.ConfState {
 	return raftpb.EnsureConfState(&raftpb.ConfState{Voters: l.voters})
 }
 
 // Entries implements raft.Storage.
-func (l *durableLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+func (l *memoryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= l.base.index {
 		return nil, raft.ErrCompacted
 	}
@@ -147,7 +156,7 @@ func (l *durableLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 }
 
 // Term implements raft.Storage.
-func (l *durableLog) Term(index uint64) (uint64, error) {
+func (l *memoryLog) Term(index uint64) (uint64, error) {
 	if index < l.base.index {
 		return 0, raft.ErrCompacted
 	}
@@ -158,13 +167,13 @@ func (l *durableLog) Term(index uint64) (uint64, error) {
 }
 
 // LastIndex implements raft.Storage.
-func (l *durableLog) LastIndex() (uint64, error) { return l.base.index + uint64(len(l.entries)), nil }
+func (l *memoryLog) LastIndex() (uint64, error) { return l.base.index + uint64(len(l.entries)), nil }
 
 // FirstIndex implements raft.Storage.
-func (l *durableLog) FirstIndex() (uint64, error) { return l.base.index + 1, nil }
+func (l *memoryLog) FirstIndex() (uint64, error) { return l.base.index + 1, nil }
 
 // Snapshot implements raft.Storage.
-func (l *durableLog) Snapshot() (*raftpb.Snapshot, error) {
+func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
 	snapshot := l.takeSnapshot()
 	metadata := &raftpb.SnapshotMetadata{Index: &snapshot.Index, Term: &snapshot.Term, ConfState: l.getConfState()}
 	return &raftpb.Snapshot{Data: snapshot.Data, Metadata: metadata}, nil

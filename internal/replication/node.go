@@ -29,7 +29,7 @@ const (
 // Limits of Raft's flow control.
 const (
 	maxAppendBytes      = 1 << 20
-	maxInflightMessages = 256
+	maxInflightMessages = 4096
 	maxInflightBytes    = 16 << 20
 	maxUncommittedBytes = 64 << 20
 )
@@ -59,6 +59,9 @@ type Config struct {
 	Machine      Machine
 	Seed         uint64       // must differ on every boot
 	Logger       *slog.Logger // nil discards
+	// StartSave begins Store.Save in the background. The caller passes its result to FinishSave,
+	// and no other write starts before that. If StartSave is nil, Flush calls Store.Save itself.
+	StartSave func(Update)
 	// The log is compacted when the entries applied since the last snapshot reach
 	// either threshold. Zero selects the default.
 	SnapshotEntries, SnapshotBytes int
@@ -95,6 +98,8 @@ type Status struct {
 	DiscardedIndex uint64
 	// NeedsWitnesses asks the caller to poll the controllers and call ObserveWitness.
 	NeedsWitnesses bool
+	// CommitLatency is, while Leading, the longest recent time from a proposal to its commit.
+	CommitLatency time.Duration
 	// DiskFull means that the replica takes no part until a write succeeds.
 	DiskFull bool
 	// HistoryConflict means that a witness or another replica showed a committed entry
@@ -110,11 +115,12 @@ type Node struct {
 	random   *rand.Rand
 	now      time.Duration
 	raft     *raft.RawNode
-	log      *durableLog
+	log      *memoryLog
 	peers    []peer // includes this replica
 	election election
 	recovery recovery
 	disk     diskState
+	latency  latencyTracker
 	// pendingProof waits for the applied index to reach it.
 	pendingProof *proof
 	// divergence caches the result of findIrreplaceable while the leader contradicts the log.
@@ -153,6 +159,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 		random:   rand.New(rand.NewPCG(config.Seed, uint64(config.Index))),
 		now:      now,
 		peers:    make([]peer, config.Count),
+		disk:     diskState{firstUnsaved: allSaved},
 		hasInput: true,
 		status:   Status{Leader: -1, ProvedAt: -1, DiscardedIndex: contents.State.DiscardedIndex},
 		counters: map[string]uint64{},
@@ -170,9 +177,9 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	return n, nil
 }
 
-// restartRaft replaces the RawNode with a follower built from the durable state.
+// restartRaft replaces the RawNode with a follower built from the log in memory.
 // To Raft this is a crash, so it is safe at any time. It is how a leader steps
-// down, an election is abandoned and a failed write is undone.
+// down, an election is abandoned and a replica with a full disk is suspended.
 func (n *Node) restartRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      toRaftID(n.config.Index),
@@ -182,6 +189,7 @@ func (n *Node) restartRaft() {
 		// election timeout is never read. election.go has the timers.
 		HeartbeatTick:             1,
 		ElectionTick:              2,
+		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		MaxSizePerMsg:             maxAppendBytes,
@@ -193,7 +201,8 @@ func (n *Node) restartRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("create raft node: %v", err))
 	}
-	n.raft, n.disk.deferred = node, nil
+	n.raft = node
+	n.disk.dropPromises()
 	n.nextIndex = n.log.getLast().index + 1
 	n.observeRole(raft.StateFollower, -1)
 	n.updateStatus()
@@ -213,6 +222,7 @@ func (n *Node) Propose(data []byte) (index uint64, err error) {
 		return 0, ErrOverloaded
 	}
 	n.hasInput = true
+	n.latency.pending = append(n.latency.pending, proposal{n.nextIndex, n.now})
 	n.nextIndex++
 	return n.nextIndex - 1, nil
 }
@@ -220,7 +230,7 @@ func (n *Node) Propose(data []byte) (index uint64, err error) {
 // NextIndex returns the index that the next successful Propose gets.
 func (n *Node) NextIndex() uint64 { return n.nextIndex }
 
-// Flush runs the timers, writes to the store, applies committed entries and returns
+// Flush runs the timers, starts any write that is due, applies committed entries and returns
 // the messages to send. The slice is valid until the next Flush. After an error the
 // Node is unusable, and the replica must restart.
 func (n *Node) Flush(now time.Duration) ([]Message, error) {
@@ -231,12 +241,10 @@ func (n *Node) Flush(now time.Duration) ([]Message, error) {
 	n.hasInput = false
 	clear(n.outbox)
 	n.outbox = n.outbox[:0]
-	err := n.advance()
-	if errors.Is(err, ErrFull) {
-		n.handleFullDisk()
-	} else if err != nil {
+	if err := n.advance(); err != nil {
 		return nil, err
 	}
+	n.startWrite()
 	n.sendReports()
 	n.sendDivergenceMessages()
 	n.updateStatus()
@@ -244,12 +252,12 @@ func (n *Node) Flush(now time.Duration) ([]Message, error) {
 }
 
 func (n *Node) advance() error {
-	if err := n.finishDeferredReady(); err != nil {
+	if err := n.finishWrite(); err != nil {
 		return err
 	}
 	n.advanceRecovery()
-	if err := n.saveChangedState(); err != nil || n.status.DiskFull {
-		return err
+	if n.status.DiskFull {
+		return nil
 	}
 	// Input goes before the timers, since it may change the role.
 	if err := n.drainReady(); err != nil {
@@ -261,25 +269,25 @@ func (n *Node) advance() error {
 	}
 	n.acceptProof()
 	n.checkCaughtUp()
-	return n.compactIfDue()
+	n.compactIfDue()
+	return nil
 }
 
 // NextDeadline returns when Flush is next due. It is not in the future while
 // input or a write is pending, which is possible right after a Flush.
 func (n *Node) NextDeadline() time.Duration {
-	deadline := n.recovery.deadline
+	deadline := min(n.recovery.deadline, n.disk.getDeadline())
 	switch {
-	case n.hasInput || n.disk.deferred != nil:
+	case n.hasInput:
 		return n.now
-	case n.status.DiskFull:
-		return min(deadline, n.disk.retryAt)
-	case n.disk.isStateChanged:
-		return n.now
-	case n.recovery.hasJoined:
+	case n.recovery.hasJoined && !n.status.DiskFull:
 		return min(deadline, n.election.deadline)
 	}
 	return deadline
 }
+
+// GetSyncTime returns the duration of this replica's last write, or the age of the running one if that is greater.
+func (n *Node) GetSyncTime(now time.Duration) time.Duration { return n.disk.getSyncTime(now) }
 
 // Status returns the status as of the last Flush.
 func (n *Node) Status() Status { return n.status }
@@ -295,13 +303,14 @@ func (n *Node) updateStatus() {
 	s.Recovering = !n.recovery.hasJoined || n.recovery.isLost
 	s.NeedsWitnesses = n.recovery.witnessPhase == witnessesCollecting
 	if !s.Leading {
-		s.UnprovedElection, s.MinMatch = false, 0
+		s.UnprovedElection, s.MinMatch, s.CommitLatency = false, 0, 0
 		return
 	}
 	s.MinMatch = n.getMinMatch()
 	if !wasLeading {
 		n.beginLeading()
 	}
+	s.CommitLatency = n.latency.measureLatency(n.now, s.Applied)
 }
 
 func (n *Node) getQuorum() int { return n.config.Count/2 + 1 }

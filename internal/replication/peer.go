@@ -15,6 +15,8 @@ type peer struct {
 	incarnation uint64
 	// writeCount is the highest count of durable writes that the replica announced.
 	writeCount uint64
+	// syncTime is the duration of the replica's writes, as of its last message, at heardAt.
+	syncTime, heardAt time.Duration
 	// report is the replica's answer to this boot's probes.
 	report      *replicationpb.Report
 	isReportDue bool

@@ -32,6 +32,9 @@ func runRandomFaults(seed uint64) *cluster {
 	f.lossRate = []float64{0, 0.01, 0.2}[f.random.IntN(3)]
 	f.maxDelay = []time.Duration{1, 5, 40, 300}[f.random.IntN(4)] * millisecond
 	for range 60 {
+		if seed%5 < 2 {
+			f.replicas[f.random.IntN(count)].saveTime = []time.Duration{0, 3, 40, 500}[f.random.IntN(4)] * millisecond
+		}
 		f.injectFault(f.random.IntN(count))
 		stepTime := []time.Duration{0, 1, 10, 50, 300}[f.random.IntN(5)] * millisecond
 		for range f.random.IntN(12) {
@@ -42,6 +45,7 @@ func runRandomFaults(seed uint64) *cluster {
 	f.lossRate, f.maxDelay = 0, millisecond
 	// A bare majority of undamaged replicas must suffice, whatever the others do.
 	order := f.random.Perm(count)
+	f.setSaveTime(order, 0)
 	f.repairReplicas(slices.DeleteFunc(slices.Clone(order), func(index int) bool { return f.isDamaged[index] })[:count/2+1])
 	f.commitEntries(5, 10*time.Second)
 	f.repairReplicas(order)

@@ -82,7 +82,7 @@ func (n *Node) restartProbing() {
 // handleRollback runs when a peer remembers more writes of this replica than its disk has.
 func (n *Node) handleRollback(writeCount uint64) {
 	r := &n.recovery
-	n.disk.minWriteCount, n.disk.isStateChanged = writeCount+writeCountJump, true
+	n.disk.minWriteCount, n.disk.isDirty = writeCount+writeCountJump, true
 	if r.isLost || r.isTrusted {
 		return
 	}
@@ -202,7 +202,7 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	if r.witnessPhase == witnessesCollecting {
 		r.witnessPhase = witnessesNotRequested
 	}
-	n.disk.isStateChanged = true
+	n.disk.isDirty = true
 	n.counters[outcome]++
 	n.logger.Info("joined the group", "outcome", outcome, "term", n.log.term, "floor_index", r.floor.index, "lost_data", r.isLost)
 	n.restartRaft()
@@ -242,7 +242,7 @@ func (n *Node) checkCaughtUp() {
 	if r.isLost {
 		n.counters["data_recovered"]++
 		n.logger.Info("lost data is recovered", "last_index", n.log.getLast().index)
-		n.disk.isStateChanged = true
+		n.disk.isDirty = true
 	}
 	*r = recovery{hasJoined: true, isTrusted: true, provedFrom: r.provedFrom, deadline: never}
 }
@@ -258,7 +258,7 @@ func (n *Node) mayVoteFor(last position) bool {
 func (n *Node) isProved() bool { return n.now >= n.recovery.provedFrom }
 
 // sendReports answers probes. It runs last in a Flush, when everything that this
-// replica has acknowledged is in the durable log.
+// replica has acknowledged is in the log.
 func (n *Node) sendReports() {
 	for replica := range n.peers {
 		if !n.peers[replica].isReportDue {

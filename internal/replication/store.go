@@ -15,7 +15,7 @@ var ErrFull = errors.New("disk is full")
 // ErrInitialized is returned when a store that is to be initialized holds data.
 var ErrInitialized = errors.New("store is already initialized")
 
-// Store is one replica's durable storage. Its methods are synchronous.
+// Store is one replica's durable storage. Its methods are synchronous, and never run concurrently.
 type Store interface {
 	// Load returns everything stored. An empty store returns zero Contents.
 	Load() (Contents, error)

@@ -37,6 +37,7 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	n.hasInput = true
 	n.mergeVectors(&envelope)
 	sender := &n.peers[from]
+	sender.heardAt, sender.syncTime = now, time.Duration(envelope.SyncTime)
 	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
 		envelope.Incarnations[n.config.Index] == n.peers[n.config.Index].incarnation
 	switch {
@@ -95,11 +96,17 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	}
 }
 
-func (n *Node) sendRaftMessage(message *raftpb.Message) {
-	to := toReplica(message.GetTo())
-	if to >= len(n.peers) {
-		return // The placeholder of resetProgress.
+// deliverRaftMessage sends message, or steps it if it is for this replica. One for the placeholder of resetProgress is dropped.
+func (n *Node) deliverRaftMessage(message *raftpb.Message) {
+	if to := toReplica(message.GetTo()); to == n.config.Index {
+		_ = n.raft.Step(message) // Raft accepts its own messages.
+	} else if to < len(n.peers) {
+		n.outbox = append(n.outbox, n.encodeRaftMessage(message))
 	}
+}
+
+func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
+	to := toReplica(message.GetTo())
 	follower := &n.peers[to].follower
 	var envelope replicationpb.Envelope
 	switch message.GetType() {
@@ -120,20 +127,24 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	if envelope.Raft, err = proto.Marshal(message); err != nil {
 		panic(fmt.Sprintf("marshal %v: %v", message.GetType(), err))
 	}
-	n.sendEnvelope(to, &envelope)
+	return n.encodeEnvelope(to, &envelope)
 }
 
 func (n *Node) sendEnvelope(to int, envelope *replicationpb.Envelope) {
+	n.outbox = append(n.outbox, n.encodeEnvelope(to, envelope))
+}
+
+func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message {
 	var incarnations, writeCounts [MaxReplicas]uint64
 	for replica := range n.peers {
 		incarnations[replica], writeCounts[replica] = n.peers[replica].incarnation, n.peers[replica].writeCount
 	}
 	envelope.Incarnations, envelope.WriteCounts = incarnations[:len(n.peers)], writeCounts[:len(n.peers)]
-	envelope.DiscardedIndex = n.status.DiscardedIndex
+	envelope.DiscardedIndex, envelope.SyncTime = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now))
 	data := make([]byte, 1+envelope.SizeVT())
 	data[0] = wireVersion
 	if _, err := envelope.MarshalToSizedBufferVT(data[1:]); err != nil {
 		panic(fmt.Sprintf("marshal envelope: %v", err))
 	}
-	n.outbox = append(n.outbox, Message{To: to, Data: data})
+	return Message{To: to, Data: data}
 }

@@ -41,7 +41,7 @@ func (n *Node) CheckWitness(term, index uint64) {
 	n.reportHistoryConflict("controller", witness)
 	if n.status.Leading && term > n.log.term && term < maxWitnessedTerm {
 		// The controller ignores leaders below the forgotten term, so the next election must pass it.
-		n.log.term, n.log.vote, n.disk.isStateChanged = term, toRaftID(n.config.Index), true
+		n.log.term, n.log.vote, n.disk.isDirty = term, toRaftID(n.config.Index), true
 		n.restartRaft()
 	}
 }

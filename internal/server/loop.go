@@ -53,10 +53,12 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
+		case err := <-s.saver.results:
+			s.finishSave(err)
 		case message := <-s.peers.Inbound:
 			s.handlePeerMessage(message)
 		case data := <-s.field.Urgent:
-			s.handleDatagram(data)
+			s.handleUrgentDatagram(data)
 		case work := <-s.writes:
 			s.runTask(work)
 		case work := <-s.reads:
@@ -68,8 +70,9 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		turnStart := s.readClock()
 		s.stalls.turnStart.Store(int64(turnStart))
 		manifest = s.applyManifest(manifest)
+		drainQueue(s.saver.results, 1, s.finishSave)
 		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
-		drainQueue(s.field.Urgent, datagramBatchSize, s.handleDatagram)
+		drainQueue(s.field.Urgent, datagramBatchSize, s.handleUrgentDatagram)
 		s.urgentRelays.drain(relayBatchBytes, s.handleCoreMessage)
 		drainQueue(s.writes, writeBatchSize, s.runTask)
 		if routineDue > 0 && turnStart >= routineDue {
@@ -85,6 +88,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		s.drainBacklog(turnStart + min(catchUpRatio*flushTime, maxCatchUpTime))
 		drainQueue(s.reads, readBatchSize, s.runTask)
 		flushStart := s.readClock()
+		s.core.SetInputDelay(s.measureInputDelay(flushStart))
 		if err := s.flushCore(); err != nil {
 			return err
 		}
@@ -106,7 +110,7 @@ func (s *Server) drainBacklog(deadline time.Duration) {
 	for s.readClock() < deadline {
 		switch {
 		case len(s.field.Urgent) >= datagramBatchSize:
-			drainQueue(s.field.Urgent, datagramBatchSize, s.handleDatagram)
+			drainQueue(s.field.Urgent, datagramBatchSize, s.handleUrgentDatagram)
 		case s.urgentRelays.byteCount >= relayBatchBytes:
 			s.urgentRelays.drain(relayBatchBytes, s.handleCoreMessage)
 		case len(s.field.Routine) >= datagramBatchSize:

@@ -75,7 +75,7 @@ func newMetrics(s *Server) *metrics {
 		server:   s,
 		registry: prometheus.NewRegistry(),
 		turnSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "fenmark_loop_turn_seconds", Help: "Time to handle one batch of inputs, disk writes included.", Buckets: buckets,
+			Name: "fenmark_loop_turn_seconds", Help: "Time to handle one batch of inputs.", Buckets: buckets,
 		}),
 		requestSeconds: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "fenmark_request_seconds", Help: "Time to answer an API request.", Buckets: buckets,

@@ -8,6 +8,7 @@ import "fenmark.example/fenmark/internal/server/peernet"
 type relayQueue struct {
 	messages                []peernet.Message
 	byteCount, maxByteCount int
+	removedCount            int
 }
 
 // add appends message, and returns the number of older messages that it displaced.
@@ -23,6 +24,7 @@ func (q *relayQueue) removeOldest() peernet.Message {
 	oldest := q.messages[0]
 	q.messages[0] = peernet.Message{}
 	q.messages, q.byteCount = q.messages[1:], q.byteCount-len(oldest.Data)
+	q.removedCount++
 	return oldest
 }
 

@@ -1,7 +1,7 @@
 // Package server runs one supervisor replica on real sockets, disks and clocks.
 //
 // One goroutine, the event loop, owns the replica.Replica. Other goroutines
-// reach it only through bounded queues, and it waits for nothing but its disk.
+// reach it only through bounded queues, and it waits for none of them, nor for the disk.
 package server
 
 import (
@@ -36,13 +36,15 @@ type Server struct {
 	counters  expvar.Map
 	metrics   *metrics
 
-	store  timedStore
+	store  replication.Store
+	saver  saver
 	core   *replica.Replica
 	peers  *peernet.Transport
 	field  *fieldnet.Socket
 	stalls stallWatch
 	// urgentRelays and routineRelays belong to the event loop.
 	urgentRelays, routineRelays relayQueue
+	inputDelay                  inputDelay
 	// routedModel is the model that field was last given.
 	routedModel *grid.Model
 
@@ -61,7 +63,8 @@ type Server struct {
 // must call Run, and close store afterwards.
 func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS, logger *slog.Logger) (*Server, error) {
 	s := &Server{
-		directory: directory, fileSystem: fileSystem, logger: logger, store: timedStore{Store: store}, start: time.Now(), mux: http.NewServeMux(),
+		directory: directory, fileSystem: fileSystem, logger: logger, store: store, start: time.Now(), mux: http.NewServeMux(),
+		saver:  saver{updates: make(chan replication.Update, 1), results: make(chan error, 1)},
 		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity),
 	}
 	s.metrics = newMetrics(s)
@@ -70,15 +73,16 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 		return nil, err
 	}
 	s.core, err = replica.New(replica.Config{
-		Index:    directory.Config.Index,
-		Count:    len(directory.Manifest().Replicas),
-		Model:    directory.Model,
-		Keys:     directory.Manifest().FieldKeys,
-		Store:    &s.store,
-		Seed:     rand.Uint64(),
-		Settings: convertSettings(directory.Config.Settings),
-		Logger:   logger,
-		Observer: s.recorder,
+		Index:     directory.Config.Index,
+		Count:     len(directory.Manifest().Replicas),
+		Model:     directory.Model,
+		Keys:      directory.Manifest().FieldKeys,
+		Store:     s.store,
+		StartSave: s.startSave,
+		Seed:      rand.Uint64(),
+		Settings:  convertSettings(directory.Config.Settings),
+		Logger:    logger,
+		Observer:  s.recorder,
 	}, s.readClock())
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", directory.DataDirectory(), err), s.recorder.Store.Close())
@@ -113,6 +117,7 @@ func (s *Server) Run(ctx context.Context) error {
 	manifest := s.directory.Manifest()
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
+	group.Go(func() { s.saveUpdates(ctx) })
 	group.Go(func() { s.peers.Run(ctx) })
 	group.Go(func() { s.field.Run(ctx) })
 	group.Go(func() { s.sendBusyNotices(ctx) })

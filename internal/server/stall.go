@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/replica"
-	"fenmark.example/fenmark/internal/replication"
 )
 
 const (
@@ -16,13 +15,13 @@ const (
 	// slowTurnLogInterval bounds the rate of those log records.
 	slowTurnLogInterval = 250 * time.Millisecond
 	// Busy notices cover at most maxBusyTime at once, and 1/busyRefillDivisor of the time
-	// after that. So a leader that hangs, or whose disk stays slow, is still replaced.
+	// after that. So a leader that hangs is still replaced.
 	maxBusyTime       = time.Second
 	busyRefillDivisor = 10
 )
 
-// stallWatch tells a replica that is working through a long turn, such as a snapshot
-// or a slow disk write, from one that is dead or paused.
+// stallWatch tells a replica that is working through a long turn, such as encoding
+// a snapshot, from one that is dead or paused.
 type stallWatch struct {
 	// turnStart is when the present turn began, or 0 between turns.
 	turnStart atomic.Int64
@@ -63,18 +62,6 @@ func (s *Server) sendBusyNotices(ctx context.Context) {
 	}
 }
 
-// timedStore adds up the time that the event loop waits for its disk.
-type timedStore struct {
-	replication.Store
-	busyTime time.Duration
-}
-
-func (s *timedStore) Save(update replication.Update) error {
-	start := time.Now()
-	defer func() { s.busyTime += time.Since(start) }()
-	return s.Store.Save(update)
-}
-
 // endTurn records the duration of the turn whose Flush began at flushStart, and returns the time.
 func (s *Server) endTurn(flushStart time.Duration) time.Duration {
 	now, turnStart := s.readClock(), time.Duration(s.stalls.turnStart.Swap(0))
@@ -82,8 +69,7 @@ func (s *Server) endTurn(flushStart time.Duration) time.Duration {
 	if now-turnStart > slowTurnTime && now >= s.stalls.nextLogAt {
 		s.stalls.nextLogAt = now + slowTurnLogInterval
 		s.logger.Warn("slow turn of the event loop", "inputs_ms", (flushStart - turnStart).Milliseconds(),
-			"flush_ms", (now - flushStart).Milliseconds(), "disk_ms", s.store.busyTime.Milliseconds())
+			"flush_ms", (now - flushStart).Milliseconds())
 	}
-	s.store.busyTime = 0
 	return now
 }

@@ -36,6 +36,8 @@ type Envelope struct {
 	Divergence *Divergence `protobuf:"bytes,9,opt,name=divergence,proto3" json:"divergence,omitempty"`
 	// The highest index at which any replica has discarded an entry that may have been committed.
 	DiscardedIndex uint64 `protobuf:"varint,10,opt,name=discarded_index,json=discardedIndex,proto3" json:"discardedIndex,omitempty"`
+	// The duration of the sender's last or running write, in nanoseconds.
+	SyncTime int64 `protobuf:"varint,11,opt,name=sync_time,json=syncTime,proto3" json:"syncTime,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -114,6 +116,13 @@ func (x *Envelope) GetDiscardedIndex() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetSyncTime() int64 {
+	if x != nil {
+		return x.SyncTime
+	}
+	return 0
+}
+
 // Divergence names the last entry of the sender's log that must not be lost.
 type Divergence struct {
 	unknownFields []byte
@@ -186,7 +195,7 @@ func (x *Proof) GetTerm() uint64 {
 	return 0
 }
 
-// Report describes a replica's durable state to a restarted one.
+// Report describes a replica's log to a restarted one.
 type Report struct {
 	unknownFields []byte
 	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -264,6 +273,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Unproved = m.Unproved
 	r.Stamp = m.Stamp
 	r.DiscardedIndex = m.DiscardedIndex
+	r.SyncTime = m.SyncTime
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
@@ -366,6 +376,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SyncTime != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SyncTime))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.DiscardedIndex != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DiscardedIndex))
@@ -624,6 +639,7 @@ func (m *Envelope) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DiscardedIndex)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SyncTime)
 	n += len(m.unknownFields)
 	return n
 }
@@ -843,6 +859,15 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiscardedIndex = 0
 			m.DiscardedIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncTime", wireType)
+			}
+			m.SyncTime = 0
+			m.SyncTime, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -33,23 +32,6 @@ type replicaNode struct {
 	linkIdleAt []time.Duration
 	// powerLossCount invalidates the messages that a machine had not yet sent.
 	powerLossCount int
-}
-
-// replicaDisk is a memstore that can be told to crash its node at the next write.
-type replicaDisk struct {
-	*memstore.Store
-	isFull     bool
-	crashPoint crashPoint
-	hasCrashed bool
-}
-
-// Save implements replication.Store.
-func (d *replicaDisk) Save(update replication.Update) error {
-	d.hasCrashed = d.crashPoint != noCrash
-	if d.crashPoint == crashBeforeWrite {
-		return memstore.ErrCrashed
-	}
-	return d.Store.Save(update)
 }
 
 func (s *simulation) createReplicas() {
@@ -88,7 +70,8 @@ func (s *simulation) startReplica(node *replicaNode) {
 		Count:           s.scenario.Replicas,
 		Model:           s.model,
 		Keys:            s.keys,
-		Store:           &node.disk,
+		Store:           node.disk.Store,
+		StartSave:       func(update replication.Update) { s.startSave(node, update) },
 		Seed:            s.random.Uint64(),
 		Settings:        s.createSettings(),
 		SnapshotEntries: s.tuning.snapshotEntries,
@@ -112,7 +95,7 @@ func (s *simulation) stopReplica(node *replicaNode) {
 		}
 	}
 	node.core, node.flushAt, node.pausedInputs = nil, schedule.Never, nil
-	node.disk.crashPoint, node.disk.hasCrashed = noCrash, false
+	node.disk.crashPoint = noCrash
 }
 
 // beginInput schedules the flush that follows an input, and returns the node's time.
@@ -169,18 +152,11 @@ func (s *simulation) flushReplica(node *replicaNode) {
 		return
 	}
 	output, err := node.core.Flush(node.clock.convertToLocal(s.now), node.clock.readWallTime(s.now))
-	if err != nil && !errors.Is(err, memstore.ErrCrashed) {
+	if err != nil {
 		s.fail(fmt.Errorf("replica %d: %w", node.index, err))
 		return
 	}
-	if !node.disk.hasCrashed || node.disk.crashPoint == crashAfterFlush {
-		s.releaseOutput(node, output)
-	}
-	if node.disk.hasCrashed {
-		s.counters["simulation.replica_crashes_at_write"]++
-		s.stopReplica(node)
-		return
-	}
+	s.releaseOutput(node, output)
 	if status := node.core.Status(); status.Leading && status.Term > s.leaderTerm {
 		s.observeLeader(node.index, status.Term)
 	}

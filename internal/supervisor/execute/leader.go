@@ -92,6 +92,10 @@ type Progress struct {
 	DiscardedIndex uint64
 	// HistoryConflict reports proof that committed entries were lost.
 	HistoryConflict bool
+	// CommitLatency is the longest recent time from a proposal to its commit.
+	CommitLatency time.Duration
+	// InputDelay is how long urgent statuses may have waited in this replica's own queues.
+	InputDelay time.Duration
 }
 
 // Leader makes every decision of one term.

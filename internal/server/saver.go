@@ -1,0 +1,28 @@
+package server
+
+import (
+	"context"
+
+	"fenmark.example/fenmark/internal/replication"
+)
+
+// saver connects the event loop to the goroutine that writes the log. The core starts one write at a time.
+type saver struct {
+	updates chan replication.Update
+	results chan error
+}
+
+func (s *Server) startSave(update replication.Update) { s.saver.updates <- update }
+
+func (s *Server) finishSave(err error) { s.core.FinishSave(s.readClock(), err) }
+
+func (s *Server) saveUpdates(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case update := <-s.saver.updates:
+			s.saver.results <- s.store.Save(update)
+		}
+	}
+}
