@@ -35,6 +35,8 @@ const (
 type Host struct {
 	// Inspect runs read on the event loop. After an error, read may still be running.
 	Inspect func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
+	// InspectAtOnce is Inspect with no new proof of the view.
+	InspectAtOnce func(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error
 	// GetCaller returns the authenticated caller of a request.
 	GetCaller func(context.Context) replica.Caller
 	// CheckCaller fails if the token of a running request has since been revoked.

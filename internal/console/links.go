@@ -43,7 +43,7 @@ func (s *Service) surveyLinks(ctx context.Context) (*linkSurvey, error) {
 	buffer := make([]replica.LinkSample, linkBatchSize)
 	for first := 0; first < len(model.Switches); first += linkBatchSize {
 		samples := buffer[:min(linkBatchSize, len(model.Switches)-first)]
-		if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) {
+		if err := s.host.InspectAtOnce(ctx, func(now time.Duration, core *replica.Replica) {
 			if core.Model() == model {
 				core.SampleLinks(now, grid.SwitchIndex(first), samples)
 			}

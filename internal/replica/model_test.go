@@ -28,9 +28,12 @@ type modelGroup struct {
 	snapshotEntries int
 	stores          [groupSize]*memstore.Store
 	replicas        [groupSize]*replica.Replica
-	isolated        int
-	lastID          uint64
-	responses       map[uint64]replica.Response
+	// clockLags holds the time for which each replica's clock has stood still, less its corrections.
+	clockLags [groupSize]time.Duration
+	suspended int
+	isolated  int
+	lastID    uint64
+	responses map[uint64]replica.Response
 }
 
 func (g *modelGroup) check(err error) {
@@ -41,7 +44,7 @@ func (g *modelGroup) check(err error) {
 }
 
 func startModelGroup(t *testing.T, snapshotEntries int) *modelGroup {
-	g := &modelGroup{t: t, snapshotEntries: snapshotEntries, isolated: -1, responses: map[uint64]replica.Response{}}
+	g := &modelGroup{t: t, snapshotEntries: snapshotEntries, isolated: -1, suspended: -1, responses: map[uint64]replica.Response{}}
 	var err error
 	g.initial, err = grid.Load("../grid/testdata/two_feeders.json")
 	g.check(err)
@@ -59,6 +62,7 @@ func (g *modelGroup) startReplica(index int, model *grid.Model) (err error) {
 	g.replicas[index], err = replica.New(replica.Config{
 		Index: index, Count: groupSize, Model: model, Keys: fieldlink.NewKeyring([]byte("secret")), Store: g.stores[index],
 		Seed: g.lastID, Settings: supervisor.DefaultSettings(), SnapshotEntries: g.snapshotEntries,
+		AdvanceClock: func(lag time.Duration) { g.clockLags[index] -= lag },
 	}, g.now)
 	return err
 }
@@ -66,11 +70,15 @@ func (g *modelGroup) startReplica(index int, model *grid.Model) (err error) {
 func (g *modelGroup) advanceTime(duration time.Duration) {
 	for end := g.now + duration; g.now < end; g.now += time.Millisecond {
 		for from, r := range g.replicas {
-			output, err := r.Flush(g.now, time.UnixMilli(g.now.Milliseconds()))
+			if from == g.suspended {
+				g.clockLags[from] += time.Millisecond
+				continue
+			}
+			output, err := r.Flush(g.readClock(from), time.UnixMilli(g.now.Milliseconds()))
 			g.check(err)
 			for _, message := range output.Messages {
-				if from != g.isolated && message.To != g.isolated {
-					g.replicas[message.To].HandlePeer(g.now, from, message.Data)
+				if from != g.isolated && message.To != g.isolated && message.To != g.suspended {
+					g.replicas[message.To].HandlePeer(g.readClock(message.To), from, message.Data)
 				}
 			}
 			for _, response := range output.Responses {
@@ -79,6 +87,8 @@ func (g *modelGroup) advanceTime(duration time.Duration) {
 		}
 	}
 }
+
+func (g *modelGroup) readClock(index int) time.Duration { return g.now - g.clockLags[index] }
 
 func (g *modelGroup) findLeader() int {
 	return slices.IndexFunc(g.replicas[:], func(r *replica.Replica) bool { return r.Status().Leading })

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -20,6 +21,9 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute"
 )
 
+// never is the deadline of a timer that is not set.
+const never = time.Duration(math.MaxInt64)
+
 // Config configures a Replica.
 type Config struct {
 	Index, Count int
@@ -28,6 +32,8 @@ type Config struct {
 	Store        replication.Store
 	// StartSave is replication.Config.StartSave. Pass the result of each write to FinishSave.
 	StartSave func(replication.Update)
+	// AdvanceClock is replication.Config.AdvanceClock.
+	AdvanceClock func(lag time.Duration)
 	// Seed must differ on every boot.
 	Seed     uint64
 	Settings supervisor.Settings
@@ -58,6 +64,9 @@ type Replica struct {
 	gateway    *gateway
 	relay      *relay
 	requests   requests
+	reads      reads
+	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
+	clockLag time.Duration
 	// output collects what the next Flush returns, as released.
 	output, released Output
 	// failure is the first error of the replicated state machine, which is fatal.
@@ -80,10 +89,14 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		MinRecoveryTime: replication.WitnessWindow,
 	}, now)
 	r.relay = newRelay(r)
-	node, err := replication.NewNode(replication.Config{
+	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
-	}, now)
+	}
+	if config.AdvanceClock != nil {
+		nodeConfig.AdvanceClock = r.advanceClock
+	}
+	node, err := replication.NewNode(nodeConfig, now)
 	if err != nil {
 		return nil, err
 	}
@@ -177,6 +190,7 @@ func (r *Replica) SetInputDelay(delay time.Duration) { r.inputDelay = delay }
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.now = now
+	r.discardMisdatedState()
 	if err := r.flushNode(); err != nil {
 		return nil, err
 	}
@@ -191,6 +205,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	}
 	r.keysChanged, r.inputsPending = false, false
 	r.serveRequests()
+	r.serveReads()
 	if leader := r.getActiveLeader(); leader != nil {
 		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
 			r.supervisor.Counters["proposal_refused"]++
@@ -242,7 +257,7 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.inputsPending || r.keysChanged {
 		return r.now
 	}
-	deadline := min(r.node.NextDeadline(), r.relay.getDeadline())
+	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline())
 	if r.status.NeedsWitnesses {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}

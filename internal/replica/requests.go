@@ -6,13 +6,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor"
 )
-
-// maxViewAge is how long a proof that the committed state is current lets a
-// replica answer. It outlasts a failover, and is well within the promised 5 s.
-const maxViewAge = 2 * time.Second
 
 // Caller is an authenticated API user.
 type Caller = supervisor.Caller
@@ -64,12 +59,17 @@ func (r *Replica) serveRequests() {
 func (r *Replica) serveRequest(q request) {
 	write, isWrite := q.message.(supervisor.WriteRequest)
 	_, isListTags := q.message.(*fenmarkv1.ListTagsRequest)
+	_, isStatus := q.message.(*fenmarkv1.GetStatusRequest)
 	switch {
 	case q.caller.Role < fenmarkv1.Role_ROLE_VIEWER || isWrite && q.caller.Role < fenmarkv1.Role_ROLE_OPERATOR:
 		r.respond(q.id, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_FORBIDDEN, "the role of %q does not allow this request", q.caller.Name))
+	case isStatus:
+		r.respond(q.id, r.describeStatus(), nil)
 	case !isWrite && !isListTags:
-		message, refusal := r.serveRead(q.message)
-		r.respond(q.id, message, refusal)
+		r.AwaitView(r.now, func(now time.Duration) {
+			message, refusal := r.ServeRead(now, q.message)
+			r.respond(q.id, message, refusal)
+		})
 	case r.getActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
@@ -86,11 +86,9 @@ func (r *Replica) serveRequest(q request) {
 	}
 }
 
-func (r *Replica) serveRead(message proto.Message) (proto.Message, *fenmarkv1.Refusal) {
-	if _, isStatus := message.(*fenmarkv1.GetStatusRequest); isStatus {
-		return r.describeStatus(), nil
-	}
-	if !r.isServing() {
+// ServeRead answers a read from the last proof of the view. AwaitView obtains a new one.
+func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Message, *fenmarkv1.Refusal) {
+	if r.now = now; !r.isServing() {
 		return nil, RefuseAsStale(r.config.Index)
 	}
 	switch read := message.(type) {
@@ -105,11 +103,6 @@ func (r *Replica) serveRead(message proto.Message) (proto.Message, *fenmarkv1.Re
 		return r.supervisor.ListOutages(), nil
 	}
 	return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "unknown request %s", message.ProtoReflect().Descriptor().Name())
-}
-
-// isServing reports that the committed state is provably recent.
-func (r *Replica) isServing() bool {
-	return !r.status.Recovering && r.status.ProvedAt >= 0 && r.now-r.status.ProvedAt < maxViewAge || planted.IsActive(planted.StaleRead)
 }
 
 func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {

@@ -22,7 +22,7 @@ var (
 
 func (g *modelGroup) submitRequest(index int, caller replica.Caller, request proto.Message) uint64 {
 	g.lastID++
-	g.replicas[index].HandleRequest(g.now, g.lastID, caller, request)
+	g.replicas[index].HandleRequest(g.readClock(index), g.lastID, caller, request)
 	return g.lastID
 }
 

@@ -198,9 +198,16 @@ func (n *Node) sendHeartbeats() {
 		n.logger.Warn("leader lost its majority", "term", n.log.term, "reachable", reachableCount)
 		n.restartRaft()
 	case n.status.Leading:
-		n.requestProof()
+		n.startProofRound()
 	default:
 		n.raft.Tick()
+	}
+}
+
+// StepDown ends this replica's leadership, if it leads.
+func (n *Node) StepDown() {
+	if n.raft.BasicStatus().RaftState == raft.StateLeader {
+		n.restartRaft()
 	}
 }
 

@@ -62,6 +62,9 @@ type Config struct {
 	// StartSave begins Store.Save in the background. The caller passes its result to FinishSave,
 	// and no other write starts before that. If StartSave is nil, Flush calls Store.Save itself.
 	StartSave func(Update)
+	// AdvanceClock adds lag to every later time that the caller passes. HandleMessage calls it when
+	// the peers show that the caller's clock stood still. If it is nil, the clock is trusted.
+	AdvanceClock func(lag time.Duration)
 	// The log is compacted when the entries applied since the last snapshot reach
 	// either threshold. Zero selects the default.
 	SnapshotEntries, SnapshotBytes int
@@ -121,8 +124,7 @@ type Node struct {
 	recovery recovery
 	disk     diskState
 	latency  latencyTracker
-	// pendingProof waits for the applied index to reach it.
-	pendingProof *proof
+	proofs   proofState
 	// divergence caches the result of findIrreplaceable while the leader contradicts the log.
 	divergence *replicationpb.Divergence
 	nextIndex  uint64
@@ -264,6 +266,7 @@ func (n *Node) advance() error {
 		return err
 	}
 	n.runElectionTimer()
+	n.sendProofRequest()
 	if err := n.drainReady(); err != nil {
 		return err
 	}
@@ -281,7 +284,7 @@ func (n *Node) NextDeadline() time.Duration {
 	case n.hasInput:
 		return n.now
 	case n.recovery.hasJoined && !n.status.DiskFull:
-		return min(deadline, n.election.deadline)
+		return min(deadline, n.election.deadline, n.proofs.getDeadline())
 	}
 	return deadline
 }

@@ -17,6 +17,7 @@ type peer struct {
 	writeCount uint64
 	// syncTime is the duration of the replica's writes, as of its last message, at heardAt.
 	syncTime, heardAt time.Duration
+	clock             clockBound
 	// report is the replica's answer to this boot's probes.
 	report      *replicationpb.Report
 	isReportDue bool
@@ -38,6 +39,8 @@ type followerState struct {
 	snapshotDeadline time.Duration
 	stamp            time.Duration
 	proof            *proof
+	// awaitedStamp is the stamp of the follower's last request for a proof.
+	awaitedStamp time.Duration
 	// isSnapshotDue means that the follower's log has diverged, and may be replaced.
 	isSnapshotDue bool
 	// isReset holds from a reset of the follower's progress until its next response.
@@ -81,7 +84,7 @@ func (n *Node) mergeVectors(envelope *replicationpb.Envelope) {
 
 func (n *Node) forgetEarlierBoot(replica int) {
 	p := &n.peers[replica]
-	p.report = nil
+	p.report, p.clock = nil, clockBound{}
 	p.follower = followerState{missedHeartbeats: p.follower.missedHeartbeats, snapshotDeadline: never, isReset: true}
 	switch status := n.raft.BasicStatus(); {
 	case status.RaftState == raft.StateLeader:

@@ -36,8 +36,9 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	}
 	n.hasInput = true
 	n.mergeVectors(&envelope)
+	n.mergeClocks(&envelope)
 	sender := &n.peers[from]
-	sender.heardAt, sender.syncTime = now, time.Duration(envelope.SyncTime)
+	sender.heardAt, sender.syncTime = n.now, time.Duration(envelope.SyncTime)
 	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
 		envelope.Incarnations[n.config.Index] == n.peers[n.config.Index].incarnation
 	switch {
@@ -50,7 +51,10 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		sender.isReportDue = true
 	case envelope.Divergence != nil:
 		n.handleDivergence(from, envelope.Divergence)
-	case n.recovery.hasJoined && !n.status.DiskFull:
+	case !n.recovery.hasJoined || n.status.DiskFull:
+	case envelope.Raft == nil:
+		n.handleProofMessage(from, &envelope)
+	default:
 		n.handleRaftMessage(from, &envelope)
 	}
 }
@@ -116,7 +120,7 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 			message.Commit = nil
 		}
 	case raftpb.MsgHeartbeatResp:
-		envelope.Stamp = int64(n.now)
+		envelope.Stamp = int64(n.takeStamp())
 	case raftpb.MsgVoteResp:
 		envelope.Unproved = !n.isProved()
 	case raftpb.MsgSnap:
@@ -136,10 +140,13 @@ func (n *Node) sendEnvelope(to int, envelope *replicationpb.Envelope) {
 
 func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message {
 	var incarnations, writeCounts [MaxReplicas]uint64
+	var clocks [MaxReplicas]int64
+	n.peers[n.config.Index].clock = clockBound{n.now, n.now}
 	for replica := range n.peers {
+		clocks[replica] = int64(n.peers[replica].clock.getReading(n.now))
 		incarnations[replica], writeCounts[replica] = n.peers[replica].incarnation, n.peers[replica].writeCount
 	}
-	envelope.Incarnations, envelope.WriteCounts = incarnations[:len(n.peers)], writeCounts[:len(n.peers)]
+	envelope.Incarnations, envelope.WriteCounts, envelope.Clocks = incarnations[:len(n.peers)], writeCounts[:len(n.peers)], clocks[:len(n.peers)]
 	envelope.DiscardedIndex, envelope.SyncTime = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now))
 	data := make([]byte, 1+envelope.SizeVT())
 	data[0] = wireVersion

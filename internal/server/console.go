@@ -18,7 +18,7 @@ type requestKey struct{}
 
 func (s *Server) mountConsole() {
 	service := console.NewService(console.Host{
-		Inspect: s.Inspect, GetCaller: getCaller, ConvertRefusal: convertRefusal,
+		Inspect: s.Inspect, InspectAtOnce: s.InspectAtOnce, GetCaller: getCaller, ConvertRefusal: convertRefusal,
 		CheckCaller: func(ctx context.Context) error {
 			_, err := s.authenticateRequest(ctx.Value(requestKey{}).(*http.Request), fenmarkv1.Role_ROLE_VIEWER)
 			return err

@@ -55,7 +55,7 @@ func (s *Server) buildForwarder() http.Handler {
 		ctx, cancel := context.WithTimeout(request.Context(), forwardTimeout)
 		defer cancel()
 		var leader int
-		switch err := s.Inspect(ctx, func(_ time.Duration, core *replica.Replica) { leader = core.Status().Leader }); {
+		switch err := s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) { leader = core.Status().Leader }); {
 		case err != nil:
 			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, err))
 		case leader < 0 || leader == s.directory.Config.Index:

@@ -53,14 +53,29 @@ func (s *Server) enqueueTask(queue chan task, work task) error {
 	}
 }
 
-// Inspect runs read on the event loop and waits for it. read must be brief, and
-// must not retain the core. After an error, read may still be running.
+// Inspect runs read on the event loop, once the view is proved or cannot be, and waits for it.
+// read must be brief, and must not retain the core. After an error, read may still be running.
 func (s *Server) Inspect(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error {
-	done := make(chan struct{})
-	err := s.enqueueTask(s.reads, task{ctx, func(now time.Duration) {
+	return s.awaitTask(ctx, func(now time.Duration, done chan struct{}) {
+		s.core.AwaitView(now, func(now time.Duration) {
+			read(now, s.core)
+			close(done)
+		})
+	})
+}
+
+// InspectAtOnce is Inspect with no new proof, for a read that does not concern the log.
+func (s *Server) InspectAtOnce(ctx context.Context, read func(now time.Duration, core *replica.Replica)) error {
+	return s.awaitTask(ctx, func(now time.Duration, done chan struct{}) {
 		read(now, s.core)
 		close(done)
-	}})
+	})
+}
+
+// awaitTask has the event loop call run, and waits until done is closed.
+func (s *Server) awaitTask(ctx context.Context, run func(now time.Duration, done chan struct{})) error {
+	done := make(chan struct{})
+	err := s.enqueueTask(s.reads, task{ctx, func(now time.Duration) { run(now, done) }})
 	if err != nil {
 		return err
 	}

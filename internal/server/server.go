@@ -14,6 +14,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,8 @@ type Server struct {
 	start     time.Time
 	counters  expvar.Map
 	metrics   *metrics
+	// clockOffset is the time, in nanoseconds, for which the monotonic clock has stood still.
+	clockOffset atomic.Int64
 
 	store  replication.Store
 	saver  saver
@@ -73,16 +76,17 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 		return nil, err
 	}
 	s.core, err = replica.New(replica.Config{
-		Index:     directory.Config.Index,
-		Count:     len(directory.Manifest().Replicas),
-		Model:     directory.Model,
-		Keys:      directory.Manifest().FieldKeys,
-		Store:     s.store,
-		StartSave: s.startSave,
-		Seed:      rand.Uint64(),
-		Settings:  convertSettings(directory.Config.Settings),
-		Logger:    logger,
-		Observer:  s.recorder,
+		Index:        directory.Config.Index,
+		Count:        len(directory.Manifest().Replicas),
+		Model:        directory.Model,
+		Keys:         directory.Manifest().FieldKeys,
+		Store:        s.store,
+		StartSave:    s.startSave,
+		AdvanceClock: func(lag time.Duration) { s.clockOffset.Add(int64(lag)) },
+		Seed:         rand.Uint64(),
+		Settings:     convertSettings(directory.Config.Settings),
+		Logger:       logger,
+		Observer:     s.recorder,
 	}, s.readClock())
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", directory.DataDirectory(), err), s.recorder.Store.Close())
@@ -136,7 +140,9 @@ func (s *Server) Run(ctx context.Context) error {
 }
 
 // readClock returns the replica's monotonic time.
-func (s *Server) readClock() time.Duration { return time.Since(s.start) }
+func (s *Server) readClock() time.Duration {
+	return time.Since(s.start) + time.Duration(s.clockOffset.Load())
+}
 
 func convertSettings(from cluster.Settings) supervisor.Settings {
 	convertSeconds := func(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

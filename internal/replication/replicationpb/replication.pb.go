@@ -28,9 +28,9 @@ type Envelope struct {
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// With a vote: the voter may have lost data without knowing it.
 	Unproved bool `protobuf:"varint,6,opt,name=unproved,proto3" json:"unproved,omitempty"`
-	// With a heartbeat response: the follower's clock, in nanoseconds.
+	// The follower's clock, in nanoseconds. It accompanies a heartbeat response, or alone asks for a proof at once.
 	Stamp int64 `protobuf:"varint,7,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// With a heartbeat.
+	// With a heartbeat, or alone.
 	Proof *Proof `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Asks the leader for a snapshot in place of a log that has diverged from its own.
 	Divergence *Divergence `protobuf:"bytes,9,opt,name=divergence,proto3" json:"divergence,omitempty"`
@@ -38,6 +38,8 @@ type Envelope struct {
 	DiscardedIndex uint64 `protobuf:"varint,10,opt,name=discarded_index,json=discardedIndex,proto3" json:"discardedIndex,omitempty"`
 	// The duration of the sender's last or running write, in nanoseconds.
 	SyncTime int64 `protobuf:"varint,11,opt,name=sync_time,json=syncTime,proto3" json:"syncTime,omitempty"`
+	// Per replica, a lower bound on the clock of that incarnation, in nanoseconds, or 0.
+	Clocks []int64 `protobuf:"varint,12,rep,packed,name=clocks,proto3" json:"clocks,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -121,6 +123,13 @@ func (x *Envelope) GetSyncTime() int64 {
 		return x.SyncTime
 	}
 	return 0
+}
+
+func (x *Envelope) GetClocks() []int64 {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
 }
 
 // Divergence names the last entry of the sender's log that must not be lost.
@@ -280,6 +289,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Report = protobuf_go_lite.CloneVTValue(m.Report)
 	r.Proof = protobuf_go_lite.CloneVTValue(m.Proof)
 	r.Divergence = protobuf_go_lite.CloneVTValue(m.Divergence)
+	r.Clocks = protobuf_go_lite.CloneSlice(m.Clocks)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -376,6 +386,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Clocks) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Clocks)
+		i--
+		dAtA[i] = 0x62
 	}
 	if m.SyncTime != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SyncTime))
@@ -640,6 +655,7 @@ func (m *Envelope) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DiscardedIndex)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SyncTime)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Clocks)
 	n += len(m.unknownFields)
 	return n
 }
@@ -870,6 +886,36 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			m.SyncTime, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 12:
+			if wireType == 0 {
+				var v int64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Clocks = append(m.Clocks, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Clocks) == 0 {
+					m.Clocks = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Clocks = append(m.Clocks, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clocks", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -132,18 +132,11 @@ func (s *simulation) collectOutages() {
 	if s.err != nil || node.core == nil || node.isPaused {
 		return
 	}
-	now := node.clock.convertToLocal(s.now)
-	node.core.HandleRequest(now, readinessRequestID, administrator, &fenmarkv1.ListOutagesRequest{})
-	output, err := node.core.Flush(now, node.clock.readWallTime(s.now))
-	if err != nil {
-		return // a write was set to crash the node
-	}
+	response, _ := node.core.ServeRead(node.clock.convertToLocal(s.now), &fenmarkv1.ListOutagesRequest{})
+	listed, _ := response.(*fenmarkv1.ListOutagesResponse)
 	s.outages = map[string]Outage{}
-	for _, response := range output.Responses {
-		listed, _ := response.Message.(*fenmarkv1.ListOutagesResponse)
-		for _, segment := range listed.GetSegments() {
-			// A model change may have given the segment another first bus.
-			s.outages[s.model.SegmentID(s.model.GetSegmentOfBus(segment.Id))] = Outage{segment.Cause, segment.Detail}
-		}
+	for _, segment := range listed.GetSegments() {
+		// A model change may have given the segment another first bus.
+		s.outages[s.model.SegmentID(s.model.GetSegmentOfBus(segment.Id))] = Outage{segment.Cause, segment.Detail}
 	}
 }

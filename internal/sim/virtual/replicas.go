@@ -72,6 +72,7 @@ func (s *simulation) startReplica(node *replicaNode) {
 		Keys:            s.keys,
 		Store:           node.disk.Store,
 		StartSave:       func(update replication.Update) { s.startSave(node, update) },
+		AdvanceClock:    func(lag time.Duration) { node.clock.anchorLocal += lag },
 		Seed:            s.random.Uint64(),
 		Settings:        s.createSettings(),
 		SnapshotEntries: s.tuning.snapshotEntries,

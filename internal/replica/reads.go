@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/planted"
+)
+
+const (
+	// maxViewAge is how long after its last proof a replica still expects the next. Later reads are refused at once.
+	maxViewAge = 2 * time.Second
+	// proofTimeout is how long a read waits for its proof. It outlasts a failover.
+	proofTimeout = 700 * time.Millisecond
+	// Past maxWaitingReads, the oldest reads are refused without waiting for their timeout.
+	maxWaitingReads = 8192
+	// maxReadsPerFlush keeps the reads that a failover has held up from delaying commands.
+	maxReadsPerFlush = 32
+)
+
+// waitingRead is served once the view is proved as of stamp.
+type waitingRead struct {
+	stamp time.Duration
+	serve func(now time.Duration)
+}
+
+// reads holds each read until a majority has confirmed the view after the read arrived.
+// That proof rests on the order of messages, and not on the rate of any clock.
+type reads struct {
+	waiting []waitingRead // ascending by stamp
+	// unprovedStamp is that of the last read that got no proof.
+	unprovedStamp time.Duration
+}
+
+// AwaitView has a later Flush call serve, once the view is proved as of now or
+// cannot be. In the second case, the Replica's reads refuse.
+func (r *Replica) AwaitView(now time.Duration, serve func(now time.Duration)) {
+	r.now = now
+	r.reads.waiting = append(r.reads.waiting, waitingRead{r.node.RequestProof(now), serve})
+}
+
+func (r *Replica) serveReads() {
+	for count := 0; count < maxReadsPerFlush && r.now >= r.getReadDeadline(); count++ {
+		read := r.reads.waiting[0]
+		r.reads.waiting = r.reads.waiting[1:]
+		if read.stamp > r.status.ProvedAt && r.isServing() {
+			r.reads.unprovedStamp = read.stamp
+			r.supervisor.Counters["view_proof_timeout"]++
+		}
+		read.serve(r.now)
+	}
+}
+
+func (r *Replica) getReadDeadline() time.Duration {
+	switch waiting := r.reads.waiting; {
+	case len(waiting) == 0:
+		return never
+	case waiting[0].stamp <= r.status.ProvedAt || !r.isServing() || len(waiting) > maxWaitingReads:
+		return r.now
+	default:
+		return waiting[0].stamp + proofTimeout
+	}
+}
+
+// isServing reports that the committed state is provably recent.
+func (r *Replica) isServing() bool {
+	return !r.status.Recovering && r.status.ProvedAt >= r.reads.unprovedStamp && r.now-r.status.ProvedAt < maxViewAge || planted.IsActive(planted.StaleRead)
+}
