@@ -92,6 +92,9 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		e.putInt("event", r.Event)
 		e.putSeconds("sent_t", r.SentT)
 		e.putBool("refused", r.Refused)
+		if r.Version != 0 {
+			e.putUint("version", r.Version)
+		}
 	case TypeReports, TypeProcesses:
 		e.putInt("count", r.Count)
 	}

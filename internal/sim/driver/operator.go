@@ -24,6 +24,9 @@ func (d *Driver) startOperation(index int, event *scenario.Event) {
 	pendingCount := len(targets)
 	handle := func(outcome result) {
 		record.Refused = record.Refused || outcome.message == nil
+		if response, isWrite := outcome.message.(*fenmarkv1.WriteResponse); isWrite {
+			record.Version = max(record.Version, response.Version)
+		}
 		if pendingCount--; pendingCount == 0 {
 			d.writeRecord(record)
 		}
