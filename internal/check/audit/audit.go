@@ -40,7 +40,7 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 	if !isSorted || records[len(records)-1].Type != trace.TypeEnd {
 		records = trace.Merge(records)
 	}
-	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary}
+	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary, hasLineTest: s.ResolveLineTests(model)}
 	run.history = buildHistory(model, records)
 	run.timeline = buildTimeline(run)
 
@@ -92,6 +92,8 @@ type runData struct {
 	history  history
 	timeline *timeline
 	summary  *Summary
+	// hasLineTest is what each switch has in the plant, which can differ from the model.
+	hasLineTest []bool
 }
 
 // hasReferenceRadio reports whether no radio setting is worse than its default.
@@ -100,7 +102,7 @@ func (d *runData) hasReferenceRadio() bool {
 	return actual.UplinkMS.Median <= reference.UplinkMS.Median && actual.UplinkMS.P99 <= reference.UplinkMS.P99 &&
 		actual.PeerMS.Median <= reference.PeerMS.Median && actual.PeerMS.P99 <= reference.PeerMS.P99 &&
 		actual.Loss <= reference.Loss && actual.Duplicate <= reference.Duplicate &&
-		actual.CollectorKbitS >= reference.CollectorKbitS
+		actual.CoherenceMS <= reference.CoherenceMS && actual.CollectorKbitS >= reference.CollectorKbitS
 }
 
 func countRecords(d *runData) {
@@ -112,6 +114,8 @@ func countRecords(d *runData) {
 			d.summary.SwitchOperations++
 		case trace.TypeLineTestFailed:
 			d.summary.LineTestsFailed++
+		case trace.TypeCloseRefused:
+			d.summary.ClosesRefused++
 		case trace.TypeReports:
 			d.summary.Reports += record.Count
 		case trace.TypeProcesses:

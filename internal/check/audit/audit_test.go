@@ -38,7 +38,7 @@ func TestDirectoryWritesEverySummaryField(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name := range strings.FieldsSeq(`faults reports process_count isolate_s restore_s outage_s transfer_s restored_kw
-		unrestored_kw stranded_kw switch_operations customer_minutes_interrupted queries queries_refused`) {
+		unrestored_kw stranded_kw undecidable_kw faults_energized switch_operations customer_minutes_interrupted queries queries_refused`) {
 		if fields[name] == nil {
 			t.Errorf("summary.json lacks %q", name)
 		}
@@ -80,7 +80,7 @@ func TestCheckSortsRecordsWithoutModifyingThem(t *testing.T) {
 func TestPrintNamesViolationsAndStrandedSegments(t *testing.T) {
 	var output strings.Builder
 	story{script: isolation}.audit(t).Print(&output)
-	for _, expected := range []string{"violations: 3", "promise 6 (time_limit)", "through tieB, sA3"} {
+	for _, expected := range []string{"violations: 3", "promise 6 (time_limit)", "through tieB, sA3", "FAIL: a time limit was missed", "3000 kW could have been restored"} {
 		if !strings.Contains(output.String(), expected) {
 			t.Errorf("output lacks %q:\n%s", expected, output.String())
 		}

@@ -21,21 +21,37 @@ const (
 
 // updateBlocking evaluates a dead segment, and with it every dead segment that a path could share.
 func (r *replay) updateBlocking(start grid.SegmentIndex) {
-	search := newPathSearch(r, start)
+	search := newPathSearch(newRegion(r, start))
 	search.findPaths()
 	for _, g := range search.groups {
+		blockedBy := search.describeBlocking(g)
 		for _, segment := range g.segments {
 			o := r.segments[segment].outage
 			r.accountOutage(o)
-			if o.blockedBy = g.describeBlocking(); o.blockedBy == "" {
-				o.path = g.path
+			if o.blockedBy = blockedBy; blockedBy == "" {
+				o.path = search.results[g.index].path
 			}
 			r.watchers.isNotified[segment] = false
-			if o.isMeasured {
-				r.watchers.watch(segment, search.keys)
-				r.scheduleRecheck(o)
-			}
+			r.watchers.watch(segment, search.keys)
+			r.scheduleRecheck(o)
 		}
+	}
+}
+
+// describeBlocking returns why the group is blocked, or "".
+func (s *pathSearch) describeBlocking(g *group) string {
+	switch result := &s.results[g.index]; {
+	case g.obstacle != "":
+		return g.obstacle
+	case result.path != nil, s.isAbandoned():
+		return ""
+	case result.rejection == nil:
+		return "no path of healthy segments and operable switches is within the limits, or none exists"
+	case result.rejection.err != nil:
+		return "no path is within the limits: " + result.rejection.err.Error()
+	default:
+		_, text := s.describeLoading(result.rejection.loading)
+		return fmt.Sprintf("no path is within the limits: through switch %q, %s", s.model.Switches[result.rejection.through].ID, text)
 	}
 }
 
@@ -65,7 +81,7 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 		return fmt.Sprintf("segment %q is not healthy", id)
 	case state.confirmedTags > 0 || operations.tags[segment].contains(r.now):
 		return fmt.Sprintf("segment %q is tagged", id)
-	case o.isHeld:
+	case o.hold != nil:
 		return fmt.Sprintf("segment %q is held by an operator or a crew", id)
 	case operations.closingStopped.contains(r.now):
 		return "an operator has stopped automatic closing"

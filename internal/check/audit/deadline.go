@@ -16,6 +16,8 @@ const (
 	singleRestoreLimit = 30 * time.Second
 	stormRestoreLimit  = 60 * time.Second
 	tagLimit           = 10 * time.Second
+	// includedOpenTime is the longest open_ms that isolateLimit allows for.
+	includedOpenTime = time.Second
 	// stormWindow is how long before a fault another makes it part of a storm.
 	stormWindow = 60 * time.Second
 )
@@ -24,6 +26,10 @@ const (
 func (r *replay) isSingle(start, end time.Duration) bool {
 	first := sort.Search(len(r.faults), func(i int) bool { return r.faults[i].start >= start-stormWindow })
 	return first+1 >= len(r.faults) || r.faults[first+1].start > end
+}
+
+func (f *fault) getIsolationLimit() time.Duration {
+	return isolateLimit + max(0, f.isolatingOpenTime-includedOpenTime)
 }
 
 func (r *replay) finishFaults() {
@@ -48,16 +54,16 @@ func (r *replay) finishFaults() {
 		if sample.IsLocated {
 			located = append(located, end-f.start)
 		}
-		if sample.IsShown && end-f.start > isolateLimit && r.hasReferenceRadio() {
+		if sample.IsShown && end-f.start > f.getIsolationLimit() && r.hasReferenceRadio() {
 			r.checkLateIsolation(f, sample)
 		}
 	}
 	r.summary.IsolateS, r.summary.IsolateLocatedS = summarize(all), summarize(located)
 }
 
-// checkLateIsolation reports a shown fault that took longer than isolateLimit, if that limit applies to it.
+// checkLateIsolation reports a shown fault that took longer than its limit, if that limit applies to it.
 func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
-	deadline, condition := f.start+isolateLimit, "a single fault with a majority reachable"
+	deadline, condition := f.start+f.getIsolationLimit(), "a single fault with a majority reachable"
 	isPromised := sample.IsSingle
 	if unreachable := r.timeline.majority.unreachable; unreachable.overlaps(f.start, deadline) {
 		condition = "boundary controllers that hold grants and hear each other"
@@ -73,7 +79,7 @@ func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
 		outcome = "was still not isolated after"
 	}
 	r.summary.addViolation(TimeLimit, deadline, []string{f.bus}, "the fault on bus %q at t=%.3f %s %.3f s; the limit for %s is %g s",
-		f.bus, sample.FaultT, outcome, sample.IsolateS, condition, isolateLimit.Seconds())
+		f.bus, sample.FaultT, outcome, sample.IsolateS, condition, f.getIsolationLimit().Seconds())
 }
 
 func (r *replay) checkRestorationTime(o *outage) {

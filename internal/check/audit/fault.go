@@ -19,7 +19,7 @@ type fault struct {
 	segment grid.SegmentIndex
 	start   time.Duration
 	// The following times are forever until the event happens.
-	clearedAt, trippedAt, isolatedAt time.Duration
+	clearedAt, trippedAt, isolatedAt, repairedAt time.Duration
 	// endedAt is when the segment became healthy again.
 	endedAt time.Duration
 
@@ -27,12 +27,33 @@ type fault struct {
 	// shownAt is the time of the first trip that showed the fault, or forever.
 	shownAt           time.Duration
 	indicatorsCorrect bool // on the whole feeder, at shownAt
+	// boundary holds the switches around the fault's zone at shownAt.
+	boundary []grid.SwitchIndex
+	// manualMoves are the closes by hand without which the fault would not have been shown.
+	manualMoves []*manualMove
+	// isolatingOpenTime is the longest open_ms among the switches that have to isolate the fault.
+	isolatingOpenTime time.Duration
+	// energizationCount counts the commanded closes onto the fault since the last repair report.
+	energizationCount int
 	probed            bool
 }
 
 func (f *fault) isGone() bool    { return f.clearedAt != forever }
 func (f *fault) isPresent() bool { return !f.isGone() }
 func (f *fault) isShown() bool   { return f.shownAt != forever }
+
+func (f *fault) isShownIn(v *variant) bool { return f.isShown() && !v.undoesAny(f.manualMoves) }
+
+func (r *replay) listPresentFaults(segments []grid.SegmentIndex) (faults []*fault) {
+	for _, segment := range segments {
+		for _, f := range r.segments[segment].faults {
+			if f.isPresent() {
+				faults = append(faults, f)
+			}
+		}
+	}
+	return faults
+}
 
 // isLocated reports whether the fault counts as located at time now.
 func (r *replay) isLocated(f *fault) bool {
@@ -46,7 +67,7 @@ func (r *replay) isLocated(f *fault) bool {
 	if f.isolatedAt != forever {
 		last = max(last, f.isolatedAt)
 	}
-	return !slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
+	return !slices.ContainsFunc(f.boundary, func(index grid.SwitchIndex) bool {
 		return r.timeline.switches[index].inoperable.overlaps(first, min(last, r.now))
 	})
 }
@@ -56,7 +77,7 @@ func (r *replay) handleFault(record *trace.Record) {
 	state := &r.segments[segment]
 	f := &fault{
 		bus: record.Bus, segment: segment, start: r.now, onLiveBus: state.live,
-		clearedAt: forever, trippedAt: forever, isolatedAt: forever, endedAt: forever, shownAt: forever,
+		clearedAt: forever, trippedAt: forever, isolatedAt: forever, endedAt: forever, shownAt: forever, repairedAt: forever,
 	}
 	r.faults = append(r.faults, f)
 	state.faults = append(state.faults, f)
@@ -76,7 +97,7 @@ func (r *replay) handleFaultCleared(record *trace.Record) {
 	case state.live:
 		r.discardGoneFaults(segment)
 	case state.repairPending:
-		r.handleRepair(segment)
+		r.handleRepair(segment, r.now)
 	}
 }
 
@@ -98,23 +119,28 @@ func (r *replay) scheduleRepairs() {
 		if i, _ := slices.BinarySearch(times, due); i < len(times) && times[i] <= due+maxEventLateness {
 			due = times[i]
 		}
-		r.setTimer(due, func() { r.handleRepair(r.model.GetSegmentOfBus(event.Bus)) })
+		r.setTimer(due, func() { r.handleRepair(r.model.GetSegmentOfBus(event.Bus), due) })
 	}
 }
 
-// handleRepair makes the segment healthy, or does so once its other faults have gone.
-func (r *replay) handleRepair(segment grid.SegmentIndex) {
-	r.forgetFailedTests(segment)
+// handleRepair makes the segment healthy, or does so once its other faults have gone. The crew finished at repairedAt.
+func (r *replay) handleRepair(segment grid.SegmentIndex, repairedAt time.Duration) {
 	state := &r.segments[segment]
+	state.repairedAt = max(state.repairedAt, repairedAt)
 	if state.repairPending = slices.ContainsFunc(state.faults, (*fault).isPresent); !state.repairPending {
-		r.discardGoneFaults(segment)
-		if state.outage != nil {
-			state.outage.wasRepaired = true
-			if state.outage.trip != nil {
-				state.outage.trip.repairedAt = min(state.outage.trip.repairedAt, r.now)
-			}
+		for _, f := range state.faults {
+			f.repairedAt = r.now
 		}
+		r.discardGoneFaults(segment)
 	}
+}
+
+func (r *replay) handleRepairReport(segment grid.SegmentIndex) {
+	r.segments[segment].repairReportedAt = r.now
+	for _, f := range r.segments[segment].faults {
+		f.energizationCount = 0
+	}
+	r.notifySegment(segment)
 }
 
 func (r *replay) discardGoneFaults(segment grid.SegmentIndex) {
@@ -149,7 +175,10 @@ func (r *replay) updateIsolation(segment grid.SegmentIndex) {
 		for _, member := range zone {
 			keys = r.appendSegmentKey(keys, member)
 			for _, index := range r.model.Segments[member].Switches {
-				isEnclosed = isEnclosed && (!r.switches[index].closed || isExcused(index))
+				if r.switches[index].closed && !isExcused(index) {
+					openTime := r.model.Switches[index].GetOpenTime(scenario.Milliseconds(r.scenario.Switching.OpenMS))
+					isEnclosed, f.isolatingOpenTime = false, max(f.isolatingOpenTime, openTime)
+				}
 			}
 		}
 		if isEnclosed {

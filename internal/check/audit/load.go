@@ -12,6 +12,8 @@ import (
 type coldLoad struct {
 	multiplier float64
 	end        time.Duration
+	// manualMoves are the moves by hand that began or ended the outage.
+	manualMoves []*manualMove
 }
 
 // computePickupMultiplier returns the cold-load multiplier of a dead segment that is energized now.
@@ -26,14 +28,14 @@ func (r *replay) computePickupMultiplier(o *outage) float64 {
 	return 1 + (settings.Factor-1)*progress
 }
 
-// getColdMultiplier returns the segment's multiplier, or what it would be if the segment were energized now.
-func (r *replay) getColdMultiplier(segment grid.SegmentIndex) float64 {
+// getColdMultiplier returns the segment's multiplier in the state v, or what it would be if the segment were energized now.
+func (r *replay) getColdMultiplier(segment grid.SegmentIndex, v *variant) float64 {
 	state, multiplier := &r.segments[segment], 1.0
 	if state.outage != nil {
 		multiplier = r.computePickupMultiplier(state.outage)
 	}
 	for _, earlier := range state.coldLoads {
-		if r.now < earlier.end {
+		if r.now < earlier.end && !v.undoesAny(earlier.manualMoves) {
 			multiplier = max(multiplier, earlier.multiplier)
 		}
 	}
@@ -42,7 +44,10 @@ func (r *replay) getColdMultiplier(segment grid.SegmentIndex) float64 {
 
 func (r *replay) beginColdLoad(segment grid.SegmentIndex, o *outage) {
 	state := &r.segments[segment]
-	next := coldLoad{r.computePickupMultiplier(o), r.now + scenario.Seconds(r.scenario.Load.ColdLoad.HoldS)}
+	next := coldLoad{r.computePickupMultiplier(o), r.now + scenario.Seconds(r.scenario.Load.ColdLoad.HoldS), state.supplyingMoves}
+	if o.hold != nil && o.hold.manualMove != nil {
+		next.manualMoves = append(slices.Clone(next.manualMoves), o.hold.manualMove)
+	}
 	state.coldLoads = slices.DeleteFunc(state.coldLoads, func(earlier coldLoad) bool { return earlier.end <= r.now })
 	state.coldLoads = append(state.coldLoads, next)
 	r.setTimer(next.end, func() { r.notifySegment(segment) })
@@ -82,10 +87,10 @@ func (r *replay) getUnforecastFactor(segment grid.SegmentIndex) float64 {
 	return factor
 }
 
-// loadCase is a powerflow.State: the present switch positions with some replaced, at one forecast scale.
+// loadCase is a powerflow.State: a variant of the present state, at one forecast scale.
 type loadCase struct {
-	replay          *replay
-	positions       map[grid.SwitchIndex]bool
+	replay *replay
+	variant
 	scale           float64
 	withoutColdLoad bool
 	withUnforecast  bool
@@ -93,17 +98,14 @@ type loadCase struct {
 
 // IsClosed implements powerflow.State.
 func (c *loadCase) IsClosed(index grid.SwitchIndex) bool {
-	if closed, replaced := c.positions[index]; replaced {
-		return closed
-	}
-	return c.replay.switches[index].closed
+	return c.replay.isClosedIn(&c.variant, index)
 }
 
 // LoadScale implements powerflow.State.
 func (c *loadCase) LoadScale(segment grid.SegmentIndex) float64 {
 	scale := c.scale
 	if !c.withoutColdLoad {
-		scale *= c.replay.getColdMultiplier(segment)
+		scale *= c.replay.getColdMultiplier(segment, &c.variant)
 	}
 	if c.withUnforecast {
 		scale *= c.replay.getUnforecastFactor(segment)

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -37,7 +36,8 @@ func TestCleanTraceGivesEveryMeasure(t *testing.T) {
 // Each case loses segment a3 at t=10.1, and never restores it unless its script does.
 func TestBlockedTimeIsSubtracted(t *testing.T) {
 	const noSample = -1
-	const operator = `{"at_s": %s, "type": "operator", "action": %s}`
+	const twoReplicasFail = isolation + "20 failure_start 0 0 1\n40 failure_end 0 0 1\n"
+	const tieOpenedByHand = "1 manual tieB closed\n2 manual tieB open" + isolation
 	radioDown := func(id string) string { return failSwitch("radio_down", id) }
 	cases := []struct {
 		name     string
@@ -49,6 +49,20 @@ func TestBlockedTimeIsSubtracted(t *testing.T) {
 		{"empty disks never count without a majority", 9.9, story{events: killReplicas("empty"), script: isolation + "20 failure_start 0 0 1\n40 failure_end 0 0 1"}},
 		{"old disk counts after 5 s", 89.9, story{events: killReplicas("old") + "," + killReplicas("kept"), script: "1 failure_start 0 0\n2 failure_end 0 0\n7 failure_start 1 1" + isolation}},
 		{"old disk has not caught up", noSample, story{events: killReplicas("old") + "," + killReplicas("kept"), script: "1 failure_start 0 0\n2 failure_end 0 0\n6.9 failure_start 1 1" + isolation}},
+		{"syncs of 500 ms", 89.9, story{events: makeEvent("replica_disk_slow", `"replicas": [0], "sync_ms": 500`), script: twoReplicasFail}},
+		{"slower syncs", 69.9, story{events: makeEvent("replica_disk_slow", `"replicas": [0], "sync_ms": 501`), script: twoReplicasFail}},
+		{"replica delay of 0.1 s", 89.9, story{events: makeEvent("replica_delay", `"replicas": [0], "delay_s": 0.1`), script: twoReplicasFail}},
+		{"longer replica delay", 69.9, story{events: makeEvent("replica_delay", `"replicas": [0], "delay_s": 0.11`), script: twoReplicasFail}},
+		{"one replica delayed", 89.9, story{events: makeEvent("replica_delay", `"replicas": [0], "delay_s": 5`), script: isolation + "20 failure_start 0 0"}},
+		{"one replica reaches the field", 89.9, story{events: makeEvent("replica_field_down", `"replicas": [0]`), script: twoReplicasFail}},
+		{"field loss of 20%", 89.9, story{events: makeEvent("replica_field_down", `"replicas": [0], "loss": 0.2`), script: isolation + "20 failure_start 0 0 1 2"}},
+		{"higher field loss", 9.9, story{events: makeEvent("replica_field_down", `"replicas": [0], "loss": 0.21, "direction": "in"`), script: isolation + "20 failure_start 0 0 1 2"}},
+		{"only a minority reaches the field", 69.9, story{events: makeEvent("replica_field_down", `"replicas": [0]`) + "," + makeEvent("replica_partition", `"replicas": [2]`), script: twoReplicasFail + "1 failure_start 1 2"}},
+		{"tie opened by hand", noSample, story{script: tieOpenedByHand}},
+		{"tie opened by hand until its release", 30, story{events: makeOperation(69, `"release_hold", "bus": "a4"`), script: tieOpenedByHand + "70 operator 0"}},
+		{"operator's hold ends with the supply of its load", 89.9, story{events: makeOperation(3, `"operate_switch", "switches": ["tieB"], "position": "open"`),
+			script: "1 open sA3\n2 close tieB\n3.1 operator 0\n3.5 open tieB\n5 close sA3" + isolation}},
+		{"operator holds a dead switch open", 10.4, story{events: makeOperation(20, `"operate_switch", "switches": ["sA3"], "position": "open"`), script: isolation + "20.1 operator 0\n20.5 open sA3"}},
 		{"backup has no margin", noSample, story{network: limitFeederB(3050), script: isolation}},
 		{"voltage has no margin", noSample, story{network: []string{"0.001", "2.4"}, script: isolation}},
 		{"cold load uses the margin", 37.9, story{network: limitFeederB(3093), script: isolation}},
@@ -72,13 +86,13 @@ func TestBlockedTimeIsSubtracted(t *testing.T) {
 		{"tag on the path", 69.9, story{events: `{"at_s": 20, "type": "tag", "bus": "a4", "for_s": 20}`, script: isolation + "21 tag_confirmed a4\n40 tag_released a4"}},
 		{"temporary fault on the path", 9.9, story{script: isolation + "20 fault a4\n21 fault_cleared a4"}},
 		{"repaired fault on the path", 49.9, story{events: `{"at_s": 60, "type": "repair", "bus": "a4"}`, script: isolation + "20 fault a4\n21 fault_cleared a4"}},
-		{"closing stopped", 59.9, story{events: fmt.Sprintf(operator, "20", `"stop_closing"`) + "," + fmt.Sprintf(operator, "49", `"resume_closing"`), script: isolation + "21 operator 0\n50 operator 1"}},
-		{"backup disabled", noSample, story{events: fmt.Sprintf(operator, "1", `"set_mode", "feeder": "B", "mode": "disabled"`), script: "2 operator 0" + isolation}},
-		{"backup supply-only", 89.9, story{events: fmt.Sprintf(operator, "1", `"set_mode", "feeder": "B", "mode": "supply_only"`), script: "2 operator 0" + isolation}},
-		{"advisory until automatic", 50, story{events: fmt.Sprintf(operator, "1", `"set_mode", "mode": "advisory"`) + "," + fmt.Sprintf(operator, "49", `"set_mode", "mode": "automatic"`),
+		{"closing stopped", 59.9, story{events: makeOperation(20, `"stop_closing"`) + "," + makeOperation(49, `"resume_closing"`), script: isolation + "21 operator 0\n50 operator 1"}},
+		{"backup disabled", noSample, story{events: makeOperation(1, `"set_mode", "feeder": "B", "mode": "disabled"`), script: "2 operator 0" + isolation}},
+		{"backup supply-only", 89.9, story{events: makeOperation(1, `"set_mode", "feeder": "B", "mode": "supply_only"`), script: "2 operator 0" + isolation}},
+		{"advisory until automatic", 50, story{events: makeOperation(1, `"set_mode", "mode": "advisory"`) + "," + makeOperation(49, `"set_mode", "mode": "automatic"`),
 			script: "2 operator 0\n50 operator 1\n10 fault a2\n10.1 trip cbA"}},
-		{"tie tagged", 60, story{events: fmt.Sprintf(operator, "1", `"tag_switch", "switches": ["tieB"], "for_s": 39`), script: "2 operator 0" + isolation}},
-		{"plan aborted until the hold is released", 40.9, story{events: fmt.Sprintf(operator, "20", `"abort_plan"`) + "," + fmt.Sprintf(operator, "69", `"release_hold", "bus": "a4"`),
+		{"tie tagged", 60, story{events: makeOperation(1, `"tag_switch", "switches": ["tieB"], "for_s": 39`), script: "2 operator 0" + isolation}},
+		{"plan aborted until the hold is released", 40.9, story{events: makeOperation(20, `"abort_plan"`) + "," + makeOperation(69, `"release_hold", "bus": "a4"`),
 			script: isolation + "20.5 operator 0\n21 plan 1 cancelled tieB=closed\n70 operator 1"}},
 	}
 	for _, c := range cases {
@@ -146,5 +160,21 @@ func TestPercentilesAreNearestRank(t *testing.T) {
 	}
 	if actual, expected := summarize(samples), (Distribution{Count: 201, P50: 101, P99: 199, Max: 201}); actual != expected {
 		t.Errorf("summarize = %+v, expected %+v", actual, expected)
+	}
+}
+
+func TestOnlyTheRepairOfACauseEndsOutageSamples(t *testing.T) {
+	for bus, expectedCount := range map[string]int{"a2": 0, "a4": 1} {
+		s := story{events: `{"at_s": 20, "type": "repair", "bus": "` + bus + `"}`, script: isolation + "11 fault a4\n20 fault_cleared " + bus + "\n21 close cbA"}.audit(t)
+		if s.OutageS.Count != expectedCount {
+			t.Errorf("after the repair of %s, outage_s has %d samples, expected %d", bus, s.OutageS.Count, expectedCount)
+		}
+	}
+}
+
+func TestFaultsEnergizedCountsOnlyCommandedCloses(t *testing.T) {
+	s := story{settings: `"line_test_mismatch": ["tieB"]`, script: isolation + "10.5 fault a3\n10.5 fault a4\n11 close tieB\n11.1 trip cbB\n12 manual cbB closed\n12.1 trip cbB\n13 end"}.audit(t)
+	if s.FaultsEnergized != 1 || len(s.Violations) != 0 {
+		t.Errorf("faults_energized = %d and violations = %v, expected 1 and none", s.FaultsEnergized, s.Violations)
 	}
 }

@@ -11,96 +11,191 @@ import (
 // The values of a set_mode event that differ from "no automatic move at all".
 const (
 	modeAutomatic  = "automatic"
+	modeAdvisory   = "advisory"
 	modeSupplyOnly = "supply_only"
 )
 
-// operations lists what operators have restricted, and when. A restriction
-// counts from its request, since an unanswered write may take effect, and ends
-// only with an accepted write.
+// write is the API write of an operator event. Its times are forever if it was not sent, or not answered.
+type write struct {
+	sentAt, answeredAt time.Duration
+	isAccepted         bool
+	// hasNoEffect: it was refused, and was not one of several that the event made.
+	hasNoEffect bool
+	// version is that of the answer, or 0 if the trace has none.
+	version uint64
+}
+
+// mayPrecede reports whether the write may have taken effect by time t.
+func (w *write) mayPrecede(t time.Duration) bool { return w.sentAt <= t && !w.hasNoEffect }
+
+func (w *write) getAcceptanceTime() time.Duration {
+	if w.isAccepted {
+		return w.answeredAt
+	}
+	return forever
+}
+
+// operations lists what operators have restricted, and when. For blocking, a
+// restriction counts from its request, since an unanswered write may take
+// effect, and ends only with an accepted write.
 type operations struct {
-	// acceptedAt is when each operator event's write was accepted, or forever.
-	acceptedAt     []time.Duration
+	// writes is indexed like the scenario's events.
+	writes []write
+	// eventsByAction lists the operator events that happened.
+	eventsByAction map[string][]int
 	closingStopped intervalSet
 	// notRestored and notSupplying list, for each feeder, when its mode forbids
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
 	// tags lists each segment's tag events, by schedule.
 	tags map[grid.SegmentIndex]intervalSet
+
+	// restrictions, proposedAt (by plan id) and firstReturnRequestAt decide which automatic moves were forbidden.
+	restrictions         []*restriction
+	proposedAt           map[string]time.Duration
+	firstReturnRequestAt time.Duration
 }
 
 func (t *timeline) addOperations(d *runData) {
+	t.operations = operations{
+		writes: make([]write, len(d.scenario.Events)), eventsByAction: map[string][]int{},
+		notRestored: make([]intervalSet, len(d.model.Feeders)), notSupplying: make([]intervalSet, len(d.model.Feeders)),
+		tags: map[grid.SegmentIndex]intervalSet{}, proposedAt: map[string]time.Duration{}, firstReturnRequestAt: forever,
+	}
+	t.collectWrites(d)
 	o := &t.operations
-	o.acceptedAt = make([]time.Duration, len(d.scenario.Events))
-	for i := range o.acceptedAt {
-		o.acceptedAt[i] = forever
-	}
-	for i := range d.records {
-		if record := &d.records[i]; record.Type == trace.TypeOperator && !record.Refused {
-			o.acceptedAt[record.Event] = record.T
-		}
-	}
-	o.notRestored, o.notSupplying = make([]intervalSet, len(d.model.Feeders)), make([]intervalSet, len(d.model.Feeders))
-	o.tags = map[grid.SegmentIndex]intervalSet{}
 	for index := range d.scenario.Events {
 		switch event := &d.scenario.Events[index]; {
 		case t.eventStarts[index] == forever:
+		case event.Type == scenario.Repair, event.Action == scenario.ActionReturnToNormal:
+			o.firstReturnRequestAt = min(o.firstReturnRequestAt, t.eventStarts[index])
 		case event.Type == scenario.Tag:
 			segment := d.model.GetSegmentOfBus(event.Bus)
 			o.tags[segment] = unite(o.tags[segment], []interval{t.getScheduledInterval(index, event)})
 		case event.Action == scenario.ActionTagSwitch:
+			period := t.getScheduledInterval(index, event)
+			o.addRestriction(index, event, period.end)
 			for _, target := range event.ResolveSwitches(d.model) {
-				t.switches[target].addRestriction(t.getScheduledInterval(index, event))
+				t.editSwitch(target).addRestriction(period)
 			}
 		case event.Action == scenario.ActionStopClosing:
-			period := t.findUntilReplaced(d, index, func(e *scenario.Event) bool { return e.Action == scenario.ActionResumeClosing })
-			o.closingStopped = unite(o.closingStopped, []interval{period})
+			o.closingStopped = unite(o.closingStopped, []interval{o.addSetting(d, index, scenario.ActionResumeClosing)})
 		case event.Action == scenario.ActionSetMode && event.Mode != modeAutomatic:
-			t.addMode(d, event, t.findUntilReplaced(d, index, func(e *scenario.Event) bool {
-				return e.Action == scenario.ActionSetMode && e.Feeder == event.Feeder && e.Substation == event.Substation
-			}))
+			t.addMode(d, event, o.addSetting(d, index, scenario.ActionSetMode))
 		}
 	}
 }
 
-// findUntilReplaced returns the period from an operator event's request until
-// the first replacing write that was accepted no earlier than the event's own.
-func (t *timeline) findUntilReplaced(d *runData, index int, replaces func(*scenario.Event) bool) interval {
-	period := interval{t.eventStarts[index], forever}
-	inForceAt := t.operations.acceptedAt[index]
-	if inForceAt == forever {
-		inForceAt = period.start
-	}
-	for other, acceptedAt := range t.operations.acceptedAt {
-		// Writes that overlap in time may commit in either order, so the other must start later.
-		if other != index && t.eventStarts[other] >= inForceAt && replaces(&d.scenario.Events[other]) {
-			period.end = min(period.end, acceptedAt)
+func (t *timeline) collectWrites(d *runData) {
+	o := &t.operations
+	for index, start := range t.eventStarts {
+		o.writes[index] = write{sentAt: start, answeredAt: forever}
+		if event := &d.scenario.Events[index]; event.Type == scenario.Operator && start != forever {
+			o.eventsByAction[event.Action] = append(o.eventsByAction[event.Action], index)
 		}
 	}
+	for i := len(d.records) - 1; i >= 0; i-- {
+		switch record := &d.records[i]; {
+		case record.Type == trace.TypeOperator:
+			w := &o.writes[record.Event]
+			w.answeredAt, w.version, w.isAccepted = record.T, record.Version, !record.Refused
+			w.hasNoEffect = record.Refused && len(d.scenario.Events[record.Event].Switches) <= 1
+		case record.Type == trace.TypePlan && record.State == trace.PlanProposed:
+			// An event may start this long after its schedule, and approve a plan that was seen meanwhile.
+			o.proposedAt[record.ID] = record.T - maxEventLateness
+		}
+	}
+}
+
+func (o *operations) addRestriction(index int, event *scenario.Event, mayEndAt time.Duration) {
+	if o.writes[index].isAccepted {
+		o.restrictions = append(o.restrictions, &restriction{&o.writes[index], event, mayEndAt})
+	}
+}
+
+// addSetting records the restriction of an event that lasts until an event with
+// replacingAction and the same scope. It returns when the setting may be in force.
+func (o *operations) addSetting(d *runData, index int, replacingAction string) interval {
+	event, own := &d.scenario.Events[index], &o.writes[index]
+	period, mayEndAt, inForceAt := interval{own.sentAt, forever}, forever, own.sentAt
+	if own.isAccepted {
+		inForceAt = own.answeredAt
+	}
+	for _, other := range o.eventsByAction[replacingAction] {
+		w, scope := &o.writes[other], &d.scenario.Events[other]
+		if other == index || scope.Feeder != event.Feeder || scope.Substation != event.Substation {
+			continue
+		}
+		// Writes that overlap in time may commit in either order.
+		if w.sentAt >= inForceAt {
+			period.end = min(period.end, w.getAcceptanceTime())
+		}
+		if w.answeredAt >= own.sentAt {
+			mayEndAt = min(mayEndAt, w.sentAt)
+		}
+	}
+	o.addRestriction(index, event, mayEndAt)
 	return period
+}
+
+// coversFeeder reports whether a set_mode event applies to the feeder, which may be None.
+func coversFeeder(model *grid.Model, event *scenario.Event, index grid.FeederIndex) bool {
+	if index == grid.None {
+		return false
+	}
+	feeder := &model.Feeders[index]
+	substation := &model.Substations[model.Sources[feeder.Source].Substation]
+	return (event.Feeder == "" || event.Feeder == feeder.ID) && (event.Substation == "" || event.Substation == substation.ID)
 }
 
 func (t *timeline) addMode(d *runData, event *scenario.Event, period interval) {
 	o := &t.operations
-	for index := range d.model.Feeders {
-		feeder := &d.model.Feeders[index]
-		substation := &d.model.Substations[d.model.Sources[feeder.Source].Substation]
-		if (event.Feeder != "" && event.Feeder != feeder.ID) || (event.Substation != "" && event.Substation != substation.ID) {
+	for index := range grid.FeederIndex(len(d.model.Feeders)) {
+		if !coversFeeder(d.model, event, index) {
 			continue
 		}
 		o.notRestored[index] = unite(o.notRestored[index], []interval{period})
 		if event.Mode != modeSupplyOnly {
 			o.notSupplying[index] = unite(o.notSupplying[index], []interval{period})
 		}
-		for _, segment := range feeder.Segments {
+		for _, segment := range d.model.Feeders[index].Segments {
 			for _, boundary := range d.model.Segments[segment].Switches {
 				other := d.model.Segments[d.model.Switches[boundary].Across(segment)].Feeder
-				isTieToOtherFeeder := other != grid.None && other != grid.FeederIndex(index)
+				isTieToOtherFeeder := other != grid.None && other != index
 				if event.Mode != modeSupplyOnly || !isTieToOtherFeeder {
-					t.switches[boundary].addRestriction(period)
+					t.editSwitch(boundary).addRestriction(period)
 				} else { // A supply-only feeder's tie may be closed, but not opened.
-					t.switches[boundary].addRestriction(d.history.findClosedWithin(boundary, period)...)
+					t.editSwitch(boundary).addRestriction(d.history.findClosedWithin(boundary, period)...)
 				}
 			}
+		}
+	}
+}
+
+// scheduleOperations sets the replay's timers for tags and operator events.
+func (r *replay) scheduleOperations() {
+	for index := range r.scenario.Events {
+		switch event, w := &r.scenario.Events[index], &r.timeline.operations.writes[index]; {
+		case event.Type == scenario.Tag:
+			period, segment := r.timeline.getScheduledInterval(index, event), r.model.GetSegmentOfBus(event.Bus)
+			r.setTimer(period.start, func() { r.notifySegment(segment) })
+			r.setTimer(period.end, func() { r.notifySegment(segment) })
+		case event.Action == scenario.ActionOperateSwitch:
+			for _, target := range event.ResolveSwitches(r.model) {
+				r.operatorRequests[target] = append(r.operatorRequests[target], index)
+			}
+		case event.Action == scenario.ActionReleaseHold:
+			r.setTimer(w.getAcceptanceTime(), func() { r.releaseHolds(r.model.GetSegmentOfBus(event.Bus), w.sentAt) })
+		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:
+			segment := r.model.GetSegmentOfBus(event.Bus)
+			r.setTimer(w.sentAt, func() { r.handleRepairReport(segment) })
+			r.setTimer(w.getAcceptanceTime(), func() {
+				r.handleRepairReport(segment)
+				r.handleRepair(segment, w.sentAt)
+			})
+		case event.Action == scenario.ActionSetMode, event.Action == scenario.ActionStopClosing, event.Action == scenario.ActionResumeClosing:
+			r.setTimer(w.sentAt, r.notifyAll)
+			r.setTimer(w.getAcceptanceTime(), r.notifyAll)
 		}
 	}
 }

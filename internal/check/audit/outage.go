@@ -14,9 +14,8 @@ type outage struct {
 	trip    *trip // nil unless protection caused it
 	// isMeasured: the segment was healthy, and neither a crew nor an operator interrupted it.
 	isMeasured bool
-	// isHeld: an operator or a crew is responsible for the segment being dead.
-	isHeld      bool
-	wasRepaired bool
+	// hold is nil unless an operator or a crew is responsible for the segment being dead.
+	hold *hold
 
 	// blockedBy is the reason, apart from the majority, why the segment is blocked; "" if none.
 	blockedBy string
@@ -30,12 +29,12 @@ type outage struct {
 	restoredBy *trace.Record // nil if the run ended first
 }
 
-func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, isHeld bool) {
+func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, h *hold) {
 	state := &r.segments[segment]
 	state.lostSupply = true
 	state.outage = &outage{
 		segment: segment, start: r.now, accountedAt: r.now, trip: tripped,
-		isMeasured: len(state.faults) == 0 && !isHeld, isHeld: isHeld,
+		isMeasured: len(state.faults) == 0 && h == nil, hold: h,
 	}
 	r.outages = append(r.outages, state.outage)
 	r.watchers.enqueue(segment)
@@ -74,7 +73,7 @@ func (r *replay) finishOutages() {
 		if !o.isMeasured {
 			continue
 		}
-		if o.trip != nil && o.restoredBy != nil && !o.wasRepaired && o.end <= o.trip.repairedAt {
+		if o.trip != nil && o.restoredBy != nil && !o.trip.isRepairedBefore(o.end) {
 			outageTimes = append(outageTimes, o.end-o.start)
 		}
 		if o.unblocked == 0 {
@@ -90,6 +89,7 @@ func (r *replay) finishOutages() {
 		r.summary.OutageSamples = append(r.summary.OutageSamples, r.makeOutageSample(o))
 	}
 	r.summary.RestoreS, r.summary.OutageS, r.summary.TransferS = summarize(restoreTimes), summarize(outageTimes), summarize(transferTimes)
+	r.summary.OutageTimes = outageTimes
 	r.totalLoads()
 }
 
@@ -130,7 +130,7 @@ func (r *replay) totalLoads() {
 			s.Blocked = append(s.Blocked, dead)
 			continue
 		}
-		dead.Path = r.listSwitchIDs(o.path)
+		dead.Path, dead.RestorableS = r.listSwitchIDs(o.path), o.unblocked.Seconds()
 		s.StrandedKW += kw
 		s.Stranded = append(s.Stranded, dead)
 	}

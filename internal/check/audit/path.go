@@ -1,7 +1,8 @@
 package audit
 
 import (
-	"fmt"
+	"cmp"
+	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -10,115 +11,55 @@ import (
 // maxLoadFlowsPerSearch bounds the enumeration of paths in a densely tied dead region.
 const maxLoadFlowsPerSearch = 5000
 
-// group is a set of dead segments that inoperable switches join, so that they
-// can only be energized together.
-type group struct {
-	segments []grid.SegmentIndex
-	// obstacle is why no path may include the group, or "".
-	obstacle string
-	// exits are the operable switches on its boundary.
-	exits []exit
-	// path is the first feasible path to the group, as switches from the live segment.
-	path []grid.SwitchIndex
-	// rejection is the limit that the last infeasible path to or toward the group broke.
-	rejection string
-	isOnPath  bool
-}
-
-type exit struct {
-	index  grid.SwitchIndex
-	beyond grid.SegmentIndex
-}
-
-func (g *group) describeBlocking() string {
-	switch {
-	case g.obstacle != "":
-		return g.obstacle
-	case g.path != nil:
-		return ""
-	case g.rejection != "":
-		return "no path is within the limits: " + g.rejection
-	}
-	return "no path of healthy segments and operable switches is within the limits, or none exists"
-}
-
-// pathSearch finds, for each group of one dead region, a path from a live
-// segment that could be switched in. It enumerates simple paths depth first,
-// and extends only those within the limits.
+// pathSearch finds, for each group of a region, a path from a live segment that
+// could be switched in. It enumerates simple paths depth first, toward groups that
+// have none yet. A longer path carries more load, so it solves a load flow only at
+// the end of a descent, and bisects to the longest prefix within the limits.
 type pathSearch struct {
-	*replay
-	groups  []*group
-	groupOf map[grid.SegmentIndex]*group
-	keys    []watchKey
-
-	feeder         grid.FeederIndex
-	pathGroups     []*group
-	pathSwitches   []grid.SwitchIndex
+	*region
+	// isAllowed, if not nil, is asked about each path within the limits whose prefixes it has accepted.
+	isAllowed func() bool
+	// results is indexed like groups.
+	results        []searchResult
 	unreachedCount int
 	loadFlowCount  int
+
+	// The present path begins on feeder, and enters pathGroups[i] through pathSwitches[i].
+	feeder       grid.FeederIndex
+	pathGroups   []*group
+	pathSwitches []grid.SwitchIndex
+	// Its prefixes up to feasibleLength are within the limits, and those from infeasibleLength on are not.
+	feasibleLength, infeasibleLength int
+	visitMark                        int
 }
 
-// newPathSearch collects the groups that a path through start could include, and those that border them.
-func newPathSearch(r *replay, start grid.SegmentIndex) *pathSearch {
-	s := &pathSearch{replay: r, groupOf: map[grid.SegmentIndex]*group{}}
-	s.addGroup(start)
-	for i := 0; i < len(s.groups); i++ {
-		if s.groups[i].obstacle != "" {
-			continue
-		}
-		s.unreachedCount++
-		for _, e := range s.groups[i].exits {
-			if !r.segments[e.beyond].live && s.groupOf[e.beyond] == nil {
-				s.addGroup(e.beyond)
-			}
+type searchResult struct {
+	// path is the first feasible path to the group, as switches from the live segment.
+	path []grid.SwitchIndex
+	// rejection is why the first infeasible path to the group was so, or nil.
+	rejection *rejection
+	isOnPath  bool
+	visitMark int
+}
+
+func newPathSearch(dead *region) *pathSearch {
+	s := &pathSearch{region: dead, results: make([]searchResult, len(dead.groups)), infeasibleLength: math.MaxInt}
+	for _, g := range s.groups {
+		if g.obstacle == "" {
+			s.unreachedCount++
 		}
 	}
 	return s
 }
 
-// isFixedClosed reports whether the switch is, or counts as, closed and cannot be opened.
-func (r *replay) isFixedClosed(index grid.SwitchIndex) bool {
-	return r.switches[index].inDoubt || (r.switches[index].closed && !r.isOperable(index))
-}
-
-func (s *pathSearch) addGroup(start grid.SegmentIndex) {
-	g := &group{segments: s.collectSegments(start, func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
-		return !s.segments[next].live && s.isFixedClosed(index)
-	})}
-	s.groups = append(s.groups, g)
-	var joining []grid.SwitchIndex
-	for _, segment := range g.segments {
-		s.groupOf[segment] = g
-		s.keys = s.appendSegmentKey(s.keys, segment)
-		if t := s.segments[segment].outage.trip; t != nil {
-			for _, key := range t.keys {
-				s.keys = appendUnique(s.keys, key)
-			}
-		}
-		if g.obstacle == "" {
-			g.obstacle = s.findObstacle(segment)
-		}
-		for _, index := range s.model.Segments[segment].Switches {
-			beyond := s.model.Switches[index].Across(segment)
-			s.keys = s.appendSegmentKey(s.keys, beyond)
-			if s.isOperable(index) {
-				g.exits = append(g.exits, exit{index, beyond})
-			} else if s.isFixedClosed(index) {
-				joining = appendUnique(joining, index)
-			}
-		}
-	}
-	// A tree has one switch fewer than it has segments. Any other leads to a live segment or forms a loop.
-	if g.obstacle == "" && len(joining) >= len(g.segments) {
-		i := max(0, slices.IndexFunc(joining, func(index grid.SwitchIndex) bool { return !s.switches[index].closed }))
-		g.obstacle = fmt.Sprintf("inoperable switch %q counts as closed, so another close would form a loop", s.model.Switches[joining[i]].ID)
-	}
+func (s *pathSearch) isAbandoned() bool {
+	return s.unreachedCount > 0 && s.loadFlowCount >= maxLoadFlowsPerSearch
 }
 
 func (s *pathSearch) findPaths() {
 	for _, g := range s.groups {
 		for _, e := range g.exits {
-			if !s.segments[e.beyond].live {
+			if g.obstacle != "" || !s.segments[e.beyond].live {
 				continue
 			}
 			if s.feeder = s.segments[e.beyond].supplier; s.feeder == grid.None {
@@ -129,55 +70,100 @@ func (s *pathSearch) findPaths() {
 			}
 		}
 	}
+	if s.isAbandoned() {
+		s.summary.SearchesAbandoned++
+	}
 }
 
 func (s *pathSearch) extendPath(through grid.SwitchIndex, g *group) {
-	if g.obstacle != "" || g.isOnPath || s.unreachedCount == 0 || s.loadFlowCount >= maxLoadFlowsPerSearch {
+	length := len(s.pathGroups) + 1
+	if s.visitMark++; length > s.infeasibleLength || s.unreachedCount == 0 || s.isAbandoned() || !s.leadsToUnreached(g) {
 		return
 	}
-	g.isOnPath = true
+	result := &s.results[g.index]
+	result.isOnPath = true
 	s.pathGroups, s.pathSwitches = append(s.pathGroups, g), append(s.pathSwitches, through)
-	if rejection := s.checkPath(); rejection != "" {
-		g.rejection = rejection
-	} else {
-		if g.path == nil {
-			g.path = slices.Clone(s.pathSwitches)
-			s.unreachedCount--
-		}
-		for _, e := range g.exits {
-			if !s.segments[e.beyond].live {
-				s.extendPath(e.index, s.groupOf[e.beyond])
-			}
+	if s.isAllowed != nil {
+		s.verifyPath()
+	}
+	for _, e := range g.exits {
+		if e.next != nil {
+			s.extendPath(e.index, e.next)
 		}
 	}
-	g.isOnPath = false
-	s.pathGroups, s.pathSwitches = s.pathGroups[:len(s.pathGroups)-1], s.pathSwitches[:len(s.pathSwitches)-1]
+	if result.path == nil && length < s.infeasibleLength {
+		s.verifyPath()
+	}
+	result.isOnPath = false
+	s.pathGroups, s.pathSwitches = s.pathGroups[:length-1], s.pathSwitches[:length-1]
+	if s.feasibleLength = min(s.feasibleLength, length-1); s.infeasibleLength == length {
+		s.infeasibleLength = math.MaxInt
+	}
 }
 
-// checkPath returns the limit that the present path would leave without margin, or "".
-func (s *pathSearch) checkPath() string {
+// leadsToUnreached reports whether g, or a group that it reaches off the present path, has no path yet.
+func (s *pathSearch) leadsToUnreached(g *group) bool {
+	result := &s.results[g.index]
+	if result.isOnPath || result.visitMark == s.visitMark {
+		return false
+	}
+	result.visitMark = s.visitMark
+	return result.path == nil || slices.ContainsFunc(g.exits, func(e exit) bool { return e.next != nil && s.leadsToUnreached(e.next) })
+}
+
+// verifyPath finds the longest feasible prefix of the present path, and gives its groups a path.
+func (s *pathSearch) verifyPath() {
+	verifiedLength, fullLength := s.feasibleLength, len(s.pathGroups)
+	for length := fullLength; length > s.feasibleLength; length = (s.feasibleLength + min(s.infeasibleLength, fullLength)) / 2 {
+		rejected := s.checkPrefix(length)
+		if rejected == nil && (s.isAllowed == nil || s.isAllowed()) {
+			s.feasibleLength = length
+		} else {
+			result := &s.results[s.pathGroups[length-1].index]
+			s.infeasibleLength, result.rejection = length, cmp.Or(result.rejection, rejected)
+		}
+	}
+	path := slices.Clone(s.pathSwitches[:s.feasibleLength])
+	for i := verifiedLength; i < s.feasibleLength; i++ {
+		if result := &s.results[s.pathGroups[i].index]; result.path == nil {
+			result.path = path[:i+1]
+			s.unreachedCount--
+		}
+	}
+}
+
+// rejection is a limit that a path through a switch leaves without margin, or the error of its load flow.
+type rejection struct {
+	through grid.SwitchIndex
+	loading loading
+	err     error
+}
+
+// checkPrefix returns why the first length groups of the present path are not within the limits, or nil.
+func (s *pathSearch) checkPrefix(length int) *rejection {
 	s.loadFlowCount++
 	source := s.model.Feeders[s.feeder].Source
 	s.keys = appendUnique(s.keys, s.getSourceKey(source))
 	positions := map[grid.SwitchIndex]bool{}
-	for _, g := range s.pathGroups {
+	for _, g := range s.pathGroups[:length] {
 		for _, segment := range g.segments {
 			for _, index := range s.model.Segments[segment].Switches {
-				positions[index] = s.isFixedClosed(index) || slices.Contains(s.pathSwitches, index)
+				positions[index] = s.isFixedClosed(index)
 			}
 		}
 	}
+	for _, index := range s.pathSwitches[:length] {
+		positions[index] = true
+	}
 	s.closeSwitchesInDoubt(source, positions)
-	c := loadCase{replay: s.replay, positions: positions, scale: s.scenario.Load.PeakScaleFrom(s.now), withUnforecast: true}
-	broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin)
-	if err != nil {
-		return err.Error()
+	c := loadCase{replay: s.replay, variant: variant{positions: positions}, scale: s.scenario.Load.PeakScaleFrom(s.now), withUnforecast: true}
+	switch broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin); {
+	case err != nil:
+		return &rejection{through: s.pathSwitches[0], err: err}
+	case len(broken) > 0:
+		return &rejection{through: s.pathSwitches[0], loading: broken[0]}
 	}
-	if len(broken) == 0 {
-		return ""
-	}
-	_, text := s.describeLoading(broken[0])
-	return fmt.Sprintf("through switch %q, %s", s.model.Switches[s.pathSwitches[0]].ID, text)
+	return nil
 }
 
 // closeSwitchesInDoubt adds to positions the dead load that the source would

@@ -13,6 +13,9 @@ func TestPromise6Time(t *testing.T) {
 	runPromiseCases(t, TimeLimit, []promiseCase{
 		{"clean", "", story{script: restoration}},
 		{"late isolation", "isolated after 3.100 s", story{script: lateIsolation}},
+		{"slow boundary switch", "", story{network: []string{`"to": "a3"}`, `"to": "a3", "open_ms": 1100}`}, script: lateIsolation}},
+		{"slow switch elsewhere", "is 3 s", story{network: []string{`"rating_a": 800`, `"open_ms": 4000`}, script: lateIsolation}},
+		{"longer bursts than the reference", "", story{settings: `"radio": {"coherence_ms": 101}`, script: lateIsolation}},
 		{"no isolation", "still not isolated", story{script: "10 fault a2\n10.1 trip cbA\n14 end"}},
 		{"run ends before the deadline", "", story{script: "10 fault a2\n10.1 trip cbA\n12.9 end"}},
 		{"late isolation in a storm", "", story{script: otherFault + lateIsolation}},

@@ -3,6 +3,7 @@ package audit
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -193,16 +194,29 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 	return loading{}, false
 }
 
-// checkRatingsAfterClose checks promise 3 on a close that added load to feeder.
-func (r *replay) checkRatingsAfterClose(index grid.SwitchIndex, feeder grid.FeederIndex) {
-	after := loadCase{replay: r, scale: r.scenario.Load.ScaleAt(r.now)}
-	before := after
-	before.positions = map[grid.SwitchIndex]bool{index: false}
-	if l, found := r.findWorsenedLimit(r.model.Feeders[feeder].Source, feeder, before, after); found {
-		id, text := r.describeLoading(l)
-		switchID := r.model.Switches[index].ID
-		r.summary.addViolation(Ratings, r.now, []string{switchID, id}, "closing switch %q left %s", switchID, text)
+// checkRatingsAfterClose checks promise 3 on the close that has just made the energization e.
+func (r *replay) checkRatingsAfterClose(e *episode) {
+	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findOverload(e, r.scenario.Load.ScaleAt(r.now), v) })
+	findLaterOverload := func(v *variant) *hazard { return r.findOverload(e, r.scenario.Load.PeakScaleFrom(r.now), v) }
+	r.switches[e.root].isLoadExempt = r.isExempt(e.record.CommandT, findLaterOverload) && findLaterOverload(&variant{}) != nil
+}
+
+// findOverload returns the limit that the energization e breaks or worsens at scale in the state v, or nil.
+func (r *replay) findOverload(e *episode, scale float64, v *variant) *hazard {
+	source, feeder := r.findSupplyIn(v, e.segments[0])
+	if source == grid.None {
+		return nil
 	}
+	after := loadCase{replay: r, variant: *v, scale: scale}
+	before := after
+	before.positions = map[grid.SwitchIndex]bool{e.root: false}
+	maps.Copy(before.positions, v.positions)
+	l, found := r.findWorsenedLimit(source, feeder, before, after)
+	if !found {
+		return nil
+	}
+	id, text := r.describeLoading(l)
+	return newHazard([]string{e.record.Switch, id}, "closing switch %q left %s", e.record.Switch, text)
 }
 
 // checkForecastStep checks promise 3 on every island that a close has changed.
@@ -212,7 +226,7 @@ func (r *replay) checkForecastStep(previousScale, scale float64) {
 	}
 	excused := map[grid.SourceIndex]bool{}
 	for index, state := range r.switches {
-		if state.closed && state.excused {
+		if state.closed && state.isLoadExempt {
 			excused[r.getSupplyingSource(r.model.Switches[index].Segments[grid.From])] = true
 		}
 	}

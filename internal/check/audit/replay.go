@@ -22,10 +22,9 @@ type replay struct {
 
 	faults      []*fault // in order of their start
 	outages     []*outage
-	failedTests []*failedTest
-	manualMoves []manualMove
-	// usedOperatorOpens holds the operate_switch events that have been matched to a move.
-	usedOperatorOpens map[operatorOpen]bool
+	manualMoves []*manualMove
+	// operatorRequests lists each switch's operate_switch events that no move has been matched to.
+	operatorRequests map[grid.SwitchIndex][]int
 	// inDoubt lists the switches that became inoperable beside a dead segment, and still are.
 	inDoubt []grid.SwitchIndex
 	// switchedSources marks the sources whose island has ever had a close.
@@ -45,6 +44,11 @@ type segmentState struct {
 	parent        grid.SwitchIndex
 	energizedAt   time.Duration
 	componentMark int
+	// supplyingMoves are the unreported closes by hand through which the segment was last energized.
+	supplyingMoves []*manualMove
+	episodes       []*episode
+	// failedTests holds those whose first segment this is.
+	failedTests []*failedTest
 
 	outage     *outage // nil while live
 	lostSupply bool
@@ -57,8 +61,10 @@ type segmentState struct {
 	// repairPending: a repair was made while the segment held another fault.
 	repairPending bool
 	// clearedAt is when the segment was last repaired, or re-energized after a fault.
-	clearedAt     time.Duration
-	confirmedTags int
+	clearedAt time.Duration
+	// repairedAt is the time of the last repair, and repairReportedAt that of the last report of one.
+	repairedAt, repairReportedAt time.Duration
+	confirmedTags                int
 }
 
 type switchState struct {
@@ -66,28 +72,37 @@ type switchState struct {
 	movedAt   time.Duration
 	hasEpoch  bool
 	lastEpoch uint64
-	// excused: the last move was manual, or was admitted before a manual move was reported.
-	excused bool
+	// manualMove is the last move, if that was by hand.
+	manualMove *manualMove
+	// hold is nil unless a person opened the switch.
+	hold         *hold
+	isDeadClosed bool
+	// isLoadExempt: promise 3 does not cover the load that the last close added.
+	isLoadExempt bool
+	isOperable   bool
 	// inDoubt: the switch is in replay.inDoubt.
 	inDoubt bool
 }
 
 func newReplay(d *runData) *replay {
 	r := &replay{
-		runData:           d,
-		segments:          make([]segmentState, len(d.model.Segments)),
-		switches:          make([]switchState, len(d.model.Switches)),
-		usedOperatorOpens: map[operatorOpen]bool{},
-		switchedSources:   make([]bool, len(d.model.Sources)),
-		watchers:          newWatchers(d.model),
-		solver:            powerflow.NewSolver(d.model),
-		normalExcess:      map[normalKey]map[element]float64{},
+		runData:          d,
+		segments:         make([]segmentState, len(d.model.Segments)),
+		switches:         make([]switchState, len(d.model.Switches)),
+		operatorRequests: map[grid.SwitchIndex][]int{},
+		switchedSources:  make([]bool, len(d.model.Sources)),
+		watchers:         newWatchers(d.model),
+		solver:           powerflow.NewSolver(d.model),
+		normalExcess:     map[normalKey]map[element]float64{},
 	}
 	for index := range r.switches {
-		r.switches[index] = switchState{closed: !d.model.Switches[index].NormallyOpen, movedAt: -forever}
+		r.switches[index] = switchState{closed: !d.model.Switches[index].NormallyOpen, movedAt: -forever, isOperable: d.model.Switches[index].Remote}
 	}
 	for index := range r.segments {
-		r.segments[index] = segmentState{supplier: grid.None, parent: grid.None, live: true, energizedAt: -forever, clearedAt: -forever}
+		r.segments[index] = segmentState{
+			supplier: grid.None, parent: grid.None, live: true,
+			energizedAt: -forever, clearedAt: -forever, repairedAt: -forever, repairReportedAt: -forever,
+		}
 	}
 	for index := range d.model.Feeders {
 		if breaker := d.model.Feeders[index].Breaker; r.switches[breaker].closed {
@@ -102,8 +117,8 @@ func newReplay(d *runData) *replay {
 func (r *replay) scheduleTimeline() {
 	for index := range r.timeline.switches {
 		for _, period := range r.timeline.switches[index].inoperable {
-			r.setTimer(period.start, func() { r.handleInoperable(grid.SwitchIndex(index)) })
-			r.setTimer(period.end, func() { r.handleOperable(grid.SwitchIndex(index)) })
+			r.setTimer(period.start, func() { r.updateOperability(grid.SwitchIndex(index)) })
+			r.setTimer(period.end, func() { r.updateOperability(grid.SwitchIndex(index)) })
 		}
 	}
 	profile := r.scenario.Load.Profile
@@ -148,11 +163,9 @@ func (r *replay) handleRecord(record *trace.Record) {
 	case trace.TypeTagReleased:
 		r.countTag(record.Bus, -1)
 	case trace.TypeRepairReported:
-		r.forgetFailedTests(r.model.GetSegmentOfBus(record.Bus))
+		r.handleRepairReport(r.model.GetSegmentOfBus(record.Bus))
 	case trace.TypeTagLost:
 		r.summary.addViolation(CloseOntoFault, record.T, []string{record.Bus}, "the confirmed tag on bus %q was lost", record.Bus)
-	case trace.TypeQuery:
-		r.noteReportedManualMoves(record)
 	case trace.TypePlan:
 		r.holdCancelledPlan(record)
 	}
@@ -164,23 +177,20 @@ func (r *replay) countTag(bus string, change int) {
 	r.notifySegment(segment)
 }
 
-func (r *replay) isOperable(index grid.SwitchIndex) bool {
-	return !r.timeline.switches[index].inoperable.contains(r.now)
-}
+func (r *replay) isOperable(index grid.SwitchIndex) bool { return r.switches[index].isOperable }
 
-func (r *replay) handleInoperable(index grid.SwitchIndex) {
-	if sides := r.model.Switches[index].Segments; !r.segments[sides[grid.From]].live || !r.segments[sides[grid.To]].live {
-		r.switches[index].inDoubt = true
+// updateOperability follows a change in the switch's conditions.
+func (r *replay) updateOperability(index grid.SwitchIndex) {
+	state, isOperable := &r.switches[index], !r.timeline.switches[index].inoperable.contains(r.now)
+	switch {
+	case isOperable && state.inDoubt:
+		state.inDoubt = false
+		r.inDoubt = slices.DeleteFunc(r.inDoubt, func(other grid.SwitchIndex) bool { return other == index })
+	case !isOperable && state.isOperable && r.countLiveSides(index) < 2:
+		state.inDoubt = true
 		r.inDoubt = append(r.inDoubt, index)
 	}
-	r.notifySwitch(index)
-}
-
-func (r *replay) handleOperable(index grid.SwitchIndex) {
-	if r.switches[index].inDoubt {
-		r.switches[index].inDoubt = false
-		r.inDoubt = slices.DeleteFunc(r.inDoubt, func(other grid.SwitchIndex) bool { return other == index })
-	}
+	state.isOperable = isOperable
 	r.notifySwitch(index)
 }
 

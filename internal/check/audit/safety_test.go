@@ -6,6 +6,8 @@ var noLineTest = []string{`"to": "a2"}`, `"to": "a2", "line_test": false}`}
 
 func TestPromise1NoCloseOntoFault(t *testing.T) {
 	const hiddenFault = isolation + "10.5 fault a3\n11 line_test_failed tieB\n"
+	const threeEnergizations = "1 failure_start 0\n10 fault a2\n10.1 trip cbA\n11 close cbA\n11.1 trip cbA\n12 close cbA\n12.1 trip cbA\n13 close cbA\n13.1 trip cbA\n"
+	const deadClose = isolation + "10.6 open sA3\n12 close sA3 dead\n"
 	const repairA3 = `{"at_s": 12, "type": "repair", "bus": "a3"}`
 	// lateral makes c1 a branch of a1, behind a switch with no controller.
 	lateral := []string{`"to": "a1"}`, `"to": "a1", "line_test": false}`, `"to": "c1"}`, `"to": "c1", "normally_open": true}`,
@@ -41,7 +43,27 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"manual close onto a fault", "", story{script: restoration + "12 manual sA1 closed"}},
 		{"close before a manual move is reported", "", story{script: isolation + "11 manual sA2 closed\n12 close tieB"}},
 		{"repeat of a test that preceded a manual report", "repeated", story{script: isolation + "10.5 fault a3\n10.6 manual sA3 open\n10.7 manual sA3 closed\n11 line_test_failed tieB\n30 line_test_failed tieB"}},
-		{"close after a manual move is reported", `fault on bus "a2"`, story{script: isolation + "11 manual sA2 closed\n11.2 query sA2=closed\n15 close tieB"}},
+		{"close that a nearby manual move did not make unsafe", `fault on bus "a2"`, story{script: restoration + "11.5 manual sA3 open\n12 close sA1"}},
+		{"test under a tag through an unreported manual close", "", story{script: "5 tag_confirmed a2" + isolation + "11 manual sA2 closed\n12 line_test_failed tieB"}},
+		{"stale answer is no report", "", story{script: isolation + "11 manual sA2 closed\n11.2 query sA2=closed\n15 close tieB"}},
+		{"close 2 s after 5 s of contact", `fault on bus "a2"`, story{script: isolation + "11 manual sA2 closed\n18.4 close tieB"}},
+		{"fault shown only by an unreported manual close", "", story{script: "5 open sA1\n6 fault a2\n10 manual sA1 closed\n10.1 trip cbA\n10.3 open sA1\n11 line_test_failed tieB"}},
+		{"two faults in one zone are both shown", `fault on bus "a1"`, story{network: lateral, script: "10 fault a1\n10 fault c1\n10.1 trip cbA\n10.5 fault_cleared c1\n11 close cbA"}},
+		{"located behind a switch with no controller", "located fault", story{network: lateral[2:], script: "10 fault c1\n10.1 trip cbA\n11 line_test_failed cbA"}},
+		{"line test missing in the plant", "", story{settings: `"line_test_mismatch": ["tieB"]`, script: isolation + "10.5 fault a3\n11 close tieB"}},
+		{"three energizations", "", story{network: lateral[:2], events: failIndicator("sA2", "false"), script: threeEnergizations}},
+		{"four energizations", "already energized 3 times", story{network: lateral[:2], events: failIndicator("sA2", "false"), script: threeEnergizations + "14 close cbA"}},
+		{"fourth energization after a repair report", "", story{network: lateral[:2], events: failIndicator("sA2", "false"), script: threeEnergizations + "13.5 repair_reported a2\n14 close cbA"}},
+		{"refused close", "", story{script: "5 close_refused tieB"}},
+		{"dead close", "", story{script: deadClose + "13 close tieB"}},
+		{"supply arrives during a dead close", "had supply during", story{script: deadClose + "11.8 close tieB"}},
+		{"supply comes and goes during a dead close", "had supply during", story{script: deadClose + "11.7 close tieB\n11.9 open tieB"}},
+		{"dead close onto a shown fault", "joined the shown fault", story{script: isolation + "12 close sA2 dead"}},
+		{"dead close onto a hidden fault", "", story{script: deadClose + "11 fault a3\n13 line_test_failed tieB"}},
+		{"dead close onto a tag", "joined segment", story{script: "5 tag_confirmed a3" + deadClose}},
+		{"dead close bypasses the only line test", "bypassed", story{settings: `"line_test_mismatch": ["tieB"]`, script: deadClose + "11 fault a3\n13 close tieB"}},
+		{"dead close with no line test to bypass", "", story{settings: `"line_test_mismatch": ["tieB", "sA3"]`, script: deadClose + "11 fault a3\n13 close tieB"}},
+		{"close after a manual move is reported", `fault on bus "a2"`, story{script: isolation + "10.8 query sA2=open version=1\n11 manual sA2 closed\n11.2 query sA2=closed version=2\n15 close tieB"}},
 	})
 }
 
@@ -119,6 +141,8 @@ func TestPromise4AppliedMeansDone(t *testing.T) {
 
 func TestPromise5NoMajorityNoClose(t *testing.T) {
 	const lost = isolation + "20 failure_start 0 0 1\n"
+	const inTurn = lost + "25 failure_start 1 0 2\n25.1 failure_end 0 0 1\n"
+	fullDisks := makeEvent("replica_disk_full", `"replicas": [0, 1]`) + "," + makeEvent("replica_disk_full", `"replicas": [0, 2]`)
 	partition := makeEvent("replica_partition", `"replicas": [0], "direction": "out"`)
 	runPromiseCases(t, NoMajorityNoClose, []promiseCase{
 		{"grant closes", "only a command", story{script: isolation + "11 grant_close cbA"}},
@@ -127,6 +151,10 @@ func TestPromise5NoMajorityNoClose(t *testing.T) {
 		{"close in flight", "", story{events: killReplicas("kept"), script: lost + "22.39 close tieB"}},
 		{"late close", "2.410 s after", story{events: killReplicas("kept"), script: lost + "22.41 close tieB"}},
 		{"late line test", "majority was lost", story{events: killReplicas("kept"), script: lost + "25 line_test_failed sA1"}},
+		{"slow mechanism in flight", "", story{network: []string{`"rating_a": 800`, `"close_ms": 4000`}, events: killReplicas("kept"), script: lost + "25.9 close tieB"}},
+		{"slow disks are a majority", "", story{events: makeEvent("replica_disk_slow", `"replicas": [0, 1], "sync_ms": 9000`), script: lost + "25 close tieB"}},
+		{"disks writable in turn", "", story{events: fullDisks, script: inTurn + "26 close tieB"}},
+		{"disks writable in turn, too long before", "majority was lost", story{events: fullDisks, script: inTurn + "27.5 close tieB"}},
 		{"late open", "", story{events: killReplicas("kept"), script: lost + "25 open sA3"}},
 		{"manual close", "", story{events: killReplicas("kept"), script: lost + "25 manual tieB closed"}},
 		{"minority killed", "", story{events: killReplicas("kept"), script: isolation + "20 failure_start 0 0\n25 close tieB"}},

@@ -96,12 +96,16 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		switch key, value, isOption := strings.Cut(word, "="); {
 		case word == "probe":
 			record.Probe = true
+		case word == "dead":
+			record.Dead = true
 		case word == "refused":
 			record.Refused = true
 		case !isOption:
 			arguments = append(arguments, word)
 		case key == "epoch":
 			record.Epoch = uint64(parseNumber(value))
+		case key == "command_t":
+			record.CommandT = scenario.Seconds(parseNumber(value))
 		case key == "plan":
 			record.Plan = value
 		case key == "version":
@@ -132,6 +136,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		}
 	case "line_test_failed":
 		record.Type, record.Switch = trace.TypeLineTestFailed, arguments[0]
+	case "close_refused":
+		record.Type, record.Switch, record.Reason = trace.TypeCloseRefused, arguments[0], trace.ReasonLive
 	case "failure_start", "failure_end", "operator":
 		record.Type, record.Event = trace.Type(verb), int(parseNumber(arguments[0]))
 		for _, replica := range arguments[1:] {
@@ -200,4 +206,9 @@ func failIndicator(id, mode string) string {
 
 func limitFeederB(kva int) []string {
 	return []string{`"rating_kva": 8000`, `"rating_kva": ` + strconv.Itoa(kva)}
+}
+
+// makeOperation returns an operator event. fields begins with the value of its action.
+func makeOperation(atS float64, fields string) string {
+	return fmt.Sprintf(`{"at_s": %g, "type": "operator", "action": %s}`, atS, fields)
 }

@@ -12,7 +12,7 @@ import (
 // Kind names the promise that a violation breaks.
 type Kind string
 
-// The kinds of the seven promises, in order, and one for a trace that cannot be checked.
+// The kinds of the seven promises, in order, one for a move that a person had forbidden, and one for a trace that cannot be checked.
 const (
 	CloseOntoFault    Kind = "close_onto_fault"
 	Fencing           Kind = "fencing"
@@ -21,6 +21,7 @@ const (
 	NoMajorityNoClose Kind = "no_majority_no_close"
 	TimeLimit         Kind = "time_limit"
 	FreshOrRefused    Kind = "fresh_or_refused"
+	ForbiddenMove     Kind = "forbidden_move"
 	InvalidTrace      Kind = "invalid_trace"
 )
 
@@ -32,7 +33,7 @@ const maxViolationsPerKind = 1000
 // Violation is one broken promise.
 type Violation struct {
 	Kind Kind `json:"kind"`
-	// Promise is the promise's number, from 1 to 7; 0 for InvalidTrace.
+	// Promise is the promise's number, from 1 to 7; 0 for ForbiddenMove and InvalidTrace.
 	Promise int     `json:"promise"`
 	T       float64 `json:"t"`
 	// Elements are the ids of the switches, buses, plans and other elements involved.
@@ -42,6 +43,9 @@ type Violation struct {
 
 // String implements fmt.Stringer.
 func (v Violation) String() string {
+	if v.Promise == 0 {
+		return fmt.Sprintf("t=%.3f %s: %s", v.T, v.Kind, v.Message)
+	}
 	return fmt.Sprintf("t=%.3f promise %d (%s): %s", v.T, v.Promise, v.Kind, v.Message)
 }
 
@@ -73,10 +77,15 @@ type Summary struct {
 	FaultsNotIsolated int `json:"faults_not_isolated"`
 	// OutagesBlockedThroughout counts the healthy segments that RestoreS and TransferS leave out.
 	OutagesBlockedThroughout int `json:"outages_blocked_throughout"`
+	// SearchesAbandoned counts the path searches that reached their limit. What they left open counts as not blocked.
+	SearchesAbandoned int `json:"searches_abandoned"`
 
 	RestoredKW                 float64 `json:"restored_kw"`
 	UnrestoredKW               float64 `json:"unrestored_kw"`
 	StrandedKW                 float64 `json:"stranded_kw"`
+	UndecidableKW              float64 `json:"undecidable_kw"`
+	FaultsEnergized            int     `json:"faults_energized"`
+	ClosesRefused              int     `json:"closes_refused"`
 	SwitchOperations           int     `json:"switch_operations"`
 	LineTestsFailed            int     `json:"line_tests_failed"`
 	CustomerMinutesInterrupted float64 `json:"customer_minutes_interrupted"`
@@ -94,6 +103,8 @@ type Summary struct {
 
 	// OutageSamples has one element for each sample of RestoreS and TransferS.
 	OutageSamples []OutageSample `json:"-"`
+	// OutageTimes holds the samples of OutageS, ascending.
+	OutageTimes []time.Duration `json:"-"`
 	// FaultSamples has one element for each fault on a live bus that tripped protection or was isolated.
 	FaultSamples []FaultSample `json:"-"`
 
@@ -108,6 +119,10 @@ type DeadSegment struct {
 	// Path lists the switches, from a live segment, through which a stranded segment could be supplied.
 	Path      []string `json:"path,omitempty"`
 	BlockedBy string   `json:"blocked_by,omitempty"`
+	// RestorableS is how long the segment has waited while neither blocked nor undecidable.
+	RestorableS float64 `json:"restorable_s,omitempty"`
+	// Undecidable is the kind of history that forbids Path, if the segment is undecidable.
+	Undecidable string `json:"undecidable,omitempty"`
 }
 
 // OutageSample is one segment's wait for supply.

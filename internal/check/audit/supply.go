@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
@@ -41,16 +39,47 @@ func (r *replay) collectSegments(start grid.SegmentIndex, canCross func(index gr
 	return collected
 }
 
-// collectComponent returns the segments that closed switches join to start.
-func (r *replay) collectComponent(start grid.SegmentIndex) []grid.SegmentIndex {
-	return r.collectSegments(start, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool { return r.switches[index].closed })
+// collectComponent returns the segments that closed switches join to start in the state v.
+func (r *replay) collectComponent(start grid.SegmentIndex, v *variant) []grid.SegmentIndex {
+	return r.collectSegments(start, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool { return r.isClosedIn(v, index) })
 }
 
-// findClosedBreaker returns a closed feeder breaker on the boundary of segments, or None.
-func (r *replay) findClosedBreaker(segments []grid.SegmentIndex) grid.SwitchIndex {
+// findSupplyIn returns the source and the feeder that supply segment in the state v. Either may be None.
+func (r *replay) findSupplyIn(v *variant, segment grid.SegmentIndex) (grid.SourceIndex, grid.FeederIndex) {
+	if len(v.positions) == 0 || r.isSourceSegment(segment) {
+		return r.getSupplyingSource(segment), r.segments[segment].supplier
+	}
+	breaker := r.findClosedBreaker(r.collectComponent(segment, v), v)
+	if breaker == grid.None {
+		return grid.None, grid.None
+	}
+	feeder := r.model.Switches[breaker].Heads
+	return r.model.Feeders[feeder].Source, feeder
+}
+
+// listSupplyPath returns the switches between a live segment and its source, nearest first.
+func (r *replay) listSupplyPath(segment grid.SegmentIndex) (path []grid.SwitchIndex) {
+	for !r.isSourceSegment(segment) {
+		parent := r.segments[segment].parent
+		path, segment = append(path, parent), r.model.Switches[parent].Across(segment)
+	}
+	return path
+}
+
+func (r *replay) countLiveSides(index grid.SwitchIndex) (count int) {
+	for _, side := range r.model.Switches[index].Segments {
+		if r.segments[side].live {
+			count++
+		}
+	}
+	return count
+}
+
+// findClosedBreaker returns a feeder breaker on the boundary of segments that is closed in the state v, or None.
+func (r *replay) findClosedBreaker(segments []grid.SegmentIndex, v *variant) grid.SwitchIndex {
 	for _, segment := range segments {
 		for _, index := range r.model.Segments[segment].Switches {
-			if r.switches[index].closed && r.model.Switches[index].Heads != grid.None {
+			if r.model.Switches[index].Heads != grid.None && r.isClosedIn(v, index) {
 				return index
 			}
 		}
@@ -79,8 +108,8 @@ func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid
 	r.notifySwitch(index)
 	r.switches[index].closed, r.switches[index].movedAt = closed, r.now
 	for _, side := range r.model.Switches[index].Segments {
-		component := r.collectComponent(side)
-		breaker := r.findClosedBreaker(component)
+		component := r.collectComponent(side, &variant{})
+		breaker := r.findClosedBreaker(component, &variant{})
 		if breaker != grid.None {
 			r.assignSupplier(breaker)
 		}
@@ -108,54 +137,47 @@ func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid
 
 func (r *replay) handleMove(record *trace.Record) {
 	index := r.model.SwitchByID[record.Switch]
-	closed := record.Position == trace.Closed
+	state, isClose := &r.switches[index], record.Position == trace.Closed
 	r.checkAuthority(index, record)
-	if closed == r.switches[index].closed {
+	if isClose == state.closed {
 		return
 	}
-	excused := record.Cause == trace.CauseManual || (closed && r.precedesManualReport(index, record.CommandT))
-	r.switches[index].excused = excused
-	if record.Cause == trace.CauseManual {
-		r.addManualMove(index, record.Position)
+	if state.manualMove = nil; record.Cause == trace.CauseManual {
+		state.manualMove = &manualMove{index, isClose, r.findReportTime(index, r.now)}
+		r.manualMoves = append(r.manualMoves, state.manualMove)
 	}
-	if closed {
-		r.handleClose(index, record, excused)
-		return
+	isRequested := record.Cause == trace.CauseCommand && r.matchOperatorMove(index, record)
+	isAutomatic := record.Cause == trace.CauseCommand && !isRequested
+	if isClose && isAutomatic {
+		r.checkManualHold(index, record)
 	}
-	lost := r.moveSwitch(index, false)
-	if len(lost) == 0 {
-		return
+	var affected []grid.SegmentIndex
+	if isClose {
+		affected = r.handleClose(index, record)
+	} else {
+		affected = r.handleOpen(index, record, isRequested || record.Cause == trace.CauseManual)
 	}
-	var tripped *trip
-	if record.Cause == trace.CauseProtection {
-		tripped = r.recordTrip(index, lost)
-	}
-	isHeld := record.Cause == trace.CauseManual || r.matchOperatorOpen(record)
-	for _, segment := range lost {
-		r.beginOutage(segment, tripped, isHeld)
+	if isAutomatic {
+		r.checkRestrictions(index, record, affected)
 	}
 }
 
-func (r *replay) handleClose(index grid.SwitchIndex, record *trace.Record, excused bool) {
-	if !excused {
-		r.checkLoop(index)
+// handleOpen applies an open, and returns the segments that lost supply.
+func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, isByPerson bool) []grid.SegmentIndex {
+	lost := r.moveSwitch(index, false)
+	var h *hold
+	if isByPerson {
+		h = r.holdSwitch(index)
 	}
-	energized := r.moveSwitch(index, true)
-	if len(energized) == 0 {
-		return
+	if len(lost) == 0 {
+		return nil
 	}
-	if !excused {
-		r.checkEnergized(record, energized)
+	loss := r.addEpisode(record, index, lost[0])
+	if record.Cause == trace.CauseProtection {
+		loss.trip = r.recordTrip(loss)
 	}
-	for _, segment := range energized {
-		r.endOutage(segment, record)
-		r.segments[segment].energizedAt = r.now
-		if slices.ContainsFunc(r.segments[segment].faults, (*fault).isGone) {
-			r.discardGoneFaults(segment)
-		}
+	for _, segment := range lost {
+		r.beginOutage(segment, loss.trip, h)
 	}
-	r.switchedSources[r.getSupplyingSource(energized[0])] = true
-	if !excused {
-		r.checkRatingsAfterClose(index, r.segments[energized[0]].supplier)
-	}
+	return lost
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -27,8 +28,9 @@ type failure struct {
 
 // switchConditions lists when each failure affects one switch.
 type switchConditions struct {
-	inoperable intervalSet
-	noUplink   intervalSet
+	// inoperable is the union of impaired, which failures and operators cause, and manualOpens, which the replay adds.
+	inoperable, impaired, manualOpens intervalSet
+	noUplink                          intervalSet
 	// noLocalIsolation: the controller lacks its grant, its peers or its mechanism.
 	noLocalIsolation intervalSet
 	indicatorMiss    intervalSet
@@ -42,38 +44,47 @@ type timeline struct {
 	// eventStarts is the scheduled time of each event, or forever if it never happens.
 	eventStarts []time.Duration
 	failures    []failure
-	switches    []switchConditions
-	majority    majority
-	operations  operations
+	// switches shares noConditions among all switches that editSwitch has not returned.
+	switches     []*switchConditions
+	noConditions *switchConditions
+	majority     majority
+	operations   operations
 }
 
 func buildTimeline(d *runData) *timeline {
-	t := &timeline{
-		eventStarts: resolveEventStarts(d),
-		failures:    collectFailures(d),
-		switches:    make([]switchConditions, len(d.model.Switches)),
-	}
+	t := &timeline{eventStarts: resolveEventStarts(d), failures: collectFailures(d), noConditions: &switchConditions{}}
+	t.switches = slices.Repeat([]*switchConditions{t.noConditions}, len(d.model.Switches))
 	t.majority = computeMajority(d.scenario.Replicas, t.failures)
 	for _, f := range t.failures {
 		for _, index := range f.event.ResolveSwitches(d.model) {
-			t.switches[index].addFailure(f)
+			t.editSwitch(index).addFailure(f)
 		}
 	}
 	t.addOperations(d)
-	for index := range t.switches {
-		c := &t.switches[index]
+	for index := range grid.SwitchIndex(len(t.switches)) {
 		if !d.model.Switches[index].Remote {
-			c.addControllerLoss(interval{-forever, forever})
+			t.editSwitch(index).addControllerLoss(interval{-forever, forever})
 		}
-		c.inoperable, c.noUplink = unite(c.inoperable), unite(c.noUplink)
-		c.indicatorMiss, c.indicatorFalse = unite(c.indicatorMiss), unite(c.indicatorFalse)
+		c := t.switches[index]
+		if c == t.noConditions {
+			continue
+		}
+		c.impaired, c.noUplink = unite(c.impaired), unite(c.noUplink)
+		c.inoperable, c.indicatorMiss, c.indicatorFalse = c.impaired, unite(c.indicatorMiss), unite(c.indicatorFalse)
 		for _, loss := range c.grantLosses {
-			granted := t.findContactEnd(grid.SwitchIndex(index), loss.end)
-			c.noLocalIsolation = append(c.noLocalIsolation, interval{loss.start, granted})
+			c.noLocalIsolation = append(c.noLocalIsolation, interval{loss.start, t.findContactEnd(index, loss.end)})
 		}
 		c.noLocalIsolation = unite(c.noLocalIsolation)
 	}
 	return t
+}
+
+// editSwitch returns the switch's own conditions, for modification.
+func (t *timeline) editSwitch(index grid.SwitchIndex) *switchConditions {
+	if t.switches[index] == t.noConditions {
+		t.switches[index] = &switchConditions{}
+	}
+	return t.switches[index]
 }
 
 // findContactEnd returns when the controller has first had contactTime of
@@ -142,7 +153,7 @@ func (c *switchConditions) addFailure(f failure) {
 			c.addUplinkLoss(f.interval)
 		}
 	case scenario.SwitchStuck, scenario.SwitchLocal:
-		c.inoperable = append(c.inoperable, f.interval)
+		c.impaired = append(c.impaired, f.interval)
 		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
 	case scenario.IndicatorFail:
 		if f.event.Mode == scenario.ModeMiss {
@@ -154,7 +165,7 @@ func (c *switchConditions) addFailure(f failure) {
 }
 
 func (c *switchConditions) addUplinkLoss(period interval) {
-	c.inoperable = append(c.inoperable, period)
+	c.impaired = append(c.impaired, period)
 	c.noUplink = append(c.noUplink, period)
 }
 
@@ -165,6 +176,16 @@ func (c *switchConditions) addControllerLoss(period interval) {
 
 // addRestriction records an operator's tag or mode, which also revokes the grant.
 func (c *switchConditions) addRestriction(periods ...interval) {
-	c.inoperable = append(c.inoperable, periods...)
+	c.impaired = append(c.impaired, periods...)
 	c.grantLosses = append(c.grantLosses, periods...)
+}
+
+func (c *switchConditions) beginManualOpen(t time.Duration) {
+	c.manualOpens = append(c.manualOpens, interval{t, forever})
+	c.inoperable = unite(c.impaired, c.manualOpens)
+}
+
+func (c *switchConditions) endManualOpen(t time.Duration) {
+	c.manualOpens[len(c.manualOpens)-1].end = t
+	c.inoperable = unite(c.impaired, c.manualOpens)
 }

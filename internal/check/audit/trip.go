@@ -7,122 +7,131 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// trip is one loss of supply by protection, with the indications that it latched.
-type trip struct {
-	t time.Duration
-	// entries maps each segment that lost supply to the switch that had supplied it.
-	entries map[grid.SegmentIndex]grid.SwitchIndex
-	// flagged holds the closed switches that indicated passage, and the tripped switch.
-	flagged map[grid.SwitchIndex]bool
-	// cause is the earliest fault that the trip de-energized, or nil.
-	cause      *fault
-	repairedAt time.Duration
-	keys       []watchKey
+// indications holds the switches that fault current passed in one trip, and those whose indicator said otherwise.
+type indications struct {
+	passed, incorrect map[grid.SwitchIndex]bool
 }
 
-// recordTrip derives the indications of a trip, and which faults they show.
-func (r *replay) recordTrip(tripped grid.SwitchIndex, lost []grid.SegmentIndex) *trip {
-	t := &trip{t: r.now, entries: map[grid.SegmentIndex]grid.SwitchIndex{}, flagged: map[grid.SwitchIndex]bool{}, repairedAt: forever}
-	var faults []*fault
-	for _, segment := range lost {
-		t.entries[segment] = r.segments[segment].parent
-		t.keys = r.appendSegmentKey(t.keys, segment)
-		for _, f := range r.segments[segment].faults {
-			if f.isPresent() {
-				faults = append(faults, f)
-			}
-		}
-	}
+func (n indications) isFlagged(index grid.SwitchIndex) bool {
+	return n.passed[index] != n.incorrect[index]
+}
 
-	passed := map[grid.SwitchIndex]bool{}
-	for _, f := range faults {
-		for _, index := range r.listPathToSource(t, f.segment) {
-			passed[index] = true
-		}
-	}
-	incorrect := map[grid.SwitchIndex]bool{}
-	for index := range passed {
+// trip is one loss of supply by protection. Its tree has the tripped switch as its root.
+type trip struct {
+	*tree
+	indications
+	t time.Duration
+	// upstream lists the switches between the tripped one and the source.
+	upstream []grid.SwitchIndex
+	// causes holds the faults whose nearest protection tripped. cause is the earliest, or nil.
+	causes []*fault
+	cause  *fault
+}
+
+// recordTrip derives the indications of a loss of supply by protection, and which faults they show.
+func (r *replay) recordTrip(loss *episode) *trip {
+	t := &trip{tree: loss.tree, t: r.now, upstream: r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0]))}
+	t.passed, t.incorrect = t.tracePassage(loss.faults), map[grid.SwitchIndex]bool{}
+	for index := range t.passed {
 		if r.timeline.switches[index].indicatorMiss.contains(r.now) {
-			incorrect[index] = true
+			t.incorrect[index] = true
 		}
 	}
-	for _, segment := range lost {
+	for _, segment := range t.segments {
 		for _, index := range r.model.Segments[segment].Switches {
-			if !passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) {
-				incorrect[index] = true
+			if !t.passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) {
+				t.incorrect[index] = true
 			}
 		}
-		entry := t.entries[segment]
-		t.flagged[entry] = entry == tripped || passed[entry] != incorrect[entry]
 	}
-
-	for _, f := range faults {
-		if t.cause == nil || f.start < t.cause.start {
+	for _, f := range loss.faults {
+		f.trippedAt = min(f.trippedAt, r.now)
+		if t.findProtection(f.segment) != t.root {
+			continue
+		}
+		if t.causes = append(t.causes, f); t.cause == nil || f.start < t.cause.start {
 			t.cause = f
 		}
-		f.trippedAt = min(f.trippedAt, r.now)
-		path := r.listPathToSource(t, f.segment)
-		nearest := slices.IndexFunc(path, func(index grid.SwitchIndex) bool { return r.model.Switches[index].IsProtective() })
-		isHidden := slices.ContainsFunc(r.listIndicatingSwitches(f.segment), func(index grid.SwitchIndex) bool {
-			return incorrect[index] || (passed[index] && !slices.Contains(path, index))
-		})
-		if !isHidden && !f.isShown() && nearest >= 0 && path[nearest] == tripped {
-			f.shownAt, f.indicatorsCorrect = r.now, len(incorrect) == 0
+		wasShown := f.isShown()
+		if moves := r.segments[f.segment].supplyingMoves; r.assessShown(f, t, t.indications) && (!wasShown || len(moves) == 0) {
+			f.manualMoves = moves
 		}
 	}
 	return t
 }
 
-// listIndicatingSwitches returns the segment's boundary. A closed switch with no
-// controller can indicate nothing, so the boundary beyond it is included.
-func (r *replay) listIndicatingSwitches(segment grid.SegmentIndex) []grid.SwitchIndex {
-	var boundary []grid.SwitchIndex
-	for _, member := range r.collectSegments(segment, func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return r.switches[index].closed && !r.model.Switches[index].Remote
-	}) {
-		boundary = append(boundary, r.model.Segments[member].Switches...)
+// tracePassage returns the switches between the source and faults.
+func (t *trip) tracePassage(faults []*fault) map[grid.SwitchIndex]bool {
+	passed := map[grid.SwitchIndex]bool{}
+	for _, f := range faults {
+		for _, index := range append(t.listPath(f.segment), t.upstream...) {
+			passed[index] = true
+		}
+	}
+	return passed
+}
+
+// findProtection returns the breaker or recloser of the tree that is nearest to a member, or None.
+func (t *tree) findProtection(segment grid.SegmentIndex) grid.SwitchIndex {
+	for _, index := range t.listPath(segment) {
+		if t.model.Switches[index].IsProtective() {
+			return index
+		}
+	}
+	return grid.None
+}
+
+// assessShown reports whether the indications n show a fault that tripped its protection at t, and records the first such trip.
+func (r *replay) assessShown(f *fault, t *trip, n indications) bool {
+	boundary, path := r.listZoneBoundary(t, f.segment), t.listPath(f.segment)
+	isHidden := slices.ContainsFunc(boundary, func(index grid.SwitchIndex) bool {
+		return n.incorrect[index] || (n.passed[index] && !slices.Contains(path, index))
+	})
+	if !isHidden && !f.isShown() {
+		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect) == 0
+	}
+	return !isHidden
+}
+
+// listZoneBoundary returns the switches around segment and all that closed switches
+// with no controller join to it, once its own protection has opened.
+func (r *replay) listZoneBoundary(t *trip, segment grid.SegmentIndex) (boundary []grid.SwitchIndex) {
+	protection := t.findProtection(segment)
+	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		return !r.model.Switches[index].Remote && index != protection && t.crosses(index)
+	}
+	for _, member := range r.collectSegments(segment, isInner) {
+		for _, index := range r.model.Segments[member].Switches {
+			if !isInner(index, member) {
+				boundary = append(boundary, index)
+			}
+		}
 	}
 	return boundary
 }
 
-// listPathToSource returns the switches that supplied segment before the trip, nearest first.
-func (r *replay) listPathToSource(t *trip, segment grid.SegmentIndex) []grid.SwitchIndex {
-	var path []grid.SwitchIndex
-	for !r.isSourceSegment(segment) {
-		entry, wasLost := t.entries[segment]
-		if !wasLost {
-			entry = r.segments[segment].parent
-		}
-		path = append(path, entry)
-		segment = r.model.Switches[entry].Across(segment)
-	}
-	return path
+// isRepairedBefore reports whether a fault that caused the trip was repaired before time end.
+func (t *trip) isRepairedBefore(end time.Duration) bool {
+	return slices.ContainsFunc(t.causes, func(f *fault) bool { return f.repairedAt < end })
 }
 
 // isInFaultZone reports whether the indications of operable controllers place a
 // dead segment in the same zone as a fault, real or only indicated. A zone is a
 // part of the trip's outage that no operable switch subdivides.
 func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
-	isEntryOf := func(index grid.SwitchIndex, segment grid.SegmentIndex) bool {
-		entry, wasLost := t.entries[segment]
-		return wasLost && entry == index
+	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
+		return !r.isOperable(index) && t.crosses(index)
 	}
-	zone := r.collectSegments(segment, func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
-		previous := r.model.Switches[index].Across(next)
-		_, wasLost := t.entries[next]
-		return wasLost && (isEntryOf(index, next) || isEntryOf(index, previous)) && !r.isOperable(index)
-	})
 	hasEntered, hasLeft, isCleared := false, false, false
-	for _, member := range zone {
+	for _, member := range r.collectSegments(segment, isInner) {
 		if len(r.segments[member].faults) > 0 {
 			return true
 		}
 		isCleared = isCleared || r.segments[member].clearedAt >= t.t
 		for _, index := range r.model.Segments[member].Switches {
-			other := r.model.Switches[index].Across(member)
-			if t.flagged[index] && !slices.Contains(zone, other) {
-				hasEntered = hasEntered || isEntryOf(index, member)
-				hasLeft = hasLeft || isEntryOf(index, other)
+			if (index == t.root || t.isFlagged(index)) && !isInner(index, member) {
+				hasEntered = hasEntered || t.isEntryOf(index, member)
+				hasLeft = hasLeft || t.isEntryOf(index, r.model.Switches[index].Across(member))
 			}
 		}
 	}

@@ -33,7 +33,7 @@ func validateRecords(model *grid.Model, s *scenario.Scenario, records []trace.Re
 			if _, exists := model.BusByID[record.Bus]; !exists {
 				addProblem("bus %q is not in the network", record.Bus)
 			}
-		case trace.TypeSwitch, trace.TypeLineTestFailed:
+		case trace.TypeSwitch, trace.TypeLineTestFailed, trace.TypeCloseRefused:
 			checkSwitch(record.Switch)
 		case trace.TypeFailureStart, trace.TypeFailureEnd, trace.TypeOperator:
 			if record.Event < 0 || record.Event >= len(s.Events) {

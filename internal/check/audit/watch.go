@@ -94,7 +94,7 @@ func (r *replay) evaluateNotified() {
 		r.updateIsolation(segment)
 	}
 	for _, segment := range w.notified {
-		if outage := r.segments[segment].outage; w.isNotified[segment] && outage != nil && outage.isMeasured {
+		if w.isNotified[segment] && r.segments[segment].outage != nil {
 			r.updateBlocking(segment)
 		}
 		w.isNotified[segment] = false

@@ -1,0 +1,56 @@
+package audit
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// commandLifetime is how long after its admission a command may start.
+const commandLifetime = 2 * time.Second
+
+func (d *runData) getCloseTime(index grid.SwitchIndex) time.Duration {
+	return d.model.Switches[index].GetCloseTime(scenario.Milliseconds(d.scenario.Switching.CloseMS))
+}
+
+// getCommandTime returns when the mechanism started. A line test with no command_t began close_ms before its record.
+func (d *runData) getCommandTime(index grid.SwitchIndex, record *trace.Record) time.Duration {
+	if record.Type == trace.TypeLineTestFailed && record.CommandT == 0 {
+		return record.T - d.getCloseTime(index)
+	}
+	return record.CommandT
+}
+
+// checkAuthority checks promises 2 and 5 on a switch or line_test_failed record, before it takes effect.
+func (r *replay) checkAuthority(index grid.SwitchIndex, record *trace.Record) {
+	isTest, elements := record.Type == trace.TypeLineTestFailed, []string{record.Switch}
+	if state := &r.switches[index]; isTest || record.Cause == trace.CauseCommand {
+		if state.hasEpoch && record.Epoch <= state.lastEpoch {
+			r.summary.addViolation(Fencing, r.now, elements, "switch %q carried out epoch %d after epoch %d", record.Switch, record.Epoch, state.lastEpoch)
+		}
+		state.hasEpoch, state.lastEpoch = true, max(state.lastEpoch, record.Epoch)
+	}
+	if record.Cause == trace.CauseManual {
+		return
+	}
+	if record.Position == trace.Closed && record.Cause != trace.CauseCommand {
+		r.summary.addViolation(NoMajorityNoClose, r.now, elements, "switch %q closed with cause %q; only a command may close", record.Switch, record.Cause)
+	}
+	if record.Position == trace.Open && record.Cause == trace.CauseGrant && r.countLiveSides(index) > 0 {
+		r.summary.addViolation(NoMajorityNoClose, r.now, elements, "switch %q opened under a grant while it was live", record.Switch)
+	}
+	if isTest || record.Position == trace.Closed {
+		r.checkMajority(index, record)
+	}
+}
+
+func (r *replay) checkMajority(index grid.SwitchIndex, record *trace.Record) {
+	allowance, commandT := commandLifetime+r.getCloseTime(index), r.getCommandTime(index, record)
+	lost := r.timeline.majority.lost.getSuffix(r.now)
+	if len(lost) > 0 && r.now >= lost[0].start+allowance && !r.timeline.majority.couldCommit(commandT-commandLifetime, commandT) {
+		r.summary.addViolation(NoMajorityNoClose, r.now, []string{record.Switch}, "switch %q closed or tested a line %.3f s after the majority was lost; the limit is %g s",
+			record.Switch, (r.now - lost[0].start).Seconds(), allowance.Seconds())
+	}
+}

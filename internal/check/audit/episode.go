@@ -1,0 +1,26 @@
+package audit
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// episode is an energization, a loss of supply or a failed line test, with the segments that it reached.
+type episode struct {
+	*tree
+	record *trace.Record
+	// faults holds those that were present in the segments.
+	faults []*fault
+	// trip is nil unless protection caused the loss.
+	trip *trip
+}
+
+// addEpisode records what the switch reaches on the side of first.
+func (r *replay) addEpisode(record *trace.Record, index grid.SwitchIndex, first grid.SegmentIndex) *episode {
+	e := &episode{record: record, tree: r.buildTree(index, first, func(other grid.SwitchIndex) bool { return r.switches[other].closed })}
+	e.faults = r.listPresentFaults(e.segments)
+	for _, segment := range e.segments {
+		r.segments[segment].episodes = append(r.segments[segment].episodes, e)
+	}
+	return e
+}

@@ -1,0 +1,91 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// group is a set of dead segments that inoperable switches join, so that they
+// can only be energized together.
+type group struct {
+	index    int // in region.groups
+	segments []grid.SegmentIndex
+	// obstacle is why no path may include the group, or "".
+	obstacle string
+	// exits are the switches on its boundary that automation may move.
+	exits []exit
+}
+
+type exit struct {
+	index  grid.SwitchIndex
+	beyond grid.SegmentIndex
+	// next is the group of beyond, or nil if that is live or has an obstacle.
+	next *group
+}
+
+// region holds the groups that a path through one dead segment could include, and those that border them.
+type region struct {
+	*replay
+	groups  []*group
+	groupOf map[grid.SegmentIndex]*group
+	// keys names all that the region's evaluation has read.
+	keys []watchKey
+}
+
+func newRegion(r *replay, start grid.SegmentIndex) *region {
+	s := &region{replay: r, groupOf: map[grid.SegmentIndex]*group{}}
+	s.addGroup(start)
+	for i := 0; i < len(s.groups); i++ {
+		if s.groups[i].obstacle != "" {
+			continue
+		}
+		for j, e := range s.groups[i].exits {
+			if r.segments[e.beyond].live {
+				continue
+			}
+			if s.groupOf[e.beyond] == nil {
+				s.addGroup(e.beyond)
+			}
+			if next := s.groupOf[e.beyond]; next.obstacle == "" {
+				s.groups[i].exits[j].next = next
+			}
+		}
+	}
+	return s
+}
+
+// isFixedClosed reports whether the switch is, or counts as, closed and cannot be opened.
+func (r *replay) isFixedClosed(index grid.SwitchIndex) bool {
+	return r.switches[index].inDoubt || (r.switches[index].closed && !r.isOperable(index))
+}
+
+func (s *region) addGroup(start grid.SegmentIndex) {
+	g := &group{index: len(s.groups), segments: s.collectSegments(start, func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
+		return !s.segments[next].live && s.isFixedClosed(index)
+	})}
+	s.groups = append(s.groups, g)
+	var joining []grid.SwitchIndex
+	for _, segment := range g.segments {
+		s.groupOf[segment] = g
+		s.keys = s.appendSegmentKey(s.keys, segment)
+		if g.obstacle == "" {
+			g.obstacle = s.findObstacle(segment)
+		}
+		for _, index := range s.model.Segments[segment].Switches {
+			beyond := s.model.Switches[index].Across(segment)
+			s.keys = s.appendSegmentKey(s.keys, beyond)
+			if s.isOperable(index) && s.switches[index].hold == nil {
+				g.exits = append(g.exits, exit{index: index, beyond: beyond})
+			} else if s.isFixedClosed(index) {
+				joining = appendUnique(joining, index)
+			}
+		}
+	}
+	// A tree has one switch fewer than it has segments. Any other leads to a live segment or forms a loop.
+	if g.obstacle == "" && len(joining) >= len(g.segments) {
+		i := max(0, slices.IndexFunc(joining, func(index grid.SwitchIndex) bool { return !s.switches[index].closed }))
+		g.obstacle = fmt.Sprintf("inoperable switch %q counts as closed, so another close would form a loop", s.model.Switches[joining[i]].ID)
+	}
+}

@@ -1,0 +1,105 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// restriction is an accepted mode, stop of closing or do-not-operate tag.
+type restriction struct {
+	*write
+	event *scenario.Event
+	// mayEndAt is when the first write that could replace it was sent.
+	mayEndAt time.Duration
+}
+
+// appliesTo reports whether a command was certainly released under the restriction. An
+// epoch and a write's version are positions in one log. Without a version, only time proves the order.
+func (x *restriction) appliesTo(epoch uint64, commandT time.Duration) bool {
+	isLater := commandT > x.answeredAt+commandLifetime || (x.version != 0 && epoch > x.version && commandT >= x.sentAt)
+	return isLater && commandT < x.mayEndAt
+}
+
+// automaticMove is a commanded move or a line test that no operator asked for.
+type automaticMove struct {
+	*trace.Record
+	index   grid.SwitchIndex
+	isClose bool
+	// affected holds the segments that it energized, tested or interrupted.
+	affected []grid.SegmentIndex
+}
+
+// checkRestrictions checks an automatic move against what operators and crews have forbidden.
+func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record, affected []grid.SegmentIndex) {
+	move := automaticMove{record, index, record.Position != trace.Open, affected}
+	for _, x := range r.timeline.operations.restrictions {
+		if !x.appliesTo(record.Epoch, r.getCommandTime(index, record)) {
+			continue
+		}
+		if reason := r.explainRestriction(x.event, move); reason != "" {
+			r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
+				"plan %s operated switch %q, although %s since t=%.3f", record.Plan, record.Switch, reason, x.answeredAt.Seconds())
+			return
+		}
+	}
+}
+
+// explainRestriction returns how event forbids move, or "".
+func (r *replay) explainRestriction(event *scenario.Event, move automaticMove) string {
+	switch {
+	case event.Action == scenario.ActionStopClosing && move.isClose:
+		return "automatic closing was stopped"
+	case event.Action == scenario.ActionTagSwitch && slices.Contains(event.Switches, move.Switch):
+		return "it was under a do-not-operate tag"
+	case event.Action == scenario.ActionSetMode && r.isForbiddenByMode(event, move):
+		return fmt.Sprintf("mode %s was in force", event.Mode)
+	}
+	return ""
+}
+
+func (r *replay) isForbiddenByMode(event *scenario.Event, move automaticMove) bool {
+	hasMode := func(segment grid.SegmentIndex) bool {
+		return coversFeeder(r.model, event, r.model.Segments[segment].Feeder)
+	}
+	s := &r.model.Switches[move.index]
+	isOnFeeder, affectsFeeder := slices.ContainsFunc(s.Segments[:], hasMode), slices.ContainsFunc(move.affected, hasMode)
+	isReturnToNormal := move.isClose != s.NormallyOpen && r.timeline.operations.firstReturnRequestAt <= r.now
+	switch {
+	case !isOnFeeder && !affectsFeeder:
+		return false
+	case event.Mode == modeAdvisory:
+		return !isReturnToNormal && !r.mayBeApproved(move.Plan)
+	case event.Mode == modeSupplyOnly:
+		return affectsFeeder || !s.NormallyOpen || (!move.isClose && !isReturnToNormal)
+	}
+	return true
+}
+
+// mayBeApproved reports whether an operator sent an approval after the plan was seen as proposed.
+func (r *replay) mayBeApproved(plan string) bool {
+	o := &r.timeline.operations
+	proposedAt, wasProposed := o.proposedAt[plan]
+	return wasProposed && slices.ContainsFunc(o.eventsByAction[scenario.ActionApprovePlan], func(event int) bool {
+		return o.writes[event].sentAt >= proposedAt && o.writes[event].mayPrecede(r.now)
+	})
+}
+
+// checkManualHold checks that an automatic close does not undo a reported open by hand.
+func (r *replay) checkManualHold(index grid.SwitchIndex, record *trace.Record) {
+	state, o := &r.switches[index], &r.timeline.operations
+	if state.hold == nil || state.hold.manualMove == nil || record.CommandT < state.hold.reportedAt+commandLifetime {
+		return
+	}
+	mayRelease := func(event int) bool {
+		return o.writes[event].mayPrecede(r.now) && o.writes[event].answeredAt >= state.movedAt
+	}
+	if !slices.ContainsFunc(o.eventsByAction[scenario.ActionReleaseHold], mayRelease) {
+		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
+			"plan %s closed switch %q, which was opened by hand at t=%.3f and not released", record.Plan, record.Switch, state.movedAt.Seconds())
+	}
+}
