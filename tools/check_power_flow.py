@@ -80,6 +80,8 @@ def solve_reference(network: JsonObject) -> tuple[float, dict[str, float], dict[
         return row_id
 
     def add_line(from_node: int, to_node: int, element: JsonObject) -> None:
+        if element.get("ratio", 1) != 1:
+            raise ValueError(f"line {element['id']}: ratio is {element['ratio']}, expected 1")
         add_row("line", from_node=from_node, to_node=to_node, from_status=1, to_status=1, tan1=0,
                 r1=element.get("r_ohm", 0), x1=max(element.get("x_ohm", 0), MIN_IMPEDANCE_OHM),
                 c1=element.get("b_us", 0) * 1e-6 / (2 * math.pi * FREQUENCY_HZ))

@@ -17,7 +17,7 @@ type importCommand struct {
 	File       string   `arg:"" help:"pandapower .json or MATPOWER .m file."`
 	Remote     []string `default:"all" placeholder:"all|file|ID" help:"Switches with a controller: all (the default, which adds one to each line without), file (those that the file lists), or a list of ids. Feeder breakers always have one."`
 	LineTest   string   `default:"none" enum:"none,protective,all" help:"Switches that can test a line: none (the default), protective (breakers and reclosers) or all."`
-	MinVoltage *float64 `placeholder:"PU" help:"Lowest allowed voltage (default: 0.92)."`
+	MinVoltage *float64 `placeholder:"PU" help:"Lowest allowed voltage (default: the file's limit, or else 0.92)."`
 	PerPhase   *bool    `negatable:"" help:"Whether a MATPOWER case lists one phase's powers (default: yes if baseKV is a round number over sqrt(3))."`
 	OpenLoops  bool     `help:"Open one branch in each loop, instead of refusing a meshed network."`
 	outputFileFlag

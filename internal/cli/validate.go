@@ -70,7 +70,7 @@ func (c *validateCommand) checkAnyKind(path string, data []byte) (string, error)
 			return "", usageError("%w", err)
 		}
 		return fmt.Sprintf("valid trace: %d records", len(records)), nil
-	case extension == ".m" || grid.IsImportable(text):
+	case extension == ".m" || grid.IsImportable(text) || importer.DetectUnsupportedFormat(path, text) != "":
 		result, err := importer.Import(path, text, importer.Options{})
 		if err != nil {
 			return "", err

@@ -143,7 +143,8 @@ func (b *builder) addLines(records []LineRecord) {
 		m.Lines[index] = Line{
 			ID: r.ID, Buses: b.resolveTerminals(e, r.From, r.To),
 			ROhm: b.checkNonNegative(e, "r_ohm", r.ROhm), XOhm: b.checkNonNegative(e, "x_ohm", r.XOhm),
-			BMicroS: b.checkNonNegative(e, "b_us", r.BMicroS), RatingA: b.checkRating(e, "rating_a", r.RatingA),
+			Ratio:   b.checkRange(e, "ratio", cmp.Or(r.Ratio, 1), 0.5, 2),
+			BMicroS: b.checkSigned(e, "b_us", r.BMicroS), RatingA: b.checkRating(e, "rating_a", r.RatingA),
 		}
 	}
 }

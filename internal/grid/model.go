@@ -87,13 +87,15 @@ type Bus struct {
 	Switches       []SwitchIndex
 }
 
-// Line is a series impedance with optional total charging susceptance.
+// Line is an ideal transformer at its From bus, followed by a series impedance with optional total charging susceptance.
 type Line struct {
 	ID         string
 	Buses      [2]BusIndex // indexed by Side
 	ROhm, XOhm float64
 	BMicroS    float64
-	RatingA    float64
+	// Ratio is the no-load voltage at the To bus over that at the From bus.
+	Ratio   float64
+	RatingA float64
 }
 
 // Switch joins two buses with no impedance.

@@ -67,6 +67,7 @@ type LineRecord struct {
 	ROhm    float64 `json:"r_ohm" input:"required"`
 	XOhm    float64 `json:"x_ohm" input:"required"`
 	BMicroS float64 `json:"b_us,omitzero"`
+	Ratio   float64 `json:"ratio,omitzero" input:"positive"`
 	RatingA float64 `json:"rating_a,omitzero" input:"positive"`
 }
 
@@ -154,7 +155,7 @@ func (m *Model) Network() *Network {
 	for _, l := range m.Lines {
 		n.Lines = append(n.Lines, LineRecord{
 			ID: l.ID, From: m.Buses[l.Buses[From]].ID, To: m.Buses[l.Buses[To]].ID,
-			ROhm: l.ROhm, XOhm: l.XOhm, BMicroS: l.BMicroS, RatingA: encodeRating(l.RatingA),
+			ROhm: l.ROhm, XOhm: l.XOhm, BMicroS: l.BMicroS, Ratio: applyDefault(omitDefault(l.Ratio, 1), 0), RatingA: encodeRating(l.RatingA),
 		})
 	}
 	for _, s := range m.Switches {

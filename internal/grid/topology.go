@@ -185,3 +185,12 @@ func (b *builder) assignSwitches(sourceOf []SourceIndex) {
 
 // Across returns the bus at the other end of the line from bus.
 func (l *Line) Across(bus BusIndex) BusIndex { return l.Buses[From] + l.Buses[To] - bus }
+
+// AccumulateRatio takes the product of the ratios from the source to the line's supplied bus.
+// It returns that product at the other bus, and at the line's impedance.
+func (l *Line) AccumulateRatio(supplied BusIndex, ratio float64) (busRatio, impedanceRatio float64) {
+	if l.Buses[From] == supplied {
+		return ratio * l.Ratio, ratio * l.Ratio
+	}
+	return ratio / l.Ratio, ratio
+}

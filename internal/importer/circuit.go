@@ -25,6 +25,13 @@ type bus struct {
 	kv               float64
 	inService        bool
 	load, generation complex128
+	// currentLoad and impedanceLoad are the parts of load that vary with the voltage and with its square.
+	currentLoad, impedanceLoad complex128
+	// setpointPU is the voltage that a generator holds, minVoltagePU the file's limit, and
+	// voltagePU the solution. Each is 0 if there is none.
+	setpointPU, minVoltagePU, voltagePU float64
+	// isStar is set for the added bus inside a three-winding transformer.
+	isStar bool
 	// capacitorKVAR is a constant susceptance, rated at nominal voltage.
 	capacitorKVAR float64
 	position      *[2]float64
@@ -58,10 +65,14 @@ type branch struct {
 	susceptance float64
 	// ratio is the no-load voltage at ends[1] over that at ends[0], in per unit.
 	ratio float64
+	// shiftDegrees is the angle by which ends[1] lags ends[0].
+	shiftDegrees float64
 	// ratingKVA is at nominal voltage, and 0 if unknown.
 	ratingKVA float64
 	noLoadKW  float64
 	switches  [2]*fileSwitch
+	// members lists the parallel branches that this one replaces, or is nil.
+	members []*branch
 }
 
 // fileSwitch is a switch that the file lists.
@@ -73,8 +84,8 @@ type fileSwitch struct {
 }
 
 type slack struct {
-	bus       int
-	voltagePU float64
+	bus                     int
+	voltagePU, angleDegrees float64
 }
 
 type source struct {
@@ -89,6 +100,31 @@ type source struct {
 func (b *branch) isClosed() bool {
 	return b.inService && !slices.ContainsFunc(b.switches[:], func(s *fileSwitch) bool { return s != nil && !s.isClosed })
 }
+
+// listMembers returns the branches of the file that b stands for.
+func (b *branch) listMembers() []*branch {
+	if b.members == nil {
+		return []*branch{b}
+	}
+	return b.members
+}
+
+func (c *circuit) isUpstreamBranch(b *branch) bool {
+	return c.buses[b.ends[0]].isUpstream || c.buses[b.ends[1]].isUpstream
+}
+
+// computeLoad returns what the bus draws at voltagePU.
+func (b *bus) computeLoad(voltagePU float64) complex128 {
+	return b.load + b.currentLoad*complex(voltagePU-1, 0) + b.impedanceLoad*complex(voltagePU*voltagePU-1, 0)
+}
+
+// addVoltageControl makes the generation at a bus hold setpointPU.
+func (c *circuit) addVoltageControl(index int, setpointPU float64) {
+	c.buses[index].setpointPU = setpointPU
+	c.addNote("assumed: generators with voltage control keep the reactive power of the normal state, at buses", c.buses[index].id)
+}
+
+const voltageDependenceNote = "assumed: shunts and voltage-dependent loads keep the power of the normal state, at buses"
 
 func (b *branch) getOppositeBus(bus int) int { return b.ends[0] + b.ends[1] - bus }
 
@@ -158,7 +194,7 @@ func (c *circuit) addShunt(index int, power complex128) {
 		power = complex(real(power), 0)
 	}
 	if power != 0 {
-		b.load += power
-		c.addNote("assumed: resistive and inductive shunts draw constant power, at buses", b.id)
+		b.load, b.impedanceLoad = b.load+power, b.impedanceLoad+power
+		c.addNote(voltageDependenceNote, b.id)
 	}
 }

@@ -22,6 +22,9 @@ type emitter struct {
 
 func (c *circuit) emitNetwork(options Options) *grid.Network {
 	e := &emitter{circuit: c, options: options, isListed: map[string]bool{}, network: &grid.Network{Format: grid.Format, MinVoltagePU: options.MinVoltagePU}}
+	if options.MinVoltagePU == nil {
+		e.emitVoltageLimit()
+	}
 	for _, id := range options.RemoteSwitches {
 		e.isListed[id] = false
 	}
@@ -44,6 +47,23 @@ func (c *circuit) emitNetwork(options Options) *grid.Network {
 		c.addNote("assumed: no switch can test a line; select those that can with --line-test")
 	}
 	return e.network
+}
+
+// emitVoltageLimit selects the highest of the limits of the buses on feeders, since a network has only one.
+func (e *emitter) emitVoltageLimit() {
+	lowest, highest := math.Inf(1), 0.0
+	for index, b := range e.buses {
+		if b.source != nil && !e.isSourceBus(index) && b.setpointPU == 0 && b.minVoltagePU > 0 {
+			lowest, highest = min(lowest, b.minVoltagePU), max(highest, b.minVoltagePU)
+		}
+	}
+	if highest == 0 {
+		e.addNote(fmt.Sprintf("assumed: min_voltage_pu is %g, since the file has no limit; set it with --min-voltage", grid.DefaultMinVoltagePU))
+		return
+	}
+	if e.network.MinVoltagePU = &highest; lowest < highest {
+		e.addNote(fmt.Sprintf("assumed: min_voltage_pu is %g, the highest of the file's limits, which start at %g; override with --min-voltage", highest, lowest))
+	}
 }
 
 // roundSignificant removes the noise of unit conversions.
@@ -72,7 +92,7 @@ func (e *emitter) emitBus(index int) {
 			label += fmt.Sprintf(" (%.1f kW of load, %.1f kW of generation)", real(b.load), real(b.generation))
 		}
 		if b.isUpstream {
-			e.addNote("dropped: buses above the substation transformers", label)
+			e.addNote("assumed: buses above the substation transformers keep their normal power, and are part of each source's voltage and impedance", label)
 		} else if b.inService && !b.isFused {
 			e.addNote("dropped: buses that no source supplies in the normal state", label)
 		}
@@ -80,8 +100,8 @@ func (e *emitter) emitBus(index int) {
 	}
 	load := b.load
 	if b.capacitorKVAR > 0 && e.isSourceBus(index) {
-		load -= complex(0, b.capacitorKVAR)
-		e.addNote("assumed: capacitors on a source's bus give constant kvar, at buses", b.id)
+		load -= complex(0, b.capacitorKVAR*b.voltagePU*b.voltagePU)
+		e.addNote(voltageDependenceNote, b.id)
 	}
 	record := e.makeBusRecord(b.id, index)
 	record.KW, record.KVAR = roundSignificant(real(load)), roundSignificant(imag(load))
@@ -121,7 +141,9 @@ func (e *emitter) emitBranch(b *branch) {
 	isSecondary := from.source != nil && to.source != nil &&
 		(b.kind == transformerBranch || e.isBelowFeeder(b.ends[0]) || e.isBelowFeeder(b.ends[1]))
 	switch {
-	case from.isUpstream || to.isUpstream || from == to && b.kind == couplerBranch:
+	case e.isUpstreamBranch(b) && !b.isClosed():
+		e.addNote("dropped: branches above the sources that are open or out of service", b.id)
+	case e.isUpstreamBranch(b) || from == to && b.kind == couplerBranch:
 	case from.source == nil || to.source == nil:
 		e.addNote("dropped: branches to buses that were dropped", b.id)
 	case from == to:
@@ -151,8 +173,8 @@ func (e *emitter) emitLine(b *branch, placements [2]placement) {
 	}
 	if b.kind == transformerBranch {
 		e.addNote("assumed: transformers on feeders are lines, all below them is referred to the source's kV, and their no-load loss counts at the source", b.id)
-		if math.Abs(b.ratio-1) > 1e-6 {
-			e.addNote("dropped: the off-nominal ratios of transformers on feeders, so voltages below them differ", fmt.Sprintf("%s (%.4f)", b.id, b.ratio))
+		if ratio := roundSignificant(b.ratio); ratio != 1 {
+			record.Ratio = ratio
 		}
 	}
 	isDeadInFile := !b.inService || b.switches[0] != nil && !b.switches[0].isClosed && b.switches[1] != nil && !b.switches[1].isClosed

@@ -1,6 +1,7 @@
 // Package importer converts pandapower JSON files and MATPOWER cases to
 // networks. A reader turns a file into a per-unit circuit, and one converter
-// finds the circuit's sources, places its switches and emits the network.
+// finds the circuit's sources, solves it, places its switches and emits the
+// network. A network whose voltages differ from that solution is refused.
 package importer
 
 import (
@@ -12,7 +13,6 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/powerflow"
 )
 
 // RemoteMode selects the switches that get a controller. Feeder breakers always do.
@@ -45,7 +45,8 @@ type Options struct {
 	// RemoteSwitches holds ids as an import with RemoteAll gives them.
 	RemoteSwitches []string
 	LineTest       LineTestMode
-	MinVoltagePU   *float64
+	// MinVoltagePU overrides the limit that the file gives.
+	MinVoltagePU *float64
 	// PerPhase says whether a MATPOWER case lists one phase's powers and
 	// line-to-neutral voltages. If nil, the base voltages decide.
 	PerPhase *bool
@@ -61,6 +62,9 @@ type Result struct {
 
 // Import converts the contents of the file called name. The error is an *input.Error.
 func Import(name string, data []byte, options Options) (*Result, error) {
+	if format := DetectUnsupportedFormat(name, data); format != "" {
+		return nil, input.Errorf(name, "this is %s, which cannot be imported; expected pandapower JSON or a MATPOWER .m case", format)
+	}
 	c := &circuit{problems: &input.Error{File: name}, busByID: map[string]int{}}
 	text, err := input.DecodeText(name, data)
 	if err != nil {
@@ -77,7 +81,9 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 	var network *grid.Network
 	for _, runStage := range []func(){
 		c.findSources,
+		c.mergeParallelBranches,
 		func() { c.traceSupply(options.OpensLoops) },
+		c.solveCircuit,
 		func() { network = c.emitNetwork(options) },
 		func() { c.checkNetwork(network) },
 	} {
@@ -90,22 +96,6 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 	}
 	network.Name = strings.TrimSuffix(filepath.Base(name), filepath.Ext(name))
 	return &Result{Network: network, Notes: c.formatNotes()}, nil
-}
-
-// checkNetwork validates the result, and notes a normal state that breaks the voltage limit.
-func (c *circuit) checkNetwork(network *grid.Network) {
-	model, err := network.Build()
-	if err != nil {
-		c.problems.Addf("the converted network is invalid:\n%v", err)
-		return
-	}
-	summary, err := powerflow.SummarizeNormalState(model)
-	if err != nil {
-		c.problems.Addf("%v", err)
-	} else if summary.MinVoltagePU < model.MinVoltagePU {
-		c.addNote(fmt.Sprintf("warning: bus %s starts at %.4f pu, below min_voltage_pu %g; set the limit with --min-voltage",
-			summary.MinVoltageBus, summary.MinVoltagePU, model.MinVoltagePU))
-	}
 }
 
 // note is one kind of loss or assumption, with the elements that it affects.

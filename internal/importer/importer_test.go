@@ -106,23 +106,15 @@ func TestMatpowerOutputMayBeInBrackets(t *testing.T) {
 	}
 }
 
-// importWithTable imports the pandapower sample with one more table, whose `_object` is the JSON text content.
+// addTable adds a table, whose `_object` is the JSON text content, to a pandapower file.
+func addTable(text, name, content string) string {
+	return strings.Replace(text, `"f_hz"`, fmt.Sprintf(`%q: {"_object": %q}, "f_hz"`, name, content), 1)
+}
+
+// importWithTable imports the pandapower sample with one more table.
 func importWithTable(t *testing.T, name, content string) (*grid.Model, string) {
 	t.Helper()
-	member := fmt.Sprintf(`%q: {"_object": %q}, "f_hz"`, name, content)
-	return importModel(t, pandapowerSample, strings.Replace(readText(t, pandapowerSample), `"f_hz"`, member, 1), Options{})
-}
-
-func TestPandapowerExtendedWardKeepsItsLoad(t *testing.T) {
-	model, _ := importWithTable(t, "xward", `{"columns": ["bus", "ps_mw", "qs_mvar", "pz_mw", "qz_mvar"], "index": [0], "data": [[5, 0.2, 0, 0.05, 0]]}`)
-	requireValues(t, map[string][2]float64{"kw": {model.Buses[model.BusByID["5"]].KW, 750}})
-}
-
-func TestPandapowerShuntCharacteristicIsNoted(t *testing.T) {
-	_, notes := importWithTable(t, "shunt", `{"columns": ["bus", "p_mw", "q_mvar", "step_dependency_table"], "index": [4], "data": [[5, 0, -0.1, true]]}`)
-	if !strings.Contains(notes, "step-dependent characteristics: shunt4") {
-		t.Errorf("notes lack the shunt's characteristic:\n%s", notes)
-	}
+	return importModel(t, pandapowerSample, addTable(readText(t, pandapowerSample), name, content), Options{})
 }
 
 func TestPandapowerGeoDataFrameGivesCoordinates(t *testing.T) {

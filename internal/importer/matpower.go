@@ -15,6 +15,7 @@ import (
 // Zero-based columns of the MATPOWER case format, version 2.
 const (
 	busNumber, busType, busPD, busQD, busGS, busBS, busVM, busBaseKV = 0, 1, 2, 3, 4, 5, 7, 9
+	busVA, busVMin, branchShift                                      = 8, 12, 9
 	genBus, genPG, genQG, genVG, genStatus                           = 0, 1, 2, 5, 7
 	branchFrom, branchTo, branchR, branchX, branchB                  = 0, 1, 2, 3, 4
 	branchRateA, branchTap, branchStatus                             = 5, 8, 10
@@ -81,7 +82,7 @@ func (c *circuit) readMatpower(text string, perPhase *bool) {
 	for _, name := range slices.Sorted(maps.Keys(r.fields)) {
 		c.addNote("dropped: other fields of the case", name)
 	}
-	c.addNote("dropped: per-bus voltage limits, angles, areas and short-term ratings")
+	c.addNote("dropped: upper voltage limits, areas and short-term ratings")
 	if perPhase == nil && isLineToNeutral(buses[0][busBaseKV]) || perPhase != nil && *perPhase {
 		r.phaseCount = 3
 		c.addNote("assumed: powers are per phase and voltages line to neutral, so they are multiplied by 3 and sqrt(3); override with --per-phase")
@@ -126,6 +127,9 @@ func (r *matpowerReader) convertPower(mw, mvar float64) complex128 {
 func (r *matpowerReader) readBuses(rows [][]float64) {
 	for index, row := range rows {
 		r.addBus(bus{id: formatNumber(row[busNumber]), kv: row[busBaseKV] * math.Sqrt(r.phaseCount), inService: row[busType] != isolatedBus})
+		if len(row) > busVMin {
+			r.buses[index].minVoltagePU = row[busVMin]
+		}
 		r.addDemand(index, r.convertPower(row[busPD], row[busQD]))
 		r.addShunt(index, r.convertPower(row[busGS], -row[busBS]))
 	}
@@ -143,14 +147,14 @@ func (r *matpowerReader) readGenerators(rows, buses [][]float64) {
 		default:
 			r.buses[index].generation += r.convertPower(row[genPG], row[genQG])
 			if buses[index][busType] == voltageControlledBus {
-				r.addNote("dropped: the voltage control of generators", element)
+				r.addVoltageControl(index, row[genVG])
 			}
 		}
 	}
 	for index, row := range buses {
 		// As in MATPOWER's bustypes, a slack bus without a generator in service is a load bus.
 		if setpoint, hasGenerator := setpoints[index]; hasGenerator {
-			r.slacks = append(r.slacks, slack{bus: index, voltagePU: cmp.Or(setpoint, row[busVM])})
+			r.slacks = append(r.slacks, slack{bus: index, voltagePU: cmp.Or(setpoint, row[busVM]), angleDegrees: row[busVA]})
 		} else if row[busType] == slackBus {
 			r.addNote("assumed: slack buses with no generator in service supply nothing", r.buses[index].id)
 		}
@@ -162,7 +166,7 @@ func (r *matpowerReader) readBranches(rows [][]float64, baseMVA float64) {
 		b := &branch{
 			id: fmt.Sprintf("branch%d", index+1), inService: row[branchStatus] != 0, ratio: 1 / cmp.Or(row[branchTap], 1),
 			impedance: complex(row[branchR]/baseMVA, row[branchX]/baseMVA), susceptance: row[branchB] * baseMVA,
-			ratingKVA: 1000 * r.phaseCount * row[branchRateA],
+			ratingKVA: 1000 * r.phaseCount * row[branchRateA], shiftDegrees: row[branchShift],
 		}
 		if math.IsInf(b.ratingKVA, 1) {
 			b.ratingKVA = 0
@@ -170,6 +174,9 @@ func (r *matpowerReader) readBranches(rows [][]float64, baseMVA float64) {
 		isAdded := r.addBranch(b, formatNumber(row[branchFrom]), formatNumber(row[branchTo]))
 		if isAdded && (b.ratio != 1 || r.buses[b.ends[0]].kv != r.buses[b.ends[1]].kv) {
 			b.kind = transformerBranch
+			if !b.inService { // Status 0 is the format's only way to write an open switch.
+				b.inService, b.switches[1] = true, &fileSwitch{id: b.id + "-to-switch"}
+			}
 		}
 	}
 }

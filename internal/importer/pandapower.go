@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -17,12 +18,13 @@ type pandapowerReader struct {
 	// members holds the members of the net that are not read yet.
 	members map[string]jsontext.Value
 	// branchByID maps an element that was dropped with its bus to nil.
-	branchByID map[string]*branch
+	branchByID      map[string]*branch
+	characteristics map[characteristicKey]row
 }
 
 func (c *circuit) readPandapower(text []byte) {
 	text, err := input.NormalizeJSON(c.problems.File, text)
-	r := &pandapowerReader{circuit: c, branchByID: map[string]*branch{}}
+	r := &pandapowerReader{circuit: c, branchByID: map[string]*branch{}, characteristics: map[characteristicKey]row{}}
 	if err == nil {
 		r.members, err = decodeObject(nonFinitePattern.ReplaceAll(text, []byte("${1}null")))
 	}
@@ -34,14 +36,21 @@ func (c *circuit) readPandapower(text []byte) {
 		c.problems.Addf(`not a pandapower network: it has no "bus" table`)
 		return
 	}
+	if version := r.getFormatVersion(); strings.HasPrefix(version, "0.") || strings.HasPrefix(version, "1.") {
+		c.problems.Addf("pandapower version is %.20s, expected 2.0 or later; load the file with a newer pandapower and save it with to_json", version)
+		return
+	}
+	r.readCharacteristics()
 	r.readBuses()
 	r.readInjections()
 	r.readLines()
 	r.readTransformers()
+	r.readThreeWindingTransformers()
+	r.readImpedances()
 	r.readSwitches()
-	for _, table := range []string{"trafo3w", "impedance", "dcline", "tcsc"} {
+	for _, table := range []string{"dcline", "tcsc", "svc", "ssc", "vsc", "vsc_stacked", "vsc_bipolar", "b2b_vsc", "bi_vsc"} {
 		for _, element := range r.takeActiveRows(table) {
-			c.problems.Addf("%s %s: this kind of branch is not supported; replace it with lines or two-winding transformers", table, element.index)
+			c.problems.Addf("%s %s: this kind of element is not supported; replace it with loads, generators or impedances", table, element.index)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.members)) {
@@ -50,6 +59,11 @@ func (c *circuit) readPandapower(text []byte) {
 			c.addNote("dropped: other tables", name)
 		}
 	}
+}
+
+// getFormatVersion returns format_version, or version in a file from before that member.
+func (r *pandapowerReader) getFormatVersion() string {
+	return strings.Trim(cmp.Or(string(r.members["format_version"]), string(r.members["version"])), `"`)
 }
 
 // takeRows returns no rows for an absent table.
@@ -78,7 +92,7 @@ func (r *pandapowerReader) takeActiveRows(table string) []row {
 
 func (r *pandapowerReader) readBuses() {
 	for _, element := range r.takeRows("bus") {
-		b := bus{id: element.index, kv: element.requireNumber("vn_kv"), inService: element.getBool("in_service", true)}
+		b := bus{id: element.index, kv: element.requireNumber("vn_kv"), inService: element.getBool("in_service", true), minVoltagePU: element.getNumber("min_vm_pu", 0)}
 		if geometry := element.getKeyword("geo"); geometry != "" {
 			var point struct {
 				Coordinates *[2]float64 `json:"coordinates"`
@@ -144,7 +158,7 @@ func (r row) getPower(activeColumn, reactiveColumn string) complex128 {
 
 func (r *pandapowerReader) readInjections() {
 	addSlack := func(element row, index int) {
-		r.slacks = append(r.slacks, slack{bus: index, voltagePU: element.getNumber("vm_pu", 1)})
+		r.slacks = append(r.slacks, slack{bus: index, voltagePU: element.getNumber("vm_pu", 1), angleDegrees: element.getNumber("va_degree", 0)})
 	}
 	sumPhases := func(element row) complex128 {
 		r.addNote("assumed: asymmetric elements are balanced", element.getID())
@@ -155,15 +169,7 @@ func (r *pandapowerReader) readInjections() {
 		r.addShunt(index, element.getPower("pz_mw", "qz_mvar"))
 	}
 	r.forEachInjection("ext_grid", addSlack)
-	r.forEachInjection("load", func(element row, index int) {
-		r.addDemand(index, element.getPower("p_mw", "q_mvar"))
-		for _, column := range []string{"const_z", "const_i", "const_z_p", "const_i_p", "const_z_q", "const_i_q"} {
-			if element.getNumber(column+"_percent", 0) != 0 {
-				r.addNote("assumed: voltage-dependent loads draw constant power", element.getID())
-				break
-			}
-		}
-	})
+	r.forEachInjection("load", r.readLoad)
 	r.forEachInjection("asymmetric_load", func(element row, index int) { r.addDemand(index, sumPhases(element)) })
 	r.forEachInjection("storage", func(element row, index int) { r.addDemand(index, element.getPower("p_mw", "q_mvar")) })
 	r.forEachInjection("motor", func(element row, index int) {
@@ -173,16 +179,9 @@ func (r *pandapowerReader) readInjections() {
 	r.forEachInjection("ward", addWard)
 	r.forEachInjection("xward", func(element row, index int) {
 		addWard(element, index)
-		r.addNote("dropped: the internal voltage source of extended wards", element.getID())
+		r.addInternalSource(element, index)
 	})
-	r.forEachInjection("shunt", func(element row, index int) {
-		kv := r.buses[index].kv
-		factor := element.getNumber("step", 1) * math.Pow(kv/element.getNumber("vn_kv", kv), 2)
-		r.addShunt(index, element.getPower("p_mw", "q_mvar")*complex(factor, 0))
-		if element.getBool("step_dependency_table", false) {
-			r.addNote("dropped: step-dependent characteristics", element.getID())
-		}
-	})
+	r.forEachInjection("shunt", r.readShunt)
 	r.forEachInjection("sgen", func(element row, index int) { r.buses[index].generation += element.getPower("p_mw", "q_mvar") })
 	r.forEachInjection("asymmetric_sgen", func(element row, index int) { r.buses[index].generation += sumPhases(element) })
 	r.forEachInjection("gen", func(element row, index int) {
@@ -191,6 +190,39 @@ func (r *pandapowerReader) readInjections() {
 			return
 		}
 		r.buses[index].generation += element.getPower("p_mw", "")
-		r.addNote("dropped: the voltage control of generators", element.getID())
+		r.addVoltageControl(index, element.getNumber("vm_pu", 1))
 	})
+}
+
+func (r *pandapowerReader) readLoad(element row, index int) {
+	power := element.getPower("p_mw", "q_mvar")
+	r.addDemand(index, power)
+	getPart := func(prefix string) complex128 {
+		percent := element.getNumber(prefix+"_percent", 0)
+		return complex(real(power)*element.getNumber(prefix+"_p_percent", percent), imag(power)*element.getNumber(prefix+"_q_percent", percent)) / 100
+	}
+	if current, impedance := getPart("const_i"), getPart("const_z"); current != 0 || impedance != 0 {
+		b := &r.buses[index]
+		b.currentLoad, b.impedanceLoad = b.currentLoad+current, b.impedanceLoad+impedance
+		r.addNote(voltageDependenceNote, b.id)
+	}
+}
+
+func (r *pandapowerReader) readShunt(element row, index int) {
+	kv := r.buses[index].kv
+	factor := complex(math.Pow(kv/element.getNumber("vn_kv", kv), 2), 0)
+	if !element.getBool("step_dependency_table", false) {
+		r.addShunt(index, element.getPower("p_mw", "q_mvar")*complex(element.getNumber("step", 1), 0)*factor)
+	} else if entry, exists := r.findCharacteristic(element, "shunt_characteristic_table", "step"); exists {
+		r.addShunt(index, entry.getPower("p_mw", "q_mvar")*factor)
+	}
+}
+
+// addInternalSource adds the bus, behind an impedance, at which an extended ward holds its voltage.
+func (r *pandapowerReader) addInternalSource(element row, index int) {
+	id, kv := element.getID(), r.buses[index].kv
+	r.addBus(bus{id: id, kv: kv, inService: true})
+	r.addVoltageControl(len(r.buses)-1, element.requireNumber("vm_pu"))
+	impedance := complex(element.requireNumber("r_ohm"), element.requireNumber("x_ohm")) / complex(kv*kv, 0)
+	r.addBranch(&branch{id: id, inService: true, ratio: 1, impedance: impedance}, r.buses[index].id, id)
 }

@@ -33,53 +33,30 @@ func (r *pandapowerReader) readLines() {
 		b.impedance = complex(element.requireNumber("r_ohm_per_km"), element.requireNumber("x_ohm_per_km")) * complex(lengthKM/parallel/(kv*kv), 0)
 		b.susceptance = 2 * math.Pi * frequencyHz * element.getNumber("c_nf_per_km", 0) * 1e-9 * lengthKM * parallel * kv * kv
 		b.ratingKVA = 1000 * math.Sqrt(3) * kv * element.getNumber("max_i_ka", 0) * element.getNumber("df", 1) * parallel
-		if element.getNumber("g_us_per_km", 0) != 0 {
-			r.addNote("dropped: the shunt conductance of lines", b.id)
-		}
+		b.noLoadKW = element.getNumber("g_us_per_km", 0) * 1e-3 * lengthKM * parallel * kv * kv
 	}
 }
 
-func (r *pandapowerReader) readTransformers() {
-	for _, element := range r.takeRows("trafo") {
-		b := r.addElement(element, transformerBranch, "hv_bus", "lv_bus")
+// readImpedances reads series impedances, such as reactors.
+func (r *pandapowerReader) readImpedances() {
+	for _, element := range r.takeRows("impedance") {
+		b := r.addElement(element, lineBranch, "from_bus", "to_bus")
 		if b == nil {
 			continue
 		}
-		highPU, lowPU := element.requireNumber("vn_hv_kv")/r.buses[b.ends[0]].kv, element.requireNumber("vn_lv_kv")/r.buses[b.ends[1]].kv
-		for _, changer := range []string{"tap", "tap2"} {
-			switch factor := computeTapFactor(element, changer); element.getKeyword(changer + "_side") {
-			case "hv":
-				highPU *= factor
-			case "lv":
-				lowPU *= factor
+		forward, baseMVA := complex(element.requireNumber("rft_pu"), element.requireNumber("xft_pu")), complex(element.requireNumber("sn_mva"), 0)
+		if backward := complex(element.getNumber("rtf_pu", real(forward)), element.getNumber("xtf_pu", imag(forward))); backward != forward {
+			r.problems.Addf("impedance %s: rtf_pu and xtf_pu are %g, expected the values of rft_pu and xft_pu, %g", element.index, backward, forward)
+		}
+		if b.impedance = forward / baseMVA; r.buses[b.ends[0]].kv != r.buses[b.ends[1]].kv {
+			b.kind = transformerBranch
+		}
+		for side, suffix := range []string{"f_pu", "t_pu"} {
+			if b.inService {
+				r.addShunt(b.ends[side], 1000*baseMVA*complex(element.getNumber("g"+suffix, 0), -element.getNumber("b"+suffix, 0)))
 			}
 		}
-		parallel := element.getNumber("parallel", 1)
-		ratingMVA := element.requireNumber("sn_mva") * parallel
-		magnitude, resistance := element.requireNumber("vk_percent")/100, element.requireNumber("vkr_percent")/100
-		if resistance > magnitude {
-			r.problems.Addf("trafo %s: vkr_percent is %g, expected at most vk_percent, %g", element.index, 100*resistance, 100*magnitude)
-		}
-		b.impedance = complex(resistance, math.Sqrt(magnitude*magnitude-resistance*resistance)) * complex(lowPU*lowPU/ratingMVA, 0)
-		b.ratio, b.ratingKVA, b.noLoadKW = lowPU/highPU, 1000*ratingMVA*element.getNumber("df", 1), element.getNumber("pfe_kw", 0)*parallel
-		r.addNote("assumed: taps stay at their position, and magnetizing current and phase shift are negligible", b.id)
-		if element.getBool("tap_dependency_table", false) || element.getBool("tap_dependent_impedance", false) {
-			r.addNote("dropped: tap-dependent characteristics", b.id)
-		}
 	}
-}
-
-// computeTapFactor returns the change in a winding's voltage. A tap changer
-// without a neutral position has no effect, nor from pandapower 3 on has one without a type.
-func computeTapFactor(element row, changer string) float64 {
-	_, hasType := element.columns[changer+"_changer_type"]
-	if hasType && !slices.Contains([]string{"ratio", "symmetrical"}, element.getKeyword(changer+"_changer_type")) ||
-		element.getBool(changer+"_phase_shifter", false) || element.getCell(changer+"_neutral") == nil {
-		return 1
-	}
-	neutral := element.getNumber(changer+"_neutral", 0)
-	change := (element.getNumber(changer+"_pos", neutral) - neutral) * element.getNumber(changer+"_step_percent", 0) / 100
-	return cmplx.Abs(1 + cmplx.Rect(change, element.getNumber(changer+"_step_degree", 0)*math.Pi/180))
 }
 
 func (r *pandapowerReader) readSwitches() {
@@ -88,27 +65,26 @@ func (r *pandapowerReader) readSwitches() {
 			id: element.getID(), isClosed: element.getBool("closed", true),
 			isBreaker: element.getKeyword("type") == "cb", ratingA: 1000 * element.getNumber("in_ka", 0),
 		}
-		if element.getNumber("z_ohm", 0) != 0 {
-			r.addNote("dropped: the impedance of switches", device.id)
-		}
 		switch kind := element.getKeyword("et"); kind {
 		case "b":
 			if b := r.addElement(element, couplerBranch, "bus", "element"); b != nil {
-				b.switches[0] = device
+				// pandapower's load flow splits z_ohm with a ratio of resistance to reactance of 2.
+				b.switches[0], b.impedance = device, cmplx.Rect(element.getNumber("z_ohm", 0)/math.Pow(r.buses[b.ends[0]].kv, 2), math.Atan2(1, 2))
 			}
 		case "l":
-			r.attachSwitch(element, device, "line")
+			r.attachSwitch(element, device, "line"+element.getReference("element"))
 		case "t":
-			r.attachSwitch(element, device, "trafo")
+			r.attachSwitch(element, device, "trafo"+element.getReference("element"))
 		case "t3":
+			r.attachSwitch(element, device, r.findWinding("trafo3w"+element.getReference("element"), element.getReference("bus")))
 		default:
 			r.problems.Addf("switch %s: et is %.40q, expected b, l, t or t3", element.index, kind)
 		}
 	}
 }
 
-func (r *pandapowerReader) attachSwitch(element row, device *fileSwitch, table string) {
-	branchID, busID := table+element.getReference("element"), element.getReference("bus")
+func (r *pandapowerReader) attachSwitch(element row, device *fileSwitch, branchID string) {
+	busID := element.getReference("bus")
 	b, exists := r.branchByID[branchID]
 	if !exists {
 		r.problems.Addf("switch %s: refers to unknown %s", element.index, branchID)

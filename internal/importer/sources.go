@@ -14,11 +14,9 @@ func (c *circuit) findSources() {
 		c.problems.Addf("no slack bus or external grid is in service, so nothing supplies the network")
 	}
 	for _, s := range c.slacks {
-		if c.buses[s.bus].isUpstream || c.buses[s.bus].source != nil {
-			c.addNote("dropped: slacks that are connected to an earlier one, at buses", c.buses[s.bus].id)
-			continue
+		if !c.buses[s.bus].isUpstream && c.buses[s.bus].source == nil {
+			c.descendFrom(&source{id: "source-" + c.buses[s.bus].id, bus: s.bus, voltagePU: s.voltagePU})
 		}
-		c.descendFrom(&source{id: "source-" + c.buses[s.bus].id, bus: s.bus, voltagePU: s.voltagePU})
 	}
 	for _, s := range c.sources {
 		c.fuseBusbar(s)
@@ -26,15 +24,17 @@ func (c *circuit) findSources() {
 	c.sources = slices.DeleteFunc(c.sources, func(s *source) bool { return c.buses[s.bus].isFused })
 }
 
+// descent is a transformer that leaves a voltage level at the bus from.
+type descent struct {
+	transformer *branch
+	from        int
+}
+
 // descendFrom decides whether the feeders start at the voltage level of supply,
 // or below the transformers of that level.
 func (c *circuit) descendFrom(supply *source) {
 	// The level is every bus that closed lines and couplers reach.
-	level, pathImpedances := []int{supply.bus}, map[int]complex128{supply.bus: supply.impedance}
-	type descent struct {
-		transformer *branch
-		from        int
-	}
+	level, isVisited := []int{supply.bus}, map[int]bool{supply.bus: true}
 	var descents []descent
 	hasLines, hasLoad, feedsMediumVoltage := false, false, false
 	for next := 0; next < len(level); next++ {
@@ -42,16 +42,17 @@ func (c *circuit) descendFrom(supply *source) {
 		hasLoad = hasLoad || c.buses[index].load != 0
 		for _, b := range c.buses[index].branches {
 			other := b.getOppositeBus(index)
-			if _, isVisited := pathImpedances[other]; isVisited || !b.isClosed() || c.buses[other].isUpstream {
-				continue
-			}
-			if b.kind == transformerBranch {
+			far := &c.buses[other]
+			isStandby := b.inService && far.kv < c.buses[index].kv && far.kv <= maxMediumVoltageKV
+			switch {
+			case isVisited[other] || far.isUpstream:
+			case b.kind == transformerBranch && (b.isClosed() || isStandby):
 				descents = append(descents, descent{b, index})
-				feedsMediumVoltage = feedsMediumVoltage || c.buses[other].kv > maxLowVoltageKV && c.buses[other].kv < c.buses[index].kv
-				continue
+				feedsMediumVoltage = feedsMediumVoltage || far.isStar || far.kv > maxLowVoltageKV && far.kv < c.buses[index].kv
+			case b.isClosed():
+				hasLines = hasLines || b.kind == lineBranch
+				level, isVisited[other] = append(level, other), true
 			}
-			hasLines = hasLines || b.kind == lineBranch
-			level, pathImpedances[other] = append(level, other), pathImpedances[index]+b.impedance
 		}
 	}
 	isTransmission := c.buses[supply.bus].kv > maxMediumVoltageKV
@@ -63,28 +64,58 @@ func (c *circuit) descendFrom(supply *source) {
 	for _, index := range level {
 		c.buses[index].isUpstream = true
 	}
-	if hasLines && len(descents) > 1 {
-		c.addNote("assumed: each transformer sees the impedance of its own path from the slack, but no other transformer's load on it")
+	if c.buses[supply.bus].isStar {
+		c.shareRating(supply.ratingKVA, descents)
 	}
 	for _, d := range descents {
+		if !d.transformer.isClosed() {
+			c.addStandbyBus(d)
+		}
 		below := d.transformer.getOppositeBus(d.from)
-		if c.buses[below].isUpstream {
-			c.addNote("dropped: transformers in parallel with another above the sources", d.transformer.id)
-			continue
-		}
-		ratio, impedance := d.transformer.referTo(below)
-		next := &source{
-			id: d.transformer.id, bus: below, voltagePU: supply.voltagePU * ratio, ratingKVA: d.transformer.ratingKVA,
-			impedance: pathImpedances[d.from]*complex(ratio*ratio, 0) + impedance,
-		}
-		// Core loss is rated at nominal voltage, and grows with its square.
-		next.noLoadKW = d.transformer.noLoadKW * next.voltagePU * next.voltagePU
-		if c.buses[below].kv > maxMediumVoltageKV {
+		_, impedance := d.transformer.referTo(below)
+		switch next := (&source{id: d.transformer.id, bus: below, impedance: impedance, ratingKVA: d.transformer.ratingKVA}); {
+		case c.buses[below].isUpstream:
+		case c.buses[below].kv > maxMediumVoltageKV || c.buses[below].isStar:
 			c.descendFrom(next)
-		} else {
+		default:
 			c.addSource(next)
 		}
 	}
+}
+
+// shareRating lowers the ratings of the loaded secondary windings in proportion, until their sum is within primaryKVA.
+func (c *circuit) shareRating(primaryKVA float64, windings []descent) {
+	totalKVA := 0.0
+	for _, d := range windings {
+		if below := &c.buses[d.transformer.getOppositeBus(d.from)]; len(below.branches) > 1 || below.load != 0 {
+			totalKVA += d.transformer.ratingKVA
+		}
+	}
+	if totalKVA <= primaryKVA {
+		return
+	}
+	for _, d := range windings {
+		d.transformer.ratingKVA *= primaryKVA / totalKVA
+		c.addNote("assumed: secondary windings have fixed shares of their primary winding's rating", d.transformer.id)
+	}
+}
+
+// addStandbyBus closes an open transformer onto an added bus, and joins that bus to the original one by an open switch.
+func (c *circuit) addStandbyBus(d descent) {
+	b := d.transformer
+	side := 1 - slices.Index(b.ends[:], d.from)
+	original := c.buses[b.ends[side]]
+	id := b.id + sideSuffixes[side]
+	device := b.switches[side]
+	if device == nil || device.isClosed {
+		device = b.switches[1-side]
+		device.ratingA *= c.buses[d.from].kv / original.kv
+	}
+	c.buses[b.ends[side]].branches = slices.DeleteFunc(original.branches, func(other *branch) bool { return other == b })
+	b.ends[side], b.switches = len(c.buses), [2]*fileSwitch{}
+	c.addBus(bus{id: id, kv: original.kv, inService: true, position: original.position, branches: []*branch{b}})
+	c.addBranch(&branch{id: device.id, kind: couplerBranch, inService: true, ratio: 1, switches: [2]*fileSwitch{device}}, id, original.id)
+	c.addNote("assumed: standby transformers are energized sources behind a normally open breaker", b.id)
 }
 
 func (c *circuit) addSource(s *source) {
@@ -96,19 +127,11 @@ func (c *circuit) addSource(s *source) {
 	c.sources = append(c.sources, s)
 }
 
-// mergeSources replaces target with the Thevenin equivalent of both in parallel.
+// mergeSources gives target the impedance and the rating of both in parallel.
 func (c *circuit) mergeSources(target, other *source) {
 	c.addNote("assumed: transformers in parallel form one source, merged into the first", other.id)
-	if sum := target.impedance + other.impedance; sum != 0 {
-		target.voltagePU += (other.voltagePU - target.voltagePU) * real(target.impedance/sum)
-		target.impedance *= other.impedance / sum
-	}
-	if target.ratingKVA > 0 && other.ratingKVA > 0 {
-		target.ratingKVA += other.ratingKVA
-	} else {
-		target.ratingKVA = 0
-	}
-	target.noLoadKW += other.noLoadKW
+	combined := combineInParallel(rated{target.impedance, target.ratingKVA}, rated{other.impedance, other.ratingKVA})
+	target.impedance, target.ratingKVA = combined.impedance, combined.rating
 }
 
 // fuseBusbar merges the busbar sections behind closed couplers into the
@@ -121,7 +144,7 @@ func (c *circuit) fuseBusbar(s *source) {
 		section := &c.buses[index]
 		isFeederBay := section.source == nil && len(section.branches) <= 2 &&
 			!slices.ContainsFunc(section.branches, func(b *branch) bool { return b != coupler && b.kind == couplerBranch })
-		if coupler.kind != couplerBranch || !coupler.isClosed() || index == s.bus || isFeederBay {
+		if coupler.kind != couplerBranch || !coupler.isClosed() || coupler.impedance != 0 || index == s.bus || isFeederBay {
 			continue
 		}
 		c.addNote("assumed: busbar sections behind closed couplers are part of their source's bus", section.id)
@@ -129,7 +152,13 @@ func (c *circuit) fuseBusbar(s *source) {
 			c.mergeSources(s, section.source)
 		}
 		main.load, main.generation = main.load+section.load, main.generation+section.generation
-		main.capacitorKVAR += section.capacitorKVAR
+		main.currentLoad, main.impedanceLoad = main.currentLoad+section.currentLoad, main.impedanceLoad+section.impedanceLoad
+		main.capacitorKVAR, main.setpointPU = main.capacitorKVAR+section.capacitorKVAR, max(main.setpointPU, section.setpointPU)
+		for i := range c.slacks {
+			if c.slacks[i].bus == index {
+				c.slacks[i].bus = s.bus
+			}
+		}
 		for _, b := range section.branches {
 			for side := range b.ends {
 				if b.ends[side] == index {

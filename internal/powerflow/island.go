@@ -14,9 +14,10 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 			impedance: complex(source.ROhm/baseOhm, source.XOhm/baseOhm),
 			power:     complex(source.NoLoadKW, 0),
 			scale:     state.LoadScale(source.Segment),
+			busRatio:  1, branchRatio: 1,
 		})
 	for index := int32(0); int(index) < len(r.Nodes); index++ {
-		node, scale := r.Nodes[index], s.phasors[index].scale
+		node, scale, ratio := r.Nodes[index], s.phasors[index].scale, s.phasors[index].busRatio
 		bus := &m.Buses[node.Bus]
 		power := complex(bus.KW*scale, bus.KVAR*scale)
 		if options.NetGeneration {
@@ -29,8 +30,10 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 				continue
 			}
 			line := &m.Lines[lineIndex]
-			child := phasor{scale: scale, impedance: complex(line.ROhm/baseOhm, line.XOhm/baseOhm)}
-			child.halfCharging = line.BMicroS * 0.5e-6 * baseOhm
+			child := phasor{scale: scale}
+			child.busRatio, child.branchRatio = line.AccumulateRatio(node.Bus, ratio)
+			referredOhm := baseOhm * child.branchRatio * child.branchRatio
+			child.impedance, child.halfCharging = complex(line.ROhm/referredOhm, line.XOhm/referredOhm), line.BMicroS*0.5e-6*referredOhm
 			child.susceptance = child.halfCharging
 			s.phasors[index].susceptance += child.halfCharging
 			if !s.addNode(Node{Bus: line.Across(node.Bus), Parent: index, Line: lineIndex, Switch: grid.None, Feeder: node.Feeder}, child) {
@@ -47,7 +50,7 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 				child.Feeder = device.Heads
 			}
 			segment := m.Buses[child.Bus].Segment
-			if m.Segments[segment].Source != grid.None || !s.addNode(child, phasor{scale: state.LoadScale(segment)}) {
+			if m.Segments[segment].Source != grid.None || !s.addNode(child, phasor{scale: state.LoadScale(segment), busRatio: ratio, branchRatio: ratio}) {
 				return ErrLoop
 			}
 		}

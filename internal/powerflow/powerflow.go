@@ -141,7 +141,7 @@ func (s *Solver) fillResult(source *grid.Source) {
 				squareMagnitude(p.current+charging*s.phasors[p.parent].voltage))
 		}
 		current := math.Sqrt(currentSquared)
-		node.VoltagePU, node.Amps = math.Sqrt(squareMagnitude(p.voltage)), current*baseAmps
+		node.VoltagePU, node.Amps = math.Sqrt(squareMagnitude(p.voltage))*p.busRatio, current*baseAmps/p.branchRatio
 		if node.VoltagePU < r.MinVoltagePU || node.VoltagePU == r.MinVoltagePU && node.Bus < r.MinVoltageBus {
 			r.MinVoltagePU, r.MinVoltageBus = node.VoltagePU, node.Bus
 		}

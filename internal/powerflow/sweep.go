@@ -20,7 +20,10 @@ type phasor struct {
 	susceptance  float64
 	halfCharging float64
 	scale        float64
-	parent       int32
+	// The values above are referred to the source's side of any ratios. The actual voltage is
+	// voltage times busRatio, and the actual current is current over branchRatio.
+	busRatio, branchRatio float64
+	parent                int32
 }
 
 func squareMagnitude(value complex128) float64 {

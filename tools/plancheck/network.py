@@ -87,6 +87,8 @@ class Network:
         self.branches_at: dict[str, list[Branch]] = defaultdict(list)
         for default_kind, records in (("line", file.get("lines") or []), ("sectionalizer", file["switches"])):
             for r in records:
+                if r.get("ratio", 1) != 1:
+                    raise ValueError(f"line {r['id']}: ratio is {r['ratio']}, expected 1")
                 branch = Branch(
                     r["id"], r.get("kind", default_kind), r["from"], r["to"], r.get("r_ohm", 0), r.get("x_ohm", 0),
                     r.get("b_us", 0), r.get("rating_a", math.inf), not r.get("normally_open"), r.get("remote", True),

@@ -239,7 +239,7 @@ func (x *Index) buildSegmentLayout(segment *grid.Segment) SegmentLayout {
 		for _, lineIndex := range bus.Lines {
 			if line := &m.Lines[lineIndex]; line.Buses[grid.From] == busIndex {
 				layout.Lines = append(layout.Lines, grid.LineRecord{
-					ID: line.ID, From: bus.ID, To: m.Buses[line.Buses[grid.To]].ID, ROhm: line.ROhm, XOhm: line.XOhm, BMicroS: line.BMicroS,
+					ID: line.ID, From: bus.ID, To: m.Buses[line.Buses[grid.To]].ID, ROhm: line.ROhm, XOhm: line.XOhm, BMicroS: line.BMicroS, Ratio: line.Ratio,
 				})
 			}
 		}

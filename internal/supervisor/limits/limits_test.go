@@ -103,7 +103,8 @@ func TestCheckFeederA(t *testing.T) {
 	}
 }
 
-// generateTree returns one random feeder. With support it has capacitors and line charging.
+// generateTree returns one random feeder, with regulators of both orientations that raise the voltage.
+// With support it has capacitors and line charging.
 func generateTree(random *rand.Rand, segmentCount int, hasSupport bool) *grid.Network {
 	n := &grid.Network{
 		MinVoltagePU: new(0.5),
@@ -114,6 +115,11 @@ func generateTree(random *rand.Rand, segmentCount int, hasSupport bool) *grid.Ne
 		head, end := fmt.Sprint("h", i), fmt.Sprint("e", i)
 		bus := grid.BusRecord{ID: end, KW: 100 * random.Float64(), KVAR: 50 * random.Float64()}
 		line := grid.LineRecord{ID: fmt.Sprint("l", i), From: head, To: end, ROhm: random.Float64(), XOhm: random.Float64()}
+		if i%6 == 1 {
+			if line.Ratio = 1 + 0.02*random.Float64(); random.IntN(2) == 0 {
+				line.From, line.To, line.Ratio = end, head, 1/line.Ratio
+			}
+		}
 		if hasSupport {
 			bus.KVAR, line.BMicroS = 600*random.Float64()-300, 200*random.Float64()
 		}

@@ -93,7 +93,7 @@ func (f *flow) iterateSweeps(precision float64) bool {
 func (f *flow) boundReverseFlow() {
 	for i := len(f.nodes) - 1; i >= 0; i-- {
 		n := &f.nodes[i]
-		p, q := n.reverseP-n.ownP, n.reverseQ-n.ownQ+2*n.shunt*f.sourceVoltage2
+		p, q := n.reverseP-n.ownP, n.reverseQ-n.ownQ+2*clampNegative(n.shunt)*f.sourceVoltage2
 		n.reverseP, n.reverseQ = clampNegative(p), clampNegative(q)
 		n.hasReverseFlow = p > 0 || q > 0
 		if n.branch.kind == SwitchRating {
@@ -156,13 +156,13 @@ func (f *flow) measure(index int32, kind Kind) measurement {
 	n := &f.nodes[index]
 	switch kind {
 	case LowVoltage:
-		return measurement{element{kind, int32(n.bus)}, index, math.Sqrt(n.voltage2) / f.source.KV, f.model.MinVoltagePU}
+		return measurement{element{kind, int32(n.bus)}, index, math.Sqrt(n.voltage2) * n.busRatio / f.source.KV, f.model.MinVoltagePU}
 	case FeederRating:
 		return measurement{element{kind, int32(n.feeder)}, index, n.getKVA(), f.model.Feeders[n.feeder].RatingKVA}
 	case SourceRating:
 		return measurement{n.branch, index, f.getSourceKVA(), n.rating}
 	default:
-		return measurement{n.branch, index, math.Sqrt(f.getAmps2(n)), n.rating}
+		return measurement{n.branch, index, math.Sqrt(f.getAmps2(n)) / n.branchRatio, n.rating / n.branchRatio}
 	}
 }
 
@@ -192,8 +192,8 @@ func (f *flow) findExcesses(excesses []measurement, feeder grid.FeederIndex) ([]
 				record(i, n.branch.kind)
 			}
 		}
-		if n.voltage2 < lowestVoltage2 {
-			lowestVoltage2 = n.voltage2
+		if voltage2 := n.voltage2 * n.busRatio * n.busRatio; voltage2 < lowestVoltage2 {
+			lowestVoltage2 = voltage2
 		}
 	}
 	minimum := f.model.MinVoltagePU

@@ -23,6 +23,9 @@ type node struct {
 	reverseQ       float64
 	current2       float64 // upper bound of the series |S|²/V²
 	voltage2       float64 // lower bound of V²
+	// The values above are referred to the source's side of any ratios. The actual
+	// voltage is busRatio times as high, and the actual current branchRatio times as low.
+	busRatio, branchRatio float64
 }
 
 // scope selects the part of the network that a flow covers.
@@ -79,6 +82,11 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 			line := &model.Lines[index]
 			child := f.appendNode(i, line.Buses[0]+line.Buses[1]-busIndex, segment, feeder, branch, line.RatingA)
 			child.r, child.x, child.shunt, child.ownP = line.ROhm, line.XOhm, line.BMicroS*0.5e-6, scale
+			if line.Ratio != 1 || child.busRatio != 1 {
+				child.busRatio, child.branchRatio = line.AccumulateRatio(busIndex, child.busRatio)
+				ratio2 := child.branchRatio * child.branchRatio
+				child.r, child.x, child.shunt, child.rating = child.r/ratio2, child.x/ratio2, child.shunt*ratio2, line.RatingA*child.branchRatio
+			}
 		}
 		for _, index := range bus.Switches {
 			branch := element{SwitchRating, int32(index)}
@@ -108,7 +116,11 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 func (f *flow) appendNode(parent int32, bus grid.BusIndex, segment grid.SegmentIndex, feeder grid.FeederIndex, branch element, rating float64) *node {
 	f.nodes = append(f.nodes, node{})
 	n := &f.nodes[len(f.nodes)-1]
-	n.parent, n.bus, n.segment, n.feeder, n.branch, n.rating = parent, bus, segment, feeder, branch, rating
+	n.parent, n.bus, n.segment, n.feeder, n.branch, n.busRatio = parent, bus, segment, feeder, branch, 1
+	if parent != grid.None {
+		n.busRatio = f.nodes[parent].busRatio
+	}
+	n.branchRatio, n.rating = n.busRatio, rating*n.busRatio
 	return n
 }
 
