@@ -227,14 +227,18 @@ func TestRestoreStopsClosingAndAdvancesEpochs(t *testing.T) {
 	f.expectCommandIsObeyed(f.model.Feeders[0].Breaker)
 }
 
-func TestOfflineBackupKeepsTheSurvivorsTags(t *testing.T) {
+func TestOfflineBackupChangesNothingAndKeepsTheSurvivorsTags(t *testing.T) {
 	f := startField(t)
 	f.killReplicas(2) // Every further commit is then on replica 0.
 	f.placeTag("before-loss")
 	f.waitForOutput(`fenmark history --audit --profile <(jq '.replicas = .replicas[:1]' "$FENMARK_PROFILE")`, "before-loss")
 	f.expect("fenmark admin offline-backup --dir machine-0 -o fenmark.backup", 3, "must be stopped")
 	f.killReplicas(0, 1)
+	const listFiles = `find machine-0 machine-1 -printf '%p %s %T@\n' | sort`
+	f.run("truncate -s 10 machine-1/data/log/*.sst; rm machine-0/identity.pem; " + listFiles + " >before")
+	f.expect("fenmark admin offline-backup --dir machine-1 -o fenmark.backup", 2, "machine-1")
 	f.run("fenmark admin offline-backup --dir machine-0 -o fenmark.backup", "last entry at 2")
+	f.run(listFiles + " | diff before -")
 	f.run("fenmark admin restore fenmark.backup", "LOST")
 	f.installReplicas(0, 1, 2)
 	f.run("fenmark status --wait ready", "STOPPED")

@@ -42,14 +42,20 @@ func downloadHistory(ctx context.Context, replica *client.Replica, backupPath st
 	if err != nil {
 		return nil, err
 	}
-	return history.WriteCopy(backupPath+historySuffix, func(after uint64) (history.Batch, bool, error) {
-		for stream.Receive() {
+	return history.WriteArchive(backupPath+historySuffix, func(visit func(history.Batch) error) error {
+		for after := uint64(0); after < through; {
+			if !stream.Receive() {
+				return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+			}
 			if response := stream.Msg(); response.Version > after {
 				watchdog.Reset(timeout)
-				return convertToBatch(after, response), true, nil
+				if err := visit(convertToBatch(after, response)); err != nil {
+					return err
+				}
+				after = response.Version
 			}
 		}
-		return history.Batch{}, false, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+		return nil
 	}, through)
 }
 
@@ -76,7 +82,7 @@ func reportHistoryCopy(console *Console, backupPath string, gaps []*fenmarkv1.Hi
 // A restore is urgent and the history is not, so a failure is only a warning.
 func (s *adminSession) restoreHistory(backupPath string, through uint64) {
 	for index := range s.Manifest.Replicas {
-		if _, err := history.CopyFile(s.HistoryPath(index), backupPath+historySuffix, through); err != nil {
+		if err := history.RestoreArchive(s.HistoryPath(index), backupPath+historySuffix, through); err != nil {
 			fmt.Fprintln(s.console.Err, "warning: the history is not restored:", err)
 			return
 		}

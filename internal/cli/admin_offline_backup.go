@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/pebblefs"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/diskstore"
 	"fenmark.example/fenmark/internal/supervisor"
@@ -22,13 +24,15 @@ type offlineBackupCommand struct {
 }
 
 func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
-	directory, err := cluster.LoadReplica(c.Dir)
+	directory, err := cluster.LoadStoppedReplica(c.Dir)
 	if err != nil {
 		return err
 	}
-	store, err := diskstore.Open(directory.DataDirectory(), slog.New(slog.NewTextHandler(console.Err, nil)))
-	if err != nil {
+	store, err := diskstore.OpenReadOnly(directory.DataDirectory())
+	if errors.Is(err, pebblefs.ErrLocked) {
 		return fmt.Errorf("%w; the replica must be stopped", err)
+	} else if err != nil {
+		return input.Errorf(c.Dir, "%v", err)
 	}
 	defer store.Close()
 	machine := &replayMachine{supervisor: supervisor.New(supervisor.Config{
@@ -49,7 +53,7 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	}
 	fmt.Fprintf(console.Out, "wrote %s: version %d, term %d, last entry at %s\n",
 		c.Output, snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
-	gaps, err := history.CopyFile(c.Output+historySuffix, directory.HistoryPath(), snapshot.Index)
+	gaps, err := history.WriteArchive(c.Output+historySuffix, history.ReadStopped(directory.HistoryPath()), snapshot.Index)
 	return reportHistoryCopy(console, c.Output, gaps, err)
 }
 

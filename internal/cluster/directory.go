@@ -204,9 +204,9 @@ func (d *Directory) DataDirectory(index int) string {
 	return filepath.Join(d.ReplicaDirectory(index), dataDirectory)
 }
 
-// HistoryPath returns the path of a replica's history file.
+// HistoryPath returns the path of a replica's history database.
 func (d *Directory) HistoryPath(index int) string {
-	return filepath.Join(d.ReplicaDirectory(index), historyFile)
+	return filepath.Join(d.ReplicaDirectory(index), historyDirectory)
 }
 
 // Save signs the manifest as its next version, and stores it.

@@ -18,7 +18,7 @@ const (
 	networkFile       = "network.json"
 	configFile        = "config.json"
 	identityFile      = "identity.pem"
-	historyFile       = "history.db"
+	historyDirectory  = "history"
 	dataDirectory     = "data"
 )
 

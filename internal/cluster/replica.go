@@ -65,11 +65,18 @@ func LoadReplica(path string) (*Replica, error) {
 	return r, nil
 }
 
+// LoadStoppedReplica reads only the network of the replica directory at path, so
+// that its data can be saved whatever the state of its credentials and configuration.
+func LoadStoppedReplica(path string) (*Replica, error) {
+	model, err := grid.Load(filepath.Join(path, networkFile))
+	return &Replica{Path: path, Model: model}, err
+}
+
 // DataDirectory returns the path of the Raft log and snapshot.
 func (r *Replica) DataDirectory() string { return filepath.Join(r.Path, dataDirectory) }
 
-// HistoryPath returns the path of the history file.
-func (r *Replica) HistoryPath() string { return filepath.Join(r.Path, historyFile) }
+// HistoryPath returns the path of the history database.
+func (r *Replica) HistoryPath() string { return filepath.Join(r.Path, historyDirectory) }
 
 // Manifest returns the installed manifest, which the caller must not modify.
 func (r *Replica) Manifest() *Manifest { return r.manifest.Load() }

@@ -53,6 +53,9 @@ func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsReq
 
 // WatchEvents implements the RPC. It reads the file, so a slow client delays only itself.
 func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEventsRequest, stream *connect.ServerStream[fenmarkv1.WatchEventsResponse]) error {
+	if err := s.recorder.Store.CheckAvailable(); err != nil {
+		return err
+	}
 	version := s.recorder.Store.GetLastVersion()
 	if request.AfterVersion != nil {
 		version = *request.AfterVersion

@@ -129,7 +129,7 @@ func TestReplacedReplicaCopiesTheHistoryThatTheLogHasLost(t *testing.T) {
 		_, err := u.client.SetForecast(ctx, forecast)
 		check(t, err)
 	}
-	check(t, os.Remove(filepath.Join(filepath.Dir(filepath.Dir(u.profile)), fmt.Sprint("replica-", index), "history.db")))
+	check(t, os.RemoveAll(filepath.Join(filepath.Dir(filepath.Dir(u.profile)), fmt.Sprint("replica-", index), "history")))
 	u.injectEvent(fmt.Sprintf(`{"at_s": 0, "type": "replica_kill", "replicas": [%d], "for_s": 0.5}`, index))
 	clustertest.WaitUntil(t, "the replica has the whole audit log again", func() bool {
 		isFilled := getStatus(replaced).GetCounters()["history_events_filled"] > 0

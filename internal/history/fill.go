@@ -2,11 +2,14 @@ package history
 
 import (
 	"encoding/json"
-	"fmt"
 	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 )
 
 const (
+	// fillFormat is the version of the messages between replicas.
+	fillFormat   = "fenmark-history/1"
 	fillInterval = time.Second
 	// fillEventLimit keeps a reply near 200 KB, so that it barely delays Raft's messages.
 	fillEventLimit = 1000
@@ -21,9 +24,12 @@ type peerMessage struct {
 // fillMessage asks for the events of Range or, with IsReply, carries them.
 type fillMessage struct {
 	Format string `json:"format"`
-	Range
-	IsReply bool     `json:"is_reply"`
-	Events  [][]byte `json:"events"`
+	encodedBatch
+	IsReply bool `json:"is_reply"`
+}
+
+func newRequest(gap *fenmarkv1.HistoryGap) fillMessage {
+	return fillMessage{encodedBatch: encodedBatch{Range: Range{After: gap.FirstVersion - 1, Through: gap.LastVersion}}}
 }
 
 // HandlePeerMessage takes a message that another replica's Recorder sent. It does not block.
@@ -50,12 +56,12 @@ func (f *filler) requestGaps() {
 	f.round++
 	peer := (f.Index + 1 + f.round%(f.Count-1)) % f.Count
 	for _, gap := range f.ListRetainedGaps() {
-		f.sendMessage(peer, fillMessage{Range: Range{After: gap.FirstVersion - 1, Through: gap.LastVersion}})
+		f.sendMessage(peer, newRequest(gap))
 	}
 }
 
 func (f *filler) sendMessage(to int, message fillMessage) {
-	message.Format = Format
+	message.Format = fillFormat
 	data, _ := json.Marshal(message) // It has no type that can fail.
 	f.send(to, data)
 }
@@ -65,8 +71,8 @@ func (f *filler) handleMessage(received peerMessage) {
 	err := json.Unmarshal(received.data, &message)
 	switch {
 	case err != nil:
-	case message.Format != Format:
-		err = fmt.Errorf("the format is %q; this release reads %q", message.Format, Format)
+	case message.Format != fillFormat:
+		err = checkFormat(message.Format, fillFormat)
 	case message.IsReply:
 		err = f.storeReply(received.from, message)
 	default:
@@ -83,29 +89,20 @@ func (f *filler) answerRequest(from int, requested Range) error {
 	if !ok {
 		return err
 	}
-	reply := fillMessage{Range: batch.Range, IsReply: true}
-	for _, event := range batch.Events {
-		data, err := encodeEvent(event)
-		if err != nil {
-			return err
-		}
-		reply.Events = append(reply.Events, data)
+	encoded, err := encodeBatch(batch)
+	if err == nil {
+		f.sendMessage(from, fillMessage{encodedBatch: encoded, IsReply: true})
 	}
-	f.sendMessage(from, reply)
-	return nil
+	return err
 }
 
 func (f *filler) storeReply(from int, reply fillMessage) error {
-	if covered, ok := f.Store.coverage.Load().findRange(reply.After); ok && covered.After <= reply.After && covered.Through >= reply.Through {
+	if covered, ok := f.Store.getCoverage().findRange(reply.After); ok && covered.After <= reply.After && covered.Through >= reply.Through {
 		return nil // A duplicate, which must not start a second chain of requests.
 	}
-	batch := Batch{Range: reply.Range}
-	for _, data := range reply.Events {
-		event, err := decodeEvent(data)
-		if err != nil {
-			return err
-		}
-		batch.Events = append(batch.Events, event)
+	batch, err := decodeBatch(reply.encodedBatch)
+	if err != nil {
+		return err
 	}
 	if err := f.Store.appendBatches(batch); err != nil {
 		return err
@@ -113,7 +110,7 @@ func (f *filler) storeReply(from int, reply fillMessage) error {
 	f.Counters.Add("history_events_filled", int64(len(batch.Events)))
 	for _, gap := range f.ListRetainedGaps() {
 		if gap.FirstVersion == reply.Through+1 {
-			f.sendMessage(from, fillMessage{Range: Range{After: reply.Through, Through: gap.LastVersion}})
+			f.sendMessage(from, newRequest(gap))
 		}
 	}
 	return nil

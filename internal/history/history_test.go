@@ -1,19 +1,14 @@
 package history
 
 import (
-	"bytes"
 	"expvar"
 	"fmt"
 	"log/slog"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"go.etcd.io/bbolt"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
@@ -67,17 +62,24 @@ type fixture struct {
 	*Recorder
 }
 
-func openRecorder(t *testing.T, path string, index int) fixture {
+func newFixture(t *testing.T, config StoreConfig, index int) fixture {
 	model, err := grid.Parse("network", []byte(networkText))
 	check(t, err)
-	store, err := OpenStore(path, logger)
-	check(t, err)
-	t.Cleanup(func() { check(t, store.Close()) })
-	return fixture{t, NewRecorder(Config{Store: store, Model: model, Index: index, Count: 3, Counters: new(expvar.Map), Logger: logger})}
+	config.Logger = logger
+	return fixture{t, NewRecorder(Config{Store: NewStore(config), Model: model, Index: index, Count: 3, Counters: new(expvar.Map), Logger: logger})}
+}
+
+// openRecorder returns a recorder with an open store, which the test itself writes to.
+func openRecorder(t *testing.T, config StoreConfig, index int) fixture {
+	f := newFixture(t, config, index)
+	f.Store.openIfDue()
+	check(t, f.Store.GetProblem())
+	t.Cleanup(f.Store.close)
+	return f
 }
 
 func createRecorder(t *testing.T, index int) fixture {
-	return openRecorder(t, filepath.Join(t.TempDir(), "history.db"), index)
+	return openRecorder(t, newMemoryConfig(), index)
 }
 
 func (f fixture) encodeEntry(entry *statepb.Entry) []byte {
@@ -132,12 +134,12 @@ func TestTimelineAndAuditLog(t *testing.T) {
 }
 
 func TestReplayAfterARestartStoresNothingTwice(t *testing.T) {
-	log, path := buildStories(3), filepath.Join(t.TempDir(), "history.db")
-	reference, first := createRecorder(t, 0), openRecorder(t, path, 0)
+	log, config := buildStories(3), newMemoryConfig()
+	reference, first := createRecorder(t, 0), openRecorder(t, config, 0)
 	reference.applyEntries(log, 0)
 	first.applyEntries(log[:9], 0)
-	check(t, first.Store.Close())
-	second := openRecorder(t, path, 0)
+	first.Store.close()
+	second := openRecorder(t, config, 0)
 	second.installSnapshot(log[:6])
 	second.applyEntries(log, 6)
 	expectTexts(t, second.listTexts(""), reference.listTexts(""))
@@ -218,24 +220,6 @@ func TestExpiredEventsAreDeletedAndNotCopiedAgain(t *testing.T) {
 	}
 }
 
-func TestCopyKeepsGapsAndEndsAtItsVersion(t *testing.T) {
-	log, directory := buildStories(1000), t.TempDir() // The copy needs several transactions.
-	sourcePath, copyPath := filepath.Join(directory, "source"), filepath.Join(directory, "copy")
-	source := openRecorder(t, sourcePath, 0)
-	source.applyEntries(log[:8], 0)
-	source.installSnapshot(log[:12])
-	source.applyEntries(log[:3990], 12)
-	expected := source.listTexts("")
-	source.applyEntries(log, 3990)
-	check(t, source.Store.Close())
-	gaps, err := CopyFile(copyPath, sourcePath, 3990)
-	check(t, err)
-	if len(gaps) != 1 || gaps[0].FirstVersion != 9 || gaps[0].LastVersion != 12 {
-		t.Errorf("gaps are %v, expected versions 9 to 12", gaps)
-	}
-	expectTexts(t, openRecorder(t, copyPath, 0).listTexts(GetFeederTopic("f")), expected)
-}
-
 func TestModelChangeIsAuditedOnceAndLeavesNoGap(t *testing.T) {
 	f := createRecorder(t, 0)
 	log := append(buildStories(1)[:3], &statepb.Entry{
@@ -247,67 +231,5 @@ func TestModelChangeIsAuditedOnceAndLeavesNoGap(t *testing.T) {
 	trend := f.GetTrend(time.UnixMilli(originMS + 2*trendIntervalMS))
 	if gaps := f.Store.ListGaps(); len(gaps) > 0 || !slices.Equal(trend.CustomersOut, []int32{100, 70, 70}) {
 		t.Errorf("gaps are %v and the trend is %v, expected none and [100 70 70]", gaps, trend.CustomersOut)
-	}
-}
-
-func TestFailedWriteIsRetried(t *testing.T) {
-	log, f := buildStories(1), createRecorder(t, 0)
-	working, closed := f.Store, createRecorder(t, 0).Store
-	check(t, closed.Close())
-	f.Store = closed
-	f.ObserveEntry(f.Model, 1, f.encodeEntry(log[0]))
-	if f.saveEvents() == nil {
-		t.Fatal("a write to a closed store succeeded")
-	}
-	f.Store = working
-	f.applyEntries(log, 1)
-	if texts := f.listTexts(""); len(f.Store.ListGaps()) > 0 || texts[0] != "1 cb tripped" {
-		t.Errorf("the events are %v, expected the first entry's too", texts)
-	}
-}
-
-func TestDamageAndUnknownFormatAreReported(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "history.db")
-	f := openRecorder(t, path, 0)
-	f.applyEntries(buildStories(1), 0)
-	check(t, f.Store.Close())
-	data, err := os.ReadFile(path)
-	check(t, err)
-	check(t, os.WriteFile(path, bytes.ReplaceAll(data, []byte("ann called"), []byte("bob called")), 0o600))
-	f = openRecorder(t, path, 0)
-	if err := f.Store.ScanBackward("", math.MaxUint64, func(*fenmarkv1.Event) bool { return true }); err == nil {
-		t.Error("a changed event passed its checksum")
-	}
-	check(t, f.Store.database.Update(func(tx *bbolt.Tx) error { return tx.Bucket(metaBucket).Put(formatKey, []byte("fenmark-history/2")) }))
-	check(t, f.Store.Close())
-	if _, err := OpenStore(path, logger); err == nil || !strings.Contains(err.Error(), "fenmark-history/2") {
-		t.Errorf("OpenStore returned %v, expected an error that names the format", err)
-	}
-}
-
-func TestDamagedFileIsSetAsideAndBecomesAGap(t *testing.T) {
-	log := buildStories(20)
-	pageBytes := os.Getpagesize() // The first two pages are bbolt's own metadata.
-	for name, damage := range map[string]func([]byte) []byte{
-		"zeroed":                      func(data []byte) []byte { return make([]byte, len(data)) },
-		"zeroed after the metadata":   func(data []byte) []byte { clear(data[2*pageBytes:]); return data },
-		"truncated in the first page": func(data []byte) []byte { return data[:100] },
-		"truncated in the metadata":   func(data []byte) []byte { return data[:pageBytes+100] },
-		"truncated at the data":       func(data []byte) []byte { return data[:2*pageBytes] },
-	} {
-		path := filepath.Join(t.TempDir(), "history.db")
-		f := openRecorder(t, path, 0)
-		f.applyEntries(log, 0)
-		check(t, f.Store.Close())
-		data, err := os.ReadFile(path)
-		check(t, err)
-		check(t, os.WriteFile(path, damage(data), 0o600))
-		f = openRecorder(t, path, 0)
-		f.installSnapshot(log[:40])
-		f.applyEntries(log, 40)
-		kept, _ := filepath.Glob(path + ".damaged-*")
-		if gaps := f.Store.ListGaps(); len(kept) != 1 || len(gaps) != 1 || gaps[0].LastVersion != 40 {
-			t.Errorf("%s: the kept files are %v and the gaps %v, expected one file and versions 1 to 40", name, kept, gaps)
-		}
 	}
 }

@@ -1,104 +1,102 @@
 package history
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
-	"runtime/debug"
-	"strings"
+	"io/fs"
 	"time"
 
-	"go.etcd.io/bbolt"
-	bbolterrors "go.etcd.io/bbolt/errors"
+	"github.com/cockroachdb/pebble/v2"
 )
 
-const lockTimeout = 5 * time.Second
+const openRetryDelay = 10 * time.Second
 
-var errDamaged = errors.New("the history file is damaged")
-
-// OpenStore opens or creates the history file at path. It renames a damaged file
-// and starts an empty one, since the other replicas hold the same events.
-func OpenStore(path string, logger *slog.Logger) (*Store, error) {
-	store, err := openFile(path, false)
+// openIfDue opens the database if it is not open, and replaces it if it was found damaged.
+func (s *Store) openIfDue() {
+	d, err := s.getDatabase()
+	switch {
+	case s.failure.Err() != nil:
+		return
+	case d != nil && d.isDamaged.Load():
+		s.close()
+		err = errDamaged
+	case d == nil && time.Now().After(s.nextOpenAt):
+		d, err = s.openAndMigrate()
+	default:
+		return
+	}
 	if isDamage(err) {
-		damagedPath := fmt.Sprintf("%s.damaged-%d", path, time.Now().Unix())
-		logger.Error("history is damaged; it is set aside, and copied again from the other replicas", "path", damagedPath, "error", err)
-		if err = os.Rename(path, damagedPath); err == nil {
-			store, err = openFile(path, false)
+		if d, err = nil, s.setAside(s.path, err); err == nil {
+			d, err = s.openAndMigrate()
 		}
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return store, nil
+	s.setDatabase(d, err)
+	s.setProblem(err)
+	s.nextOpenAt = time.Now().Add(openRetryDelay)
+	s.endFirstOpening()
 }
 
-// isDamage separates a damaged file from errors of the environment, such as a held lock.
-func isDamage(err error) bool {
-	return errors.Is(err, errDamaged) || errors.Is(err, bbolterrors.ErrInvalid) || errors.Is(err, bbolterrors.ErrChecksum) ||
-		err != nil && strings.Contains(err.Error(), "file size too small") // bbolt has no error value for truncated metadata.
+func (s *Store) setDatabase(d *database, openError error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.database, s.openError = d, openError
 }
 
-func openFile(path string, isReadOnly bool) (*Store, error) {
-	s := &Store{}
-	s.coverage.Store(&coverage{})
-	if err := catchDamage(func() (err error) {
-		s.database, err = bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: isReadOnly})
-		return err
-	}); err != nil {
+// setAside renames a damaged file or directory. The other replicas hold the same events.
+func (s *Store) setAside(path string, damage error) error {
+	damagedPath := fmt.Sprintf("%s.damaged-%d", path, time.Now().UnixMilli())
+	s.logger.Error("history is damaged; it is set aside, and copied again from the other replicas", "path", damagedPath, "error", damage.Error())
+	return s.fs.Rename(path, damagedPath)
+}
+
+func (s *Store) openAndMigrate() (*database, error) {
+	if err := s.fs.MkdirAll(s.path, 0o700); err != nil {
 		return nil, err
 	}
-	var isNew bool
-	err := runTransaction(s.database.View, func(tx *bbolt.Tx) error {
-		if isNew = tx.Bucket(metaBucket) == nil; isNew {
-			return nil
-		}
-		return s.loadMetadata(tx.Bucket(metaBucket))
-	})
-	if err == nil && isNew {
-		err = runTransaction(s.database.Update, createBuckets)
+	if err := s.checkSpace(pruneReserveBytes); err != nil {
+		return nil, err
 	}
+	d, err := openDatabase(s.path, &pebble.Options{FS: s.fs, Logger: pebbleLogger{s.logger, s.handleFatal}})
 	if err != nil {
-		return nil, errors.Join(err, s.Close())
+		return nil, err
 	}
-	return s, nil
+	if err := s.migrateLegacyFile(d); err != nil {
+		return nil, errors.Join(err, d.close())
+	}
+	return d, nil
 }
 
-func createBuckets(tx *bbolt.Tx) error {
-	for _, name := range [][]byte{metaBucket, eventsBucket, topicsBucket} {
-		if _, err := tx.CreateBucket(name); err != nil {
+// migrateLegacyFile copies the events of a legacy file into d, and renames the
+// file once they are durable. After an interruption it starts again.
+func (s *Store) migrateLegacyFile(d *database) error {
+	path := s.path + legacySuffix
+	err := readFile(s.fs, path, func(batch Batch) error {
+		if err := s.checkSpace(reserveBytes); err != nil {
 			return err
 		}
+		return d.appendBatches(batch)
+	})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, errDamaged):
+		return s.setAside(path, err)
+	case err != nil:
+		return err
 	}
-	meta := tx.Bucket(metaBucket)
-	return errors.Join(meta.Put(formatKey, []byte(Format)), meta.Put(coverageKey, []byte("[]")))
+	if err := s.fs.RunDurably(func() error { return d.appendBatches() }); err != nil {
+		return err
+	}
+	s.logger.Info("history is migrated", "from", path, "to", s.path)
+	return s.fs.Rename(path, path+".migrated")
 }
 
-func (s *Store) loadMetadata(meta *bbolt.Bucket) error {
-	if format := meta.Get(formatKey); string(format) != Format {
-		return fmt.Errorf("the format is %q; this release reads %q", format, Format)
+// close syncs and closes the database, if it is open.
+func (s *Store) close() {
+	d, err := s.getDatabase()
+	if err != nil {
+		return
 	}
-	if err := json.Unmarshal(meta.Get(coverageKey), s.coverage.Load()); err != nil {
-		return fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	return nil
-}
-
-// runTransaction runs body in begin, which is the database's View or Update.
-func runTransaction(begin func(func(*bbolt.Tx) error) error, body func(*bbolt.Tx) error) error {
-	return catchDamage(func() error { return begin(body) })
-}
-
-// catchDamage turns the panic or memory fault with which bbolt meets a damaged page
-// into an error, so that the history cannot stop the replica.
-func catchDamage(use func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
-		}
-	}()
-	return use()
+	s.setDatabase(nil, errNotOpen)
+	s.setProblem(d.close())
 }

@@ -2,10 +2,11 @@ package history
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
-	"go.etcd.io/bbolt"
+	"github.com/cockroachdb/pebble/v2"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 )
@@ -37,43 +38,39 @@ func (r *Recorder) pruneEvents() error {
 	if cutoffMS <= 0 {
 		return nil
 	}
-	expired, err := r.Store.listOldestEvents(cutoffMS)
+	d, err := r.Store.getWritable(pruneReserveBytes)
+	if err != nil {
+		return err
+	}
+	expired, err := d.listOldestEvents(cutoffMS)
 	if err != nil || len(expired) == 0 {
 		return err
 	}
-	return r.Store.deleteOldestEvents(expired)
+	return d.deleteOldestEvents(expired)
 }
 
 // listOldestEvents returns the events of the oldest entries, up to the first at or after cutoffMS.
-func (s *Store) listOldestEvents(cutoffMS int64) (events []*fenmarkv1.Event, err error) {
-	err = runTransaction(s.database.View, func(tx *bbolt.Tx) error {
-		cursor := tx.Bucket(eventsBucket).Cursor()
-		for key, data := cursor.First(); key != nil; key, data = cursor.Next() {
-			event, err := decodeEvent(data)
-			if err != nil {
-				return err
-			}
-			startsEntry := len(events) == 0 || event.Version != events[len(events)-1].Version
-			if startsEntry && (event.UnixMs >= cutoffMS || len(events) >= pruneEventLimit) {
-				break
-			}
-			events = append(events, event)
+func (d *database) listOldestEvents(cutoffMS int64) (events []*fenmarkv1.Event, err error) {
+	err = d.scanEvents("", 0, math.MaxUint64, false, func(event *fenmarkv1.Event) bool {
+		startsEntry := len(events) == 0 || event.Version != events[len(events)-1].Version
+		if startsEntry && (event.UnixMs >= cutoffMS || len(events) >= pruneEventLimit) {
+			return false
 		}
-		return nil
+		events = append(events, event)
+		return true
 	})
 	return events, err
 }
 
 // deleteOldestEvents takes a result of listOldestEvents that is not empty.
-func (s *Store) deleteOldestEvents(events []*fenmarkv1.Event) error {
-	s.pruneMutex.Lock()
-	defer s.pruneMutex.Unlock()
-	return s.updateEvents(func(tx *bbolt.Tx, covered coverage) (_ coverage, err error) {
+func (d *database) deleteOldestEvents(events []*fenmarkv1.Event) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.updateEvents(func(update *pebble.Batch, covered coverage) (_ coverage, err error) {
 		for _, event := range events {
-			for _, topic := range listTopics(event) {
-				err = errors.Join(err, tx.Bucket(topicsBucket).Delete(appendKey(topic.getPrefix(), event.Version, event.Sequence)))
+			for _, topic := range append(listTopics(event), "") {
+				err = errors.Join(err, update.Delete(encodeKey(topic.getPrefix(), event.Version, event.Sequence), nil))
 			}
-			err = errors.Join(err, tx.Bucket(eventsBucket).Delete(appendKey(nil, event.Version, event.Sequence)))
 		}
 		last := events[len(events)-1]
 		return covered.removeThrough(last.Version, last.UnixMs), err

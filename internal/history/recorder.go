@@ -9,11 +9,11 @@
 package history
 
 import (
-	"context"
 	"expvar"
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	// writeInterval bounds the rate of disk syncs, which compete with Raft's.
 	writeInterval = 200 * time.Millisecond
-	// maxUnsavedEvents bounds the memory used while writes fail. Dropped events become a gap.
+	// maxUnsavedEvents bounds the memory used while writes fail or hang. Dropped events become a gap.
 	maxUnsavedEvents = 500_000
 )
 
@@ -64,6 +63,8 @@ type Recorder struct {
 	unsaved []Batch
 
 	inbox chan peerMessage
+	// isSyncDue is set from RequestSync until the Store has been synced.
+	isSyncDue atomic.Bool
 }
 
 // NewRecorder returns a Recorder at the start of the log.
@@ -138,54 +139,4 @@ func (r *Recorder) applyObservation(observed observation) {
 func (r *Recorder) replaceMirror(observed observation, whole *statepb.Entry) {
 	r.mirror, r.wallMS = state.Restore(observed.model, 0, observed.index, whole), whole.WallMs
 	r.trend.recountCustomers(r.wallMS, r.mirror)
-}
-
-// Run saves events and exchanges missing ones with the other replicas, until ctx
-// ends. send passes a message to a peer's HandlePeerMessage; it may lose it.
-func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
-	writes, fills := time.NewTicker(writeInterval), time.NewTicker(fillInterval)
-	defer writes.Stop()
-	defer fills.Stop()
-	filler, wasFailing := &filler{Recorder: r, send: send}, false
-	for ctx.Err() == nil {
-		select {
-		case message := <-r.inbox:
-			filler.handleMessage(message)
-			continue
-		case <-fills.C:
-			filler.requestGaps()
-			if r.pruneEvents() != nil {
-				r.Counters.Add("history_prune_failed", 1)
-			}
-			continue
-		case <-writes.C:
-		case <-ctx.Done():
-		}
-		err := r.saveEvents()
-		if err != nil && !wasFailing {
-			r.Logger.Error("history cannot be written", "error", err)
-		}
-		wasFailing = err != nil
-	}
-}
-
-func (r *Recorder) saveEvents() error {
-	var batches []Batch
-	r.ReadState(func(*state.State) { batches, r.unsaved = r.unsaved, nil })
-	if len(batches) == 0 {
-		return nil
-	}
-	err := r.Store.appendBatches(batches...)
-	if err == nil {
-		return nil
-	}
-	r.Counters.Add("history_write_failed", 1)
-	eventCount := 0
-	for _, batch := range batches {
-		eventCount += len(batch.Events)
-	}
-	if eventCount <= maxUnsavedEvents {
-		r.ReadState(func(*state.State) { r.unsaved = append(batches, r.unsaved...) })
-	}
-	return err
 }

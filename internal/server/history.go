@@ -5,23 +5,34 @@ import (
 	"context"
 
 	"fenmark.example/fenmark/internal/history"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/server/peernet"
 )
 
 // kindHistory is the last byte of a peer message for the history. The core's kinds count up from 1.
 const kindHistory byte = 0x80
 
-// openHistory creates the recorder, which must exist before the core applies an entry.
-func (s *Server) openHistory() error {
-	store, err := history.OpenStore(s.directory.HistoryPath(), s.logger)
-	if err != nil {
-		return err
-	}
+// createRecorder must be called before the core applies an entry.
+func (s *Server) createRecorder() {
 	s.recorder = history.NewRecorder(history.Config{
-		Store: store, Model: s.directory.Model, Index: s.directory.Config.Index, Count: len(s.directory.Manifest().Replicas),
+		Store: history.NewStore(history.StoreConfig{Path: s.directory.HistoryPath(), FS: s.fileSystem, Logger: s.logger}),
+		Model: s.directory.Model, Index: s.directory.Config.Index, Count: len(s.directory.Manifest().Replicas),
 		Retention: s.directory.Config.GetHistoryRetention(), Counters: &s.counters, Logger: s.logger,
 	})
-	return nil
+	s.store = compactionNotifier{s.store, s.recorder}
+}
+
+// compactionNotifier has the history synced whenever the log discards entries.
+type compactionNotifier struct {
+	replication.Store
+	recorder *history.Recorder
+}
+
+func (n compactionNotifier) Save(update replication.Update) error {
+	if update.Snapshot != nil {
+		n.recorder.RequestSync()
+	}
+	return n.Store.Save(update)
 }
 
 func (s *Server) runHistory(ctx context.Context) {

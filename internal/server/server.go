@@ -71,10 +71,8 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity),
 	}
 	s.metrics = newMetrics(s)
-	err := s.openHistory()
-	if err != nil {
-		return nil, err
-	}
+	s.createRecorder()
+	var err error
 	s.core, err = replica.New(replica.Config{
 		Index:        directory.Config.Index,
 		Count:        len(directory.Manifest().Replicas),
@@ -89,10 +87,10 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 		Observer:     s.recorder,
 	}, s.readClock())
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("%s: %w", directory.DataDirectory(), err), s.recorder.Store.Close())
+		return nil, fmt.Errorf("%s: %w", directory.DataDirectory(), err)
 	}
 	if err := s.bindAddresses(); err != nil {
-		return nil, errors.Join(err, s.recorder.Store.Close())
+		return nil, err
 	}
 	s.mountSupervisorService()
 	s.mountAdminService()
@@ -136,7 +134,7 @@ func (s *Server) Run(ctx context.Context) error {
 	err := s.runLoop(ctx, manifest)
 	cancel()
 	group.Wait()
-	return errors.Join(err, apiErr, s.recorder.Store.Close())
+	return errors.Join(err, apiErr)
 }
 
 // readClock returns the replica's monotonic time.

@@ -1,0 +1,102 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// closeTimeout bounds the time for which a hung disk delays the end of Run.
+const closeTimeout = 5 * time.Second
+
+// RequestSync has the events observed so far made durable soon. Call it when the
+// log is compacted: until then, a restart derives lost events from the log again.
+func (r *Recorder) RequestSync() { r.isSyncDue.Store(true) }
+
+// Run opens the Store, saves events and exchanges missing ones with the other replicas,
+// until ctx ends. It then closes the Store. No failure of the Store ends or blocks it.
+// send passes a message to a peer's HandlePeerMessage; it may lose it.
+func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		defer func() {
+			if cause := recover(); cause != nil {
+				r.Store.markFailed(fmt.Errorf("%v", cause))
+			}
+		}()
+		r.runWriter(ctx, &filler{Recorder: r, send: send})
+		r.Store.close()
+	}()
+	for ticks := time.Tick(writeInterval); ctx.Err() == nil; r.ReadState(func(*state.State) { r.limitUnsaved() }) {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+	r.Store.fs.StopPausing()
+	select {
+	case <-finished:
+	case <-r.Store.failure.Done():
+	case <-time.After(closeTimeout):
+	}
+}
+
+// limitUnsaved drops the unsaved batches if they hold more than maxUnsavedEvents.
+func (r *Recorder) limitUnsaved() {
+	eventCount := 0
+	for _, batch := range r.unsaved {
+		eventCount += len(batch.Events)
+	}
+	if eventCount > maxUnsavedEvents {
+		r.unsaved = nil
+		r.Counters.Add("history_events_dropped_queue_full", int64(eventCount))
+	}
+}
+
+// runWriter does all writing to the Store. It may block on the disk for ever.
+func (r *Recorder) runWriter(ctx context.Context, filler *filler) {
+	r.Store.openIfDue()
+	for writes, fills := time.Tick(writeInterval), time.Tick(fillInterval); ; {
+		select {
+		case message := <-r.inbox:
+			filler.handleMessage(message)
+		case <-fills:
+			r.Store.openIfDue()
+			filler.requestGaps()
+			if r.pruneEvents() != nil {
+				r.Counters.Add("history_prune_failed", 1)
+			}
+		case <-writes:
+			r.Store.setProblem(r.saveEvents())
+		case <-ctx.Done():
+			r.Store.setProblem(r.saveEvents())
+			return
+		}
+	}
+}
+
+func (r *Recorder) saveEvents() (err error) {
+	isSyncDue := r.isSyncDue.Swap(false)
+	var batches []Batch
+	r.ReadState(func(current *state.State) {
+		batches, r.unsaved = r.unsaved, nil
+		if len(batches) == 0 && r.Store.getCoverage().getLastVersion() < current.Version {
+			// An empty range makes the missing entries a gap, which the peers then fill.
+			batches = []Batch{{Range: Range{After: current.Version, Through: current.Version, AfterMS: r.wallMS, ThroughMS: r.wallMS}}}
+		}
+	})
+	if isSyncDue {
+		err = r.Store.fs.RunDurably(func() error { return r.Store.appendBatches(batches...) })
+	} else if len(batches) > 0 || r.Store.GetProblem() != nil {
+		err = r.Store.appendBatches(batches...)
+	}
+	if err != nil {
+		r.Counters.Add("history_write_failed", 1)
+		r.isSyncDue.CompareAndSwap(false, isSyncDue)
+		r.ReadState(func(*state.State) { r.unsaved = append(batches, r.unsaved...) })
+	}
+	return err
+}
