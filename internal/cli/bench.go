@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/check/bench"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/controller"
@@ -28,7 +27,7 @@ import (
 const samplesFileName = "samples.json"
 
 func init() {
-	register("bench", "Measure restoration times on new storms, audit each, and explain the slowest.", &benchCommand{})
+	register("bench", "Measure restoration times on new storms, audit each, and pool and explain their samples.", &benchCommand{})
 }
 
 type benchCommand struct {
@@ -60,7 +59,7 @@ type benchInputs struct {
 func (c *benchCommand) Run(ctx context.Context, console *Console) (err error) {
 	if len(c.Workloads) == 0 {
 		for _, workload := range bench.ListWorkloads() {
-			fmt.Fprintf(console.Out, "%-12s %s\n", workload.Name, workload.Description)
+			fmt.Fprintf(console.Out, "%-22s %s\n", workload.Name, workload.Description)
 		}
 		return nil
 	}
@@ -90,7 +89,8 @@ func (c *benchCommand) selectWorkloads() (selected []bench.Workload, err error) 
 			return nil, usageError("unknown workload %q; `fenmark bench` lists them", name)
 		}
 		workload := known[index]
-		workload.FeederCount, workload.Storm.Duration = cmp.Or(c.Feeders, workload.FeederCount), cmp.Or(c.Duration, workload.Storm.Duration)
+		workload.Network.FeederCount = cmp.Or(c.Feeders, workload.Network.FeederCount)
+		workload.Storm.Duration = cmp.Or(c.Duration, workload.Storm.Duration)
 		workload.Storm.Tail = cmp.Or(c.Tail, workload.Storm.Tail)
 		if c.Faults != nil {
 			workload.Storm.FaultCount = *c.Faults
@@ -144,11 +144,12 @@ func (c *benchCommand) measureWorkload(ctx context.Context, console *Console, wo
 	if err != nil || slices.Contains(results, nil) {
 		return cmp.Or(err, ctx.Err())
 	}
+	pool := bench.PoolResults(results)
 	if c.JSON {
-		err = console.printJSON(map[string]any{"workload": workload.Name, "mode": c.Mode, "targets": workload.Targets, "runs": results})
+		err = console.printJSON(map[string]any{"workload": workload.Name, "mode": c.Mode, "targets": workload.Targets, "pooled": pool, "runs": results})
 	} else {
 		fmt.Fprintf(console.Out, "== %s (%s, %d runs from seed %d)\n", workload.Name, c.Mode, c.Runs, inputs.firstSeed)
-		err = bench.PrintReport(console.Out, workload, results)
+		err = bench.PrintReport(console.Out, workload, results, pool)
 	}
 	if err == nil && slices.ContainsFunc(results, func(r *bench.Result) bool { return len(r.Violations) > 0 }) {
 		return errViolation
@@ -170,7 +171,9 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 	if err != nil {
 		return nil, err
 	}
-	result.Seed = seed
+	if c.Out == "" && len(result.Violations) == 0 {
+		return result, os.RemoveAll(directory)
+	}
 	samples := struct {
 		Samples []bench.Sample `json:"samples"`
 	}{result.Samples}
@@ -178,14 +181,15 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 }
 
 func measureSimulation(ctx context.Context, model *grid.Model, played *scenario.Scenario, options virtual.Options, directory string) (*bench.Result, error) {
-	log := &bench.CommandLog{}
-	options.Log = log
+	run := bench.Run{Model: model, Scenario: played, Seed: options.Seed}
+	options.Log = &run.Log
 	simulated, err := virtual.Run(ctx, model, played, options)
 	if err := errors.Join(err, writeSimulation(directory, model, played, simulated)); err != nil {
 		return nil, err
 	}
-	summary := audit.Check(model, played, simulated.Records)
-	return bench.Analyze(model, played, simulated.Records, summary, log), summary.WriteFile(directory)
+	run.Records, run.Radio = simulated.Records, simulated.Radio
+	result, summary := run.AnalyzeTrace()
+	return result, summary.WriteFile(directory)
 }
 
 func measureProcesses(ctx context.Context, console *Console, workload launch.Workload, consoleCount int, directory string) (result *bench.Result, err error) {
@@ -210,5 +214,5 @@ func measureProcesses(ctx context.Context, console *Console, workload launch.Wor
 	if err := launch.Run(ctx, workload, environment); err != nil {
 		return nil, err
 	}
-	return bench.AnalyzeRun(workload.Model, workload.Scenario, directory)
+	return bench.AnalyzeRun(workload.Model, workload.Scenario, workload.Seed, directory)
 }

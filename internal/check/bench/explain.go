@@ -3,6 +3,7 @@ package bench
 import (
 	"math"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
@@ -10,7 +11,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// Cause classifies a slow sample by what the trace shows around it.
+// Cause classifies a sample by what the trace shows around it.
 type Cause string
 
 // The causes, in order of precedence.
@@ -19,10 +20,12 @@ const (
 	CauseBlocked          Cause = "after a blocked spell"
 	CauseFailover         Cause = "failover"
 	CauseSilentController Cause = "silent controller"
+	CauseRefusedClose     Cause = "refused close"
+	CauseExtraCloses      Cause = "extra closes in series"
 	CauseOther            Cause = "other"
 )
 
-var causes = []Cause{CauseHiddenFault, CauseBlocked, CauseFailover, CauseSilentController, CauseOther}
+var causes = []Cause{CauseHiddenFault, CauseBlocked, CauseFailover, CauseSilentController, CauseRefusedClose, CauseExtraCloses, CauseOther}
 
 // recoveryS is how long a failure's effect is taken to last after a leader's loss or a link's return.
 const recoveryS = 1.0
@@ -48,6 +51,8 @@ func (b *Breakdown) listParts() []*float64 {
 // Sample is one sample of restore_s with its explanation.
 type Sample struct {
 	audit.OutageSample
+	Seed  uint64    `json:"seed"`
+	Floor Floor     `json:"floor"`
 	Parts Breakdown `json:"parts"`
 	Cause Cause     `json:"cause"`
 }
@@ -74,6 +79,7 @@ type explainer struct {
 	log         *CommandLog
 	operations  map[grid.FeederIndex][]operation // ascending by end
 	silences    map[grid.FeederIndex][]interval
+	refusals    map[grid.FeederIndex][]interval
 	leaderLossT []float64
 	closeEpochs map[closeKey]uint64
 }
@@ -81,19 +87,23 @@ type explainer struct {
 func newExplainer(model *grid.Model, played *scenario.Scenario, records []trace.Record, log *CommandLog) *explainer {
 	e := &explainer{
 		model: model, log: log, closeEpochs: map[closeKey]uint64{},
-		operations: map[grid.FeederIndex][]operation{}, silences: map[grid.FeederIndex][]interval{},
+		operations: map[grid.FeederIndex][]operation{}, silences: map[grid.FeederIndex][]interval{}, refusals: map[grid.FeederIndex][]interval{},
 	}
 	for i := range records {
 		switch record := &records[i]; {
 		case record.Type == trace.TypeFailureStart:
 			e.addFailure(&played.Events[record.Event], record.T.Seconds())
 		case record.Type == trace.TypeLineTestFailed:
-			e.addOperation(record, played.Switching.CloseMS)
+			e.addOperation(record, record.CommandT)
+		case record.Type == trace.TypeCloseRefused:
+			for _, feeder := range e.listFeeders(model.SwitchByID[record.Switch]) {
+				e.refusals[feeder] = append(e.refusals[feeder], interval{record.T.Seconds(), record.T.Seconds()})
+			}
 		case record.Type != trace.TypeSwitch || record.Cause != trace.CauseGrant && record.Cause != trace.CauseCommand:
 		case record.Position == trace.Open:
-			e.addOperation(record, played.Switching.OpenMS)
+			e.addOperation(record, record.T-model.Switches[model.SwitchByID[record.Switch]].GetOpenTime(scenario.Milliseconds(played.Switching.OpenMS)))
 		default:
-			e.addOperation(record, played.Switching.CloseMS)
+			e.addOperation(record, record.CommandT)
 			e.closeEpochs[closeKey{record.Switch, record.CommandT.Seconds()}] = record.Epoch
 		}
 	}
@@ -105,10 +115,9 @@ func (e *explainer) listFeeders(sw grid.SwitchIndex) []grid.FeederIndex {
 	return slices.Compact([]grid.FeederIndex{e.model.Segments[segments[grid.From]].Feeder, e.model.Segments[segments[grid.To]].Feeder})
 }
 
-func (e *explainer) addOperation(record *trace.Record, durationMS float64) {
-	end := record.T.Seconds()
+func (e *explainer) addOperation(record *trace.Record, start time.Duration) {
 	for _, feeder := range e.listFeeders(e.model.SwitchByID[record.Switch]) {
-		e.operations[feeder] = append(e.operations[feeder], operation{interval{end - durationMS/1000, end}, record.Type == trace.TypeLineTestFailed})
+		e.operations[feeder] = append(e.operations[feeder], operation{interval{start.Seconds(), record.T.Seconds()}, record.Type == trace.TypeLineTestFailed})
 	}
 }
 
@@ -135,9 +144,11 @@ func (e *explainer) getFeeder(busID string) grid.FeederIndex {
 	return e.model.Segments[e.model.GetSegmentOfBus(busID)].Feeder
 }
 
-func (e *explainer) explainSample(outage audit.OutageSample) Sample {
-	feeder := e.getFeeder(outage.Segment)
-	return Sample{outage, e.splitTime(&outage, feeder), e.classifySample(&outage, feeder)}
+// explainSample returns sample with its Parts and its Cause.
+func (e *explainer) explainSample(sample Sample) Sample {
+	feeder := e.getFeeder(sample.Segment)
+	sample.Parts, sample.Cause = e.splitTime(&sample.OutageSample, feeder), e.classifySample(&sample, feeder)
+	return sample
 }
 
 // splitTime walks back from the restoring close until it has accounted for restore_s.
@@ -168,7 +179,7 @@ func (e *explainer) splitTime(outage *audit.OutageSample, feeder grid.FeederInde
 	return parts
 }
 
-func (e *explainer) classifySample(outage *audit.OutageSample, feeder grid.FeederIndex) Cause {
+func (e *explainer) classifySample(outage *Sample, feeder grid.FeederIndex) Cause {
 	wait := interval{outage.LossT, outage.EndT}
 	switch {
 	case slices.ContainsFunc(e.operations[feeder], func(o operation) bool { return o.isFailedTest && o.overlaps(wait) }):
@@ -179,6 +190,10 @@ func (e *explainer) classifySample(outage *audit.OutageSample, feeder grid.Feede
 		return CauseFailover
 	case slices.ContainsFunc(e.silences[feeder], wait.overlaps):
 		return CauseSilentController
+	case slices.ContainsFunc(e.refusals[feeder], wait.overlaps):
+		return CauseRefusedClose
+	case outage.Floor.CloseCount > outage.Floor.LeastCloseCount:
+		return CauseExtraCloses
 	}
 	return CauseOther
 }

@@ -1,8 +1,9 @@
-// Package bench defines the benchmark's workloads, and explains the restoration
-// times of a finished run. docs/benchmark.md describes each figure.
+// Package bench defines the benchmark's workloads, and pools and explains the
+// restoration times of finished runs. docs/benchmark.md describes each figure.
 package bench
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -10,51 +11,123 @@ import (
 	"fenmark.example/fenmark/internal/sim/generate"
 )
 
-const (
-	referenceFeederCount = 1500
-	switchesPerFeeder    = 8
-)
+const referenceFeederCount = 1500
 
 // Workload is a kind of utility and storm. Each seed gives a new instance.
 type Workload struct {
 	Name, Description string
-	FeederCount       int
-	Storm             generate.StormOptions
+	// Generate sets the seeds of Network and Storm, and the default switch count.
+	Network generate.NetworkOptions
+	Storm   generate.StormOptions
+	// ChangeScenario, if set, modifies each generated storm.
+	ChangeScenario func(*scenario.Scenario)
 	// ConsoleCount applies only to runs on real processes.
 	ConsoleCount int
-	// Targets holds upper limits, by the name of a metric.
+	// Targets holds upper limits on the pooled figures, by the name of a metric.
 	Targets map[string]float64
+}
+
+// defineWorkload returns the peak storm on the reference utility, as changed by adjust.
+func defineWorkload(name, description string, targets map[string]float64, adjust func(*Workload)) Workload {
+	w := Workload{Name: name, Description: description, Storm: generate.DefaultStormOptions(), Targets: targets}
+	w.Network.FeederCount, w.Storm.Duration, w.Storm.ReplicaFailureCount = referenceFeederCount, 2*time.Minute, 0
+	adjust(&w)
+	return w
+}
+
+// defineLeaderKill is defineWorkload with the leader killed in the busiest second.
+func defineLeaderKill(name, description string, targets map[string]float64, adjust func(*Workload)) Workload {
+	w := defineWorkload(name, description, targets, adjust)
+	w.Storm.KillLeaderAtPeak = true
+	return w
+}
+
+func limitP99(seconds float64) map[string]float64 {
+	return map[string]float64{metricRestoreP99: seconds}
 }
 
 // ListWorkloads returns the named workloads.
 func ListWorkloads() []Workload {
-	define := func(name, description string, targets map[string]float64, adjust func(*Workload)) Workload {
-		w := Workload{Name: name, Description: description, FeederCount: referenceFeederCount, Storm: generate.DefaultStormOptions(), Targets: targets}
-		w.Storm.Duration, w.Storm.ReplicaFailureCount = 2*time.Minute, 0
-		adjust(&w)
-		return w
-	}
+	return slices.Concat(listStormWorkloads(), listRadioWorkloads(), listNetworkWorkloads(), listScaleWorkloads())
+}
+
+func listStormWorkloads() []Workload {
 	return []Workload{
-		define("peak", "12,000 controllers, 400 faults in 2 min, no replica failure",
+		defineWorkload("peak", "12,000 controllers, 400 faults in 2 min, no replica failure",
 			map[string]float64{metricRestoreP50: 0.85, metricRestoreP99: 1.5, metricIsolateP99: 0.6}, func(*Workload) {}),
-		define("leader-kill", "peak, with the leader killed in the busiest second",
-			map[string]float64{metricRestoreP99: 2, metricFirstClose: 0.6}, func(w *Workload) { w.Storm.KillLeaderAtPeak = true }),
-		define("min-passage", "leader-kill, with every fault behind 20 closed switches",
-			map[string]float64{metricRestoreP99: 2.5}, func(w *Workload) { w.Storm.KillLeaderAtPeak, w.Storm.MinPassage = true, 20 }),
-		define("burst", "leader-kill, with 50 more faults in one second under 3 substations",
-			map[string]float64{metricRestoreP99: 2.5}, func(w *Workload) { w.Storm.KillLeaderAtPeak, w.Storm.BurstFaultCount = true, 50 }),
-		define("slow-mesh", "peak, on an uplink with a median of 400 ms, a p99 of 2 s and 10% loss",
-			map[string]float64{metricRestoreP99: 5}, func(w *Workload) { w.Storm.SlowMesh = true }),
-		define("large", "120,000 controllers, 4,000 faults in 10 min, leader killed",
-			map[string]float64{metricRestoreP99: 2, metricLeaderCores: 4, metricLeaderMemory: 2048}, func(w *Workload) {
-				w.FeederCount, w.Storm.FaultCount = 10*referenceFeederCount, 4000
-				w.Storm.Duration, w.Storm.KillLeaderAtPeak = 10*time.Minute, true
-			}),
-		define("queries", "peak, with 2,000 one-feeder queries a second and 50 consoles",
+		defineLeaderKill("leader-kill", "peak, with the leader killed in the busiest second",
+			map[string]float64{metricRestoreP50: 0.8, metricRestoreP99: 2, metricRestoreP999: 3, metricOperations: 6, metricFirstClose: 0.6}, func(*Workload) {}),
+		defineLeaderKill("min-passage", "leader-kill, with every fault behind 20 closed switches",
+			limitP99(2.5), func(w *Workload) { w.Storm.MinPassage = 20 }),
+		defineLeaderKill("burst", "leader-kill, with 50 more faults in one second under 3 substations",
+			limitP99(2.5), func(w *Workload) { w.Storm.BurstFaultCount = 50 }),
+		defineWorkload("ice-storm", "12,000 controllers, 400 faults and 10 replica failures in 90 min",
+			nil, func(w *Workload) { w.Storm = generate.DefaultStormOptions() }),
+		defineWorkload("queries", "peak, with 2,000 one-feeder queries a second and 50 consoles",
 			map[string]float64{metricQueryP99: 20, metricUnknown: 0.1}, func(w *Workload) { w.Storm.QueriesPerS, w.ConsoleCount = 2000, 50 }),
-		define("steady", "12,000 controllers, no fault, 30 min",
+		defineWorkload("steady", "12,000 controllers, no fault, 30 min",
 			map[string]float64{metricLeaderCores: 0.5, metricLeaderMemory: 300, metricElections: 0}, func(w *Workload) {
 				w.Storm.FaultCount, w.Storm.Duration = 0, 30*time.Minute
+			}),
+	}
+}
+
+// slowTail lets a restoration take the 60 s that promise 6 allows in a storm.
+const slowTail = 70 * time.Second
+
+func listRadioWorkloads() []Workload {
+	return []Workload{
+		defineWorkload("slow-mesh", "peak, on an uplink with a median of 400 ms, a p99 of 2 s and 10% loss",
+			limitP99(5), func(w *Workload) { w.Storm.SlowMesh = true }),
+		defineLeaderKill("collector-64", "leader-kill, with collectors of 64 kbit/s",
+			limitP99(3), func(w *Workload) { w.Storm.CollectorKbitS = 64 }),
+		defineLeaderKill("collector-19", "leader-kill, with collectors of 19.2 kbit/s",
+			limitP99(8), func(w *Workload) { w.Storm.CollectorKbitS, w.Storm.Tail = 19.2, slowTail }),
+		defineLeaderKill("crowded-collector", "1,000 controllers under one collector, 33 faults in 2 min, leader killed",
+			map[string]float64{metricUnknown: 5}, func(w *Workload) {
+				w.Network.FeederCount, w.Network.HasOneCollector, w.Storm.FaultCount = 125, true, 33
+			}),
+	}
+}
+
+func listNetworkWorkloads() []Workload {
+	return []Workload{
+		defineLeaderKill("sparse", "leader-kill, on 750 long feeders with few ties, mixed line tests and tight backups",
+			limitP99(2.5), func(w *Workload) { w.Network.FeederCount, w.Network.IsSparse = referenceFeederCount/2, true }),
+		defineLeaderKill("no-line-tests", "leader-kill, with no switch that can test a line",
+			nil, func(w *Workload) { w.Network.LineTests = generate.LineTestsNone }),
+		defineLeaderKill("protective-line-tests", "leader-kill, with line tests only at breakers and reclosers",
+			map[string]float64{metricRestoreP99: 3, metricFaultsEnergized: 8}, func(w *Workload) { w.Network.LineTests = generate.LineTestsProtective }),
+		defineLeaderKill("slow-switches", "leader-kill, with sectionalizers and ties that take 4 s",
+			limitP99(20), func(w *Workload) { w.Network.SectionalizerMS, w.Storm.Tail = 4000, slowTail }),
+		defineWorkload("six-faults", "6 faults and a leader kill in 40 s, on the --network file or 6 generated feeders",
+			limitP99(3), func(w *Workload) {
+				w.Network.FeederCount, w.Storm.FaultCount, w.Storm.ReplicaFailureCount = 6, 6, 1
+				w.Storm.Duration, w.Storm.Tail = 40*time.Second, slowTail
+			}),
+	}
+}
+
+func listScaleWorkloads() []Workload {
+	const largeFeederCount = 10 * referenceFeederCount
+	return []Workload{
+		defineLeaderKill("large", "120,000 controllers, 4,000 faults in 10 min, leader killed",
+			map[string]float64{metricRestoreP99: 2, metricLeaderCores: 4, metricLeaderMemory: 2048}, func(w *Workload) {
+				w.Network.FeederCount, w.Storm.FaultCount, w.Storm.Duration = largeFeederCount, 4000, 10*time.Minute
+			}),
+		defineWorkload("large-steady", "120,000 controllers, no fault, 2 min",
+			map[string]float64{metricElections: 0}, func(w *Workload) { w.Network.FeederCount, w.Storm.FaultCount, w.Storm.Tail = largeFeederCount, 0, 0 }),
+		defineLeaderKill("blackout", "120,000 controllers, 24,000 faults in 20 s, leader killed",
+			map[string]float64{metricRestoreP99: 10, metricElections: 1}, func(w *Workload) {
+				w.Network.FeederCount, w.Storm.FaultCount, w.Storm.Duration, w.Storm.Tail = largeFeederCount, 24000, 20*time.Second, slowTail
+			}),
+		defineLeaderKill("blackout-2s", "blackout, with its faults in 2 s",
+			nil, func(w *Workload) {
+				w.Network.FeederCount, w.Storm.FaultCount, w.Storm.Duration, w.Storm.Tail = largeFeederCount, 24000, 2*time.Second, 2*slowTail
+			}),
+		defineLeaderKill("million", "1,000,000 controllers, 5 replicas, 30,000 faults in 10 min, leader killed",
+			map[string]float64{metricRestoreP99: 2.4, metricFirstClose: 1, metricLeaderMemory: 8192}, func(w *Workload) {
+				w.Network.FeederCount, w.Storm.FaultCount, w.Storm.Duration, w.Storm.ReplicaCount = 125_000, 30000, 10*time.Minute, 5
 			}),
 	}
 }
@@ -62,7 +135,9 @@ func ListWorkloads() []Workload {
 // Generate draws the storm, and also the network if model is nil.
 func (w *Workload) Generate(model *grid.Model, seed uint64) (*grid.Model, *scenario.Scenario, error) {
 	if model == nil {
-		network, err := generate.Network(generate.NetworkOptions{FeederCount: w.FeederCount, SwitchCount: switchesPerFeeder * w.FeederCount, Seed: seed})
+		options := w.Network
+		options.Seed, options.SwitchCount = seed, options.GetDefaultSwitchCount()
+		network, err := generate.Network(options)
 		if err == nil {
 			model, err = network.Build()
 		}
@@ -73,5 +148,9 @@ func (w *Workload) Generate(model *grid.Model, seed uint64) (*grid.Model, *scena
 	options := w.Storm
 	options.Seed = seed
 	storm, err := generate.Storm(model, options)
+	if err == nil && w.ChangeScenario != nil {
+		w.ChangeScenario(storm)
+		err = storm.Validate(model)
+	}
 	return model, storm, err
 }

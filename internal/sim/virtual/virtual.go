@@ -58,6 +58,7 @@ type Result struct {
 	// Counters sums every boot of every node. Names begin with "replica.",
 	// "controller.", "radio." or "simulation.".
 	Counters map[string]uint64
+	Radio    radio.Counters
 	// Outages holds the leader's account of each segment that is dead at the end, by id.
 	Outages map[string]Outage
 	// StatusDigest covers every datagram that reached a replica, and its time.
@@ -118,7 +119,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		if cause := recover(); cause != nil {
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
-		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Outages: s.outages, StatusDigest: s.statusDigest}, s.err
+		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages, StatusDigest: s.statusDigest}, s.err
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
