@@ -79,7 +79,7 @@ func (r *Radio) EndEvent(model *grid.Model, e *scenario.Event) {
 func (r *Radio) BeginFailure(failure Failure) {
 	r.replicaLosses = append(r.replicaLosses, failure.ReplicaLosses...)
 	for _, index := range failure.Switches {
-		r.controllers[index].failures = append(r.controllers[index].failures, failure.Effect)
+		r.getController(int(index)).failures = append(r.getController(int(index)).failures, failure.Effect)
 		r.hasFailures[index] = true
 	}
 }
@@ -88,7 +88,7 @@ func (r *Radio) BeginFailure(failure Failure) {
 func (r *Radio) EndFailure(failure Failure) {
 	r.endReplicaLosses(failure.ReplicaLosses)
 	for _, index := range failure.Switches {
-		c := &r.controllers[index]
+		c := r.getController(int(index))
 		if hold := slices.Index(c.failures, failure.Effect); hold >= 0 {
 			c.failures = slices.Delete(c.failures, hold, hold+1)
 		}
@@ -111,7 +111,7 @@ func (r *Radio) combineEffects(end fieldlink.Address, link Links) (joint Effect)
 	if end.IsReplica() || !r.hasFailures[end.Index()] {
 		return joint
 	}
-	for _, effect := range r.controllers[end.Index()].failures {
+	for _, effect := range r.getController(end.Index()).failures {
 		if effect.Links&link != 0 {
 			joint.Drop = joint.Drop || effect.Drop
 			joint.Delay, joint.ReplayDelay = max(joint.Delay, effect.Delay), max(joint.ReplayDelay, effect.ReplayDelay)

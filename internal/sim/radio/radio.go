@@ -68,18 +68,18 @@ func (c *Counters) Add(other Counters) {
 // Radio holds the datagrams in flight. Several instances can share one network
 // if each substation's traffic enters only one of them.
 type Radio struct {
-	config        Config
-	coherence     time.Duration
-	random        *rand.Rand
-	controllers   []controller
-	hasFailures   []bool           // by controller; dense, so it stays in the cache
-	collectors    [][2]transmitter // by substation, then direction
-	inFlight      schedule.Queue[*packet]
-	freePackets   []*packet
-	delivered     []fieldlink.Datagram
-	replicaLosses []ReplicaLoss
-	reportCount   int
-	counters      Counters
+	config          Config
+	coherence       time.Duration
+	random          *rand.Rand
+	controllerPages []*controllerPage
+	hasFailures     []bool           // by controller; dense, so it stays in the cache
+	collectors      [][2]transmitter // by substation, then direction
+	inFlight        schedule.Queue[*packet]
+	freePackets     []*packet
+	delivered       []fieldlink.Datagram
+	replicaLosses   []ReplicaLoss
+	reportCount     int
+	counters        Counters
 }
 
 type controller struct {
@@ -88,6 +88,19 @@ type controller struct {
 	peerLinks       []peerLink // from this controller
 	failures        []Effect
 	reportedReading uint64
+}
+
+const controllersPerPage = 64
+
+// controllerPage is allocated on first use, since a shard of a large utility serves few of its controllers.
+type controllerPage [controllersPerPage]controller
+
+func (r *Radio) getController(index int) *controller {
+	page := &r.controllerPages[index/controllersPerPage]
+	if *page == nil {
+		*page = new(controllerPage)
+	}
+	return &(*page)[index%controllersPerPage]
 }
 
 type packet struct {
@@ -115,24 +128,26 @@ func (t *transmitter) enqueuePacket(now time.Duration, p *packet, kbitS float64)
 // New returns an idle radio.
 func New(config Config) *Radio {
 	return &Radio{
-		config:      config,
-		coherence:   scenario.Milliseconds(config.Settings.CoherenceMS),
-		random:      rand.New(rand.NewPCG(config.Seed, 0x7261_6469_6f)),
-		controllers: make([]controller, len(config.Substations)),
-		hasFailures: make([]bool, len(config.Substations)),
-		collectors:  make([][2]transmitter, config.SubstationCount),
+		config:          config,
+		coherence:       scenario.Milliseconds(config.Settings.CoherenceMS),
+		random:          rand.New(rand.NewPCG(config.Seed, 0x7261_6469_6f)),
+		controllerPages: make([]*controllerPage, 1+len(config.Substations)/controllersPerPage),
+		hasFailures:     make([]bool, len(config.Substations)),
+		collectors:      make([][2]transmitter, config.SubstationCount),
 	}
 }
 
 // ParseHeader returns the addresses of a datagram, if it names a link of this network.
 func (r *Radio) ParseHeader(data []byte) (from, to fieldlink.Address, ok bool) {
 	from, to, ok = fieldlink.ParseHeader(data)
-	isKnown := func(a fieldlink.Address) bool { return a.IsReplica() || a.Index() < len(r.controllers) }
+	isKnown := func(a fieldlink.Address) bool { return a.IsReplica() || a.Index() < len(r.config.Substations) }
 	return from, to, ok && isKnown(from) && isKnown(to) && (!from.IsReplica() || !to.IsReplica())
 }
 
 // PrefetchSender starts to load the state that Send needs for a switch's controller.
-func (r *Radio) PrefetchSender(index grid.SwitchIndex) { prefetch.LoadObject(&r.controllers[index]) }
+func (r *Radio) PrefetchSender(index grid.SwitchIndex) {
+	prefetch.LoadObject(r.getController(int(index)))
+}
 
 // Send takes a datagram from any node, and retains data.
 func (r *Radio) Send(now time.Duration, data []byte) {
@@ -143,7 +158,7 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 		return
 	}
 	if to.IsReplica() {
-		r.countReport(&r.controllers[from.Index()], data)
+		r.countReport(r.getController(from.Index()), data)
 	}
 	p := &packet{from: from, to: to, data: data}
 	if !r.applyFailures(p) {
@@ -152,7 +167,7 @@ func (r *Radio) Send(now time.Duration, data []byte) {
 	}
 	if from.IsReplica() {
 		r.transmitPacket(now, p)
-	} else if sentAt, ok := r.controllers[from.Index()].transmitter.enqueuePacket(now, p, controllerKbitS); ok {
+	} else if sentAt, ok := r.getController(from.Index()).transmitter.enqueuePacket(now, p, controllerKbitS); ok {
 		r.schedulePacket(sentAt, p)
 	} else {
 		r.counters.ControllerOverflow++
@@ -176,9 +191,9 @@ func (r *Radio) transmitPacket(now time.Duration, p *packet) {
 			return
 		}
 		r.counters.CollectorBytes[direction] += len(p.data) + overheadBytes
-		l, delay = &r.controllers[end.Index()].uplinks[direction], settings.UplinkMS
+		l, delay = &r.getController(end.Index()).uplinks[direction], settings.UplinkMS
 	} else {
-		l = r.controllers[p.from.Index()].getPeerLink(p.to)
+		l = r.getController(p.from.Index()).getPeerLink(p.to)
 	}
 	arrival, isDelivered := r.crossLink(now, l, delay)
 	if !isDelivered {
