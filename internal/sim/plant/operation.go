@@ -15,11 +15,11 @@ func (t *transaction) applyOperation() {
 	switch operation.Kind {
 	case OperationStartClose:
 		t.startClose(t.switches[0])
-		return
 	case OperationMove:
 		t.moveSwitch(t.switches[0])
 	case OperationFault:
 		t.addFault(state)
+		t.updateProtection(t.segments[0])
 	case OperationEndFault, OperationRepair:
 		t.removeFault(state)
 	case OperationTrip:
@@ -29,7 +29,9 @@ func (t *transaction) applyOperation() {
 	case OperationEndLoadChange:
 		state.LoadChanges = slices.DeleteFunc(state.LoadChanges, func(c LoadChange) bool { return c.Event == operation.Event })
 	}
-	t.updateSupply()
+	if !t.isLocal {
+		t.updateSupply()
+	}
 }
 
 func (t *transaction) addRecord(record trace.Record) {
@@ -64,15 +66,22 @@ func (t *transaction) removeFault(state *State) {
 	}
 }
 
+// findDueFault returns the fault of an OperationTrip if it is live and its trip is due, or else nil.
+func (t *transaction) findDueFault() *Fault {
+	feeder, _ := t.findFeeder(t.operation.Target.Feeder)
+	if index := findFault(feeder.State, t.operation.Bus); index >= 0 {
+		if fault := &feeder.State.Faults[index]; fault.Energized && fault.TripAt <= t.time {
+			return fault
+		}
+	}
+	return nil
+}
+
 // tripProtection opens the nearest protective switch toward the source, unless
 // the fault has gone or lost its supply since the timer was set.
 func (t *transaction) tripProtection(faulted *regionSegment) {
-	index := findFault(faulted.feeder.State, t.operation.Bus)
-	if index < 0 {
-		return
-	}
-	fault := &faulted.feeder.State.Faults[index]
-	if !fault.Energized || fault.TripAt > t.time {
+	fault := t.findDueFault()
+	if fault == nil {
 		return
 	}
 	if fault.TripAt > 0 {
@@ -117,6 +126,17 @@ func (s *regionSegment) latchPassage() {
 	}
 }
 
+// updateProtection starts the trip timer of each of the segment's faults that has just become live.
+func (t *transaction) updateProtection(segment *regionSegment) {
+	for _, fault := range segment.listFaults() {
+		if segment.Live && !fault.Energized {
+			fault.TripAt = t.time + t.settings.TripTime
+			t.timers = append(t.timers, timer{fault.TripAt, Operation{Kind: OperationTrip, Target: segment.ref, Bus: fault.Bus}})
+		}
+		fault.Energized = segment.Live
+	}
+}
+
 // updateSupply recomputes voltages, cold load, protection timers and currents.
 func (t *transaction) updateSupply() {
 	trees := t.traceSupply()
@@ -129,13 +149,7 @@ func (t *transaction) updateSupply() {
 			segment.DeadSince = t.time
 		}
 		segment.Live = live
-		for _, fault := range segment.listFaults() {
-			if live && !fault.Energized {
-				fault.TripAt = t.time + t.settings.TripTime
-				t.timers = append(t.timers, timer{fault.TripAt, Operation{Kind: OperationTrip, Target: segment.ref, Bus: fault.Bus}})
-			}
-			fault.Energized = live
-		}
+		t.updateProtection(segment)
 	}
 	for _, s := range t.switches {
 		s.CurrentA, s.Flow = 0, switchio.NoPassage

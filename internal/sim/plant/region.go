@@ -14,8 +14,7 @@ const clockStep = time.Microsecond
 
 // transaction applies one operation to a region: every segment that closed
 // switches join to the operation's target, with all their boundary switches.
-// The sources' buses bound the region and are not part of it. The region of
-// OperationStartClose is its switch alone.
+// The sources' buses bound the region and are not part of it.
 type transaction struct {
 	settings  *Settings
 	operation Operation
@@ -24,6 +23,8 @@ type transaction struct {
 	// just after the last transaction on any locked feeder.
 	time time.Duration
 
+	// isLocal means that the operation changes no supply and no load, so its region is the target alone.
+	isLocal  bool
 	segments []*regionSegment
 	switches []*regionSwitch
 	missing  []grid.FeederIndex
@@ -68,6 +69,12 @@ func newTransaction(settings *Settings, acquire *Acquire, plantTime time.Duratio
 	for _, feeder := range t.locked {
 		t.time = max(t.time, feeder.State.Clock+clockStep)
 	}
+	switch t.operation.Kind {
+	case OperationStartClose, OperationFault, OperationEndFault, OperationRepair:
+		t.isLocal = true
+	case OperationTrip:
+		t.isLocal = t.findDueFault() == nil
+	}
 	return t
 }
 
@@ -107,7 +114,7 @@ func (t *transaction) collectRegion() []grid.FeederIndex {
 		state := &feeder.State.Switches[ref.Index]
 		s := &regionSwitch{SwitchState: state, ref: ref, feeder: feeder, layout: &feeder.Layout.Switches[ref.Index], before: *state}
 		switches[ref], t.switches = s, append(t.switches, s)
-		if (s.Closed || isTarget) && t.operation.Kind != OperationStartClose {
+		if (s.Closed || isTarget) && !t.isLocal {
 			addSegment(s.layout.Segments[grid.From])
 			addSegment(s.layout.Segments[grid.To])
 		}
@@ -125,7 +132,7 @@ func (t *transaction) collectRegion() []grid.FeederIndex {
 	default:
 		addSegment(target)
 	}
-	for next := 0; next < len(t.segments); next++ {
+	for next := 0; next < len(t.segments) && !t.isLocal; next++ {
 		segment := t.segments[next]
 		for _, ref := range segment.layout.Switches {
 			segment.boundary = append(segment.boundary, addSwitch(ref, false))
