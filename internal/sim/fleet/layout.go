@@ -1,9 +1,7 @@
 package fleet
 
 import (
-	"cmp"
 	"net/netip"
-	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 )
@@ -45,8 +43,11 @@ func newLayout(model *grid.Model, hosts []Host, packed bool) *layout {
 	}
 	for hostIndex, host := range hosts {
 		firstShard, firstGroup := len(l.shards), len(l.groups)
-		for _, substations := range splitSubstations(model, host.Substations) {
-			l.addShard(model, shard{hostIndex, host.getAddress(len(l.shards) - firstShard)}, substations, packed)
+		shardCount := 1 + countSwitches(model, host.Substations)/switchesPerShard
+		for _, substations := range PartitionSubstations(model, host.Substations, make([]int, shardCount)) {
+			if len(substations) > 0 {
+				l.addShard(model, shard{hostIndex, host.getAddress(len(l.shards) - firstShard)}, substations, packed)
+			}
 		}
 		for index := firstGroup; index < len(l.groups); index++ {
 			l.groups[index].address = host.getAddress(index - firstGroup)
@@ -60,24 +61,6 @@ func (h *Host) getAddress(portOffset int) netip.AddrPort {
 		return netip.AddrPortFrom(h.Address, 0)
 	}
 	return netip.AddrPortFrom(h.Address, uint16(h.BasePort+portOffset))
-}
-
-// splitSubstations balances the substations over as few shards as their switches need.
-func splitSubstations(model *grid.Model, substations []grid.SubstationIndex) [][]grid.SubstationIndex {
-	countSwitches := func(s grid.SubstationIndex) int { return len(model.Substations[s].Switches) }
-	total := 0
-	for _, substation := range substations {
-		total += countSwitches(substation)
-	}
-	parts := make([][]grid.SubstationIndex, min(len(substations), 1+total/switchesPerShard))
-	sizes := make([]int, len(parts))
-	largestFirst := func(a, b grid.SubstationIndex) int { return cmp.Compare(countSwitches(b), countSwitches(a)) }
-	for _, substation := range slices.SortedStableFunc(slices.Values(substations), largestFirst) {
-		smallest := slices.Index(sizes, slices.Min(sizes))
-		parts[smallest] = append(parts[smallest], substation)
-		sizes[smallest] += countSwitches(substation)
-	}
-	return parts
 }
 
 func (l *layout) addShard(model *grid.Model, s shard, substations []grid.SubstationIndex, packed bool) {

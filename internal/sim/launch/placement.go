@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -131,16 +130,25 @@ func (p *Placement) assignSubstations(problems *input.Error, model *grid.Model) 
 			}
 		}
 	}
-	unlisted := slices.DeleteFunc(slices.Clone(model.Substations), func(s grid.Substation) bool { return listed[s.ID] })
+	var unlisted []grid.SubstationIndex
+	for index, substation := range model.Substations {
+		if !listed[substation.ID] {
+			unlisted = append(unlisted, grid.SubstationIndex(index))
+		}
+	}
 	if len(unlisted) > 0 && len(fieldHosts) == 0 {
-		problems.Addf("%d substations, such as %q, have no host: list them, or set field on a host", len(unlisted), unlisted[0].ID)
+		problems.Addf("%d substations, such as %q, have no host: list them, or set field on a host", len(unlisted), model.Substations[unlisted[0]].ID)
 		return
 	}
-	slices.SortStableFunc(unlisted, func(a, b grid.Substation) int { return cmp.Compare(len(b.Switches), len(a.Switches)) })
-	for _, substation := range unlisted {
-		index := slices.MinFunc(fieldHosts, func(a, b int) int { return cmp.Compare(switchCounts[a], switchCounts[b]) })
-		p.Hosts[index].Substations = append(p.Hosts[index].Substations, substation.ID)
-		switchCounts[index] += len(substation.Switches)
+	var fieldCounts []int
+	for _, index := range fieldHosts {
+		fieldCounts = append(fieldCounts, switchCounts[index])
+	}
+	for part, substations := range fleet.PartitionSubstations(model, unlisted, fieldCounts) {
+		host := &p.Hosts[fieldHosts[part]]
+		for _, substation := range substations {
+			host.Substations = append(host.Substations, model.Substations[substation].ID)
+		}
 	}
 }
 
