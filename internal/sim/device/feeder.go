@@ -4,7 +4,6 @@ import (
 	"crypto/subtle"
 	"encoding/gob"
 	"io"
-	"net/netip"
 	"os"
 	"time"
 
@@ -21,15 +20,16 @@ const (
 
 type feederProcess struct {
 	*Loop
-	setup       FeederSetup
-	machine     *plant.Feeders
-	switchLinks map[grid.SwitchIndex]*gob.Encoder
-	peerLinks   map[int32]*gob.Encoder
+	setup        FeederSetup
+	machine      *plant.Feeders
+	maxTripDelay time.Duration
+	switchLinks  map[grid.SwitchIndex]*gob.Encoder
+	peerLinks    map[int32]*peerLink
 }
 
 // RunFeeders runs a feeder process.
 func RunFeeders(l *Loop) error {
-	p := &feederProcess{Loop: l, switchLinks: map[grid.SwitchIndex]*gob.Encoder{}, peerLinks: map[int32]*gob.Encoder{}}
+	p := &feederProcess{Loop: l, switchLinks: map[grid.SwitchIndex]*gob.Encoder{}, peerLinks: map[int32]*peerLink{}}
 	if err := l.commands.Decode(&p.setup); err != nil {
 		return err
 	}
@@ -65,7 +65,11 @@ func (p *feederProcess) servePeer(connection *os.File) {
 		return
 	}
 	if connection.SetReadDeadline(time.Time{}) == nil {
-		receiveValues(p.Loop, gob.NewDecoder(connection), func(_ time.Duration, message *plant.Message) { p.machine.HandleMessage(*message) })
+		received := layoutCache{}
+		receiveValues(p.Loop, gob.NewDecoder(connection), func(_ time.Duration, message *plant.Message) {
+			received.restoreLayouts(message)
+			p.machine.HandleMessage(*message)
+		})
 	}
 }
 
@@ -78,43 +82,26 @@ func (p *feederProcess) handleCommand(now time.Duration, command *Command) {
 	}
 	if command.Finish {
 		p.flushMachine(now)
-		p.sendReport(Report{Final: true})
+		p.sendReport(Report{Final: true, TripDelay: p.maxTripDelay})
 	}
 }
 
 func (p *feederProcess) flushMachine(now time.Duration) time.Duration {
 	output := p.machine.Flush(now)
+	p.maxTripDelay = max(p.maxTripDelay, output.TripDelay)
 	if len(output.Records) > 0 {
 		p.sendReport(Report{Records: output.Records, TripDelay: output.TripDelay})
 	}
 	for _, message := range output.Messages {
 		process := p.setup.Processes[message.To]
 		if p.peerLinks[process] == nil {
-			p.peerLinks[process] = newEncoder(&peerConnection{address: p.setup.Addresses[process], token: p.setup.Token[:]})
+			p.peerLinks[process] = &peerLink{newEncoder(&peerConnection{address: p.setup.Addresses[process], token: p.setup.Token[:]}), layoutCache{}}
 		}
-		p.sendValue(p.peerLinks[process], message)
+		p.peerLinks[process].sent.omitLayouts(&message)
+		p.sendValue(p.peerLinks[process].encoder, message)
 	}
 	for _, sense := range output.Senses {
 		p.sendValue(p.switchLinks[sense.Switch], sense)
 	}
 	return p.machine.NextDeadline()
-}
-
-// peerConnection is a one-way stream to another feeder process. Its first Write connects.
-type peerConnection struct {
-	address netip.AddrPort
-	token   []byte
-	socket  *os.File
-}
-
-func (c *peerConnection) Write(data []byte) (int, error) {
-	for c.socket == nil {
-		var err error
-		if c.socket, err = posix.DialTCP(c.address); err != nil {
-			time.Sleep(redialPeriod)
-		} else if _, err := c.socket.Write(c.token); err != nil {
-			return 0, err
-		}
-	}
-	return c.socket.Write(data)
 }

@@ -260,6 +260,14 @@ func (f *Fleet) Stop() (reportCount int, err error) {
 	return reportCount, err
 }
 
+// GetMaxTripDelay returns the most by which a trip on this host was late. Call it after Stop.
+func (f *Fleet) GetMaxTripDelay() (longest time.Duration) {
+	for _, d := range f.feeders {
+		longest = max(longest, d.final.TripDelay)
+	}
+	return longest
+}
+
 // GetRadioCounters returns the datagram counts of this host's radios. Call it after Stop.
 func (f *Fleet) GetRadioCounters() (total radio.Counters) {
 	for _, r := range f.radios {

@@ -217,7 +217,7 @@ func (h *host) stopProcesses(isComplete bool) (err error) {
 	if h.fleet != nil {
 		processCount := h.fleet.ProcessCount() + len(h.replicas)
 		reportCount, stopErr := h.fleet.Stop()
-		h.resources.Radio = h.fleet.GetRadioCounters()
+		h.resources.Radio, h.resources.MaxTripDelayS = h.fleet.GetRadioCounters(), roundFigure(h.fleet.GetMaxTripDelay().Seconds())
 		// After the end, a device may fail because its peers on other hosts have stopped.
 		if h.placement == nil {
 			err = stopErr

@@ -31,6 +31,8 @@ type Resources struct {
 	Leader        LeaderResources    `json:"leader"`
 	Replicas      []ReplicaResources `json:"replicas"`
 	Programs      []ProgramSample    `json:"programs"`
+	// MaxTripDelayS is the most by which protection tripped late.
+	MaxTripDelayS float64 `json:"max_trip_delay_s"`
 	// Radio counts datagrams, and their losses by cause.
 	Radio radio.Counters `json:"radio"`
 	// MaxLatenessS is the most by which an event started after its scheduled time.
@@ -131,6 +133,7 @@ func sampleProcesses(pids []int) ProgramSample {
 func (r *Resources) addResources(other *Resources) {
 	r.Replicas = append(r.Replicas, other.Replicas...)
 	r.Programs = append(r.Programs, other.Programs...)
+	r.MaxTripDelayS = max(r.MaxTripDelayS, other.MaxTripDelayS)
 	r.Radio.Add(other.Radio)
 	r.TimeZeroUnixS = max(r.TimeZeroUnixS, other.TimeZeroUnixS)
 	r.MaxLatenessS = max(r.MaxLatenessS, other.MaxLatenessS)
