@@ -39,6 +39,9 @@ func (f *Fleet) startControllers(ctx context.Context) error {
 		}
 		var identities []host.Identity
 		for _, index := range c.remote {
+			if err := f.createStateFile(index); err != nil {
+				return err
+			}
 			identities = append(identities, host.Identity{Switch: int(index), Key: f.config.Keys.ControllerKey(fieldlink.ControllerAddress(int(index)))})
 		}
 		content, err := host.FormatKeyFile(identities)
@@ -154,6 +157,16 @@ func (f *Fleet) restartControllers(switches []grid.SwitchIndex, disks []string) 
 
 func (f *Fleet) getStatePath(index grid.SwitchIndex) string {
 	return host.GetStatePath(filepath.Join(f.directory, stateDirectory), int(index))
+}
+
+// createStateFile creates an empty state file unless one exists. Controllers that
+// all create their own at once spend most of their start-up on the directory's lock.
+func (f *Fleet) createStateFile(index grid.SwitchIndex) error {
+	file, err := os.OpenFile(f.getStatePath(index), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // readDisk returns a controller's state file, which is empty if it does not exist.

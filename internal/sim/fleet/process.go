@@ -77,6 +77,8 @@ func (f *Fleet) getEnvironment(program string) []string {
 	switch {
 	case f.config.Packed && program == controllerProgram:
 		return []string{"GOMAXPROCS=2"}
+	case f.config.Packed && program == feederProgram: // decoding and garbage collection must not delay a trip
+		return []string{"GOMAXPROCS=2", "GOGC=300"}
 	case f.config.Packed || program == radioProgram:
 		return []string{"GOMAXPROCS=1"}
 	}
