@@ -54,7 +54,9 @@ func (c *demoCommand) Run(ctx context.Context, console *Console) error {
 	}
 	fmt.Fprintf(console.Out, "A utility of %d feeders and %d switches, for %v. Every controller, switch, feeder and replica is a process.\n",
 		len(model.Feeders), len(model.Switches), c.Duration)
-	err = launch.Run(ctx, launch.Workload{Model: model, Scenario: script, Seed: rand.Uint64()}, environment)
+	err = launch.Run(ctx, launch.Workload{
+		Model: model, Scenario: script, Seed: rand.Uint64(), TokenRoles: map[string]string{demo.OperatorName: "operator"}, ClientName: demo.OperatorName,
+	}, environment)
 	switch {
 	case ctx.Err() != nil: // an interrupt is a normal way to end the demo
 		return nil

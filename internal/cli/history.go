@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"fenmark.example/fenmark/api/client"
@@ -13,7 +14,6 @@ import (
 
 func init() {
 	register("history", "Print a running cluster's events: an incident's timeline, the audit log, or a live stream.", &historyCommand{})
-	register("alarms", "List what needs a person, most urgent first.", &alarmsCommand{})
 }
 
 type historyCommand struct {
@@ -28,13 +28,19 @@ type listHistoryCommand struct {
 	Audit    bool   `xor:"topic" help:"Only operators' writes."`
 	Limit    int32  `default:"200" help:"Number of events, up to 10000."`
 	Before   uint64 `placeholder:"VERSION" help:"Only events with a lower version."`
+	Filter   string `placeholder:"WORDS" help:"Only events whose text or reason has all these words, such as a person, a switch or 'tag 17'."`
+	Output   string `short:"o" placeholder:"FILE" help:"Write every matching event to this CSV file, newest first, whatever --limit is."`
 }
 
 func (c *listHistoryCommand) Run(ctx context.Context, console *Console) error {
 	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
-		response, err := cluster.ListEvents(ctx, &fenmarkv1.ListEventsRequest{
-			Incident: c.Incident, Feeder: c.Feeder, WritesOnly: c.Audit, Limit: c.Limit, BeforeVersion: c.Before,
-		})
+		request := &fenmarkv1.ListEventsRequest{
+			Incident: c.Incident, Feeder: c.Feeder, WritesOnly: c.Audit, Limit: c.Limit, BeforeVersion: c.Before, Filter: c.Filter,
+		}
+		if c.Output != "" {
+			return c.exportEvents(ctx, console, cluster, request)
+		}
+		response, err := cluster.ListEvents(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -51,9 +57,29 @@ func (c *listHistoryCommand) Run(ctx context.Context, console *Console) error {
 	})
 }
 
+const exportPageSize = 10_000
+
+func (c *listHistoryCommand) exportEvents(ctx context.Context, console *Console, cluster *client.Client, request *fenmarkv1.ListEventsRequest) error {
+	var document []byte
+	for request.Csv, request.Limit = true, exportPageSize; ; {
+		page, err := cluster.ListEvents(ctx, request)
+		if err != nil {
+			return err
+		}
+		if document != nil {
+			_, page.Csv, _ = strings.Cut(page.Csv, "\n") // Each page begins with the column names.
+		}
+		document = append(document, page.Csv...)
+		if request.BeforeVersion = page.NextBeforeVersion; request.BeforeVersion == 0 {
+			printGaps(console, page.Gaps)
+			return writeOutputFile("--output", c.Output, document)
+		}
+	}
+}
+
 func printEvent(table io.Writer, event *fenmarkv1.Event) {
 	text := event.Text
-	if event.Request != "" {
+	if strings.HasSuffix(text, " called "+event.Action) { // Earlier releases stored no sentence.
 		text += " " + event.Request
 	}
 	if event.Reason != "" {
@@ -122,22 +148,4 @@ func (c *followHistoryCommand) printStream(ctx context.Context, console *Console
 		}
 	}
 	return nil
-}
-
-type alarmsCommand struct{ remoteFlags }
-
-func (c *alarmsCommand) Run(ctx context.Context, console *Console) error {
-	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
-		overview, err := cluster.GetOverview(ctx, &fenmarkv1.GetOverviewRequest{})
-		if err != nil {
-			return err
-		}
-		return c.printResponse(console, overview, func(table io.Writer) {
-			fmt.Fprintf(table, "%d customers out in %d incidents; %d of %d alarms\n", overview.CustomersOut, overview.IncidentCount, len(overview.Alarms), overview.AlarmCount)
-			printRow(table, "PRIORITY", "KIND", "INCIDENT", "SUBSTATION", "FEEDER", "CUSTOMERS", "TEXT")
-			for _, alarm := range overview.Alarms {
-				printRow(table, formatEnum(alarm.Priority), alarm.Kind, formatID(alarm.Incident), alarm.Substation, alarm.Feeder, alarm.Customers, alarm.Text)
-			}
-		})
-	})
 }

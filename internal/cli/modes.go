@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -11,21 +13,42 @@ import (
 )
 
 func init() {
-	register("mode", "Set the mode of a feeder, a substation or the system.", &modeCommand{})
+	register("mode", "Show the modes in force, or set that of a feeder, a substation or the system.", &modeCommand{})
 	register("closing", "Stop or resume all automatic closing.", &closingCommand{})
-	register("forecast", "Set the load forecast.", &forecastCommand{})
+	register("forecast", "Show or set the load forecast.", &forecastCommand{})
 }
 
 type modeCommand struct {
 	writeFlags
-	Mode       string `arg:"" enum:"automatic,advisory,supply-only,disabled" help:"One of ${enum}."`
-	Feeder     string `xor:"scope" placeholder:"ID" help:"Set this feeder's mode instead of the system's."`
-	Substation string `xor:"scope" placeholder:"ID" help:"Set this substation's mode instead of the system's."`
+	Mode       *string `arg:"" optional:"" enum:"automatic,advisory,supply-only,disabled" help:"One of ${enum}. Without it, the modes are shown."`
+	Feeder     string  `xor:"scope" placeholder:"ID" help:"Set this feeder's mode instead of the system's."`
+	Substation string  `xor:"scope" placeholder:"ID" help:"Set this substation's mode instead of the system's."`
 }
 
 func (c *modeCommand) Run(ctx context.Context, console *Console) error {
-	mode := enumname.ParseKeyword[fenmarkv1.Mode](fenmarkv1.Mode_value, "MODE", c.Mode)
+	if c.Mode == nil {
+		if c.Feeder+c.Substation != "" {
+			return usageError("--feeder and --substation need a mode to set; without them, all modes are shown")
+		}
+		return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.GetSettingsRequest{}, printModes)
+	}
+	mode := enumname.ParseKeyword[fenmarkv1.Mode](fenmarkv1.Mode_value, "MODE", *c.Mode)
 	return c.runWrite(ctx, console, &fenmarkv1.SetModeRequest{Options: c.buildOptions(), Mode: mode, Feeder: c.Feeder, Substation: c.Substation})
+}
+
+func printModes(table io.Writer, settings *fenmarkv1.GetSettingsResponse) {
+	printRow(table, "AREA", "ID", "MODE")
+	printRow(table, "system", "", formatEnum(settings.SystemMode))
+	for _, area := range settings.AreaModes {
+		if area.Feeder != "" {
+			printRow(table, "feeder", area.Feeder, formatEnum(area.Mode))
+		} else {
+			printRow(table, "substation", area.Substation, formatEnum(area.Mode))
+		}
+	}
+	if settings.ClosingStopped {
+		printRow(table, strings.TrimSuffix("automatic closing is STOPPED: "+settings.StopReason, ": "))
+	}
 }
 
 type closingCommand struct {
@@ -39,10 +62,13 @@ func (c *closingCommand) Run(ctx context.Context, console *Console) error {
 
 type forecastCommand struct {
 	writeFlags
-	Steps []string `arg:"" name:"time=scale" help:"Each step's time from now and load scale, such as 0s=0.8 90m=1.1."`
+	Steps []string `arg:"" optional:"" name:"time=scale" help:"Each step's time from now and load scale, such as 0s=0.8 90m=1.1. Without any, the forecast is shown."`
 }
 
 func (c *forecastCommand) Run(ctx context.Context, console *Console) error {
+	if len(c.Steps) == 0 {
+		return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.GetSettingsRequest{}, printForecast)
+	}
 	request := &fenmarkv1.SetForecastRequest{Options: c.buildOptions()}
 	for _, step := range c.Steps {
 		timeText, scaleText, _ := strings.Cut(step, "=")
@@ -54,4 +80,16 @@ func (c *forecastCommand) Run(ctx context.Context, console *Console) error {
 		request.Profile = append(request.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: at.Seconds(), Scale: scale})
 	}
 	return c.runWrite(ctx, console, request)
+}
+
+func printForecast(table io.Writer, settings *fenmarkv1.GetSettingsResponse) {
+	fmt.Fprintf(table, "every close is checked at %g times nominal load, plus cold load\n", settings.PeakScale)
+	if len(settings.Forecast) == 0 {
+		fmt.Fprintln(table, "no forecast is set, so that is the configured peak scale")
+		return
+	}
+	printRow(table, "FROM NOW", "SCALE")
+	for _, step := range settings.Forecast {
+		printRow(table, time.Duration(step.AtS)*time.Second, step.Scale)
+	}
 }

@@ -31,6 +31,12 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 			for _, tie := range segment.RejectedTies {
 				printRow(table, "", "", "", "", "", "", tie)
 			}
+			if segment.Held && segment.Cause != "held" {
+				printRow(table, "", "", "", "", "", "", "it is also held")
+			}
+			if segment.NextAction != nil {
+				printRow(table, "", "", "", "", "", "", formatNextAction(segment.NextAction))
+			}
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 )
 
 func init() {
@@ -27,14 +28,15 @@ type listPlansCommand struct {
 func (c *listPlansCommand) Run(ctx context.Context, console *Console) error {
 	request := &fenmarkv1.ListPlansRequest{AfterVersion: c.AfterVersion}
 	return runQuery(ctx, console, &c.remoteFlags, request, func(table io.Writer, response *fenmarkv1.ListPlansResponse) {
-		printRow(table, "PLAN", "VERSION", "CREATED", "PURPOSE", "STATE", "STEPS")
+		printRow(table, "PLAN", "VERSION", "CREATED", "PURPOSE", "STATE", "RESTORES", "STEPS")
 		for _, plan := range response.Plans {
 			var steps []string
 			for _, step := range plan.Steps {
 				state := strings.TrimSuffix(formatEnum(step.State)+": "+step.Failure, ": ")
 				steps = append(steps, step.Switch+" "+formatEnum(step.Position)+" ("+state+")")
 			}
-			printRow(table, plan.Id, plan.Version, formatTime(plan.CreatedUnixMs), formatEnum(plan.Purpose), formatEnum(plan.State), strings.Join(steps, ", "))
+			printRow(table, plan.Id, plan.Version, formatTime(plan.CreatedUnixMs), formatEnum(plan.Purpose), formatEnum(plan.State),
+				advice.NameCustomers(plan.Restores), strings.Join(steps, ", "))
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/enumname"
+	"fenmark.example/fenmark/internal/supervisor"
 )
 
 // remoteFlags are common to the commands that call a running cluster.
@@ -40,6 +41,9 @@ func (f *remoteFlags) useClient(ctx context.Context, use func(context.Context, *
 
 // classifyAPIError gives exit status 2 to the errors that the caller must correct.
 func classifyAPIError(err error) error {
+	if next := client.GetRefusal(err).GetNextAction(); next != nil {
+		err = fmt.Errorf("%w\n%s", err, formatNextAction(next))
+	}
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeUnauthenticated, connect.CodePermissionDenied:
 		return usageError("%w", err)
@@ -109,15 +113,56 @@ func (f *writeFlags) buildOptions() *fenmarkv1.WriteOptions {
 	return &fenmarkv1.WriteOptions{IdempotencyKey: f.IdempotencyKey, DryRun: f.DryRun, Reason: f.Reason}
 }
 
-func (f *writeFlags) runWrite(ctx context.Context, console *Console, request proto.Message) error {
-	return runQuery(ctx, console, &f.remoteFlags, request, func(output io.Writer, response *fenmarkv1.WriteResponse) {
+// sendWrite returns the response to a write, with the effects that a dry run gave just before it.
+func sendWrite(ctx context.Context, c *client.Client, request supervisor.WriteRequest) (*fenmarkv1.WriteResponse, error) {
+	dryRun := proto.CloneOf(request)
+	dryRun.GetOptions().DryRun = true
+	message, err := c.Call(ctx, dryRun)
+	checked, _ := message.(*fenmarkv1.WriteResponse)
+	// The dry run of a write that has already committed may be refused, while its repeat is not.
+	if request.GetOptions().DryRun || err != nil && client.GetRefusal(err) == nil {
+		return checked, err
+	}
+	if message, err = c.Call(ctx, request); err != nil {
+		return nil, err
+	}
+	response := message.(*fenmarkv1.WriteResponse)
+	response.Effects = checked.GetEffects()
+	return response, nil
+}
+
+func (f *writeFlags) runWrite(ctx context.Context, console *Console, request supervisor.WriteRequest) error {
+	return f.useClient(ctx, func(ctx context.Context, c *client.Client) error {
+		response, err := sendWrite(ctx, c, request)
 		switch {
+		case err != nil:
+			return err
 		case f.DryRun:
-			fmt.Fprintln(output, "dry run: the write would be accepted")
+			return f.printOutcome(console, response, "dry run: the write would be accepted")
 		case response.Id != 0:
-			fmt.Fprintf(output, "committed at version %d with id %d\n", response.Version, response.Id)
-		default:
-			fmt.Fprintf(output, "committed at version %d\n", response.Version)
+			return f.printOutcome(console, response, fmt.Sprintf("committed at version %d with id %d", response.Version, response.Id))
 		}
+		return f.printOutcome(console, response, fmt.Sprintf("committed at version %d", response.Version))
 	})
+}
+
+func (f *writeFlags) printOutcome(console *Console, response *fenmarkv1.WriteResponse, outcome string) error {
+	effects := response.Effects
+	if !f.DryRun {
+		response.Effects = nil // The JSON is the API's own response.
+	}
+	return f.printResponse(console, response, func(output io.Writer) {
+		fmt.Fprintln(output, outcome)
+		printEffects(output, effects)
+	})
+}
+
+func printEffects(output io.Writer, effects []*fenmarkv1.Effect) {
+	for _, effect := range effects {
+		if effect.Warning {
+			printRow(output, "warning: "+effect.Text)
+		} else {
+			printRow(output, effect.Text)
+		}
+	}
 }

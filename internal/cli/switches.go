@@ -49,6 +49,7 @@ func describeSwitch(state *fenmarkv1.SwitchState) string {
 	addNote(state.Local, "local")
 	addNote(state.Stuck, "stuck")
 	addNote(state.IndicatorBad, "bad indicator")
+	addNote(state.Held, "held")
 	addNote(state.Tagged, "tagged")
 	return strings.Join(notes, ", ")
 }

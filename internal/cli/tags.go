@@ -31,6 +31,11 @@ func (c *listTagsCommand) Run(ctx context.Context, console *Console) error {
 		for _, tag := range response.Tags {
 			printRow(table, tag.Id, tag.Bus, tag.Switch, tag.Confirmed, formatTime(tag.PlacedUnixMs), tag.Holder, tag.Reason)
 		}
+		for _, tag := range response.Tags {
+			if tag.Live {
+				printRow(table, fmt.Sprintf("warning: segment %s is LIVE under tag %d", tag.Segment, tag.Id))
+			}
+		}
 	})
 }
 
@@ -46,14 +51,14 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 		return c.runWrite(ctx, console, request)
 	}
 	return c.useClient(ctx, func(ctx context.Context, api *client.Client) error {
-		placed, err := api.PlaceTag(ctx, request)
+		placed, err := sendWrite(ctx, api, request)
 		if err != nil {
 			return err
 		}
 		if err := waitUntilConfirmed(ctx, api, placed.Id); err != nil {
 			return fmt.Errorf("tag %d is placed but NOT confirmed, so it protects nobody yet; see `fenmark tags list`: %w", placed.Id, err)
 		}
-		return c.printResponse(console, placed, func(output io.Writer) { fmt.Fprintf(output, "tag %d is confirmed\n", placed.Id) })
+		return c.printOutcome(console, placed, fmt.Sprintf("tag %d is confirmed", placed.Id))
 	})
 }
 

@@ -3,12 +3,15 @@ package console
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/wording"
 )
 
 const (
@@ -17,8 +20,6 @@ const (
 	low    = fenmarkv1.Alarm_PRIORITY_LOW
 
 	maxAlarms = 200
-	// restorationTime is how long automation has before dead healthy load needs a person.
-	restorationTime = 10 * time.Second
 )
 
 // addAlarm raises alarm on feeder, which may be grid.None.
@@ -27,117 +28,61 @@ func (s surveyor) addAlarm(feeder grid.FeederIndex, alarm *fenmarkv1.Alarm) {
 		alarm.Feeder, alarm.Substation = s.model.Feeders[feeder].ID, s.model.Substations[s.getSubstation(feeder)].ID
 	}
 	s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { raisePriority(summary, alarm.Priority) })
-	s.overview.Alarms = append(s.overview.Alarms, alarm)
+	s.alarms = append(s.alarms, alarm)
 }
 
 func raisePriority(summary *fenmarkv1.AreaSummary, priority fenmarkv1.Alarm_Priority) {
 	summary.Priority = min(cmp.Or(summary.Priority, priority), priority)
 }
 
-// rankAlarms puts alarms on the whole system first within a priority, then those
-// with the most customers, then the oldest.
+// rankAlarms puts dangers first. Within a priority, alarms on the whole system come first,
+// then faults by the rank of their repair, then those with the most customers, then the oldest.
 func (s surveyor) rankAlarms() {
-	alarms := s.overview.Alarms
-	slices.SortFunc(alarms, func(a, b *fenmarkv1.Alarm) int {
-		return cmp.Or(cmp.Compare(a.Priority, b.Priority), cmp.Compare(min(len(a.Substation), 1), min(len(b.Substation), 1)),
-			cmp.Compare(b.Customers, a.Customers), cmp.Compare(a.SinceUnixMs, b.SinceUnixMs), cmp.Compare(a.Id, b.Id))
+	getUrgency := func(alarm *fenmarkv1.Alarm) fenmarkv1.Alarm_Priority {
+		if alarm.Danger {
+			return 0
+		}
+		return alarm.Priority
+	}
+	getRank := func(alarm *fenmarkv1.Alarm) int32 { return cmp.Or(alarm.Repair.GetRank(), math.MaxInt32) }
+	slices.SortFunc(s.alarms, func(a, b *fenmarkv1.Alarm) int {
+		return cmp.Or(cmp.Compare(getUrgency(a), getUrgency(b)), cmp.Compare(min(len(a.Substation), 1), min(len(b.Substation), 1)),
+			cmp.Compare(getRank(a), getRank(b)), cmp.Compare(b.Customers, a.Customers), cmp.Compare(a.SinceUnixMs, b.SinceUnixMs), cmp.Compare(a.Id, b.Id))
 	})
-	s.overview.Alarms, s.overview.AlarmCount = alarms[:min(len(alarms), maxAlarms)], int32(len(alarms))
+	s.overview.Alarms, s.overview.AlarmCount = s.alarms[:min(len(s.alarms), maxAlarms)], int32(len(s.alarms))
 }
 
-// incident totals the dead segments that share an incident id.
-type incident struct {
-	id      uint64
-	feeder  grid.FeederIndex
-	sinceMS int64
-	// deadFeeders holds the feeder of each dead segment.
-	deadFeeders []grid.FeederIndex
-	// Every dead segment is counted once: as faulted, tagged, held or waiting for supply.
-	faulted                              []string
-	taggedCount, heldCount, waitingCount int
-	customers, waitingCustomers          int
-	waitingKW                            float64
-	proposedPlan                         uint64
-	isIsolated                           bool
-}
-
-func (s surveyor) surveyIncidents() {
-	var incidents []*incident
-	byID := map[uint64]*incident{}
-	for _, index := range s.current.DeadSegments() {
-		segment, record := &s.model.Segments[index], s.current.Segment(index)
-		found := byID[record.Incident]
-		if found == nil {
-			found = &incident{id: record.Incident, feeder: segment.Feeder, sinceMS: record.DeadSinceWallMs, isIsolated: true}
-			byID[found.id], incidents = found, append(incidents, found)
-		}
-		s.addToIncident(found, index)
-		s.overview.CustomersOut += int32(segment.Customers)
-		s.overview.KwOut += segment.KW
-		s.updateSummaries(segment.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.CustomersOut += int32(segment.Customers) })
+func (s surveyor) addDangerAlarms() {
+	for _, danger := range s.advisor.ListLiveTagged() {
+		id := s.model.SegmentID(danger.Segment)
+		s.addAlarm(s.model.Segments[danger.Segment].Feeder, &fenmarkv1.Alarm{
+			Id: "live/" + id, Priority: high, Danger: true, Kind: "tagged_live", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
+		})
 	}
-	s.overview.IncidentCount = int32(len(incidents))
-	for _, found := range incidents {
-		alarm := &fenmarkv1.Alarm{Id: fmt.Sprint("incident/", found.id), Incident: found.id, Customers: int32(found.customers), SinceUnixMs: found.sinceMS}
-		alarm.Priority, alarm.Kind, alarm.Text = found.classifyNeed(s.takenAt)
-		s.addAlarm(found.feeder, alarm)
-		s.updateSummaries(found.feeder, func(summary *fenmarkv1.AreaSummary) { summary.IncidentCount++ })
-		for _, feeder := range found.deadFeeders { // An outage can reach across a closed tie.
-			s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { raisePriority(summary, alarm.Priority) })
-		}
+	for _, danger := range s.advisor.ListParallels() {
+		tie := &s.model.Switches[danger.Switch]
+		s.addAlarm(tie.Feeder, &fenmarkv1.Alarm{
+			Id: "parallel/" + tie.ID, Priority: high, Danger: true, Kind: "paralleled", Switch: tie.ID, Text: danger.Text, NextAction: danger.NextAction,
+		})
 	}
 }
 
-func (s surveyor) addToIncident(found *incident, index grid.SegmentIndex) {
-	segment, record := &s.model.Segments[index], s.current.Segment(index)
-	found.customers += segment.Customers
-	found.deadFeeders = append(found.deadFeeders, segment.Feeder)
-	found.sinceMS = min(found.sinceMS, record.DeadSinceWallMs)
-	switch {
-	case record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_REPAIRED:
-		found.faulted, found.feeder = append(found.faulted, s.model.SegmentID(index)), segment.Feeder
-		found.isIsolated = found.isIsolated && !slices.ContainsFunc(segment.Switches, s.current.MayBeClosed)
-	case s.current.IsSegmentTagged(index):
-		found.taggedCount++
-	case record.Held:
-		found.heldCount++
-	default:
-		found.waitingCount++
-		found.waitingCustomers += segment.Customers
-		found.waitingKW += segment.KW
+func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
+	device, record := &s.model.Switches[sw], s.current.Switch(sw)
+	if record.Stuck {
+		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
+			Id: "stuck/" + device.ID, Priority: medium, Kind: "stuck_switch", Switch: device.ID,
+			Text: "Switch " + device.ID + " did not move when commanded", NextAction: s.advisor.AdviseOnStuckSwitch(sw),
+		})
 	}
-	for _, id := range s.current.PlansServing(index) {
-		if s.current.ActivePlan(id).State == statepb.PlanState_PLAN_STATE_PROPOSED {
-			found.proposedPlan = id
-		}
+	// Automation never closes a switch with no controller, so its hold changes nothing.
+	if record.Held && device.Remote {
+		s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.HeldSwitchCount++ })
+		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
+			Id: "held/" + device.ID, Priority: medium, Kind: "held_switch", Switch: device.ID,
+			Text: "Switch " + device.ID + " is held open, so no restoration can use it", NextAction: s.advisor.AdviseOnHeldSwitch(sw),
+		})
 	}
-}
-
-// classifyNeed names the incident's most urgent need.
-func (i *incident) classifyNeed(now time.Time) (priority fenmarkv1.Alarm_Priority, kind, text string) {
-	switch isRecent := now.Sub(time.UnixMilli(i.sinceMS)) < restorationTime; {
-	case i.proposedPlan != 0:
-		return high, "approval", fmt.Sprintf("Plan %d waits for approval", i.proposedPlan)
-	case isRecent && (i.waitingCount > 0 || !i.isIsolated):
-		return low, "restoring", "Supply lost; automation is working on it"
-	case i.waitingCount > 0:
-		return high, "unrestored", fmt.Sprintf("Still out with no known fault: %d customers, %.0f kW", i.waitingCustomers, i.waitingKW)
-	case !i.isIsolated:
-		return high, "not_isolated", "Not fully isolated: " + i.describeFaults()
-	case i.heldCount > 0:
-		return medium, "held", "Held dead until an operator releases it"
-	case len(i.faulted) > 0:
-		return medium, "repair", "Needs a crew: " + i.describeFaults()
-	default:
-		return low, "tagged", "Dead under a tag"
-	}
-}
-
-func (i *incident) describeFaults() string {
-	if len(i.faulted) == 1 {
-		return "fault in " + i.faulted[0]
-	}
-	return fmt.Sprintf("faults in %s and %d more", i.faulted[len(i.faulted)-1], len(i.faulted)-1)
 }
 
 // addRadioAlarms raises at most one alarm for each collector.
@@ -152,6 +97,10 @@ func (s surveyor) addRadioAlarms() {
 		alarm := &fenmarkv1.Alarm{
 			Id: "radio/" + collector.Substation, Priority: low, Kind: "controllers_silent", Substation: collector.Substation,
 			Text: fmt.Sprintf("%d of %d controllers are silent", collector.SilentCount, collector.ControllerCount), SinceUnixMs: s.takenAt.Add(-silentFor).UnixMilli(),
+			NextAction: advice.Advise("Have the radio links checked. The health view lists them."),
+		}
+		if count := s.getSubstationSummary(substation).CustomersUnknown; count > 0 {
+			alarm.Text += ", so the supply of " + wording.FormatQuantity(int(count), "customer") + " is unknown"
 		}
 		if collector.Down {
 			alarm.Priority, alarm.Kind, alarm.Text = high, "collector_down", "Radio collector down: "+alarm.Text
@@ -177,7 +126,8 @@ func (s surveyor) addPlanAlarms() {
 	for feeder, plan := range latest {
 		s.addAlarm(feeder, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("relief/", plan.Id), Priority: medium, Kind: "relief", SinceUnixMs: plan.CreatedWallMs,
-			Text: fmt.Sprintf("Measured load broke a limit; relief plan %d opens %s", plan.Id, s.model.Switches[plan.Steps[0].Switch].ID),
+			Text:       fmt.Sprintf("Measured load broke a limit; relief plan %d opens %s", plan.Id, s.model.Switches[plan.Steps[0].Switch].ID),
+			NextAction: advice.Advise("Compare the forecast with the measured load, and raise it if it is too low."),
 		})
 	}
 }
@@ -186,12 +136,17 @@ func (s surveyor) addSystemAlarms() {
 	if policy := s.current.Policy(); policy.ClosingStopped {
 		s.addAlarm(grid.None, &fenmarkv1.Alarm{
 			Id: "closing", Priority: high, Kind: "closing_stopped", Text: "Automatic closing is stopped: " + cmp.Or(policy.StopReason, "no reason was given"),
+			NextAction: advice.AdviseResumption(),
 		})
 	}
 	if cluster := s.overview.Cluster; len(cluster.ReachableReplicas) < int(cluster.ReplicaCount) {
 		s.addAlarm(grid.None, &fenmarkv1.Alarm{
 			Id: "replicas", Priority: medium, Kind: "replica_unreachable",
-			Text: fmt.Sprintf("Only %d of %d supervisor replicas are reachable", len(cluster.ReachableReplicas), cluster.ReplicaCount),
+			Text:       fmt.Sprintf("Only %d of %d supervisor replicas are reachable", len(cluster.ReachableReplicas), cluster.ReplicaCount),
+			NextAction: advice.Advise("Have an administrator restore the replicas that the health view names."),
 		})
+	}
+	for _, alarm := range s.hostAlarms {
+		s.addAlarm(grid.None, alarm)
 	}
 }

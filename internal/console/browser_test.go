@@ -26,7 +26,7 @@ type browser struct {
 }
 
 // startBrowser fails the test at any uncaught exception or refusal by the content security policy.
-func startBrowser(t *testing.T) *browser {
+func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	t.Helper()
 	path, err := exec.LookPath(cmp.Or(os.Getenv("FENMARK_CHROMIUM"), "chromium"))
 	if err != nil {
@@ -34,7 +34,7 @@ func startBrowser(t *testing.T) *browser {
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), append(options, extraOptions...)...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	var group sync.WaitGroup
 	t.Cleanup(func() {
@@ -42,7 +42,7 @@ func startBrowser(t *testing.T) *browser {
 		stopBrowser()
 		group.Wait()
 	})
-	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1600, 1000)))
+	check(t, chromedp.Do(ctx, chromedp.EmulateViewport(1280, 800)))
 	messages := chromedp.Console(ctx)
 	group.Go(func() {
 		for message, err := range messages {
@@ -112,13 +112,56 @@ func (b *browser) typeText(selector, text string) {
 func (b *browser) confirmControl(label, reason string) {
 	b.Helper()
 	b.clickElement("button.control:enabled", label)
+	b.confirmDialog(reason)
+}
+
+func (b *browser) confirmDialog(reason string) {
+	b.Helper()
+	b.waitForElement("#confirmation[open] .verdict.ready", "")
 	b.typeText("#confirmation[open] #action-reason", reason)
 	b.clickElement("#confirmation[open] button:enabled", "Confirm")
 	b.waitForElement("#confirmation:not([open])", "")
 }
 
+func (b *browser) getText(selector string) string {
+	b.Helper()
+	b.waitForElement(selector, "")
+	return evaluateScript[string](b, "document.querySelector(%q).innerText", selector)
+}
+
+func (b *browser) expectAbsent(selector, text string) {
+	b.Helper()
+	if b.hasElement(selector, text) {
+		b.Errorf("%s contains %q; the page shows:\n%s", selector, text, b.getText("body"))
+	}
+}
+
+// checkLayout fails if the header wraps, the page scrolls sideways, or a word is split over two lines.
+func (b *browser) checkLayout() {
+	b.Helper()
+	for _, problem := range evaluateScript[[]string](b, `{
+		const problems = [], words = document.createTreeWalker(document.body, NodeFilter.SHOW_TEXT), range = new Range();
+		if (document.getElementById("header").offsetHeight > 56) problems.push("the header wraps");
+		for (const element of document.querySelectorAll("html, #view, .panel-body, .queue")) {
+			if (element.scrollWidth > element.clientWidth) problems.push("sideways scrolling in " + element.innerText.slice(0, 60));
+		}
+		while (words.nextNode()) {
+			for (const word of words.currentNode.data.matchAll(/\w{2,20}/g)) {
+				range.setStart(words.currentNode, word.index);
+				range.setEnd(words.currentNode, word.index + word[0].length);
+				if (new Set([...range.getClientRects()].map((box) => box.top)).size > 1) problems.push("a line break within " + word[0]);
+			}
+		}
+		problems;
+	}`) {
+		b.Errorf("at 1280x800: %s", problem)
+	}
+}
+
+// saveScreenshot also checks the layout.
 func (b *browser) saveScreenshot(name string) {
 	b.Helper()
+	b.checkLayout()
 	if *screenshotDirectory != "" {
 		image, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
 		check(b, err)

@@ -16,6 +16,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/history"
+	"fenmark.example/fenmark/internal/repair"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/supervisor"
@@ -43,6 +44,11 @@ type Host struct {
 	CheckCaller func(context.Context) error
 	// ConvertRefusal returns the API error that carries a refusal.
 	ConvertRefusal func(*fenmarkv1.Refusal) error
+	// ListOutages calls the replica with the index leader, and GetSettings this one, as the caller of ctx.
+	ListOutages func(ctx context.Context, leader int, request *fenmarkv1.ListOutagesRequest) (*fenmarkv1.ListOutagesResponse, error)
+	GetSettings func(context.Context) (*fenmarkv1.GetSettingsResponse, error)
+	// ListAlarms, if not nil, returns the alarms about the server itself.
+	ListAlarms func() []*fenmarkv1.Alarm
 }
 
 // Service implements fenmarkv1connect.ConsoleServiceHandler.
@@ -53,6 +59,11 @@ type Service struct {
 	surveys cache[*survey]
 	links   cache[*linkSurvey]
 	feeders sync.Map // feeder id to *cache[*fenmarkv1.GetFeederResponse]
+	ranking backgroundCache[*fenmarkv1.ListRepairsResponse]
+	answers backgroundCache[leaderAnswers]
+	// Only the one running computation of ranking uses these.
+	ranker      *repair.Ranker
+	rankedModel *grid.Model
 
 	indexMutex sync.Mutex
 	index      *searchIndex
@@ -61,30 +72,6 @@ type Service struct {
 // NewService returns a Service. It does no work while nobody calls it.
 func NewService(host Host, recorder *history.Recorder) *Service {
 	return &Service{host: host, recorder: recorder}
-}
-
-// cache shares one result among concurrent and closely spaced callers.
-type cache[T any] struct {
-	mutex     sync.Mutex
-	value     T
-	err       error
-	expiresAt time.Time
-}
-
-// getValue returns the cached result, or else that of compute. The context of
-// compute is not a caller's, since every waiting caller gets its result.
-func (c *cache[T]) getValue(lifetime time.Duration, compute func(context.Context) (T, error)) (T, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if start := time.Now(); !start.Before(c.expiresAt) {
-		ctx, cancel := context.WithTimeout(context.Background(), inspectTimeout)
-		defer cancel()
-		c.value, c.err = compute(ctx)
-		if c.expiresAt = start.Add(lifetime); c.err != nil {
-			c.expiresAt = time.Now().Add(min(lifetime, refreshInterval)) // Waiting callers do not each sit out a timeout.
-		}
-	}
-	return c.value, c.err
 }
 
 func (s *Service) getModel() (model *grid.Model) {
@@ -97,8 +84,8 @@ func (s *Service) buildRefusal(code fenmarkv1.Refusal_Code, format string, argum
 }
 
 // getFreshSurvey refuses while the replica cannot prove its view.
-func (s *Service) getFreshSurvey() (*survey, error) {
-	current, err := s.getSurvey()
+func (s *Service) getFreshSurvey(ctx context.Context) (*survey, error) {
+	current, err := s.getSurvey(ctx)
 	if err == nil && !current.overview.Cluster.Serving {
 		err = s.host.ConvertRefusal(replica.RefuseAsStale(int(current.overview.Cluster.Replica)))
 	}
@@ -122,8 +109,8 @@ func (s *Service) GetSession(ctx context.Context, _ *fenmarkv1.GetSessionRequest
 }
 
 // GetOverview implements the RPC.
-func (s *Service) GetOverview(context.Context, *fenmarkv1.GetOverviewRequest) (*fenmarkv1.Overview, error) {
-	current, err := s.getFreshSurvey()
+func (s *Service) GetOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest) (*fenmarkv1.Overview, error) {
+	current, err := s.getFreshSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -134,7 +121,7 @@ func (s *Service) GetOverview(context.Context, *fenmarkv1.GetOverviewRequest) (*
 func (s *Service) WatchOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest, stream *connect.ServerStream[fenmarkv1.Overview]) error {
 	var sent *survey
 	for {
-		current, err := s.getSurvey()
+		current, err := s.getSurvey(ctx)
 		if err != nil {
 			return err
 		}
@@ -162,8 +149,8 @@ func (s *Service) waitForRefresh(ctx context.Context, takenAt time.Time) error {
 }
 
 // GetSubstation implements the RPC.
-func (s *Service) GetSubstation(_ context.Context, request *fenmarkv1.GetSubstationRequest) (*fenmarkv1.GetSubstationResponse, error) {
-	current, err := s.getFreshSurvey()
+func (s *Service) GetSubstation(ctx context.Context, request *fenmarkv1.GetSubstationRequest) (*fenmarkv1.GetSubstationResponse, error) {
+	current, err := s.getFreshSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -182,8 +169,8 @@ func (s *Service) GetSubstation(_ context.Context, request *fenmarkv1.GetSubstat
 }
 
 // GetHealth implements the RPC.
-func (s *Service) GetHealth(context.Context, *fenmarkv1.GetHealthRequest) (*fenmarkv1.GetHealthResponse, error) {
-	current, err := s.getSurvey()
+func (s *Service) GetHealth(ctx context.Context, _ *fenmarkv1.GetHealthRequest) (*fenmarkv1.GetHealthResponse, error) {
+	current, err := s.getSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}

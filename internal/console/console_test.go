@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/api/client"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/demo"
 	"fenmark.example/fenmark/internal/sim/generate"
@@ -48,7 +47,7 @@ func TestOperatorHandlesAStorm(t *testing.T) {
 	b.waitForElement(fmt.Sprintf(`[data-segment=%q][data-state="faulted"]`, buses[0]), "")
 	b.waitForElement(`[data-state="backfed"]`, "via")
 	b.waitForElement(`.plan[data-state="applied"]`, "close")
-	b.clickElement(".alarm", buses[0])
+	b.clickElement(`#alarms .alarm[data-kind="repair"] a`, buses[0])
 	b.waitForElement(`[aria-label^="Timeline"]`, "applied")
 	// The newest event is first. The reports of the trip and of the loss arrive in either order.
 	timeline := evaluateScript[string](b, `document.querySelector('[aria-label^="Timeline"]').innerText`)
@@ -79,6 +78,7 @@ func TestOperatorHandlesAStorm(t *testing.T) {
 	b.waitForElement(`[aria-label="Tags"]`, "Confirmed")
 	b.saveScreenshot("tagged")
 	b.clickElement("#simulator button", "Send crew to repair")
+	b.confirmControl("Repair and return", "conductor spliced")
 	b.waitForElement(`[aria-label="Dead segments"]`, "do-not-energize tag")
 	b.searchFor(model.Switches[model.Segments[model.GetSegmentOfBus(buses[0])].Switches[0]].ID)
 	b.clickElement("button.control:enabled", "Close")
@@ -86,8 +86,8 @@ func TestOperatorHandlesAStorm(t *testing.T) {
 	b.waitForElement("#confirmation[open] button:disabled", "Confirm")
 	b.saveScreenshot("blocked")
 	b.clickElement("#confirmation[open] button", "Cancel")
-	b.confirmControl("Release", "crew 7 is clear")
-	b.waitForElement(`[aria-label="Dead segments"]`, "Every segment has supply")
+	b.confirmControl("Release tag", "crew 7 is clear")
+	b.waitForElement(`[aria-label="Dead segments"]`, "Every segment had supply")
 
 	t.Log("A collector outage is one alarm, and the history has it all.")
 	u.injectEvent(fmt.Sprintf(`{"at_s": 0, "type": "radio_down", "substation": %q}`, model.Substations[1].ID))
@@ -95,8 +95,8 @@ func TestOperatorHandlesAStorm(t *testing.T) {
 	b.clickElement(".selector a", "Audit log")
 	b.waitForElement(`[aria-label="Events"]`, "crew 7 is clear")
 	b.saveScreenshot("history")
-	expectMatch(t, u.runCommand("history", "--audit"), "SetMode.*storm watch.*DecidePlan.*PlaceTag.*ReportRepair.*ReleaseTag")
-	b.clickElement(`.alarm[data-kind="collector_down"]`, model.Substations[1].ID)
+	expectMatch(t, u.runCommand("history", "--audit"), "to advisory.*storm watch.*approved plan.*placed do-not-energize tag.*repaired.*released tag")
+	b.clickElement(`.alarm[data-kind="collector_down"] a`, model.Substations[1].ID)
 	b.waitForElement(".tile.high", "Down")
 	b.saveScreenshot("health")
 	if alarms := u.runCommand("alarms"); strings.Count(alarms, "silent") != 1 {
@@ -140,7 +140,7 @@ func TestMarkupAndFormulasStayText(t *testing.T) {
 	expectText("h1")
 	b.confirmControl("Stop all closing", markup)
 	expectText(`.alarm[data-kind="closing_stopped"]`)
-	b.clickElement(".alarm", "incident")
+	b.clickElement(`.alarm[data-kind="repair"] a`, "incident")
 	b.clickElement(fmt.Sprintf(".diagram-frame [data-segment=%q] .target", bus), "")
 	b.confirmControl("Place tag", markup)
 	expectText(`[aria-label="Tags"]`)
@@ -163,10 +163,7 @@ func TestViewerHasNoControls(t *testing.T) {
 	b := startBrowser(t)
 	u := startSmallUtility(t)
 	clusterDirectory := filepath.Dir(filepath.Dir(u.profile))
-	u.runCommand("admin", "token", "add", "--dir", clusterDirectory, "--role", "viewer", "guest")
-	profile, err := client.LoadProfile(filepath.Join(filepath.Dir(u.profile), "guest.json"))
-	check(t, err)
-	b.openPage(u.url + "/#token=" + profile.Token)
+	b.openPage(u.url + "/#token=" + u.addToken("guest", "viewer"))
 	b.waitForElement("body:not(.stale) .tile", "")
 	if b.hasElement("button.control:enabled, #simulator:not([hidden])", "") {
 		t.Error("a viewer has an enabled control")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -11,13 +12,17 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/history"
+	"fenmark.example/fenmark/internal/report"
 )
 
 const (
 	defaultEventLimit = 200
 	maxEventLimit     = 10_000
-	defaultPeriod     = 24 * time.Hour
-	maxPeriod         = 3660 * 24 * time.Hour
+	// maxScannedEvents bounds the work for one filtered page.
+	maxScannedEvents = 100_000
+	maxFilterBytes   = 200
+	defaultPeriod    = 24 * time.Hour
+	maxPeriod        = 3660 * 24 * time.Hour
 )
 
 // ListEvents implements the RPC. The history is a record of the past, so a
@@ -39,16 +44,34 @@ func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsReq
 	if request.Limit < 0 || request.Limit > maxEventLimit {
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "limit is %d; expected 1 to %d", request.Limit, maxEventLimit)
 	}
+	if len(request.Filter) > maxFilterBytes {
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "filter has %d bytes; expected at most %d", len(request.Filter), maxFilterBytes)
+	}
 	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.ListRetainedGaps()}
+	words, scannedCount, lastVersion := strings.Fields(strings.ToLower(request.Filter)), 0, uint64(0)
 	err := s.recorder.Store.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
-		if count := len(response.Events); count >= limit && event.Version != response.Events[count-1].Version {
-			response.NextBeforeVersion = response.Events[count-1].Version
+		if (len(response.Events) >= limit || scannedCount >= maxScannedEvents) && event.Version != lastVersion {
+			response.NextBeforeVersion = lastVersion
 			return false
 		}
-		response.Events = append(response.Events, event)
+		scannedCount, lastVersion = scannedCount+1, event.Version
+		if hasWords(event, words) {
+			response.Events = append(response.Events, event)
+		}
 		return true
 	})
+	if err == nil && request.Csv {
+		var document strings.Builder
+		err = report.WriteEventsCSV(&document, response.Events)
+		response.Csv, response.Events = document.String(), nil
+	}
 	return response, err
+}
+
+// hasWords reports whether the text and the reason of event hold all words, which are in lower case.
+func hasWords(event *fenmarkv1.Event, words []string) bool {
+	text := strings.ToLower(event.Text + " " + event.Reason)
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
 // WatchEvents implements the RPC. It reads the file, so a slow client delays only itself.
@@ -84,8 +107,8 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 }
 
 // GetReport implements the RPC.
-func (s *Service) GetReport(_ context.Context, request *fenmarkv1.GetReportRequest) (*fenmarkv1.GetReportResponse, error) {
-	if _, err := s.getFreshSurvey(); err != nil {
+func (s *Service) GetReport(ctx context.Context, request *fenmarkv1.GetReportRequest) (*fenmarkv1.GetReportResponse, error) {
+	if _, err := s.getFreshSurvey(ctx); err != nil {
 		return nil, err // A stale state would show restored segments as still out.
 	}
 	now := time.Now().UnixMilli()
@@ -111,6 +134,6 @@ func (s *Service) GetReport(_ context.Context, request *fenmarkv1.GetReportReque
 		Document: document.String(), Gaps: gaps, IncidentCount: int32(len(built.Incidents)), PeakCustomersOut: int32(built.PeakCustomersOut),
 		CustomerMinutes: built.CustomerMinutes, CustomerMinutesAvoided: built.AvoidedMinutes,
 		SaidiMinutes: built.SAIDI, Saifi: built.SAIFI, CaidiMinutes: built.CAIDI, Maifi: built.MAIFI,
-		SustainedCustomers: int64(built.SustainedCustomers), MomentaryCustomers: int64(built.MomentaryCustomers),
+		SustainedCustomers: int64(built.SustainedCustomers), MomentaryCustomers: int64(built.MomentaryCustomers), CarriedCustomers: int64(built.CarriedCustomers),
 	}, err
 }

@@ -18,7 +18,7 @@ import (
 const maxFinishedPlans = 3
 
 // GetFeeder implements the RPC.
-func (s *Service) GetFeeder(_ context.Context, request *fenmarkv1.GetFeederRequest) (*fenmarkv1.GetFeederResponse, error) {
+func (s *Service) GetFeeder(ctx context.Context, request *fenmarkv1.GetFeederRequest) (*fenmarkv1.GetFeederResponse, error) {
 	id := request.Feeder
 	if (id == "") == (request.Incident == 0) {
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "set exactly one of feeder and incident")
@@ -36,7 +36,7 @@ func (s *Service) GetFeeder(_ context.Context, request *fenmarkv1.GetFeederReque
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_NOT_FOUND, "no feeder has the id %q", id)
 	}
 	cached, _ := s.feeders.LoadOrStore(id, new(cache[*fenmarkv1.GetFeederResponse]))
-	return cached.(*cache[*fenmarkv1.GetFeederResponse]).getValue(refreshInterval/2, func(ctx context.Context) (*fenmarkv1.GetFeederResponse, error) {
+	return cached.(*cache[*fenmarkv1.GetFeederResponse]).getValue(ctx, refreshInterval/2, func(ctx context.Context) (*fenmarkv1.GetFeederResponse, error) {
 		return s.describeFeeder(ctx, id)
 	})
 }
@@ -51,6 +51,10 @@ func (s *Service) findIncidentFeeder(incident uint64) (feeder string, err error)
 }
 
 func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.GetFeederResponse, error) {
+	current, err := s.getSurvey(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var response *fenmarkv1.GetFeederResponse
 	var refusal *fenmarkv1.Refusal
 	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { response, refusal = core.DescribeFeeder(now, id) }); err != nil {
@@ -60,6 +64,12 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 		return nil, s.host.ConvertRefusal(refusal)
 	}
 	s.recorder.ReadState(func(current *state.State) { addTagsAndFinishedPlans(current, response) })
+	response.Summary = findSummary(current.feeders, current.model.FeederByID[id], id)
+	for _, alarm := range current.alarms {
+		if alarm.Feeder == id || alarm.Feeder == "" && alarm.Substation == response.Substation && response.Summary.SilentCount > 0 {
+			response.Alarms = append(response.Alarms, alarm)
+		}
+	}
 	return response, nil
 }
 
@@ -77,7 +87,7 @@ func addTagsAndFinishedPlans(current *state.State, response *fenmarkv1.GetFeeder
 	}
 	for _, tag := range current.Tags() {
 		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] {
-			response.Tags = append(response.Tags, supervisor.DescribeTag(model, tag))
+			response.Tags = append(response.Tags, supervisor.DescribeTag(current, tag))
 		}
 	}
 	limit := len(response.Plans) + maxFinishedPlans

@@ -2,21 +2,21 @@ package console
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 const (
 	linkInterval = time.Second
 	// linkBatchSize bounds one turn on the event loop to about 50 µs.
 	linkBatchSize = 4096
-	// A controller is silent after three missed heartbeats, or after it has
-	// received nothing for maxDownlinkAge. Neither happens through ordinary loss.
-	maxUplinkAge   = 6 * time.Second
-	maxDownlinkAge = 20 * time.Second
 	// A collector is down when more than this share of its controllers is silent.
 	collectorDownShare = 0.5
 )
@@ -69,8 +69,32 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	l.controllerCount++
 	collector.ControllerCount++
 	collector.RoundTripMs = int32(sample.RoundTrip.Milliseconds())
-	if sample.UplinkAge > maxUplinkAge || sample.DownlinkAge > maxDownlinkAge {
+	if advice.IsSilent(sample.UplinkAge, sample.DownlinkAge) {
 		collector.SilentCount++
 		l.silent = append(l.silent, silentController{sw, max(sample.UplinkAge, sample.DownlinkAge)})
 	}
+}
+
+func (l *linkSurvey) isSilent(sw grid.SwitchIndex) bool {
+	_, found := slices.BinarySearchFunc(l.silent, sw, func(controller silentController, target grid.SwitchIndex) int { return int(controller.sw - target) })
+	return found
+}
+
+// matchModel returns l, or an empty survey if the model has changed since l was taken.
+func (l *linkSurvey) matchModel(model *grid.Model) *linkSurvey {
+	if l.model != model {
+		return &linkSurvey{model: model}
+	}
+	return l
+}
+
+func (l *linkSurvey) newAdvisor(current *state.State) *advice.Advisor {
+	return advice.New(current, topology.NewWalker(current.Model), l.matchModel(current.Model).isSilent)
+}
+
+func (l *linkSurvey) listSilent() (switches []grid.SwitchIndex) {
+	for _, controller := range l.silent {
+		switches = append(switches, controller.sw)
+	}
+	return switches
 }

@@ -102,7 +102,7 @@ func TestMeasureSpeed(t *testing.T) {
 		start = time.Now()
 		bus := injectFault(feeder)
 		b.waitForPaint(fmt.Sprintf(`[data-segment=%q]:is([data-state="dead"], [data-state="faulted"])`, bus))
-		b.waitForPaint(fmt.Sprintf(`.alarm[href*="feeder=%s&"]`, feeder.ID))
+		b.waitForPaint(fmt.Sprintf(`.alarm a[href*="feeder=%s&"]`, feeder.ID))
 		samples["fault to diagram and alarm"] = append(samples["fault to diagram and alarm"], time.Since(start))
 		if len(feeder.Segments) > 10 {
 			time.Sleep(2 * time.Second)

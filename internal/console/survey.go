@@ -10,10 +10,15 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
-const maxProblems = 500
+const (
+	maxProblems = 500
+	// optionalInputTimeout bounds a survey's wait for the first ranking and the leader's first answers.
+	optionalInputTimeout = 500 * time.Millisecond
+)
 
 // survey is one pass over the whole utility. It does not change once it is built.
 type survey struct {
@@ -21,6 +26,8 @@ type survey struct {
 	takenAt  time.Time
 	overview *fenmarkv1.Overview
 	health   *fenmarkv1.GetHealthResponse
+	// alarms is the whole list, of which the overview has the first maxAlarms.
+	alarms []*fenmarkv1.Alarm
 	// substations and feeders hold the areas that are not in their normal state.
 	substations map[grid.SubstationIndex]*fenmarkv1.AreaSummary
 	feeders     map[grid.FeederIndex]*fenmarkv1.AreaSummary
@@ -33,42 +40,69 @@ func findSummary[Index comparable](summaries map[Index]*fenmarkv1.AreaSummary, i
 	return &fenmarkv1.AreaSummary{Id: id, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}
 }
 
-func (s *Service) getSurvey() (*survey, error) {
-	return s.surveys.getValue(refreshInterval, func(ctx context.Context) (*survey, error) {
-		takenAt := time.Now()
-		links, err := s.links.getValue(linkInterval, s.surveyLinks)
-		if err != nil {
+// surveyInput is what a survey needs besides the state.
+type surveyInput struct {
+	cluster *fenmarkv1.ClusterView
+	links   *linkSurvey
+	// ranking and answers may lag behind the state, and may be nil.
+	ranking    *fenmarkv1.ListRepairsResponse
+	answers    leaderAnswers
+	hostAlarms []*fenmarkv1.Alarm
+}
+
+func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
+	return s.surveys.getValue(ctx, refreshInterval, func(ctx context.Context) (result *survey, err error) {
+		var input surveyInput
+		if input.links, err = s.getLinks(ctx); err != nil {
 			return nil, err
+		}
+		// The alarms are correct without these two, so a failure or a delay leaves them out.
+		optional, cancel := context.WithTimeout(ctx, optionalInputTimeout)
+		defer cancel()
+		input.answers, _ = s.answers.getValue(optional, s.askLeader)
+		input.ranking, _ = s.ranking.getValue(optional, s.rankRepairs)
+		if s.host.ListAlarms != nil {
+			input.hostAlarms = s.host.ListAlarms()
 		}
 		// The state is read after the proof, so it is at least as fresh as the proof says.
-		var cluster *fenmarkv1.ClusterView
-		if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { cluster = core.DescribeCluster(now) }); err != nil {
+		takenAt := time.Now()
+		if input.cluster, err = s.describeCluster(ctx); err != nil {
 			return nil, err
 		}
-		var result *survey
 		trend, gaps := s.recorder.GetTrend(takenAt), s.recorder.ListRetainedGaps()
-		s.recorder.ReadState(func(current *state.State) { result = buildSurvey(current, cluster, links, takenAt) })
+		s.recorder.ReadState(func(current *state.State) { result = buildSurvey(current, input, takenAt) })
 		result.overview.Trend, result.health.HistoryGaps = trend, gaps
-		if !cluster.Serving {
-			result.overview = &fenmarkv1.Overview{Cluster: cluster}
+		if !input.cluster.Serving {
+			result.overview = &fenmarkv1.Overview{Cluster: input.cluster}
 		}
 		return result, nil
 	})
 }
 
+func (s *Service) getLinks(ctx context.Context) (*linkSurvey, error) {
+	return s.links.getValue(ctx, linkInterval, s.surveyLinks)
+}
+
+func (s *Service) describeCluster(ctx context.Context) (*fenmarkv1.ClusterView, error) {
+	var cluster *fenmarkv1.ClusterView
+	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { cluster = core.DescribeCluster(now) }); err != nil {
+		return nil, err
+	}
+	return cluster, nil
+}
+
 // surveyor builds a survey.
 type surveyor struct {
 	*survey
+	surveyInput
 	current *state.State
-	links   *linkSurvey
+	advisor *advice.Advisor
 }
 
-func buildSurvey(current *state.State, cluster *fenmarkv1.ClusterView, links *linkSurvey, takenAt time.Time) *survey {
-	model := current.Model
-	if links.model != model {
-		links = &linkSurvey{model: model} // The next link survey follows the new model.
-	}
-	s := surveyor{current: current, links: links, survey: &survey{
+func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *survey {
+	input.links = input.links.matchModel(current.Model)
+	model, cluster, links := current.Model, input.cluster, input.links
+	s := surveyor{current: current, surveyInput: input, advisor: links.newAdvisor(current), survey: &survey{
 		model: model, takenAt: takenAt,
 		substations: map[grid.SubstationIndex]*fenmarkv1.AreaSummary{}, feeders: map[grid.FeederIndex]*fenmarkv1.AreaSummary{},
 		overview: &fenmarkv1.Overview{
@@ -82,7 +116,9 @@ func buildSurvey(current *state.State, cluster *fenmarkv1.ClusterView, links *li
 	}}
 	s.surveySwitches()
 	s.surveySettings()
-	s.surveyIncidents()
+	s.surveyOutages()
+	s.countUnknownCustomers()
+	s.addDangerAlarms()
 	s.addRadioAlarms()
 	s.addPlanAlarms()
 	s.addSystemAlarms()
@@ -125,11 +161,7 @@ func (s surveyor) surveySwitches() {
 			silentFor, silent = silent[0].silentFor, silent[1:]
 			s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.SilentCount++ })
 		}
-		if record.Stuck {
-			s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
-				Id: "stuck/" + device.ID, Priority: medium, Kind: "stuck_switch", Text: "Switch " + device.ID + " did not move when commanded",
-			})
-		}
+		s.addSwitchAlarms(sw)
 		if silentFor == 0 && !record.Stuck && !record.Local && !record.IndicatorBad {
 			continue
 		}
@@ -163,6 +195,16 @@ func (s surveyor) surveySettings() {
 		if mode := s.current.Feeder(feeder).Mode; state.Mode(mode) > state.Automatic {
 			s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) { summary.RestrictedFeederCount++ })
 			s.feeders[feeder].Mode, s.feeders[feeder].RestrictedFeederCount = fenmarkv1.Mode(mode), 0
+		}
+	}
+}
+
+// countUnknownCustomers adds the live segments whose voltage no controller reports.
+func (s surveyor) countUnknownCustomers() {
+	for _, index := range s.advisor.ListUnobserved(s.links.listSilent()) {
+		if segment := &s.model.Segments[index]; !s.current.IsDead(index) {
+			s.overview.CustomersUnknown += int32(segment.Customers)
+			s.updateSummaries(segment.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.CustomersUnknown += int32(segment.Customers) })
 		}
 	}
 }

@@ -11,22 +11,32 @@ interface ClusterView {
 }
 interface Overview {
   cluster: ClusterView; version: string; unixMs: string; mode: Mode; closingStopped: boolean; customersOut: number; kwOut: number;
-  incidentCount: number; tagCount: number; modelDigest: string; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trend: Trend;
+  incidentCount: number; faultCount: number; customersUnknown: number;
+  tagCount: number; modelDigest: string; substations: AreaSummary[]; alarms: Alarm[]; alarmCount: number; trend: Trend;
 }
 interface AreaSummary {
   id: string; customersOut: number; incidentCount: number; tagCount: number; offNormalCount: number; silentCount: number;
-  mode: Mode; priority: Priority; restrictedFeederCount: number;
+  mode: Mode; priority: Priority; restrictedFeederCount: number; faultCount: number; customersUnknown: number; heldSwitchCount: number;
 }
 interface Trend { startUnixMs: string; intervalMs: number; customersOut: number[] }
-interface Alarm { id: string; priority: Priority; kind: string; text: string; substation: string; feeder: string; incident: string; customers: number; sinceUnixMs: string }
+interface Alarm {
+  id: string; priority: Priority; kind: string; text: string; substation: string; feeder: string; incident: string; customers: number; sinceUnixMs: string;
+  danger: boolean; segment: string; switch: string; nextAction?: NextAction; repair?: Repair;
+}
+interface Repair { rank: number; restoredKw: number; pairedSegment: string }
+interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string }
+interface Effect { text: string; warning: boolean }
+/** A feeder, a substation, or with neither, the system. */
+interface Area { feeder?: string; substation?: string }
+interface Settings { systemMode: Mode; areaModes: (Area & { mode: Mode })[]; forecast: { atS: number; scale: number }[]; peakScale: number }
 interface SubstationDetail { summary: AreaSummary; feeders: AreaSummary[] }
 interface FeederDetail {
   version: string; feeder: string; substation: string; mode: Mode; ownMode: Mode; returnRequested: boolean; fromLeader: boolean;
-  segments: SegmentDetail[]; switches: SwitchDetail[]; loadings: FeederLoading[]; plans: Plan[]; tags: Tag[];
+  segments: SegmentDetail[]; switches: SwitchDetail[]; loadings: FeederLoading[]; plans: Plan[]; tags: Tag[]; summary: AreaSummary; alarms: Alarm[];
 }
 interface SegmentDetail {
   id: string; feeder: string; supplier: string; customers: number; kw: number; dead: boolean; unknown: boolean; condition: string;
-  held: boolean; tagged: boolean; incident: string; deadSinceUnixMs: string; cause: string; detail: string; rejectedTies: string[];
+  held: boolean; tagged: boolean; incident: string; deadSinceUnixMs: string; cause: string; detail: string; rejectedTies: string[]; nextAction?: NextAction;
 }
 interface SwitchState {
   id: string; position: Position; lastKnownPosition: Position; normalPosition: Position; commandedPosition: Position;
@@ -37,9 +47,9 @@ interface SwitchDetail {
   statusAgeMs: number; fromLive: boolean; toLive: boolean; currentA: number; passageToward: string;
 }
 interface FeederLoading { feeder: string; presentKva: number; reservedKva: number; limitKva: number }
-interface Plan { id: string; state: string; purpose: string; steps: Step[]; version: string; createdUnixMs: string }
+interface Plan { id: string; state: string; purpose: string; steps: Step[]; version: string; createdUnixMs: string; restores: { feeder: string; customers: number }[] }
 interface Step { switch: string; position: Position; state: string; underLoad: boolean; failure: string }
-interface Tag { id: string; bus: string; switch: string; holder: string; reason: string; placedUnixMs: string; confirmed: boolean }
+interface Tag { id: string; bus: string; switch: string; holder: string; reason: string; placedUnixMs: string; confirmed: boolean; segment: string; feeder: string; live: boolean }
 interface Health {
   cluster: ClusterView; version: string; controllerCount: number; silentCount: number; collectors: Collector[];
   problems: SwitchProblem[]; problemCount: number; historyGaps: HistoryGap[];
@@ -47,12 +57,12 @@ interface Health {
 interface Collector { substation: string; controllerCount: number; silentCount: number; roundTripMs: number; down: boolean }
 interface SwitchProblem { switch: string; feeder: string; silentS: number; stuck: boolean; local: boolean; indicatorBad: boolean }
 interface Match { kind: string; id: string; substation: string; feeder: string; segment: string }
-interface HistoryEvent { version: string; unixMs: string; kind: string; text: string; incident: string; feeder: string; request: string; reason: string }
+interface HistoryEvent { version: string; sequence: number; action: string; unixMs: string; kind: string; text: string; incident: string; feeder: string; request: string; reason: string }
 interface HistoryGap { firstVersion: string; lastVersion: string; fromUnixMs: string; toUnixMs: string }
-interface EventPage { events: HistoryEvent[]; nextBeforeVersion: string; gaps: HistoryGap[] }
+interface EventPage { events: HistoryEvent[]; nextBeforeVersion: string; csv: string; gaps: HistoryGap[] }
 interface StormReport {
   document: string; incidentCount: number; peakCustomersOut: number; customerMinutes: number; customerMinutesAvoided: number;
-  saidiMinutes: number; saifi: number; caidiMinutes: number; maifi: number; momentaryCustomers: string; gaps: HistoryGap[];
+  saidiMinutes: number; saifi: number; caidiMinutes: number; maifi: number; momentaryCustomers: string; carriedCustomers: string; gaps: HistoryGap[];
 }
 
 // The console's own types.
@@ -62,7 +72,7 @@ interface VirtualNode { tag: string; attributes: Record<string, unknown>; childr
 type Child = VirtualNode | string | number | false | null | undefined | Child[];
 
 /** The parameters in the URL's fragment. */
-type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before", string>>;
+type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before" | "filter", string>>;
 
 /** What a view may read besides its own data. */
 interface Context { route: Route; session: Session; overview: Overview; canOperate: boolean }
@@ -79,11 +89,14 @@ interface View<Data> {
 
 /** An operator's write, selected and not yet confirmed. */
 interface Action {
+  /** The text of its button. */
+  label: string;
   title: string;
-  consequence: string;
+  consequence?: string;
   method: string;
   request: object;
-  needsReason?: boolean;
+  /** With this label, a reason is required. */
+  reasonLabel?: string;
   /** A number that the operator enters, and the part of the request that it gives. */
-  numberField?: { label: string; buildRequest(value: number): object };
+  numberField?: { label: string; value: number; buildRequest(value: number): object };
 }

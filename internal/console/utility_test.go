@@ -2,14 +2,17 @@ package console_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/api/client"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
@@ -72,6 +75,26 @@ func startUtility(t *testing.T, network *grid.Network) *utility {
 	return u
 }
 
+// openMillbrook starts a browser on a utility with these segments. FU1 and GOAB1 have no controller.
+//
+//	M1: CB-M1 a0 R1 a2 LBS1 a4 GOAB1 a6 LBS2 a8    a2 FU1 lat0
+//	M2: CB-M2 b0 R2 b2 TIE2 a4
+//	O1: CB-O1 c0 R3 c2 TIE1 a8                     O1 is at substation OAK, and the others at MILL.
+func openMillbrook(t *testing.T) (*browser, *utility) {
+	t.Helper()
+	b, u := startBrowser(t), startMillbrook(t)
+	b.openPage(u.url + "/#view=feeder&feeder=M1&token=" + u.token)
+	b.waitForElement("body:not(.stale) h1", "Feeder M1")
+	return b, u
+}
+
+func startMillbrook(t *testing.T) *utility {
+	t.Helper()
+	model, err := grid.Load("testdata/millbrook.json")
+	check(t, err)
+	return startUtility(t, model.Network())
+}
+
 func (u *utility) injectEvent(event string) {
 	u.Helper()
 	request, err := http.NewRequest(http.MethodPost, u.url+"/simulator/events", strings.NewReader(event))
@@ -85,11 +108,50 @@ func (u *utility) injectEvent(event string) {
 	}
 }
 
+func (u *utility) injectFault(bus string) {
+	u.Helper()
+	u.injectEvent(fmt.Sprintf(`{"at_s": 0, "type": "fault", "bus": %q}`, bus))
+}
+
+func (u *utility) moveByHand(switchID, position string) {
+	u.Helper()
+	u.injectEvent(fmt.Sprintf(`{"at_s": 0, "type": "manual_switch", "switches": [%q], "position": %q}`, switchID, position))
+}
+
+// addToken returns a new token with that name and role.
+func (u *utility) addToken(name, role string) string {
+	u.Helper()
+	u.runCommand("admin", "token", "add", "--dir", filepath.Dir(filepath.Dir(u.profile)), "--role", role, name)
+	profile, err := client.LoadProfile(filepath.Join(filepath.Dir(u.profile), name+".json"))
+	check(u, err)
+	return profile.Token
+}
+
+// waitForOutput repeats a command until its output matches pattern, and returns the submatches.
+func (u *utility) waitForOutput(pattern string, arguments ...string) []string {
+	u.Helper()
+	for deadline := time.Now().Add(clustertest.Timeout); ; time.Sleep(100 * time.Millisecond) {
+		output := u.runCommand(arguments...)
+		if matches := regexp.MustCompile(pattern).FindStringSubmatch(output); matches != nil {
+			return matches
+		}
+		if time.Now().After(deadline) {
+			u.Fatalf("the output of %q does not match %s:\n%s", arguments, pattern, output)
+		}
+	}
+}
+
+func (u *utility) buildCommand(arguments ...string) *exec.Cmd {
+	command := exec.Command(filepath.Join(binaryDirectory, "fenmark"), arguments...)
+	command.Env = append(os.Environ(), "FENMARK_PROFILE="+u.profile)
+	return command
+}
+
 // runCommand runs fenmark against the utility, and returns its standard output.
 func (u *utility) runCommand(arguments ...string) string {
 	u.Helper()
-	command := exec.Command(filepath.Join(binaryDirectory, "fenmark"), arguments...)
-	command.Env, command.Stderr = append(os.Environ(), "FENMARK_PROFILE="+u.profile), u.Output()
+	command := u.buildCommand(arguments...)
+	command.Stderr = u.Output()
 	output, err := command.Output()
 	check(u, err)
 	return string(output)

@@ -70,7 +70,7 @@ func TestLegacyFileIsMigrated(t *testing.T) {
 
 func TestDamagedLegacyFileIsSetAside(t *testing.T) {
 	data := loadLegacyFile(t)
-	for _, damaged := range [][]byte{nil, data[:100], data[:4196], data[:8192], make([]byte, len(data)), bytes.ReplaceAll(data, []byte("ana called"), []byte("bob called"))} {
+	for _, damaged := range [][]byte{nil, data[:100], data[:4196], data[:8192], make([]byte, len(data)), bytes.ReplaceAll(data, []byte("ana called"), []byte("bob reported"))} {
 		config := newMemoryConfig()
 		writeFile(t, config.FS, memoryPath+legacySuffix, damaged)
 		f := openRecorder(t, config, 0)

@@ -2,22 +2,19 @@ package history
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/enumname"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/wording"
 )
-
-// maxRequestBytes bounds the request in an event. Only a long forecast exceeds it.
-const maxRequestBytes = 2000
 
 // derivation turns one log entry into events. It reads only the entry and the
 // state before it, so every replica gets the same events, and so does a replay.
@@ -124,27 +121,6 @@ func (d *derivation) locateTag(tag *statepb.Tag) location {
 	return d.locateSwitch(grid.SwitchIndex(tag.Switch))
 }
 
-func (d *derivation) compareReceipt(receipt *statepb.Receipt) {
-	var target struct{ Bus, Switch, Feeder, ID string }
-	_ = json.Unmarshal([]byte(receipt.Request), &target) // A write without these fields has no location.
-	id, _ := strconv.ParseUint(target.ID, 10, 64)
-	at := location{feeder: target.Feeder}
-	if bus, ok := d.model.BusByID[target.Bus]; ok {
-		at = d.locateSegment(d.model.Buses[bus].Segment)
-	} else if sw, ok := d.model.SwitchByID[target.Switch]; ok {
-		at = d.locateSwitch(sw)
-	} else if plan := d.before.ActivePlan(id); plan != nil {
-		at = d.locatePlan(plan)
-	} else if tag := d.before.Tag(id); tag != nil {
-		at = d.locateTag(tag)
-	}
-	event := d.addEvent(fenmarkv1.Event_KIND_WRITE, at, "%s called %s", receipt.Caller, receipt.Action)
-	event.Caller, event.Action, event.Request, event.Reason = receipt.Caller, receipt.Action, receipt.Request, receipt.Reason
-	if len(event.Request) > maxRequestBytes {
-		event.Request = strings.ToValidUTF8(event.Request[:maxRequestBytes], "") + "…"
-	}
-}
-
 func (d *derivation) compareSwitch(previous, record *statepb.Switch) {
 	at := d.locateSwitch(grid.SwitchIndex(record.Index))
 	addChange := func(changed bool, text string) {
@@ -189,11 +165,14 @@ func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	var supply *fenmarkv1.Event
 	switch {
 	case record.Dead && !previous.Dead:
-		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, at, "%s lost supply (%d customers)", at.element, segment.Customers)
+		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, at, "%s lost supply (%s)", at.element, wording.FormatQuantity(segment.Customers, "customer"))
 	case previous.Dead && !record.Dead:
-		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, at, "%s has supply again after %.1f s (%d customers)",
-			at.element, float64(d.entry.WallMs-previous.DeadSinceWallMs)/1000, segment.Customers)
+		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, at, "%s has supply again after %.1f s (%s)",
+			at.element, float64(d.entry.WallMs-previous.DeadSinceWallMs)/1000, wording.FormatQuantity(segment.Customers, "customer"))
 		supply.DeadSinceUnixMs, supply.HeldFault = previous.DeadSinceWallMs, hasHeldFault(previous)
+	}
+	if previous.Dead && !record.Dead && d.isStillTagged(index) {
+		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "DANGER: %s was energized under a do-not-energize tag", at.element)
 	}
 	if supply != nil {
 		supply.Customers, supply.Kw = int32(segment.Customers), segment.KW
@@ -206,6 +185,13 @@ func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	}
 }
 
+// isStillTagged reports whether segment carries a tag that the entry does not release.
+func (d *derivation) isStillTagged(segment grid.SegmentIndex) bool {
+	return d.before.IsSegmentTagged(segment) && slices.ContainsFunc(d.before.Tags(), func(tag *statepb.Tag) bool {
+		return tag.Bus != grid.None && d.model.Buses[tag.Bus].Segment == segment && !slices.Contains(d.entry.RemovedIds, tag.Id)
+	})
+}
+
 // hasHeldFault reports whether a dead segment holds a fault, or did until its repair.
 func hasHeldFault(record *statepb.Segment) bool {
 	return record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_DOUBTFUL
@@ -216,7 +202,7 @@ func (d *derivation) comparePlan(previous, plan *statepb.Plan) {
 	for _, step := range plan.Steps {
 		isSameFailure := func(other *statepb.Step) bool { return other.Switch == step.Switch && other.Failure == step.Failure }
 		if step.Failure != "" && !slices.ContainsFunc(previous.GetSteps(), isSameFailure) {
-			d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "plan %d: %s failed: %s", plan.Id, d.describeStep(step), step.Failure)
+			d.addEvent(fenmarkv1.Event_KIND_PLAN, at, "plan %d: %s failed: %s", plan.Id, advice.NameStep(d.model, step), step.Failure)
 		}
 	}
 	name := fmt.Sprintf("%s plan %d", enumname.FormatKeyword(plan.Purpose.String()), plan.Id)
@@ -231,17 +217,10 @@ func (d *derivation) comparePlan(previous, plan *statepb.Plan) {
 	}
 }
 
-func (d *derivation) describeStep(step *statepb.Step) string {
-	if step.Close {
-		return "close " + d.model.Switches[step.Switch].ID
-	}
-	return "open " + d.model.Switches[step.Switch].ID
-}
-
 func (d *derivation) describeSteps(plan *statepb.Plan) string {
 	texts := make([]string, len(plan.Steps))
 	for i, step := range plan.Steps {
-		texts[i] = d.describeStep(step)
+		texts[i] = advice.NameStep(d.model, step)
 	}
 	return strings.Join(texts, ", ")
 }

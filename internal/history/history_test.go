@@ -128,9 +128,9 @@ func TestTimelineAndAuditLog(t *testing.T) {
 		"1 cb tripped", "1 a lost supply (10 customers)", "1 b lost supply (20 customers)", "1 c lost supply (70 customers)", "1 the indications locate a fault in c",
 		"2 s2 opened without a command, to isolate or sectionalize", "2 restoration plan 2 running: close cb",
 		"3 cb closed under plan 2", "3 a has supply again after 1.0 s (10 customers)", "3 b has supply again after 1.0 s (20 customers)", "3 restoration plan 2 applied",
-		"4 ann called ReportRepair", "4 s2 closed without a command", "4 c has supply again after 600.0 s (70 customers)",
+		"4 ann reported segment c repaired", "4 s2 closed without a command", "4 c has supply again after 600.0 s (70 customers)",
 	})
-	expectTexts(t, f.listTexts(WritesTopic), []string{"4 ann called ReportRepair", "8 ann called ReportRepair"})
+	expectTexts(t, f.listTexts(WritesTopic), []string{"4 ann reported segment c repaired", "8 ann reported segment c repaired"})
 }
 
 func TestReplayAfterARestartStoresNothingTwice(t *testing.T) {
@@ -227,7 +227,7 @@ func TestModelChangeIsAuditedOnceAndLeavesNoGap(t *testing.T) {
 		Receipts: []*statepb.Receipt{{Caller: "ann", Action: "SetMode", Version: 2}, {Caller: "bob", Action: "ChangeModel", Version: 4}},
 	})
 	f.applyEntries(log, 0)
-	expectTexts(t, f.listTexts(WritesTopic), []string{"4 bob called ChangeModel"})
+	expectTexts(t, f.listTexts(WritesTopic), []string{"4 bob changed the network model"})
 	trend := f.GetTrend(time.UnixMilli(originMS + 2*trendIntervalMS))
 	if gaps := f.Store.ListGaps(); len(gaps) > 0 || !slices.Equal(trend.CustomersOut, []int32{100, 70, 70}) {
 		t.Errorf("gaps are %v and the trend is %v, expected none and [100 70 70]", gaps, trend.CustomersOut)

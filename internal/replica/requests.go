@@ -77,7 +77,7 @@ func (r *Replica) serveRequest(q request) {
 	default:
 		// A refusal rests on uncommitted state too, so it also waits for the commit.
 		response := Response{ID: q.id}
-		if message, refusal := r.supervisor.Write(q.caller, write); refusal != nil {
+		if message, refusal := r.supervisor.Write(r.now, q.caller, write); refusal != nil {
 			response.Refusal = refusal
 		} else {
 			response.Message = message
@@ -95,12 +95,14 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 	case *fenmarkv1.GetSwitchStatesRequest:
 		return r.supervisor.GetSwitchStates(r.now, read)
 	case *fenmarkv1.ListPlansRequest:
-		return r.supervisor.ListPlans(read), nil
+		return r.supervisor.ListPlans(r.now, read), nil
+	case *fenmarkv1.GetSettingsRequest:
+		return r.supervisor.GetSettings(r.now), nil
 	case *fenmarkv1.ListOutagesRequest:
 		if r.supervisor.Leader == nil {
 			return nil, r.refuseAsFollower()
 		}
-		return r.supervisor.ListOutages(), nil
+		return r.supervisor.ListOutages(r.now, read)
 	}
 	return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "unknown request %s", message.ProtoReflect().Descriptor().Name())
 }

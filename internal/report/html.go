@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"fenmark.example/fenmark/internal/wording"
 )
 
 // The plots' drawing area, in SVG units. report.html.tmpl adds the margins.
@@ -72,7 +74,7 @@ func (r *Report) WriteHTML(output io.Writer) error {
 	for _, incident := range ranked[:min(len(ranked), maxListedIncidents)] {
 		p.Listed = append(p.Listed, incidentRow{
 			Incident: incident, Began: r.formatTick(incident.Start, time.DateTime), Duration: incident.End - incident.Start,
-			Customers: incident.MomentaryCustomers + incident.SustainedCustomers + incident.OngoingCustomers,
+			Customers: incident.MomentaryCustomers + incident.SustainedCustomers + incident.OngoingCustomers + incident.CarriedCustomers,
 		})
 	}
 	return pageTemplate.Execute(output, p)
@@ -132,14 +134,10 @@ func (r *Report) buildHistogram() []bar {
 
 // formatCount rounds an int or a float64 of at least 0, and separates its thousands.
 func formatCount(value any) string {
-	digits := fmt.Sprint(value)
 	if number, isFloat := value.(float64); isFloat {
-		digits = formatNumber(number, 0)
+		value = int(math.Round(number))
 	}
-	for i := len(digits) - 3; i > 0; i -= 3 {
-		digits = digits[:i] + "," + digits[i:]
-	}
-	return digits
+	return wording.FormatCount(value.(int))
 }
 
 func formatDuration(duration time.Duration) string {

@@ -16,6 +16,8 @@ const (
 	momentaryLimit = 5 * time.Minute
 	// manualSwitchingTime is the assumed time for a crew to locate a fault and switch by hand.
 	manualSwitchingTime = time.Hour
+
+	timeLayout = "2006-01-02T15:04:05.000Z"
 )
 
 // Interruption is one segment's time without supply.
@@ -40,7 +42,7 @@ type Input struct {
 	// Origin is the start of the period; zero for a run, whose times count from its time 0.
 	Origin   time.Time
 	Duration time.Duration
-	// Interruptions that begin outside the period are ignored.
+	// Interruptions that lie wholly outside the period are ignored.
 	Interruptions []Interruption
 	// IsIncomplete means that some interruptions may be missing.
 	IsIncomplete bool
@@ -56,7 +58,8 @@ const (
 	Ongoing   Class = "ongoing"
 )
 
-// Row is an interruption, cut at the end of the period, with its figures.
+// Row is an interruption, cut at the end of the period, with its figures. One that began
+// earlier has a negative Start. It adds its minutes within the period, and is not counted again.
 type Row struct {
 	Interruption
 	Class Class
@@ -69,6 +72,8 @@ type Row struct {
 type Totals struct {
 	CustomerMinutes, AvoidedMinutes, SustainedMinutes        float64
 	MomentaryCustomers, SustainedCustomers, OngoingCustomers int
+	// CarriedCustomers were already out when the period began.
+	CarriedCustomers int
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -78,6 +83,7 @@ func (t *Totals) addTotals(other Totals) {
 	t.MomentaryCustomers += other.MomentaryCustomers
 	t.SustainedCustomers += other.SustainedCustomers
 	t.OngoingCustomers += other.OngoingCustomers
+	t.CarriedCustomers += other.CarriedCustomers
 }
 
 // Incident totals the interruptions that began together.
@@ -118,7 +124,7 @@ func CountCustomers(model *grid.Model) int {
 func Build(input Input) *Report {
 	r := &Report{Input: input}
 	for _, interruption := range input.Interruptions {
-		if interruption.Start < 0 || interruption.Start > input.Duration {
+		if interruption.Start < 0 && !interruption.IsOpen && interruption.End <= 0 || interruption.Start > input.Duration {
 			continue
 		}
 		if interruption.IsOpen || interruption.End > input.Duration {
@@ -128,17 +134,20 @@ func Build(input Input) *Report {
 		r.Rows = append(r.Rows, Row{Interruption: interruption})
 	}
 	slices.SortStableFunc(r.Rows, func(a, b Row) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Segment, b.Segment)) })
-	incidents := r.groupIncidents()
+	incidents, sustainedCustomers := r.groupIncidents(), 0
 	for i := range r.Rows {
 		row := &r.Rows[i]
 		incident := incidents[row.Incident]
 		row.computeFigures(incident.repairEnd)
 		incident.addTotals(row.Totals)
 		r.addTotals(row.Totals)
+		if row.Class == Sustained {
+			sustainedCustomers += row.Customers
+		}
 	}
 	served := float64(input.CustomerCount)
 	r.SAIDI, r.SAIFI = divideOrZero(r.SustainedMinutes, served), divideOrZero(float64(r.SustainedCustomers), served)
-	r.CAIDI, r.MAIFI = divideOrZero(r.SAIDI, r.SAIFI), divideOrZero(float64(r.MomentaryCustomers), served)
+	r.CAIDI, r.MAIFI = divideOrZero(r.SustainedMinutes, float64(sustainedCustomers)), divideOrZero(float64(r.MomentaryCustomers), served)
 	r.PeakCustomersOut = slices.Max(r.samplePeaks(1, func(row *Row) time.Duration { return row.End }))
 	return r
 }
@@ -173,7 +182,7 @@ func (row *Row) computeFigures(repairEnd time.Duration) {
 	if row.HeldFault {
 		row.BaselineEnd = row.End
 	}
-	row.CustomerMinutes, row.AvoidedMinutes = customers*duration.Minutes(), customers*(row.BaselineEnd-row.End).Minutes()
+	row.CustomerMinutes, row.AvoidedMinutes = customers*(row.End-max(0, row.Start)).Minutes(), customers*(row.BaselineEnd-row.End).Minutes()
 	switch {
 	case duration > momentaryLimit:
 		row.Class, row.SustainedCustomers, row.SustainedMinutes = Sustained, row.Customers, row.CustomerMinutes
@@ -181,6 +190,9 @@ func (row *Row) computeFigures(repairEnd time.Duration) {
 		row.Class, row.OngoingCustomers = Ongoing, row.Customers
 	default:
 		row.Class, row.MomentaryCustomers = Momentary, row.Customers
+	}
+	if row.Start < 0 {
+		row.CarriedCustomers, row.SustainedCustomers, row.OngoingCustomers, row.MomentaryCustomers = row.Customers, 0, 0, 0
 	}
 }
 
@@ -214,5 +226,5 @@ func (r *Report) formatTime(offset time.Duration) string {
 	if r.Origin.IsZero() {
 		return formatNumber(offset.Seconds(), 3)
 	}
-	return r.Origin.Add(offset).UTC().Format("2006-01-02T15:04:05.000Z")
+	return r.Origin.Add(offset).UTC().Format(timeLayout)
 }

@@ -38,7 +38,7 @@ func TestFiguresOfAWorkedExample(t *testing.T) {
 		{Incident: 2, Customers: 40, Start: 130 * minute, End: 131 * minute}, // a transfer avoids nothing
 		{Incident: 3, Customers: 20, Start: 198 * minute, End: 300 * minute, HeldFault: true},
 		{Incident: 3, Customers: 10, Start: 198 * minute, End: 199 * minute}, // avoids the last minute of the period
-		{Incident: 4, Customers: 999, Start: -minute, IsOpen: true},          // began before the period
+		{Incident: 4, Customers: 999, Start: -9 * minute, End: -minute},      // ended before the period
 	}})
 	expectClose(t, "CustomerMinutes", r.CustomerMinutes, 12000+1500+500+40+40+10)
 	expectClose(t, "AvoidedMinutes", r.AvoidedMinutes, 300*55+50*50+10)
@@ -58,6 +58,21 @@ func TestFiguresOfAWorkedExample(t *testing.T) {
 		}
 		expectClose(t, "the sum of a CSV column", sum, expected[column])
 	}
+}
+
+func TestInterruptionsThatBeganBeforeThePeriodCount(t *testing.T) {
+	const minute = time.Minute
+	r := report.Build(report.Input{CustomerCount: 1000, Duration: 60 * minute, Interruptions: []report.Interruption{
+		{Incident: 1, Customers: 100, Start: -90 * minute, IsOpen: true, HeldFault: true},
+		{Incident: 2, Customers: 50, Start: -30 * minute, End: 2 * minute},
+	}})
+	expectClose(t, "the incident count", float64(len(r.Incidents)), 2)
+	expectClose(t, "PeakCustomersOut", float64(r.PeakCustomersOut), 150)
+	expectClose(t, "CarriedCustomers", float64(r.CarriedCustomers), 150)
+	expectClose(t, "CustomerMinutes", r.CustomerMinutes, 6100)
+	expectClose(t, "SAIDI", r.SAIDI, 6.1)
+	expectClose(t, "SAIFI", r.SAIFI, 0)
+	expectClose(t, "CAIDI", r.CAIDI, 6100.0/150)
 }
 
 func TestNamesStayText(t *testing.T) {

@@ -18,7 +18,12 @@ type requestKey struct{}
 
 func (s *Server) mountConsole() {
 	service := console.NewService(console.Host{
-		Inspect: s.Inspect, InspectAtOnce: s.InspectAtOnce, GetCaller: getCaller, ConvertRefusal: convertRefusal,
+		Inspect: s.Inspect, InspectAtOnce: s.InspectAtOnce, GetCaller: getCaller, ConvertRefusal: convertRefusal, ListOutages: s.buildOutageLister(),
+		GetSettings: func(ctx context.Context) (*fenmarkv1.GetSettingsResponse, error) {
+			response, err := s.Call(ctx, getCaller(ctx), &fenmarkv1.GetSettingsRequest{})
+			settings, _ := response.(*fenmarkv1.GetSettingsResponse)
+			return settings, err
+		},
 		CheckCaller: func(ctx context.Context) error {
 			_, err := s.authenticateRequest(ctx.Value(requestKey{}).(*http.Request), fenmarkv1.Role_ROLE_VIEWER)
 			return err
@@ -32,6 +37,24 @@ func (s *Server) mountConsole() {
 	assets := console.NewAssetHandler()
 	s.mountHandler("GET /{$}", fenmarkv1.Role_ROLE_UNSPECIFIED, assets)
 	s.mountHandler("GET /static/{file}", fenmarkv1.Role_ROLE_UNSPECIFIED, assets)
+}
+
+// buildOutageLister returns console.Host.ListOutages. It calls another replica with the token of the request in ctx.
+func (s *Server) buildOutageLister() func(context.Context, int, *fenmarkv1.ListOutagesRequest) (*fenmarkv1.ListOutagesResponse, error) {
+	peers := make([]*http.Client, len(s.directory.Manifest().Replicas))
+	for index := range peers {
+		peers[index] = &http.Client{Transport: s.buildPeerTransport(index)}
+	}
+	return func(ctx context.Context, leader int, request *fenmarkv1.ListOutagesRequest) (*fenmarkv1.ListOutagesResponse, error) {
+		if leader < 0 || leader == s.directory.Config.Index {
+			response, err := s.Call(ctx, getCaller(ctx), request)
+			outages, _ := response.(*fenmarkv1.ListOutagesResponse)
+			return outages, err
+		}
+		ctx, call := connect.NewClientContext(ctx)
+		call.RequestHeader().Set("Authorization", ctx.Value(requestKey{}).(*http.Request).Header.Get("Authorization"))
+		return fenmarkv1connect.NewSupervisorServiceClient(peers[leader], "https://"+s.directory.Manifest().Replicas[leader].Endpoints.API).ListOutages(ctx, request)
+	}
 }
 
 // overviewJSON encodes an Overview once, however many streams send it.

@@ -35,13 +35,8 @@ func (s *Server) buildForwarder() http.Handler {
 			Rewrite: func(r *httputil.ProxyRequest) {
 				r.Out.URL.Scheme, r.Out.URL.Host = "https", s.directory.Manifest().Replicas[index].Endpoints.API
 			},
-			Transport: &http.Transport{
-				DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-					return (&tls.Dialer{Config: s.buildForwardingTLSConfig(index)}).DialContext(ctx, network, address)
-				},
-				ForceAttemptHTTP2: true, IdleConnTimeout: idleTimeout / 2,
-			},
-			ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+			Transport: s.buildPeerTransport(index),
+			ErrorLog:  slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 			ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
 				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the leader, replica %d, does not answer: %w", index, err)))
 			},
@@ -64,6 +59,16 @@ func (s *Server) buildForwarder() http.Handler {
 			proxies[leader].ServeHTTP(writer, request.WithContext(ctx))
 		}
 	})
+}
+
+// buildPeerTransport returns a transport to the API of another replica.
+func (s *Server) buildPeerTransport(index int) *http.Transport {
+	return &http.Transport{
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return (&tls.Dialer{Config: s.buildForwardingTLSConfig(index)}).DialContext(ctx, network, address)
+		},
+		ForceAttemptHTTP2: true, IdleConnTimeout: idleTimeout / 2,
+	}
 }
 
 // buildForwardingTLSConfig is called for each connection, since the authorities can change.

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,6 +133,9 @@ var refusalCodes = map[fenmarkv1.Refusal_Code]connect.Code{
 	fenmarkv1.Refusal_CODE_UNSAFE:          connect.CodeFailedPrecondition,
 }
 
+// nextActionHeader repeats Refusal.next_action as percent-encoded JSON, since an error's detail is binary in every protocol.
+const nextActionHeader = "Fenmark-Next-Action"
+
 func convertRefusal(refusal *fenmarkv1.Refusal) error {
 	detail, err := connect.NewErrorDetail(refusal)
 	if err != nil {
@@ -139,5 +143,12 @@ func convertRefusal(refusal *fenmarkv1.Refusal) error {
 	}
 	refused := connect.NewError(refusalCodes[refusal.Code], errors.New(refusal.Reason))
 	refused.AddDetail(detail)
+	if refusal.NextAction != nil {
+		encoded, err := strictJSON("json").Marshal(refusal.NextAction)
+		if err != nil {
+			return err
+		}
+		refused.Meta().Set(nextActionHeader, url.PathEscape(string(encoded)))
+	}
 	return refused
 }

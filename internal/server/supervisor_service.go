@@ -20,6 +20,8 @@ func (s *Server) mountSupervisorService() {
 	mountMethod[fenmarkv1.ListPlansRequest, fenmarkv1.ListPlansResponse](s, fenmarkv1connect.SupervisorServiceListPlansProcedure)
 	mountMethod[fenmarkv1.ListTagsRequest, fenmarkv1.ListTagsResponse](s, fenmarkv1connect.SupervisorServiceListTagsProcedure)
 	mountMethod[fenmarkv1.ListOutagesRequest, fenmarkv1.ListOutagesResponse](s, fenmarkv1connect.SupervisorServiceListOutagesProcedure)
+	mountMethod[fenmarkv1.GetSettingsRequest, fenmarkv1.GetSettingsResponse](s, fenmarkv1connect.SupervisorServiceGetSettingsProcedure)
+	mountMethod[fenmarkv1.CancelWriteRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceCancelWriteProcedure)
 	mountMethod[fenmarkv1.PlaceTagRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServicePlaceTagProcedure)
 	mountMethod[fenmarkv1.ReleaseTagRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReleaseTagProcedure)
 	mountMethod[fenmarkv1.ReportRepairRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceReportRepairProcedure)

@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -52,13 +53,13 @@ func (s *Supervisor) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.Ge
 			segments = appendUnique(segments, model.Switches[sw].Across(segment))
 		}
 	}
-	feeders := []grid.FeederIndex{index}
+	advisor, feeders := s.newAdvisor(now, committed), []grid.FeederIndex{index}
 	for _, segment := range segments {
 		supplier := s.findSupplier(segment)
 		if supplier != grid.None {
 			feeders = appendUnique(feeders, supplier)
 		}
-		described := s.describeSegment(now, segment)
+		described := s.describeSegment(now, advisor, segment)
 		described.Supplier = GetFeederID(model, supplier)
 		response.Segments = append(response.Segments, described)
 	}
@@ -76,7 +77,7 @@ func (s *Supervisor) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.Ge
 	}
 	slices.Sort(planIDs)
 	for _, planID := range planIDs {
-		response.Plans = append(response.Plans, DescribePlan(model, committed.ActivePlan(planID)))
+		response.Plans = append(response.Plans, s.describePlan(advisor, committed.ActivePlan(planID)))
 	}
 	response.Loadings = s.describeLoadings(now, feeders)
 	return response, nil
@@ -101,21 +102,19 @@ func (s *Supervisor) isProved(now time.Duration, sw grid.SwitchIndex) bool {
 	return now-s.Links.Link(sw).SampledAfter < maxPositionAge
 }
 
-func (s *Supervisor) describeSegment(now time.Duration, index grid.SegmentIndex) *fenmarkv1.SegmentDetail {
+func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor, index grid.SegmentIndex) *fenmarkv1.SegmentDetail {
 	model := s.Committed.Model
 	segment, record := &model.Segments[index], s.Committed.Segment(index)
 	described := &fenmarkv1.SegmentDetail{
 		Id: model.SegmentID(index), Feeder: GetFeederID(model, segment.Feeder), Customers: int32(segment.Customers), Kw: segment.KW,
 		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held, Incident: record.Incident,
 		Tagged:  s.Committed.IsSegmentTagged(index),
-		Unknown: !slices.ContainsFunc(segment.Switches, func(sw grid.SwitchIndex) bool { return s.isProved(now, sw) }),
+		Unknown: !advisor.IsObserved(index, func(sw grid.SwitchIndex) bool { return s.isProved(now, sw) }),
 	}
 	if record.Dead {
-		described.DeadSinceUnixMs = record.DeadSinceWallMs
-	}
-	if record.Dead && s.Leader != nil && s.Leader.Draft().IsDead(index) {
-		reason := s.Leader.Explain(index)
-		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, slices.Clone(reason.RejectedTies)
+		reason := s.explainSegment(advisor, index)
+		described.DeadSinceUnixMs, described.NextAction = record.DeadSinceWallMs, reason.NextAction
+		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
 	}
 	return described
 }

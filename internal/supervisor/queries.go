@@ -9,7 +9,9 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -29,7 +31,7 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 	device, record, link := &s.Committed.Model.Switches[sw], s.Committed.Switch(sw), s.Links.Link(sw)
 	described := &fenmarkv1.SwitchState{
 		Id: device.ID, LastKnownPosition: toPosition(record.Closed), NormalPosition: toPosition(!device.NormallyOpen),
-		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw),
+		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
 	// A switch that has moved and moved back agrees with a lagging log by chance, under a version that predates both moves.
 	isLogged := link.Has(fieldpb.Flag_FLAG_CLOSED) == record.Closed && (link.MovedReading <= record.Reading || now-link.MovedAt > maxPositionAge)
@@ -89,12 +91,20 @@ func DescribePlan(model *grid.Model, plan *statepb.Plan) *fenmarkv1.Plan {
 	return described
 }
 
+// describePlan is DescribePlan with the customers that an unfinished plan restores.
+func (s *Supervisor) describePlan(advisor *advice.Advisor, plan *statepb.Plan) *fenmarkv1.Plan {
+	described := DescribePlan(s.Committed.Model, plan)
+	described.Restores = advisor.CountCustomers(advisor.ListRestored(plan))
+	return described
+}
+
 // ListPlans returns the committed plans that changed after a version.
-func (s *Supervisor) ListPlans(request *fenmarkv1.ListPlansRequest) *fenmarkv1.ListPlansResponse {
+func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRequest) *fenmarkv1.ListPlansResponse {
 	response := &fenmarkv1.ListPlansResponse{Version: s.Committed.Version, PrunedVersion: s.Committed.PrunedVersion()}
+	advisor := s.newAdvisor(now, s.Committed)
 	for _, plan := range slices.Concat(s.Committed.FinishedPlans(request.GetAfterVersion()), s.Committed.ActivePlans()) {
 		if plan.Version > request.GetAfterVersion() {
-			response.Plans = append(response.Plans, DescribePlan(s.Committed.Model, plan))
+			response.Plans = append(response.Plans, s.describePlan(advisor, plan))
 		}
 	}
 	slices.SortFunc(response.Plans, func(a, b *fenmarkv1.Plan) int { return cmp.Compare(a.Id, b.Id) })
@@ -105,39 +115,23 @@ func (s *Supervisor) ListPlans(request *fenmarkv1.ListPlansRequest) *fenmarkv1.L
 func (s *Supervisor) ListTags() *fenmarkv1.ListTagsResponse {
 	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
 	for _, tag := range s.Committed.Tags() {
-		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, tag))
+		response.Tags = append(response.Tags, DescribeTag(s.Committed, tag))
 	}
 	return response
 }
 
 // DescribeTag converts a logged tag for the API.
-func DescribeTag(model *grid.Model, tag *statepb.Tag) *fenmarkv1.Tag {
+func DescribeTag(current *state.State, tag *statepb.Tag) *fenmarkv1.Tag {
+	model := current.Model
 	described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
 	if tag.Bus != grid.None {
-		described.Bus = model.Buses[tag.Bus].ID
+		segment := model.Buses[tag.Bus].Segment
+		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), !current.IsDead(segment)
+		described.Feeder = GetFeederID(model, model.Segments[segment].Feeder)
 	} else {
-		described.Switch = model.Switches[tag.Switch].ID
+		described.Switch, described.Feeder = model.Switches[tag.Switch].ID, GetFeederID(model, model.Switches[tag.Switch].Feeder)
 	}
 	return described
-}
-
-// ListOutages returns the dead segments with their reasons. Only the leader can.
-func (s *Supervisor) ListOutages() *fenmarkv1.ListOutagesResponse {
-	draft := s.Leader.Draft()
-	response := &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
-	for _, index := range draft.DeadSegments() {
-		segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.Leader.Explain(index)
-		described := &fenmarkv1.DeadSegment{
-			Id: draft.Model.SegmentID(index), Kw: segment.KW, Customers: int32(segment.Customers),
-			DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident,
-			Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies,
-		}
-		if segment.Feeder != grid.None {
-			described.Feeder = draft.Model.Feeders[segment.Feeder].ID
-		}
-		response.Segments = append(response.Segments, described)
-	}
-	return response
 }
 
 // grantCount caches a scan of every switch, which takes about 35 ns for each.

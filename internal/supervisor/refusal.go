@@ -16,8 +16,10 @@ func refuseInvalid(format string, arguments ...any) *fenmarkv1.Refusal {
 	return Refuse(fenmarkv1.Refusal_CODE_INVALID, format, arguments...)
 }
 
-func refuseUnsafe(err error) *fenmarkv1.Refusal {
-	return Refuse(fenmarkv1.Refusal_CODE_UNSAFE, "%v", err)
+func refuseUnsafe(next *fenmarkv1.NextAction, format string, arguments ...any) *fenmarkv1.Refusal {
+	refusal := Refuse(fenmarkv1.Refusal_CODE_UNSAFE, format, arguments...)
+	refusal.NextAction = next
+	return refusal
 }
 
 // findElement resolves the id of a bus, switch, feeder or substation.

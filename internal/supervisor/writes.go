@@ -14,6 +14,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -29,6 +30,9 @@ const (
 	maxRequestBytes = 2000
 	maxTags         = 100_000
 )
+
+// cancelWriteAction is the action of a receipt that bars its idempotency key.
+const cancelWriteAction = "CancelWrite"
 
 // Caller is an authenticated API user.
 type Caller struct {
@@ -54,7 +58,7 @@ func withoutID(change func()) action {
 
 // Write checks a request against the leader's whole log and adds it to the next
 // entry. The answer holds once that entry commits.
-func (s *Supervisor) Write(caller Caller, request WriteRequest) (*fenmarkv1.WriteResponse, *fenmarkv1.Refusal) {
+func (s *Supervisor) Write(now time.Duration, caller Caller, request WriteRequest) (*fenmarkv1.WriteResponse, *fenmarkv1.Refusal) {
 	options := request.GetOptions()
 	if refusal := checkOptions(options); refusal != nil {
 		return nil, refusal
@@ -64,26 +68,43 @@ func (s *Supervisor) Write(caller Caller, request WriteRequest) (*fenmarkv1.Writ
 		return nil, refuseInvalid("%v", err)
 	}
 	if earlier := s.Leader.Draft().FindReceipt(caller.Name, receipt.IdempotencyKey); earlier != nil && !options.GetDryRun() {
-		if earlier.Action != receipt.Action || earlier.Request != receipt.Request {
-			return nil, refuseInvalid("idempotency_key %q was already used for %s %s", receipt.IdempotencyKey, earlier.Action, earlier.Request)
-		}
-		return &fenmarkv1.WriteResponse{Version: earlier.Version, Id: earlier.Id}, nil
+		return answerRepeat(earlier, receipt)
 	}
-	perform, refusal := writer{s.Leader, s.Leader.Draft(), caller, options.GetReason()}.check(request)
+	w := writer{s.Leader, s.Leader.Draft(), s.newAdvisor(now, s.Leader.Draft()), caller, receipt.Reason}
+	perform, refusal := w.check(request)
 	if refusal != nil {
 		return nil, refusal
 	}
 	if options.GetDryRun() {
-		return &fenmarkv1.WriteResponse{}, nil
+		return &fenmarkv1.WriteResponse{Effects: w.predictEffects(request)}, nil
 	}
 	receipt.Id, receipt.Version = perform(), s.Leader.Draft().Version
 	s.Leader.RecordReceipt(receipt)
-	return &fenmarkv1.WriteResponse{Version: receipt.Version, Id: receipt.Id}, nil
+	return buildResponse(receipt), nil
+}
+
+func buildResponse(receipt *statepb.Receipt) *fenmarkv1.WriteResponse {
+	return &fenmarkv1.WriteResponse{Version: receipt.Version, Id: receipt.Id, Cancelled: receipt.Action == cancelWriteAction}
+}
+
+// answerRepeat answers a write whose caller and idempotency key are those of an earlier one.
+func answerRepeat(earlier, repeat *statepb.Receipt) (*fenmarkv1.WriteResponse, *fenmarkv1.Refusal) {
+	switch {
+	case repeat.Action == cancelWriteAction:
+	case earlier.Action == cancelWriteAction:
+		return nil, refuseInvalid("the write with idempotency_key %q was cancelled; use a new key", repeat.IdempotencyKey)
+	case earlier.Action != repeat.Action || earlier.Request != repeat.Request:
+		return nil, refuseInvalid("idempotency_key %q was already used for %s %s", repeat.IdempotencyKey, earlier.Action, earlier.Request)
+	}
+	return buildResponse(earlier), nil
 }
 
 func checkOptions(options *fenmarkv1.WriteOptions) *fenmarkv1.Refusal {
 	if len(options.GetIdempotencyKey()) > maxKeyBytes || len(options.GetReason()) > maxReasonBytes {
 		return refuseInvalid("idempotency_key is limited to %d bytes, and reason to %d", maxKeyBytes, maxReasonBytes)
+	}
+	if reason := options.GetReason(); reason != "" && strings.TrimSpace(reason) == "" {
+		return refuseInvalid("reason is %q, which is only white space; name the crew or the purpose", reason)
 	}
 	return nil
 }
@@ -105,17 +126,18 @@ func newReceipt(caller Caller, request WriteRequest) (*statepb.Receipt, error) {
 		fmt.Fprintf(&compact, `{"sha256":"%x"}`, digest)
 	}
 	return &statepb.Receipt{
-		Caller: caller.Name, IdempotencyKey: request.GetOptions().GetIdempotencyKey(), Reason: request.GetOptions().GetReason(),
+		Caller: caller.Name, IdempotencyKey: request.GetOptions().GetIdempotencyKey(), Reason: strings.TrimSpace(request.GetOptions().GetReason()),
 		Action: strings.TrimSuffix(string(arguments.Descriptor().Name()), "Request"), Request: compact.String(),
 	}, nil
 }
 
 // writer checks one caller's write.
 type writer struct {
-	leader *execute.Leader
-	draft  *state.State
-	caller Caller
-	reason string
+	leader  *execute.Leader
+	draft   *state.State
+	advisor *advice.Advisor
+	caller  Caller
+	reason  string
 }
 
 func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
@@ -153,6 +175,11 @@ func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
 		return withoutID(func() { w.leader.ReleaseHold(segment) }), refusal
 	case *fenmarkv1.MarkSwitchRequest:
 		return w.markSwitch(r)
+	case *fenmarkv1.CancelWriteRequest:
+		if r.GetOptions().GetIdempotencyKey() == "" {
+			return nil, refuseInvalid("idempotency_key is empty; expected that of the write to cancel")
+		}
+		return withoutID(func() {}), nil // Its receipt bars the key.
 	}
 	return nil, refuseInvalid("unknown request %s", request.ProtoReflect().Descriptor().Name())
 }
@@ -236,7 +263,7 @@ func (w writer) operateSwitch(r *fenmarkv1.OperateSwitchRequest) (action, *fenma
 		return nil, refuseInvalid("position is %v; expected open or closed", r.GetPosition())
 	}
 	if err := w.leader.CheckOperation(sw, closing); err != nil {
-		return nil, refuseUnsafe(fmt.Errorf("switch %s: %w", r.GetSwitch(), err))
+		return nil, refuseUnsafe(w.advisor.AdviseOnRefusedMove(sw, closing), "switch %s: %v", r.GetSwitch(), err)
 	}
 	return func() uint64 { return w.leader.OperateSwitch(sw, closing) }, nil
 }
@@ -249,10 +276,10 @@ func (w writer) decidePlan(r *fenmarkv1.DecidePlanRequest) (action, *fenmarkv1.R
 	switch r.GetDecision() {
 	case fenmarkv1.DecidePlanRequest_DECISION_APPROVE:
 		if plan.State != statepb.PlanState_PLAN_STATE_PROPOSED {
-			return nil, refuseUnsafe(fmt.Errorf("plan %d does not wait for approval", plan.Id))
+			return nil, refuseUnsafe(advice.Advise("It is already running, so nothing needs to be done."), "plan %d does not wait for approval", plan.Id)
 		}
 		if r.GetVersion() != plan.Version {
-			return nil, refuseUnsafe(fmt.Errorf("plan %d is at version %d, not %d; review it again", plan.Id, plan.Version, r.GetVersion()))
+			return nil, refuseUnsafe(advice.AdviseApproval(plan), "plan %d is at version %d, not %d; review it again", plan.Id, plan.Version, r.GetVersion())
 		}
 		return withoutID(func() { w.leader.ApprovePlan(plan) }), nil
 	case fenmarkv1.DecidePlanRequest_DECISION_REJECT, fenmarkv1.DecidePlanRequest_DECISION_ABORT:
@@ -268,7 +295,7 @@ func (w writer) probeSegment(r *fenmarkv1.ProbeSegmentRequest) (action, *fenmark
 	}
 	sw, err := w.leader.FindProbeSwitch(segment)
 	if err != nil {
-		return nil, refuseUnsafe(err)
+		return nil, refuseUnsafe(w.advisor.AdviseOnRefusedProbe(segment), "%v", err)
 	}
 	return func() uint64 { return w.leader.Probe(sw) }, nil
 }

@@ -141,7 +141,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{21, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type GetReportRequest_Format int32
@@ -191,7 +191,7 @@ func (x GetReportRequest_Format) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReportRequest_Format.Descriptor instead.
 func (GetReportRequest_Format) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{27, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type GetSessionRequest struct {
@@ -496,11 +496,14 @@ type Overview struct {
 	// Only the substations that are not in their normal state.
 	Substations []*AreaSummary `protobuf:"bytes,11,rep,name=substations,proto3" json:"substations,omitempty"`
 	// The most urgent first; at most 200 of alarm_count.
-	Alarms        []*Alarm `protobuf:"bytes,12,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	AlarmCount    int32    `protobuf:"varint,13,opt,name=alarm_count,json=alarmCount,proto3" json:"alarm_count,omitempty"`
-	Trend         *Trend   `protobuf:"bytes,14,opt,name=trend,proto3" json:"trend,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Alarms     []*Alarm `protobuf:"bytes,12,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	AlarmCount int32    `protobuf:"varint,13,opt,name=alarm_count,json=alarmCount,proto3" json:"alarm_count,omitempty"`
+	Trend      *Trend   `protobuf:"bytes,14,opt,name=trend,proto3" json:"trend,omitempty"`
+	// As in AreaSummary.
+	FaultCount       int32 `protobuf:"varint,15,opt,name=fault_count,json=faultCount,proto3" json:"fault_count,omitempty"`
+	CustomersUnknown int32 `protobuf:"varint,16,opt,name=customers_unknown,json=customersUnknown,proto3" json:"customers_unknown,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -631,13 +634,29 @@ func (x *Overview) GetTrend() *Trend {
 	return nil
 }
 
+func (x *Overview) GetFaultCount() int32 {
+	if x != nil {
+		return x.FaultCount
+	}
+	return 0
+}
+
+func (x *Overview) GetCustomersUnknown() int32 {
+	if x != nil {
+		return x.CustomersUnknown
+	}
+	return 0
+}
+
 // AreaSummary totals a substation or a feeder.
 type AreaSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	CustomersOut  int32                  `protobuf:"varint,2,opt,name=customers_out,json=customersOut,proto3" json:"customers_out,omitempty"`
-	IncidentCount int32                  `protobuf:"varint,3,opt,name=incident_count,json=incidentCount,proto3" json:"incident_count,omitempty"`
-	TagCount      int32                  `protobuf:"varint,4,opt,name=tag_count,json=tagCount,proto3" json:"tag_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Equals the sum over the area's alarms.
+	CustomersOut int32 `protobuf:"varint,2,opt,name=customers_out,json=customersOut,proto3" json:"customers_out,omitempty"`
+	// The incidents with a dead segment in the area. One that crosses a tie counts on both sides.
+	IncidentCount int32 `protobuf:"varint,3,opt,name=incident_count,json=incidentCount,proto3" json:"incident_count,omitempty"`
+	TagCount      int32 `protobuf:"varint,4,opt,name=tag_count,json=tagCount,proto3" json:"tag_count,omitempty"`
 	// Switches away from their normal position.
 	OffNormalCount int32 `protobuf:"varint,5,opt,name=off_normal_count,json=offNormalCount,proto3" json:"off_normal_count,omitempty"`
 	SilentCount    int32 `protobuf:"varint,6,opt,name=silent_count,json=silentCount,proto3" json:"silent_count,omitempty"`
@@ -647,8 +666,14 @@ type AreaSummary struct {
 	Priority Alarm_Priority `protobuf:"varint,8,opt,name=priority,proto3,enum=fenmark.v1.Alarm_Priority" json:"priority,omitempty"`
 	// For a substation: how many of its feeders are set to a mode other than automatic.
 	RestrictedFeederCount int32 `protobuf:"varint,9,opt,name=restricted_feeder_count,json=restrictedFeederCount,proto3" json:"restricted_feeder_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Faults that need a crew.
+	FaultCount int32 `protobuf:"varint,10,opt,name=fault_count,json=faultCount,proto3" json:"fault_count,omitempty"`
+	// Customers who last had supply, and around whom every controller is silent.
+	CustomersUnknown int32 `protobuf:"varint,11,opt,name=customers_unknown,json=customersUnknown,proto3" json:"customers_unknown,omitempty"`
+	// Switches that a person's open holds.
+	HeldSwitchCount int32 `protobuf:"varint,12,opt,name=held_switch_count,json=heldSwitchCount,proto3" json:"held_switch_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AreaSummary) Reset() {
@@ -744,6 +769,27 @@ func (x *AreaSummary) GetRestrictedFeederCount() int32 {
 	return 0
 }
 
+func (x *AreaSummary) GetFaultCount() int32 {
+	if x != nil {
+		return x.FaultCount
+	}
+	return 0
+}
+
+func (x *AreaSummary) GetCustomersUnknown() int32 {
+	if x != nil {
+		return x.CustomersUnknown
+	}
+	return 0
+}
+
+func (x *AreaSummary) GetHeldSwitchCount() int32 {
+	if x != nil {
+		return x.HeldSwitchCount
+	}
+	return 0
+}
+
 // Trend holds the peak number of customers out in each interval, oldest first.
 type Trend struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -808,7 +854,7 @@ func (x *Trend) GetCustomersOut() []int32 {
 // Alarm is a condition that needs a person. It lasts as long as the condition.
 type Alarm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stable while the condition lasts, such as incident/17.
+	// Stable while the condition lasts, such as fault/b2.
 	Id       string         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Priority Alarm_Priority `protobuf:"varint,2,opt,name=priority,proto3,enum=fenmark.v1.Alarm_Priority" json:"priority,omitempty"`
 	// A stable keyword; docs/console.md lists them.
@@ -817,9 +863,20 @@ type Alarm struct {
 	Substation string `protobuf:"bytes,5,opt,name=substation,proto3" json:"substation,omitempty"`
 	Feeder     string `protobuf:"bytes,6,opt,name=feeder,proto3" json:"feeder,omitempty"`
 	Incident   uint64 `protobuf:"varint,7,opt,name=incident,proto3" json:"incident,omitempty"`
-	Customers  int32  `protobuf:"varint,8,opt,name=customers,proto3" json:"customers,omitempty"`
+	// The customers out. Each counts in exactly one alarm, on the feeder that normally supplies it.
+	Customers int32 `protobuf:"varint,8,opt,name=customers,proto3" json:"customers,omitempty"`
 	// 0 if unknown.
-	SinceUnixMs   int64 `protobuf:"varint,9,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	SinceUnixMs int64 `protobuf:"varint,9,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// The condition endangers a crew or equipment. These alarms come before all others.
+	Danger     bool        `protobuf:"varint,10,opt,name=danger,proto3" json:"danger,omitempty"`
+	NextAction *NextAction `protobuf:"bytes,11,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	// The segment or switch to look at.
+	Segment string `protobuf:"bytes,12,opt,name=segment,proto3" json:"segment,omitempty"`
+	Switch  string `protobuf:"bytes,13,opt,name=switch,proto3" json:"switch,omitempty"`
+	// For dead segments: as in DeadSegment.
+	Cause string `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`
+	// For a fault, once it has been ranked.
+	Repair        *Repair `protobuf:"bytes,15,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +974,250 @@ func (x *Alarm) GetSinceUnixMs() int64 {
 	return 0
 }
 
+func (x *Alarm) GetDanger() bool {
+	if x != nil {
+		return x.Danger
+	}
+	return false
+}
+
+func (x *Alarm) GetNextAction() *NextAction {
+	if x != nil {
+		return x.NextAction
+	}
+	return nil
+}
+
+func (x *Alarm) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *Alarm) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *Alarm) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *Alarm) GetRepair() *Repair {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+type ListRepairsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRepairsRequest) Reset() {
+	*x = ListRepairsRequest{}
+	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRepairsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRepairsRequest) ProtoMessage() {}
+
+func (x *ListRepairsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRepairsRequest.ProtoReflect.Descriptor instead.
+func (*ListRepairsRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{8}
+}
+
+type ListRepairsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the state that was ranked.
+	Version       uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Repairs       []*Repair `protobuf:"bytes,2,rep,name=repairs,proto3" json:"repairs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRepairsResponse) Reset() {
+	*x = ListRepairsResponse{}
+	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRepairsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRepairsResponse) ProtoMessage() {}
+
+func (x *ListRepairsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRepairsResponse.ProtoReflect.Descriptor instead.
+func (*ListRepairsResponse) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListRepairsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ListRepairsResponse) GetRepairs() []*Repair {
+	if x != nil {
+		return x.Repairs
+	}
+	return nil
+}
+
+// Repair is an open fault, with what its repair lets the planner restore after the repairs ranked before it.
+type Repair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1.
+	Rank int32 `protobuf:"varint,1,opt,name=rank,proto3" json:"rank,omitempty"`
+	// The faulted segment, or those of a zone that switching cannot divide.
+	Segments    []string `protobuf:"bytes,2,rep,name=segments,proto3" json:"segments,omitempty"`
+	Feeder      string   `protobuf:"bytes,3,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Incident    uint64   `protobuf:"varint,4,opt,name=incident,proto3" json:"incident,omitempty"`
+	SinceUnixMs int64    `protobuf:"varint,5,opt,name=since_unix_ms,json=sinceUnixMs,proto3" json:"since_unix_ms,omitempty"`
+	// The sum of kW times priority.
+	RestoredWeight    float64 `protobuf:"fixed64,6,opt,name=restored_weight,json=restoredWeight,proto3" json:"restored_weight,omitempty"`
+	RestoredKw        float64 `protobuf:"fixed64,7,opt,name=restored_kw,json=restoredKw,proto3" json:"restored_kw,omitempty"`
+	RestoredCustomers int32   `protobuf:"varint,8,opt,name=restored_customers,json=restoredCustomers,proto3" json:"restored_customers,omitempty"`
+	// If set, the figures are those of a pair: this fault and the one in that segment.
+	PairedSegment string `protobuf:"bytes,9,opt,name=paired_segment,json=pairedSegment,proto3" json:"paired_segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_fenmark_v1_console_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_console_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Repair) GetRank() int32 {
+	if x != nil {
+		return x.Rank
+	}
+	return 0
+}
+
+func (x *Repair) GetSegments() []string {
+	if x != nil {
+		return x.Segments
+	}
+	return nil
+}
+
+func (x *Repair) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *Repair) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *Repair) GetSinceUnixMs() int64 {
+	if x != nil {
+		return x.SinceUnixMs
+	}
+	return 0
+}
+
+func (x *Repair) GetRestoredWeight() float64 {
+	if x != nil {
+		return x.RestoredWeight
+	}
+	return 0
+}
+
+func (x *Repair) GetRestoredKw() float64 {
+	if x != nil {
+		return x.RestoredKw
+	}
+	return 0
+}
+
+func (x *Repair) GetRestoredCustomers() int32 {
+	if x != nil {
+		return x.RestoredCustomers
+	}
+	return 0
+}
+
+func (x *Repair) GetPairedSegment() string {
+	if x != nil {
+		return x.PairedSegment
+	}
+	return ""
+}
+
 type GetSubstationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Substation    string                 `protobuf:"bytes,1,opt,name=substation,proto3" json:"substation,omitempty"`
@@ -926,7 +1227,7 @@ type GetSubstationRequest struct {
 
 func (x *GetSubstationRequest) Reset() {
 	*x = GetSubstationRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	mi := &file_fenmark_v1_console_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1239,7 @@ func (x *GetSubstationRequest) String() string {
 func (*GetSubstationRequest) ProtoMessage() {}
 
 func (x *GetSubstationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[8]
+	mi := &file_fenmark_v1_console_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1252,7 @@ func (x *GetSubstationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSubstationRequest.ProtoReflect.Descriptor instead.
 func (*GetSubstationRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{8}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetSubstationRequest) GetSubstation() string {
@@ -972,7 +1273,7 @@ type GetSubstationResponse struct {
 
 func (x *GetSubstationResponse) Reset() {
 	*x = GetSubstationResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	mi := &file_fenmark_v1_console_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1285,7 @@ func (x *GetSubstationResponse) String() string {
 func (*GetSubstationResponse) ProtoMessage() {}
 
 func (x *GetSubstationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[9]
+	mi := &file_fenmark_v1_console_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1298,7 @@ func (x *GetSubstationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSubstationResponse.ProtoReflect.Descriptor instead.
 func (*GetSubstationResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{9}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetSubstationResponse) GetVersion() uint64 {
@@ -1032,7 +1333,7 @@ type GetFeederRequest struct {
 
 func (x *GetFeederRequest) Reset() {
 	*x = GetFeederRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[10]
+	mi := &file_fenmark_v1_console_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1345,7 @@ func (x *GetFeederRequest) String() string {
 func (*GetFeederRequest) ProtoMessage() {}
 
 func (x *GetFeederRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[10]
+	mi := &file_fenmark_v1_console_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1358,7 @@ func (x *GetFeederRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeederRequest.ProtoReflect.Descriptor instead.
 func (*GetFeederRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{10}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetFeederRequest) GetFeeder() string {
@@ -1092,15 +1393,18 @@ type GetFeederResponse struct {
 	// Unfinished plans, then the latest finished ones.
 	Plans []*Plan `protobuf:"bytes,10,rep,name=plans,proto3" json:"plans,omitempty"`
 	Tags  []*Tag  `protobuf:"bytes,11,rep,name=tags,proto3" json:"tags,omitempty"`
-	// False on a follower, which knows neither why a segment is dead nor the reserved load.
-	FromLeader    bool `protobuf:"varint,12,opt,name=from_leader,json=fromLeader,proto3" json:"from_leader,omitempty"`
+	// False on a follower, which knows neither the reserved load nor the causes that the log does not show.
+	FromLeader bool         `protobuf:"varint,12,opt,name=from_leader,json=fromLeader,proto3" json:"from_leader,omitempty"`
+	Summary    *AreaSummary `protobuf:"bytes,13,opt,name=summary,proto3" json:"summary,omitempty"`
+	// All of the feeder's alarms, the most urgent first.
+	Alarms        []*Alarm `protobuf:"bytes,14,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetFeederResponse) Reset() {
 	*x = GetFeederResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[11]
+	mi := &file_fenmark_v1_console_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1416,7 @@ func (x *GetFeederResponse) String() string {
 func (*GetFeederResponse) ProtoMessage() {}
 
 func (x *GetFeederResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[11]
+	mi := &file_fenmark_v1_console_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1429,7 @@ func (x *GetFeederResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetFeederResponse.ProtoReflect.Descriptor instead.
 func (*GetFeederResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{11}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetFeederResponse) GetVersion() uint64 {
@@ -1212,6 +1516,20 @@ func (x *GetFeederResponse) GetFromLeader() bool {
 	return false
 }
 
+func (x *GetFeederResponse) GetSummary() *AreaSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *GetFeederResponse) GetAlarms() []*Alarm {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
 type SegmentDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1222,7 +1540,7 @@ type SegmentDetail struct {
 	Customers int32   `protobuf:"varint,4,opt,name=customers,proto3" json:"customers,omitempty"`
 	Kw        float64 `protobuf:"fixed64,5,opt,name=kw,proto3" json:"kw,omitempty"`
 	Dead      bool    `protobuf:"varint,6,opt,name=dead,proto3" json:"dead,omitempty"`
-	// None of its controllers has reported in the last 5 s.
+	// No controller that senses its voltage has reported in the last 5 s.
 	Unknown bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// Empty, suspect, doubtful, faulted or repaired.
 	Condition       string `protobuf:"bytes,8,opt,name=condition,proto3" json:"condition,omitempty"`
@@ -1231,16 +1549,17 @@ type SegmentDetail struct {
 	Incident        uint64 `protobuf:"varint,11,opt,name=incident,proto3" json:"incident,omitempty"`
 	DeadSinceUnixMs int64  `protobuf:"varint,12,opt,name=dead_since_unix_ms,json=deadSinceUnixMs,proto3" json:"dead_since_unix_ms,omitempty"`
 	// As in DeadSegment.
-	Cause         string   `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
-	Detail        string   `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"`
-	RejectedTies  []string `protobuf:"bytes,15,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
+	Cause         string      `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
+	Detail        string      `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"`
+	RejectedTies  []string    `protobuf:"bytes,15,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
+	NextAction    *NextAction `protobuf:"bytes,16,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentDetail) Reset() {
 	*x = SegmentDetail{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[12]
+	mi := &file_fenmark_v1_console_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1571,7 @@ func (x *SegmentDetail) String() string {
 func (*SegmentDetail) ProtoMessage() {}
 
 func (x *SegmentDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[12]
+	mi := &file_fenmark_v1_console_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1584,7 @@ func (x *SegmentDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentDetail.ProtoReflect.Descriptor instead.
 func (*SegmentDetail) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{12}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SegmentDetail) GetId() string {
@@ -1373,6 +1692,13 @@ func (x *SegmentDetail) GetRejectedTies() []string {
 	return nil
 }
 
+func (x *SegmentDetail) GetNextAction() *NextAction {
+	if x != nil {
+		return x.NextAction
+	}
+	return nil
+}
+
 type SwitchDetail struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *SwitchState           `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
@@ -1400,7 +1726,7 @@ type SwitchDetail struct {
 
 func (x *SwitchDetail) Reset() {
 	*x = SwitchDetail{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[13]
+	mi := &file_fenmark_v1_console_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1738,7 @@ func (x *SwitchDetail) String() string {
 func (*SwitchDetail) ProtoMessage() {}
 
 func (x *SwitchDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[13]
+	mi := &file_fenmark_v1_console_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1751,7 @@ func (x *SwitchDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchDetail.ProtoReflect.Descriptor instead.
 func (*SwitchDetail) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{13}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SwitchDetail) GetState() *SwitchState {
@@ -1534,7 +1860,7 @@ type FeederLoading struct {
 
 func (x *FeederLoading) Reset() {
 	*x = FeederLoading{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[14]
+	mi := &file_fenmark_v1_console_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1872,7 @@ func (x *FeederLoading) String() string {
 func (*FeederLoading) ProtoMessage() {}
 
 func (x *FeederLoading) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[14]
+	mi := &file_fenmark_v1_console_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1885,7 @@ func (x *FeederLoading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeederLoading.ProtoReflect.Descriptor instead.
 func (*FeederLoading) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{14}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FeederLoading) GetFeeder() string {
@@ -1598,7 +1924,7 @@ type GetHealthRequest struct {
 
 func (x *GetHealthRequest) Reset() {
 	*x = GetHealthRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[15]
+	mi := &file_fenmark_v1_console_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1936,7 @@ func (x *GetHealthRequest) String() string {
 func (*GetHealthRequest) ProtoMessage() {}
 
 func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[15]
+	mi := &file_fenmark_v1_console_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1949,7 @@ func (x *GetHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthRequest.ProtoReflect.Descriptor instead.
 func (*GetHealthRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{15}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{18}
 }
 
 type GetHealthResponse struct {
@@ -1644,7 +1970,7 @@ type GetHealthResponse struct {
 
 func (x *GetHealthResponse) Reset() {
 	*x = GetHealthResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[16]
+	mi := &file_fenmark_v1_console_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1982,7 @@ func (x *GetHealthResponse) String() string {
 func (*GetHealthResponse) ProtoMessage() {}
 
 func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[16]
+	mi := &file_fenmark_v1_console_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1995,7 @@ func (x *GetHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHealthResponse.ProtoReflect.Descriptor instead.
 func (*GetHealthResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{16}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHealthResponse) GetCluster() *ClusterView {
@@ -1742,7 +2068,7 @@ type Collector struct {
 
 func (x *Collector) Reset() {
 	*x = Collector{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[17]
+	mi := &file_fenmark_v1_console_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +2080,7 @@ func (x *Collector) String() string {
 func (*Collector) ProtoMessage() {}
 
 func (x *Collector) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[17]
+	mi := &file_fenmark_v1_console_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +2093,7 @@ func (x *Collector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collector.ProtoReflect.Descriptor instead.
 func (*Collector) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{17}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Collector) GetSubstation() string {
@@ -1820,7 +2146,7 @@ type SwitchProblem struct {
 
 func (x *SwitchProblem) Reset() {
 	*x = SwitchProblem{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[18]
+	mi := &file_fenmark_v1_console_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2158,7 @@ func (x *SwitchProblem) String() string {
 func (*SwitchProblem) ProtoMessage() {}
 
 func (x *SwitchProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[18]
+	mi := &file_fenmark_v1_console_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2171,7 @@ func (x *SwitchProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchProblem.ProtoReflect.Descriptor instead.
 func (*SwitchProblem) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{18}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SwitchProblem) GetSwitch() string {
@@ -1899,7 +2225,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[19]
+	mi := &file_fenmark_v1_console_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2237,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[19]
+	mi := &file_fenmark_v1_console_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2250,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{19}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SearchRequest) GetQuery() string {
@@ -1944,7 +2270,7 @@ type SearchResponse struct {
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[20]
+	mi := &file_fenmark_v1_console_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2282,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[20]
+	mi := &file_fenmark_v1_console_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2295,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{20}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SearchResponse) GetMatches() []*SearchResponse_Match {
@@ -2010,7 +2336,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[21]
+	mi := &file_fenmark_v1_console_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2022,7 +2348,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[21]
+	mi := &file_fenmark_v1_console_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2035,7 +2361,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{21}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -2164,7 +2490,7 @@ type HistoryGap struct {
 
 func (x *HistoryGap) Reset() {
 	*x = HistoryGap{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[22]
+	mi := &file_fenmark_v1_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2502,7 @@ func (x *HistoryGap) String() string {
 func (*HistoryGap) ProtoMessage() {}
 
 func (x *HistoryGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[22]
+	mi := &file_fenmark_v1_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2515,7 @@ func (x *HistoryGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryGap.ProtoReflect.Descriptor instead.
 func (*HistoryGap) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{22}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HistoryGap) GetFirstVersion() uint64 {
@@ -2229,14 +2555,19 @@ type ListEventsRequest struct {
 	// Return events with a lower version than this; 0 starts from the newest.
 	BeforeVersion uint64 `protobuf:"varint,4,opt,name=before_version,json=beforeVersion,proto3" json:"before_version,omitempty"`
 	// From 1 to 10,000; 0 means 200. A page never splits the events of one version, so it may be longer.
-	Limit         int32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit int32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only events whose text or reason has every word of the filter, in any letter case.
+	// A page may then be short, or empty, and still have a next one.
+	Filter string `protobuf:"bytes,6,opt,name=filter,proto3" json:"filter,omitempty"`
+	// Return the page in ListEventsResponse.csv instead of events.
+	Csv           bool `protobuf:"varint,7,opt,name=csv,proto3" json:"csv,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[23]
+	mi := &file_fenmark_v1_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2579,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[23]
+	mi := &file_fenmark_v1_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2592,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{23}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEventsRequest) GetIncident() uint64 {
@@ -2299,19 +2630,35 @@ func (x *ListEventsRequest) GetLimit() int32 {
 	return 0
 }
 
+func (x *ListEventsRequest) GetFilter() string {
+	if x != nil {
+		return x.Filter
+	}
+	return ""
+}
+
+func (x *ListEventsRequest) GetCsv() bool {
+	if x != nil {
+		return x.Csv
+	}
+	return false
+}
+
 type ListEventsResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// The before_version of the next page; 0 on the last.
 	NextBeforeVersion uint64        `protobuf:"varint,2,opt,name=next_before_version,json=nextBeforeVersion,proto3" json:"next_before_version,omitempty"`
 	Gaps              []*HistoryGap `protobuf:"bytes,3,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The first line names the columns.
+	Csv           string `protobuf:"bytes,4,opt,name=csv,proto3" json:"csv,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[24]
+	mi := &file_fenmark_v1_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2670,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[24]
+	mi := &file_fenmark_v1_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2683,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{24}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -2360,6 +2707,13 @@ func (x *ListEventsResponse) GetGaps() []*HistoryGap {
 	return nil
 }
 
+func (x *ListEventsResponse) GetCsv() string {
+	if x != nil {
+		return x.Csv
+	}
+	return ""
+}
+
 type WatchEventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Start after this version. Without it, only new events are sent.
@@ -2370,7 +2724,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[25]
+	mi := &file_fenmark_v1_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2736,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[25]
+	mi := &file_fenmark_v1_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2749,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{25}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchEventsRequest) GetAfterVersion() uint64 {
@@ -2419,7 +2773,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[26]
+	mi := &file_fenmark_v1_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2785,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[26]
+	mi := &file_fenmark_v1_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2798,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{26}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -2480,7 +2834,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[27]
+	mi := &file_fenmark_v1_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2846,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[27]
+	mi := &file_fenmark_v1_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2859,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{27}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetReportRequest) GetFromUnixMs() int64 {
@@ -2544,14 +2898,16 @@ type GetReportResponse struct {
 	SustainedCustomers     int64                  `protobuf:"varint,10,opt,name=sustained_customers,json=sustainedCustomers,proto3" json:"sustained_customers,omitempty"`
 	MomentaryCustomers     int64                  `protobuf:"varint,11,opt,name=momentary_customers,json=momentaryCustomers,proto3" json:"momentary_customers,omitempty"`
 	// The gaps that end after the period begins. With any, the figures are incomplete.
-	Gaps          []*HistoryGap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*HistoryGap `protobuf:"bytes,12,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Customers who were already out when the period began.
+	CarriedCustomers int64 `protobuf:"varint,13,opt,name=carried_customers,json=carriedCustomers,proto3" json:"carried_customers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetReportResponse) Reset() {
 	*x = GetReportResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[28]
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2919,7 @@ func (x *GetReportResponse) String() string {
 func (*GetReportResponse) ProtoMessage() {}
 
 func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[28]
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2932,7 @@ func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
 func (*GetReportResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{28}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetReportResponse) GetDocument() string {
@@ -2663,6 +3019,13 @@ func (x *GetReportResponse) GetGaps() []*HistoryGap {
 	return nil
 }
 
+func (x *GetReportResponse) GetCarriedCustomers() int64 {
+	if x != nil {
+		return x.CarriedCustomers
+	}
+	return 0
+}
+
 type SearchResponse_Match struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// incident, substation, feeder, switch or bus.
@@ -2678,7 +3041,7 @@ type SearchResponse_Match struct {
 
 func (x *SearchResponse_Match) Reset() {
 	*x = SearchResponse_Match{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[29]
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +3053,7 @@ func (x *SearchResponse_Match) String() string {
 func (*SearchResponse_Match) ProtoMessage() {}
 
 func (x *SearchResponse_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[29]
+	mi := &file_fenmark_v1_console_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +3066,7 @@ func (x *SearchResponse_Match) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse_Match.ProtoReflect.Descriptor instead.
 func (*SearchResponse_Match) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{20, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *SearchResponse_Match) GetKind() string {
@@ -2769,7 +3132,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12\x1b\n" +
 	"\tdisk_full\x18\t \x01(\bR\bdiskFull\"\x14\n" +
-	"\x12GetOverviewRequest\"\x92\x04\n" +
+	"\x12GetOverviewRequest\"\xe0\x04\n" +
 	"\bOverview\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.fenmark.v1.ClusterViewR\acluster\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -2786,7 +3149,10 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x06alarms\x18\f \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\x12\x1f\n" +
 	"\valarm_count\x18\r \x01(\x05R\n" +
 	"alarmCount\x12'\n" +
-	"\x05trend\x18\x0e \x01(\v2\x11.fenmark.v1.TrendR\x05trend\"\xe9\x02\n" +
+	"\x05trend\x18\x0e \x01(\v2\x11.fenmark.v1.TrendR\x05trend\x12\x1f\n" +
+	"\vfault_count\x18\x0f \x01(\x05R\n" +
+	"faultCount\x12+\n" +
+	"\x11customers_unknown\x18\x10 \x01(\x05R\x10customersUnknown\"\xe3\x03\n" +
 	"\vAreaSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rcustomers_out\x18\x02 \x01(\x05R\fcustomersOut\x12%\n" +
@@ -2796,12 +3162,17 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\fsilent_count\x18\x06 \x01(\x05R\vsilentCount\x12$\n" +
 	"\x04mode\x18\a \x01(\x0e2\x10.fenmark.v1.ModeR\x04mode\x126\n" +
 	"\bpriority\x18\b \x01(\x0e2\x1a.fenmark.v1.Alarm.PriorityR\bpriority\x126\n" +
-	"\x17restricted_feeder_count\x18\t \x01(\x05R\x15restrictedFeederCount\"q\n" +
+	"\x17restricted_feeder_count\x18\t \x01(\x05R\x15restrictedFeederCount\x12\x1f\n" +
+	"\vfault_count\x18\n" +
+	" \x01(\x05R\n" +
+	"faultCount\x12+\n" +
+	"\x11customers_unknown\x18\v \x01(\x05R\x10customersUnknown\x12*\n" +
+	"\x11held_switch_count\x18\f \x01(\x05R\x0fheldSwitchCount\"q\n" +
 	"\x05Trend\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\x05R\n" +
 	"intervalMs\x12#\n" +
-	"\rcustomers_out\x18\x03 \x03(\x05R\fcustomersOut\"\xed\x02\n" +
+	"\rcustomers_out\x18\x03 \x03(\x05R\fcustomersOut\"\xb2\x04\n" +
 	"\x05Alarm\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x126\n" +
 	"\bpriority\x18\x02 \x01(\x0e2\x1a.fenmark.v1.Alarm.PriorityR\bpriority\x12\x12\n" +
@@ -2813,12 +3184,35 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x06feeder\x18\x06 \x01(\tR\x06feeder\x12\x1a\n" +
 	"\bincident\x18\a \x01(\x04R\bincident\x12\x1c\n" +
 	"\tcustomers\x18\b \x01(\x05R\tcustomers\x12\"\n" +
-	"\rsince_unix_ms\x18\t \x01(\x03R\vsinceUnixMs\"^\n" +
+	"\rsince_unix_ms\x18\t \x01(\x03R\vsinceUnixMs\x12\x16\n" +
+	"\x06danger\x18\n" +
+	" \x01(\bR\x06danger\x127\n" +
+	"\vnext_action\x18\v \x01(\v2\x16.fenmark.v1.NextActionR\n" +
+	"nextAction\x12\x18\n" +
+	"\asegment\x18\f \x01(\tR\asegment\x12\x16\n" +
+	"\x06switch\x18\r \x01(\tR\x06switch\x12\x14\n" +
+	"\x05cause\x18\x0e \x01(\tR\x05cause\x12*\n" +
+	"\x06repair\x18\x0f \x01(\v2\x12.fenmark.v1.RepairR\x06repair\"^\n" +
 	"\bPriority\x12\x18\n" +
 	"\x14PRIORITY_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPRIORITY_HIGH\x10\x01\x12\x13\n" +
 	"\x0fPRIORITY_MEDIUM\x10\x02\x12\x10\n" +
-	"\fPRIORITY_LOW\x10\x03\"6\n" +
+	"\fPRIORITY_LOW\x10\x03\"\x14\n" +
+	"\x12ListRepairsRequest\"]\n" +
+	"\x13ListRepairsResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
+	"\arepairs\x18\x02 \x03(\v2\x12.fenmark.v1.RepairR\arepairs\"\xb0\x02\n" +
+	"\x06Repair\x12\x12\n" +
+	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x1a\n" +
+	"\bsegments\x18\x02 \x03(\tR\bsegments\x12\x16\n" +
+	"\x06feeder\x18\x03 \x01(\tR\x06feeder\x12\x1a\n" +
+	"\bincident\x18\x04 \x01(\x04R\bincident\x12\"\n" +
+	"\rsince_unix_ms\x18\x05 \x01(\x03R\vsinceUnixMs\x12'\n" +
+	"\x0frestored_weight\x18\x06 \x01(\x01R\x0erestoredWeight\x12\x1f\n" +
+	"\vrestored_kw\x18\a \x01(\x01R\n" +
+	"restoredKw\x12-\n" +
+	"\x12restored_customers\x18\b \x01(\x05R\x11restoredCustomers\x12%\n" +
+	"\x0epaired_segment\x18\t \x01(\tR\rpairedSegment\"6\n" +
 	"\x14GetSubstationRequest\x12\x1e\n" +
 	"\n" +
 	"substation\x18\x01 \x01(\tR\n" +
@@ -2829,7 +3223,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\afeeders\x18\x03 \x03(\v2\x17.fenmark.v1.AreaSummaryR\afeeders\"F\n" +
 	"\x10GetFeederRequest\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1a\n" +
-	"\bincident\x18\x02 \x01(\x04R\bincident\"\xf5\x03\n" +
+	"\bincident\x18\x02 \x01(\x04R\bincident\"\xd3\x04\n" +
 	"\x11GetFeederResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1e\n" +
@@ -2846,7 +3240,9 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	" \x03(\v2\x10.fenmark.v1.PlanR\x05plans\x12#\n" +
 	"\x04tags\x18\v \x03(\v2\x0f.fenmark.v1.TagR\x04tags\x12\x1f\n" +
 	"\vfrom_leader\x18\f \x01(\bR\n" +
-	"fromLeader\"\x95\x03\n" +
+	"fromLeader\x121\n" +
+	"\asummary\x18\r \x01(\v2\x17.fenmark.v1.AreaSummaryR\asummary\x12)\n" +
+	"\x06alarms\x18\x0e \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\"\xce\x03\n" +
 	"\rSegmentDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
@@ -2863,7 +3259,9 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x12dead_since_unix_ms\x18\f \x01(\x03R\x0fdeadSinceUnixMs\x12\x14\n" +
 	"\x05cause\x18\r \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x0e \x01(\tR\x06detail\x12#\n" +
-	"\rrejected_ties\x18\x0f \x03(\tR\frejectedTies\"\x92\x03\n" +
+	"\rrejected_ties\x18\x0f \x03(\tR\frejectedTies\x127\n" +
+	"\vnext_action\x18\x10 \x01(\v2\x16.fenmark.v1.NextActionR\n" +
+	"nextAction\"\x92\x03\n" +
 	"\fSwitchDetail\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.fenmark.v1.SwitchStateR\x05state\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12!\n" +
@@ -2962,18 +3360,21 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\ffrom_unix_ms\x18\x03 \x01(\x03R\n" +
 	"fromUnixMs\x12\x1c\n" +
 	"\n" +
-	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"\xa5\x01\n" +
+	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"\xcf\x01\n" +
 	"\x11ListEventsRequest\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\x04R\bincident\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1f\n" +
 	"\vwrites_only\x18\x03 \x01(\bR\n" +
 	"writesOnly\x12%\n" +
 	"\x0ebefore_version\x18\x04 \x01(\x04R\rbeforeVersion\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\x05R\x05limit\"\x9b\x01\n" +
+	"\x05limit\x18\x05 \x01(\x05R\x05limit\x12\x16\n" +
+	"\x06filter\x18\x06 \x01(\tR\x06filter\x12\x10\n" +
+	"\x03csv\x18\a \x01(\bR\x03csv\"\xad\x01\n" +
 	"\x12ListEventsResponse\x12)\n" +
 	"\x06events\x18\x01 \x03(\v2\x11.fenmark.v1.EventR\x06events\x12.\n" +
 	"\x13next_before_version\x18\x02 \x01(\x04R\x11nextBeforeVersion\x12*\n" +
-	"\x04gaps\x18\x03 \x03(\v2\x16.fenmark.v1.HistoryGapR\x04gaps\"P\n" +
+	"\x04gaps\x18\x03 \x03(\v2\x16.fenmark.v1.HistoryGapR\x04gaps\x12\x10\n" +
+	"\x03csv\x18\x04 \x01(\tR\x03csv\"P\n" +
 	"\x12WatchEventsRequest\x12(\n" +
 	"\rafter_version\x18\x01 \x01(\x04H\x00R\fafterVersion\x88\x01\x01B\x10\n" +
 	"\x0e_after_version\"\x84\x01\n" +
@@ -2991,7 +3392,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x12FORMAT_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vFORMAT_HTML\x10\x01\x12\x0e\n" +
 	"\n" +
-	"FORMAT_CSV\x10\x02\"\xed\x03\n" +
+	"FORMAT_CSV\x10\x02\"\x9a\x04\n" +
 	"\x11GetReportResponse\x12\x1a\n" +
 	"\bdocument\x18\x01 \x01(\tR\bdocument\x12%\n" +
 	"\x0eincident_count\x18\x02 \x01(\x05R\rincidentCount\x12,\n" +
@@ -3005,14 +3406,16 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x13sustained_customers\x18\n" +
 	" \x01(\x03R\x12sustainedCustomers\x12/\n" +
 	"\x13momentary_customers\x18\v \x01(\x03R\x12momentaryCustomers\x12*\n" +
-	"\x04gaps\x18\f \x03(\v2\x16.fenmark.v1.HistoryGapR\x04gaps2\xff\x05\n" +
+	"\x04gaps\x18\f \x03(\v2\x16.fenmark.v1.HistoryGapR\x04gaps\x12+\n" +
+	"\x11carried_customers\x18\r \x01(\x03R\x10carriedCustomers2\xcf\x06\n" +
 	"\x0eConsoleService\x12K\n" +
 	"\n" +
 	"GetSession\x12\x1d.fenmark.v1.GetSessionRequest\x1a\x1e.fenmark.v1.GetSessionResponse\x12C\n" +
 	"\vGetOverview\x12\x1e.fenmark.v1.GetOverviewRequest\x1a\x14.fenmark.v1.Overview\x12G\n" +
 	"\rWatchOverview\x12\x1e.fenmark.v1.GetOverviewRequest\x1a\x14.fenmark.v1.Overview0\x01\x12T\n" +
 	"\rGetSubstation\x12 .fenmark.v1.GetSubstationRequest\x1a!.fenmark.v1.GetSubstationResponse\x12H\n" +
-	"\tGetFeeder\x12\x1c.fenmark.v1.GetFeederRequest\x1a\x1d.fenmark.v1.GetFeederResponse\x12H\n" +
+	"\tGetFeeder\x12\x1c.fenmark.v1.GetFeederRequest\x1a\x1d.fenmark.v1.GetFeederResponse\x12N\n" +
+	"\vListRepairs\x12\x1e.fenmark.v1.ListRepairsRequest\x1a\x1f.fenmark.v1.ListRepairsResponse\x12H\n" +
 	"\tGetHealth\x12\x1c.fenmark.v1.GetHealthRequest\x1a\x1d.fenmark.v1.GetHealthResponse\x12?\n" +
 	"\x06Search\x12\x19.fenmark.v1.SearchRequest\x1a\x1a.fenmark.v1.SearchResponse\x12K\n" +
 	"\n" +
@@ -3033,7 +3436,7 @@ func file_fenmark_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_fenmark_v1_console_proto_goTypes = []any{
 	(Alarm_Priority)(0),           // 0: fenmark.v1.Alarm.Priority
 	(Event_Kind)(0),               // 1: fenmark.v1.Event.Kind
@@ -3046,91 +3449,103 @@ var file_fenmark_v1_console_proto_goTypes = []any{
 	(*AreaSummary)(nil),           // 8: fenmark.v1.AreaSummary
 	(*Trend)(nil),                 // 9: fenmark.v1.Trend
 	(*Alarm)(nil),                 // 10: fenmark.v1.Alarm
-	(*GetSubstationRequest)(nil),  // 11: fenmark.v1.GetSubstationRequest
-	(*GetSubstationResponse)(nil), // 12: fenmark.v1.GetSubstationResponse
-	(*GetFeederRequest)(nil),      // 13: fenmark.v1.GetFeederRequest
-	(*GetFeederResponse)(nil),     // 14: fenmark.v1.GetFeederResponse
-	(*SegmentDetail)(nil),         // 15: fenmark.v1.SegmentDetail
-	(*SwitchDetail)(nil),          // 16: fenmark.v1.SwitchDetail
-	(*FeederLoading)(nil),         // 17: fenmark.v1.FeederLoading
-	(*GetHealthRequest)(nil),      // 18: fenmark.v1.GetHealthRequest
-	(*GetHealthResponse)(nil),     // 19: fenmark.v1.GetHealthResponse
-	(*Collector)(nil),             // 20: fenmark.v1.Collector
-	(*SwitchProblem)(nil),         // 21: fenmark.v1.SwitchProblem
-	(*SearchRequest)(nil),         // 22: fenmark.v1.SearchRequest
-	(*SearchResponse)(nil),        // 23: fenmark.v1.SearchResponse
-	(*Event)(nil),                 // 24: fenmark.v1.Event
-	(*HistoryGap)(nil),            // 25: fenmark.v1.HistoryGap
-	(*ListEventsRequest)(nil),     // 26: fenmark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),    // 27: fenmark.v1.ListEventsResponse
-	(*WatchEventsRequest)(nil),    // 28: fenmark.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 29: fenmark.v1.WatchEventsResponse
-	(*GetReportRequest)(nil),      // 30: fenmark.v1.GetReportRequest
-	(*GetReportResponse)(nil),     // 31: fenmark.v1.GetReportResponse
-	(*SearchResponse_Match)(nil),  // 32: fenmark.v1.SearchResponse.Match
-	(Role)(0),                     // 33: fenmark.v1.Role
-	(Mode)(0),                     // 34: fenmark.v1.Mode
-	(*Plan)(nil),                  // 35: fenmark.v1.Plan
-	(*Tag)(nil),                   // 36: fenmark.v1.Tag
-	(*SwitchState)(nil),           // 37: fenmark.v1.SwitchState
+	(*ListRepairsRequest)(nil),    // 11: fenmark.v1.ListRepairsRequest
+	(*ListRepairsResponse)(nil),   // 12: fenmark.v1.ListRepairsResponse
+	(*Repair)(nil),                // 13: fenmark.v1.Repair
+	(*GetSubstationRequest)(nil),  // 14: fenmark.v1.GetSubstationRequest
+	(*GetSubstationResponse)(nil), // 15: fenmark.v1.GetSubstationResponse
+	(*GetFeederRequest)(nil),      // 16: fenmark.v1.GetFeederRequest
+	(*GetFeederResponse)(nil),     // 17: fenmark.v1.GetFeederResponse
+	(*SegmentDetail)(nil),         // 18: fenmark.v1.SegmentDetail
+	(*SwitchDetail)(nil),          // 19: fenmark.v1.SwitchDetail
+	(*FeederLoading)(nil),         // 20: fenmark.v1.FeederLoading
+	(*GetHealthRequest)(nil),      // 21: fenmark.v1.GetHealthRequest
+	(*GetHealthResponse)(nil),     // 22: fenmark.v1.GetHealthResponse
+	(*Collector)(nil),             // 23: fenmark.v1.Collector
+	(*SwitchProblem)(nil),         // 24: fenmark.v1.SwitchProblem
+	(*SearchRequest)(nil),         // 25: fenmark.v1.SearchRequest
+	(*SearchResponse)(nil),        // 26: fenmark.v1.SearchResponse
+	(*Event)(nil),                 // 27: fenmark.v1.Event
+	(*HistoryGap)(nil),            // 28: fenmark.v1.HistoryGap
+	(*ListEventsRequest)(nil),     // 29: fenmark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),    // 30: fenmark.v1.ListEventsResponse
+	(*WatchEventsRequest)(nil),    // 31: fenmark.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 32: fenmark.v1.WatchEventsResponse
+	(*GetReportRequest)(nil),      // 33: fenmark.v1.GetReportRequest
+	(*GetReportResponse)(nil),     // 34: fenmark.v1.GetReportResponse
+	(*SearchResponse_Match)(nil),  // 35: fenmark.v1.SearchResponse.Match
+	(Role)(0),                     // 36: fenmark.v1.Role
+	(Mode)(0),                     // 37: fenmark.v1.Mode
+	(*NextAction)(nil),            // 38: fenmark.v1.NextAction
+	(*Plan)(nil),                  // 39: fenmark.v1.Plan
+	(*Tag)(nil),                   // 40: fenmark.v1.Tag
+	(*SwitchState)(nil),           // 41: fenmark.v1.SwitchState
 }
 var file_fenmark_v1_console_proto_depIdxs = []int32{
-	33, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
+	36, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
 	5,  // 1: fenmark.v1.Overview.cluster:type_name -> fenmark.v1.ClusterView
-	34, // 2: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
+	37, // 2: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
 	8,  // 3: fenmark.v1.Overview.substations:type_name -> fenmark.v1.AreaSummary
 	10, // 4: fenmark.v1.Overview.alarms:type_name -> fenmark.v1.Alarm
 	9,  // 5: fenmark.v1.Overview.trend:type_name -> fenmark.v1.Trend
-	34, // 6: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
+	37, // 6: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
 	0,  // 7: fenmark.v1.AreaSummary.priority:type_name -> fenmark.v1.Alarm.Priority
 	0,  // 8: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
-	8,  // 9: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
-	8,  // 10: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
-	34, // 11: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
-	34, // 12: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
-	15, // 13: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
-	16, // 14: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
-	17, // 15: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
-	35, // 16: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
-	36, // 17: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
-	37, // 18: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
-	5,  // 19: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
-	20, // 20: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
-	21, // 21: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	25, // 22: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	32, // 23: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
-	1,  // 24: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
-	24, // 25: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	25, // 26: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	24, // 27: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	25, // 28: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	2,  // 29: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	25, // 30: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 31: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 32: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 33: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	11, // 34: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	13, // 35: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	18, // 36: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	22, // 37: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	26, // 38: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	28, // 39: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	30, // 40: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 41: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 42: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 43: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	12, // 44: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	14, // 45: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	19, // 46: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	23, // 47: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	27, // 48: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	29, // 49: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	31, // 50: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	41, // [41:51] is the sub-list for method output_type
-	31, // [31:41] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	38, // 9: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
+	13, // 10: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
+	13, // 11: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
+	8,  // 12: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
+	8,  // 13: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
+	37, // 14: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
+	37, // 15: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
+	18, // 16: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
+	19, // 17: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
+	20, // 18: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
+	39, // 19: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
+	40, // 20: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
+	8,  // 21: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
+	10, // 22: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
+	38, // 23: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
+	41, // 24: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
+	5,  // 25: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
+	23, // 26: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
+	24, // 27: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
+	28, // 28: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	35, // 29: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	1,  // 30: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
+	27, // 31: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
+	28, // 32: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	27, // 33: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
+	28, // 34: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	2,  // 35: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	28, // 36: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 37: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 38: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 39: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	14, // 40: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	16, // 41: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	11, // 42: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	21, // 43: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	25, // 44: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	29, // 45: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	31, // 46: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	33, // 47: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 48: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 49: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 50: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	15, // 51: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	17, // 52: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	12, // 53: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	22, // 54: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	26, // 55: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	30, // 56: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	32, // 57: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	34, // 58: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	48, // [48:59] is the sub-list for method output_type
+	37, // [37:48] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }
@@ -3139,14 +3554,14 @@ func file_fenmark_v1_console_proto_init() {
 		return
 	}
 	file_fenmark_v1_types_proto_init()
-	file_fenmark_v1_console_proto_msgTypes[25].OneofWrappers = []any{}
+	file_fenmark_v1_console_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_console_proto_rawDesc), len(file_fenmark_v1_console_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -70,7 +70,7 @@ func (x DecidePlanRequest_Decision) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecidePlanRequest_Decision.Descriptor instead.
 func (DecidePlanRequest_Decision) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{20, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type MarkSwitchRequest_Mark int32
@@ -129,7 +129,7 @@ func (x MarkSwitchRequest_Mark) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MarkSwitchRequest_Mark.Descriptor instead.
 func (MarkSwitchRequest_Mark) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{23, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // WriteOptions is common to all writes.
@@ -139,7 +139,7 @@ type WriteOptions struct {
 	IdempotencyKey string `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Check the write and change nothing.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Free text for the audit log.
+	// Free text for the audit log. It may be empty, but not only white space.
 	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -202,7 +202,11 @@ type WriteResponse struct {
 	// The index of the log entry; 0 for a dry run.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The tag or plan that the write created.
-	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Only from a dry run: what the write would do to customers and crews.
+	Effects []*Effect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
+	// Only from CancelWrite: the write did not take effect, and never will.
+	Cancelled     bool `protobuf:"varint,4,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,6 +255,73 @@ func (x *WriteResponse) GetId() uint64 {
 	return 0
 }
 
+func (x *WriteResponse) GetEffects() []*Effect {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+func (x *WriteResponse) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
+}
+
+type Effect struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// The effect can endanger a crew, or keeps customers out.
+	Warning       bool `protobuf:"varint,2,opt,name=warning,proto3" json:"warning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Effect) Reset() {
+	*x = Effect{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Effect) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Effect) ProtoMessage() {}
+
+func (x *Effect) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Effect.ProtoReflect.Descriptor instead.
+func (*Effect) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Effect) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Effect) GetWarning() bool {
+	if x != nil {
+		return x.Warning
+	}
+	return false
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -259,7 +330,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[2]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +342,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[2]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +355,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{2}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{3}
 }
 
 type GetStatusResponse struct {
@@ -316,7 +387,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[3]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +399,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[3]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +412,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{3}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetStatusResponse) GetReplica() int32 {
@@ -460,7 +531,7 @@ type GetSwitchStatesRequest struct {
 
 func (x *GetSwitchStatesRequest) Reset() {
 	*x = GetSwitchStatesRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[4]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +543,7 @@ func (x *GetSwitchStatesRequest) String() string {
 func (*GetSwitchStatesRequest) ProtoMessage() {}
 
 func (x *GetSwitchStatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[4]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +556,7 @@ func (x *GetSwitchStatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSwitchStatesRequest.ProtoReflect.Descriptor instead.
 func (*GetSwitchStatesRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{4}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetSwitchStatesRequest) GetSwitches() []string {
@@ -512,7 +583,7 @@ type GetSwitchStatesResponse struct {
 
 func (x *GetSwitchStatesResponse) Reset() {
 	*x = GetSwitchStatesResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[5]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +595,7 @@ func (x *GetSwitchStatesResponse) String() string {
 func (*GetSwitchStatesResponse) ProtoMessage() {}
 
 func (x *GetSwitchStatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[5]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +608,7 @@ func (x *GetSwitchStatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSwitchStatesResponse.ProtoReflect.Descriptor instead.
 func (*GetSwitchStatesResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{5}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetSwitchStatesResponse) GetVersion() uint64 {
@@ -564,7 +635,7 @@ type ListPlansRequest struct {
 
 func (x *ListPlansRequest) Reset() {
 	*x = ListPlansRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[6]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +647,7 @@ func (x *ListPlansRequest) String() string {
 func (*ListPlansRequest) ProtoMessage() {}
 
 func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[6]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +660,7 @@ func (x *ListPlansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansRequest.ProtoReflect.Descriptor instead.
 func (*ListPlansRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{6}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListPlansRequest) GetAfterVersion() uint64 {
@@ -612,7 +683,7 @@ type ListPlansResponse struct {
 
 func (x *ListPlansResponse) Reset() {
 	*x = ListPlansResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[7]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +695,7 @@ func (x *ListPlansResponse) String() string {
 func (*ListPlansResponse) ProtoMessage() {}
 
 func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[7]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +708,7 @@ func (x *ListPlansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlansResponse.ProtoReflect.Descriptor instead.
 func (*ListPlansResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{7}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListPlansResponse) GetVersion() uint64 {
@@ -669,7 +740,7 @@ type ListTagsRequest struct {
 
 func (x *ListTagsRequest) Reset() {
 	*x = ListTagsRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[8]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +752,7 @@ func (x *ListTagsRequest) String() string {
 func (*ListTagsRequest) ProtoMessage() {}
 
 func (x *ListTagsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[8]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +765,7 @@ func (x *ListTagsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTagsRequest.ProtoReflect.Descriptor instead.
 func (*ListTagsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{8}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{9}
 }
 
 type ListTagsResponse struct {
@@ -707,7 +778,7 @@ type ListTagsResponse struct {
 
 func (x *ListTagsResponse) Reset() {
 	*x = ListTagsResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +790,7 @@ func (x *ListTagsResponse) String() string {
 func (*ListTagsResponse) ProtoMessage() {}
 
 func (x *ListTagsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +803,7 @@ func (x *ListTagsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTagsResponse.ProtoReflect.Descriptor instead.
 func (*ListTagsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{9}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListTagsResponse) GetVersion() uint64 {
@@ -750,14 +821,16 @@ func (x *ListTagsResponse) GetTags() []*Tag {
 }
 
 type ListOutagesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If any are given, only the segments of these buses.
+	Buses         []string `protobuf:"bytes,1,rep,name=buses,proto3" json:"buses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListOutagesRequest) Reset() {
 	*x = ListOutagesRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +842,7 @@ func (x *ListOutagesRequest) String() string {
 func (*ListOutagesRequest) ProtoMessage() {}
 
 func (x *ListOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +855,14 @@ func (x *ListOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{10}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListOutagesRequest) GetBuses() []string {
+	if x != nil {
+		return x.Buses
+	}
+	return nil
 }
 
 type ListOutagesResponse struct {
@@ -795,7 +875,7 @@ type ListOutagesResponse struct {
 
 func (x *ListOutagesResponse) Reset() {
 	*x = ListOutagesResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +887,7 @@ func (x *ListOutagesResponse) String() string {
 func (*ListOutagesResponse) ProtoMessage() {}
 
 func (x *ListOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +900,7 @@ func (x *ListOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{11}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListOutagesResponse) GetVersion() uint64 {
@@ -837,6 +917,191 @@ func (x *ListOutagesResponse) GetSegments() []*DeadSegment {
 	return nil
 }
 
+type GetSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsRequest) Reset() {
+	*x = GetSettingsRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsRequest) ProtoMessage() {}
+
+func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{13}
+}
+
+type GetSettingsResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Version    uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	SystemMode Mode                   `protobuf:"varint,2,opt,name=system_mode,json=systemMode,proto3,enum=fenmark.v1.Mode" json:"system_mode,omitempty"`
+	// The areas that are not set to automatic, substations first.
+	AreaModes      []*GetSettingsResponse_AreaMode `protobuf:"bytes,3,rep,name=area_modes,json=areaModes,proto3" json:"area_modes,omitempty"`
+	ClosingStopped bool                            `protobuf:"varint,4,opt,name=closing_stopped,json=closingStopped,proto3" json:"closing_stopped,omitempty"`
+	StopReason     string                          `protobuf:"bytes,5,opt,name=stop_reason,json=stopReason,proto3" json:"stop_reason,omitempty"`
+	// The step in force, whose at_s is 0, and the later ones. Empty if no forecast has been set.
+	Forecast []*SetForecastRequest_Step `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
+	// The scale at which every close is checked: the forecast's highest, or else the configured one.
+	PeakScale float64 `protobuf:"fixed64,7,opt,name=peak_scale,json=peakScale,proto3" json:"peak_scale,omitempty"`
+	// The configured load multiplier after a long outage.
+	ColdLoadFactor float64 `protobuf:"fixed64,8,opt,name=cold_load_factor,json=coldLoadFactor,proto3" json:"cold_load_factor,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *GetSettingsResponse) Reset() {
+	*x = GetSettingsResponse{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsResponse) ProtoMessage() {}
+
+func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
+func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetSettingsResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *GetSettingsResponse) GetSystemMode() Mode {
+	if x != nil {
+		return x.SystemMode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
+func (x *GetSettingsResponse) GetAreaModes() []*GetSettingsResponse_AreaMode {
+	if x != nil {
+		return x.AreaModes
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetClosingStopped() bool {
+	if x != nil {
+		return x.ClosingStopped
+	}
+	return false
+}
+
+func (x *GetSettingsResponse) GetStopReason() string {
+	if x != nil {
+		return x.StopReason
+	}
+	return ""
+}
+
+func (x *GetSettingsResponse) GetForecast() []*SetForecastRequest_Step {
+	if x != nil {
+		return x.Forecast
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetPeakScale() float64 {
+	if x != nil {
+		return x.PeakScale
+	}
+	return 0
+}
+
+func (x *GetSettingsResponse) GetColdLoadFactor() float64 {
+	if x != nil {
+		return x.ColdLoadFactor
+	}
+	return 0
+}
+
+// options.idempotency_key is that of the caller's write to cancel.
+type CancelWriteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelWriteRequest) Reset() {
+	*x = CancelWriteRequest{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelWriteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelWriteRequest) ProtoMessage() {}
+
+func (x *CancelWriteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelWriteRequest.ProtoReflect.Descriptor instead.
+func (*CancelWriteRequest) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *CancelWriteRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 // Set bus for a do-not-energize tag, or switch for a do-not-operate tag.
 type PlaceTagRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -849,7 +1114,7 @@ type PlaceTagRequest struct {
 
 func (x *PlaceTagRequest) Reset() {
 	*x = PlaceTagRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1126,7 @@ func (x *PlaceTagRequest) String() string {
 func (*PlaceTagRequest) ProtoMessage() {}
 
 func (x *PlaceTagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1139,7 @@ func (x *PlaceTagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceTagRequest.ProtoReflect.Descriptor instead.
 func (*PlaceTagRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{12}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlaceTagRequest) GetOptions() *WriteOptions {
@@ -910,7 +1175,7 @@ type ReleaseTagRequest struct {
 
 func (x *ReleaseTagRequest) Reset() {
 	*x = ReleaseTagRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1187,7 @@ func (x *ReleaseTagRequest) String() string {
 func (*ReleaseTagRequest) ProtoMessage() {}
 
 func (x *ReleaseTagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1200,7 @@ func (x *ReleaseTagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTagRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTagRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{13}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseTagRequest) GetOptions() *WriteOptions {
@@ -971,7 +1236,7 @@ type ReportRepairRequest struct {
 
 func (x *ReportRepairRequest) Reset() {
 	*x = ReportRepairRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1248,7 @@ func (x *ReportRepairRequest) String() string {
 func (*ReportRepairRequest) ProtoMessage() {}
 
 func (x *ReportRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1261,7 @@ func (x *ReportRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRepairRequest.ProtoReflect.Descriptor instead.
 func (*ReportRepairRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{14}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportRepairRequest) GetOptions() *WriteOptions {
@@ -1030,7 +1295,7 @@ type ReturnToNormalRequest struct {
 
 func (x *ReturnToNormalRequest) Reset() {
 	*x = ReturnToNormalRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1307,7 @@ func (x *ReturnToNormalRequest) String() string {
 func (*ReturnToNormalRequest) ProtoMessage() {}
 
 func (x *ReturnToNormalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1320,7 @@ func (x *ReturnToNormalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnToNormalRequest.ProtoReflect.Descriptor instead.
 func (*ReturnToNormalRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{15}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReturnToNormalRequest) GetOptions() *WriteOptions {
@@ -1082,7 +1347,7 @@ type SetForecastRequest struct {
 
 func (x *SetForecastRequest) Reset() {
 	*x = SetForecastRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1359,7 @@ func (x *SetForecastRequest) String() string {
 func (*SetForecastRequest) ProtoMessage() {}
 
 func (x *SetForecastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1372,7 @@ func (x *SetForecastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetForecastRequest.ProtoReflect.Descriptor instead.
 func (*SetForecastRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{16}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetForecastRequest) GetOptions() *WriteOptions {
@@ -1137,7 +1402,7 @@ type SetModeRequest struct {
 
 func (x *SetModeRequest) Reset() {
 	*x = SetModeRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1414,7 @@ func (x *SetModeRequest) String() string {
 func (*SetModeRequest) ProtoMessage() {}
 
 func (x *SetModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1427,7 @@ func (x *SetModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModeRequest.ProtoReflect.Descriptor instead.
 func (*SetModeRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{17}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetModeRequest) GetOptions() *WriteOptions {
@@ -1203,7 +1468,7 @@ type SetClosingStoppedRequest struct {
 
 func (x *SetClosingStoppedRequest) Reset() {
 	*x = SetClosingStoppedRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1480,7 @@ func (x *SetClosingStoppedRequest) String() string {
 func (*SetClosingStoppedRequest) ProtoMessage() {}
 
 func (x *SetClosingStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1493,7 @@ func (x *SetClosingStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClosingStoppedRequest.ProtoReflect.Descriptor instead.
 func (*SetClosingStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{18}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetClosingStoppedRequest) GetOptions() *WriteOptions {
@@ -1256,7 +1521,7 @@ type OperateSwitchRequest struct {
 
 func (x *OperateSwitchRequest) Reset() {
 	*x = OperateSwitchRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1533,7 @@ func (x *OperateSwitchRequest) String() string {
 func (*OperateSwitchRequest) ProtoMessage() {}
 
 func (x *OperateSwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1546,7 @@ func (x *OperateSwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateSwitchRequest.ProtoReflect.Descriptor instead.
 func (*OperateSwitchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{19}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OperateSwitchRequest) GetOptions() *WriteOptions {
@@ -1318,7 +1583,7 @@ type DecidePlanRequest struct {
 
 func (x *DecidePlanRequest) Reset() {
 	*x = DecidePlanRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1595,7 @@ func (x *DecidePlanRequest) String() string {
 func (*DecidePlanRequest) ProtoMessage() {}
 
 func (x *DecidePlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1608,7 @@ func (x *DecidePlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidePlanRequest.ProtoReflect.Descriptor instead.
 func (*DecidePlanRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{20}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DecidePlanRequest) GetOptions() *WriteOptions {
@@ -1384,7 +1649,7 @@ type ProbeSegmentRequest struct {
 
 func (x *ProbeSegmentRequest) Reset() {
 	*x = ProbeSegmentRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1661,7 @@ func (x *ProbeSegmentRequest) String() string {
 func (*ProbeSegmentRequest) ProtoMessage() {}
 
 func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1674,7 @@ func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ProbeSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{21}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProbeSegmentRequest) GetOptions() *WriteOptions {
@@ -1437,7 +1702,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1714,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1727,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{22}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReleaseHoldRequest) GetOptions() *WriteOptions {
@@ -1490,7 +1755,7 @@ type MarkSwitchRequest struct {
 
 func (x *MarkSwitchRequest) Reset() {
 	*x = MarkSwitchRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1767,7 @@ func (x *MarkSwitchRequest) String() string {
 func (*MarkSwitchRequest) ProtoMessage() {}
 
 func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1780,7 @@ func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSwitchRequest.ProtoReflect.Descriptor instead.
 func (*MarkSwitchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{23}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MarkSwitchRequest) GetOptions() *WriteOptions {
@@ -1539,6 +1804,67 @@ func (x *MarkSwitchRequest) GetMark() MarkSwitchRequest_Mark {
 	return MarkSwitchRequest_MARK_UNSPECIFIED
 }
 
+// AreaMode is the own setting of a feeder or of a substation.
+type GetSettingsResponse_AreaMode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Feeder        string                 `protobuf:"bytes,1,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation    string                 `protobuf:"bytes,2,opt,name=substation,proto3" json:"substation,omitempty"`
+	Mode          Mode                   `protobuf:"varint,3,opt,name=mode,proto3,enum=fenmark.v1.Mode" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsResponse_AreaMode) Reset() {
+	*x = GetSettingsResponse_AreaMode{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsResponse_AreaMode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsResponse_AreaMode) ProtoMessage() {}
+
+func (x *GetSettingsResponse_AreaMode) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsResponse_AreaMode.ProtoReflect.Descriptor instead.
+func (*GetSettingsResponse_AreaMode) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{14, 0}
+}
+
+func (x *GetSettingsResponse_AreaMode) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *GetSettingsResponse_AreaMode) GetSubstation() string {
+	if x != nil {
+		return x.Substation
+	}
+	return ""
+}
+
+func (x *GetSettingsResponse_AreaMode) GetMode() Mode {
+	if x != nil {
+		return x.Mode
+	}
+	return Mode_MODE_UNSPECIFIED
+}
+
 type SetForecastRequest_Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Seconds after the request; steps at or before 0 are already in force.
@@ -1550,7 +1876,7 @@ type SetForecastRequest_Step struct {
 
 func (x *SetForecastRequest_Step) Reset() {
 	*x = SetForecastRequest_Step{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1888,7 @@ func (x *SetForecastRequest_Step) String() string {
 func (*SetForecastRequest_Step) ProtoMessage() {}
 
 func (x *SetForecastRequest_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1901,7 @@ func (x *SetForecastRequest_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetForecastRequest_Step.ProtoReflect.Descriptor instead.
 func (*SetForecastRequest_Step) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{16, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *SetForecastRequest_Step) GetAtS() float64 {
@@ -1601,10 +1927,15 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\fWriteOptions\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"9\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x85\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"\x12\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
+	"\aeffects\x18\x03 \x03(\v2\x12.fenmark.v1.EffectR\aeffects\x12\x1c\n" +
+	"\tcancelled\x18\x04 \x01(\bR\tcancelled\"6\n" +
+	"\x06Effect\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
+	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +
 	"\x10GetStatusRequest\"\xf5\x04\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12\x16\n" +
@@ -1643,11 +1974,34 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x0fListTagsRequest\"Q\n" +
 	"\x10ListTagsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
-	"\x04tags\x18\x02 \x03(\v2\x0f.fenmark.v1.TagR\x04tags\"\x14\n" +
-	"\x12ListOutagesRequest\"d\n" +
+	"\x04tags\x18\x02 \x03(\v2\x0f.fenmark.v1.TagR\x04tags\"*\n" +
+	"\x12ListOutagesRequest\x12\x14\n" +
+	"\x05buses\x18\x01 \x03(\tR\x05buses\"d\n" +
 	"\x13ListOutagesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
-	"\bsegments\x18\x02 \x03(\v2\x17.fenmark.v1.DeadSegmentR\bsegments\"o\n" +
+	"\bsegments\x18\x02 \x03(\v2\x17.fenmark.v1.DeadSegmentR\bsegments\"\x14\n" +
+	"\x12GetSettingsRequest\"\xe9\x03\n" +
+	"\x13GetSettingsResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x121\n" +
+	"\vsystem_mode\x18\x02 \x01(\x0e2\x10.fenmark.v1.ModeR\n" +
+	"systemMode\x12G\n" +
+	"\n" +
+	"area_modes\x18\x03 \x03(\v2(.fenmark.v1.GetSettingsResponse.AreaModeR\tareaModes\x12'\n" +
+	"\x0fclosing_stopped\x18\x04 \x01(\bR\x0eclosingStopped\x12\x1f\n" +
+	"\vstop_reason\x18\x05 \x01(\tR\n" +
+	"stopReason\x12?\n" +
+	"\bforecast\x18\x06 \x03(\v2#.fenmark.v1.SetForecastRequest.StepR\bforecast\x12\x1d\n" +
+	"\n" +
+	"peak_scale\x18\a \x01(\x01R\tpeakScale\x12(\n" +
+	"\x10cold_load_factor\x18\b \x01(\x01R\x0ecoldLoadFactor\x1ah\n" +
+	"\bAreaMode\x12\x16\n" +
+	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1e\n" +
+	"\n" +
+	"substation\x18\x02 \x01(\tR\n" +
+	"substation\x12$\n" +
+	"\x04mode\x18\x03 \x01(\x0e2\x10.fenmark.v1.ModeR\x04mode\"H\n" +
+	"\x12CancelWriteRequest\x122\n" +
+	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\"o\n" +
 	"\x0fPlaceTagRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
@@ -1710,14 +2064,14 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\n" +
 	"MARK_FIXED\x10\x03\x12\r\n" +
 	"\tMARK_OPEN\x10\x04\x12\x0f\n" +
-	"\vMARK_CLOSED\x10\x052\x98\n" +
-	"\n" +
+	"\vMARK_CLOSED\x10\x052\xb2\v\n" +
 	"\x11SupervisorService\x12H\n" +
 	"\tGetStatus\x12\x1c.fenmark.v1.GetStatusRequest\x1a\x1d.fenmark.v1.GetStatusResponse\x12Z\n" +
 	"\x0fGetSwitchStates\x12\".fenmark.v1.GetSwitchStatesRequest\x1a#.fenmark.v1.GetSwitchStatesResponse\x12H\n" +
 	"\tListPlans\x12\x1c.fenmark.v1.ListPlansRequest\x1a\x1d.fenmark.v1.ListPlansResponse\x12E\n" +
 	"\bListTags\x12\x1b.fenmark.v1.ListTagsRequest\x1a\x1c.fenmark.v1.ListTagsResponse\x12N\n" +
-	"\vListOutages\x12\x1e.fenmark.v1.ListOutagesRequest\x1a\x1f.fenmark.v1.ListOutagesResponse\x12B\n" +
+	"\vListOutages\x12\x1e.fenmark.v1.ListOutagesRequest\x1a\x1f.fenmark.v1.ListOutagesResponse\x12N\n" +
+	"\vGetSettings\x12\x1e.fenmark.v1.GetSettingsRequest\x1a\x1f.fenmark.v1.GetSettingsResponse\x12B\n" +
 	"\bPlaceTag\x12\x1b.fenmark.v1.PlaceTagRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
 	"\n" +
 	"ReleaseTag\x12\x1d.fenmark.v1.ReleaseTagRequest\x1a\x19.fenmark.v1.WriteResponse\x12J\n" +
@@ -1732,7 +2086,8 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\fProbeSegment\x12\x1f.fenmark.v1.ProbeSegmentRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
 	"\vReleaseHold\x12\x1e.fenmark.v1.ReleaseHoldRequest\x1a\x19.fenmark.v1.WriteResponse\x12F\n" +
 	"\n" +
-	"MarkSwitch\x12\x1d.fenmark.v1.MarkSwitchRequest\x1a\x19.fenmark.v1.WriteResponseB2Z0fenmark.example/fenmark/api/fenmark/v1;fenmarkv1b\x06proto3"
+	"MarkSwitch\x12\x1d.fenmark.v1.MarkSwitchRequest\x1a\x19.fenmark.v1.WriteResponse\x12H\n" +
+	"\vCancelWrite\x12\x1e.fenmark.v1.CancelWriteRequest\x1a\x19.fenmark.v1.WriteResponseB2Z0fenmark.example/fenmark/api/fenmark/v1;fenmarkv1b\x06proto3"
 
 var (
 	file_fenmark_v1_supervisor_proto_rawDescOnce sync.Once
@@ -1747,106 +2102,121 @@ func file_fenmark_v1_supervisor_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_fenmark_v1_supervisor_proto_goTypes = []any{
-	(DecidePlanRequest_Decision)(0),  // 0: fenmark.v1.DecidePlanRequest.Decision
-	(MarkSwitchRequest_Mark)(0),      // 1: fenmark.v1.MarkSwitchRequest.Mark
-	(*WriteOptions)(nil),             // 2: fenmark.v1.WriteOptions
-	(*WriteResponse)(nil),            // 3: fenmark.v1.WriteResponse
-	(*GetStatusRequest)(nil),         // 4: fenmark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 5: fenmark.v1.GetStatusResponse
-	(*GetSwitchStatesRequest)(nil),   // 6: fenmark.v1.GetSwitchStatesRequest
-	(*GetSwitchStatesResponse)(nil),  // 7: fenmark.v1.GetSwitchStatesResponse
-	(*ListPlansRequest)(nil),         // 8: fenmark.v1.ListPlansRequest
-	(*ListPlansResponse)(nil),        // 9: fenmark.v1.ListPlansResponse
-	(*ListTagsRequest)(nil),          // 10: fenmark.v1.ListTagsRequest
-	(*ListTagsResponse)(nil),         // 11: fenmark.v1.ListTagsResponse
-	(*ListOutagesRequest)(nil),       // 12: fenmark.v1.ListOutagesRequest
-	(*ListOutagesResponse)(nil),      // 13: fenmark.v1.ListOutagesResponse
-	(*PlaceTagRequest)(nil),          // 14: fenmark.v1.PlaceTagRequest
-	(*ReleaseTagRequest)(nil),        // 15: fenmark.v1.ReleaseTagRequest
-	(*ReportRepairRequest)(nil),      // 16: fenmark.v1.ReportRepairRequest
-	(*ReturnToNormalRequest)(nil),    // 17: fenmark.v1.ReturnToNormalRequest
-	(*SetForecastRequest)(nil),       // 18: fenmark.v1.SetForecastRequest
-	(*SetModeRequest)(nil),           // 19: fenmark.v1.SetModeRequest
-	(*SetClosingStoppedRequest)(nil), // 20: fenmark.v1.SetClosingStoppedRequest
-	(*OperateSwitchRequest)(nil),     // 21: fenmark.v1.OperateSwitchRequest
-	(*DecidePlanRequest)(nil),        // 22: fenmark.v1.DecidePlanRequest
-	(*ProbeSegmentRequest)(nil),      // 23: fenmark.v1.ProbeSegmentRequest
-	(*ReleaseHoldRequest)(nil),       // 24: fenmark.v1.ReleaseHoldRequest
-	(*MarkSwitchRequest)(nil),        // 25: fenmark.v1.MarkSwitchRequest
-	nil,                              // 26: fenmark.v1.GetStatusResponse.CountersEntry
-	(*SetForecastRequest_Step)(nil),  // 27: fenmark.v1.SetForecastRequest.Step
-	(Mode)(0),                        // 28: fenmark.v1.Mode
-	(*SwitchState)(nil),              // 29: fenmark.v1.SwitchState
-	(*Plan)(nil),                     // 30: fenmark.v1.Plan
-	(*Tag)(nil),                      // 31: fenmark.v1.Tag
-	(*DeadSegment)(nil),              // 32: fenmark.v1.DeadSegment
-	(Position)(0),                    // 33: fenmark.v1.Position
+	(DecidePlanRequest_Decision)(0),      // 0: fenmark.v1.DecidePlanRequest.Decision
+	(MarkSwitchRequest_Mark)(0),          // 1: fenmark.v1.MarkSwitchRequest.Mark
+	(*WriteOptions)(nil),                 // 2: fenmark.v1.WriteOptions
+	(*WriteResponse)(nil),                // 3: fenmark.v1.WriteResponse
+	(*Effect)(nil),                       // 4: fenmark.v1.Effect
+	(*GetStatusRequest)(nil),             // 5: fenmark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),            // 6: fenmark.v1.GetStatusResponse
+	(*GetSwitchStatesRequest)(nil),       // 7: fenmark.v1.GetSwitchStatesRequest
+	(*GetSwitchStatesResponse)(nil),      // 8: fenmark.v1.GetSwitchStatesResponse
+	(*ListPlansRequest)(nil),             // 9: fenmark.v1.ListPlansRequest
+	(*ListPlansResponse)(nil),            // 10: fenmark.v1.ListPlansResponse
+	(*ListTagsRequest)(nil),              // 11: fenmark.v1.ListTagsRequest
+	(*ListTagsResponse)(nil),             // 12: fenmark.v1.ListTagsResponse
+	(*ListOutagesRequest)(nil),           // 13: fenmark.v1.ListOutagesRequest
+	(*ListOutagesResponse)(nil),          // 14: fenmark.v1.ListOutagesResponse
+	(*GetSettingsRequest)(nil),           // 15: fenmark.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),          // 16: fenmark.v1.GetSettingsResponse
+	(*CancelWriteRequest)(nil),           // 17: fenmark.v1.CancelWriteRequest
+	(*PlaceTagRequest)(nil),              // 18: fenmark.v1.PlaceTagRequest
+	(*ReleaseTagRequest)(nil),            // 19: fenmark.v1.ReleaseTagRequest
+	(*ReportRepairRequest)(nil),          // 20: fenmark.v1.ReportRepairRequest
+	(*ReturnToNormalRequest)(nil),        // 21: fenmark.v1.ReturnToNormalRequest
+	(*SetForecastRequest)(nil),           // 22: fenmark.v1.SetForecastRequest
+	(*SetModeRequest)(nil),               // 23: fenmark.v1.SetModeRequest
+	(*SetClosingStoppedRequest)(nil),     // 24: fenmark.v1.SetClosingStoppedRequest
+	(*OperateSwitchRequest)(nil),         // 25: fenmark.v1.OperateSwitchRequest
+	(*DecidePlanRequest)(nil),            // 26: fenmark.v1.DecidePlanRequest
+	(*ProbeSegmentRequest)(nil),          // 27: fenmark.v1.ProbeSegmentRequest
+	(*ReleaseHoldRequest)(nil),           // 28: fenmark.v1.ReleaseHoldRequest
+	(*MarkSwitchRequest)(nil),            // 29: fenmark.v1.MarkSwitchRequest
+	nil,                                  // 30: fenmark.v1.GetStatusResponse.CountersEntry
+	(*GetSettingsResponse_AreaMode)(nil), // 31: fenmark.v1.GetSettingsResponse.AreaMode
+	(*SetForecastRequest_Step)(nil),      // 32: fenmark.v1.SetForecastRequest.Step
+	(Mode)(0),                            // 33: fenmark.v1.Mode
+	(*SwitchState)(nil),                  // 34: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 35: fenmark.v1.Plan
+	(*Tag)(nil),                          // 36: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 37: fenmark.v1.DeadSegment
+	(Position)(0),                        // 38: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
-	26, // 0: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
-	28, // 1: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
-	29, // 2: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	30, // 3: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
-	31, // 4: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	32, // 5: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	2,  // 6: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 7: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 8: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 9: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 10: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	27, // 11: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 12: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	28, // 13: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	2,  // 14: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 15: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	33, // 16: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	2,  // 17: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 18: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	2,  // 19: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 20: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 21: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	1,  // 22: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	4,  // 23: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	6,  // 24: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	8,  // 25: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	10, // 26: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	12, // 27: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	14, // 28: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	15, // 29: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	16, // 30: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	17, // 31: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	18, // 32: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	19, // 33: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	20, // 34: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	21, // 35: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	22, // 36: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	23, // 37: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	24, // 38: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	25, // 39: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	5,  // 40: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	7,  // 41: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	9,  // 42: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	11, // 43: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	13, // 44: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	3,  // 45: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 46: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 47: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	3,  // 48: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	3,  // 49: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	3,  // 50: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	3,  // 51: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	3,  // 52: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 53: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	3,  // 54: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	3,  // 55: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	3,  // 56: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	40, // [40:57] is the sub-list for method output_type
-	23, // [23:40] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
+	30, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
+	33, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
+	34, // 3: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	35, // 4: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	36, // 5: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	37, // 6: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	33, // 7: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	31, // 8: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	32, // 9: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 10: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 11: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 12: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 13: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 14: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 15: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	32, // 16: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 17: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	33, // 18: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	2,  // 19: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 20: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	38, // 21: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	2,  // 22: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 23: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	2,  // 24: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 25: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 26: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	1,  // 27: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	33, // 28: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	5,  // 29: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	7,  // 30: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	9,  // 31: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	11, // 32: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	13, // 33: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	15, // 34: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	18, // 35: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	19, // 36: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	20, // 37: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	21, // 38: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	22, // 39: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	23, // 40: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	24, // 41: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	25, // 42: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	26, // 43: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	27, // 44: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	28, // 45: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	29, // 46: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	17, // 47: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	6,  // 48: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	8,  // 49: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	10, // 50: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	12, // 51: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	14, // 52: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	16, // 53: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	3,  // 54: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 55: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 56: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	3,  // 57: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	3,  // 58: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	3,  // 59: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	3,  // 60: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	3,  // 61: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 62: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	3,  // 63: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	3,  // 64: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	3,  // 65: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 66: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	48, // [48:67] is the sub-list for method output_type
+	29, // [29:48] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }
@@ -1861,7 +2231,7 @@ func file_fenmark_v1_supervisor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_supervisor_proto_rawDesc), len(file_fenmark_v1_supervisor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   26,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -250,6 +250,95 @@ func (Refusal_Code) EnumDescriptor() ([]byte, []int) {
 	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{0, 0}
 }
 
+// The write that carries the action out, and the fields that it takes.
+type NextAction_Kind int32
+
+const (
+	// No write does: the action is in the field, or is to wait.
+	NextAction_KIND_UNSPECIFIED NextAction_Kind = 0
+	// bus
+	NextAction_KIND_PLACE_TAG NextAction_Kind = 1
+	// id
+	NextAction_KIND_RELEASE_TAG NextAction_Kind = 2
+	// bus
+	NextAction_KIND_REPORT_REPAIR NextAction_Kind = 3
+	// bus
+	NextAction_KIND_RELEASE_HOLD NextAction_Kind = 4
+	// id and version
+	NextAction_KIND_APPROVE_PLAN NextAction_Kind = 5
+	// id
+	NextAction_KIND_ABORT_PLAN     NextAction_Kind = 6
+	NextAction_KIND_RESUME_CLOSING NextAction_Kind = 7
+	// feeder, substation, or neither for the system
+	NextAction_KIND_SET_AUTOMATIC NextAction_Kind = 8
+	// switch, as do all the following kinds
+	NextAction_KIND_OPEN_SWITCH NextAction_Kind = 9
+	NextAction_KIND_MARK_FIXED  NextAction_Kind = 10
+	NextAction_KIND_MARK_OPEN   NextAction_Kind = 11
+	NextAction_KIND_MARK_CLOSED NextAction_Kind = 12
+)
+
+// Enum value maps for NextAction_Kind.
+var (
+	NextAction_Kind_name = map[int32]string{
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_PLACE_TAG",
+		2:  "KIND_RELEASE_TAG",
+		3:  "KIND_REPORT_REPAIR",
+		4:  "KIND_RELEASE_HOLD",
+		5:  "KIND_APPROVE_PLAN",
+		6:  "KIND_ABORT_PLAN",
+		7:  "KIND_RESUME_CLOSING",
+		8:  "KIND_SET_AUTOMATIC",
+		9:  "KIND_OPEN_SWITCH",
+		10: "KIND_MARK_FIXED",
+		11: "KIND_MARK_OPEN",
+		12: "KIND_MARK_CLOSED",
+	}
+	NextAction_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED":    0,
+		"KIND_PLACE_TAG":      1,
+		"KIND_RELEASE_TAG":    2,
+		"KIND_REPORT_REPAIR":  3,
+		"KIND_RELEASE_HOLD":   4,
+		"KIND_APPROVE_PLAN":   5,
+		"KIND_ABORT_PLAN":     6,
+		"KIND_RESUME_CLOSING": 7,
+		"KIND_SET_AUTOMATIC":  8,
+		"KIND_OPEN_SWITCH":    9,
+		"KIND_MARK_FIXED":     10,
+		"KIND_MARK_OPEN":      11,
+		"KIND_MARK_CLOSED":    12,
+	}
+)
+
+func (x NextAction_Kind) Enum() *NextAction_Kind {
+	p := new(NextAction_Kind)
+	*p = x
+	return p
+}
+
+func (x NextAction_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NextAction_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fenmark_v1_types_proto_enumTypes[4].Descriptor()
+}
+
+func (NextAction_Kind) Type() protoreflect.EnumType {
+	return &file_fenmark_v1_types_proto_enumTypes[4]
+}
+
+func (x NextAction_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NextAction_Kind.Descriptor instead.
+func (NextAction_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type Plan_State int32
 
 const (
@@ -294,11 +383,11 @@ func (x Plan_State) String() string {
 }
 
 func (Plan_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[4].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[5].Descriptor()
 }
 
 func (Plan_State) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[4]
+	return &file_fenmark_v1_types_proto_enumTypes[5]
 }
 
 func (x Plan_State) Number() protoreflect.EnumNumber {
@@ -307,7 +396,7 @@ func (x Plan_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Plan_State.Descriptor instead.
 func (Plan_State) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{2, 0}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Plan_Purpose int32
@@ -356,11 +445,11 @@ func (x Plan_Purpose) String() string {
 }
 
 func (Plan_Purpose) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[5].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[6].Descriptor()
 }
 
 func (Plan_Purpose) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[5]
+	return &file_fenmark_v1_types_proto_enumTypes[6]
 }
 
 func (x Plan_Purpose) Number() protoreflect.EnumNumber {
@@ -369,7 +458,7 @@ func (x Plan_Purpose) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Plan_Purpose.Descriptor instead.
 func (Plan_Purpose) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{2, 1}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3, 1}
 }
 
 type Step_State int32
@@ -411,11 +500,11 @@ func (x Step_State) String() string {
 }
 
 func (Step_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_fenmark_v1_types_proto_enumTypes[6].Descriptor()
+	return file_fenmark_v1_types_proto_enumTypes[7].Descriptor()
 }
 
 func (Step_State) Type() protoreflect.EnumType {
-	return &file_fenmark_v1_types_proto_enumTypes[6]
+	return &file_fenmark_v1_types_proto_enumTypes[7]
 }
 
 func (x Step_State) Number() protoreflect.EnumNumber {
@@ -424,15 +513,17 @@ func (x Step_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Step_State.Descriptor instead.
 func (Step_State) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3, 0}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Refusal is the error detail of every refused request.
 type Refusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          Refusal_Code           `protobuf:"varint,1,opt,name=code,proto3,enum=fenmark.v1.Refusal_Code" json:"code,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Leader        int32                  `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Code   Refusal_Code           `protobuf:"varint,1,opt,name=code,proto3,enum=fenmark.v1.Refusal_Code" json:"code,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Leader int32                  `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	// What would let the request succeed, if that is known.
+	NextAction    *NextAction `protobuf:"bytes,4,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,6 +579,124 @@ func (x *Refusal) GetLeader() int32 {
 	return 0
 }
 
+func (x *Refusal) GetNextAction() *NextAction {
+	if x != nil {
+		return x.NextAction
+	}
+	return nil
+}
+
+// NextAction says what a person should do about a dead segment, an alarm or a refusal.
+type NextAction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  NextAction_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=fenmark.v1.NextAction_Kind" json:"kind,omitempty"`
+	// The action in a sentence.
+	Text       string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Bus        string `protobuf:"bytes,3,opt,name=bus,proto3" json:"bus,omitempty"`
+	Switch     string `protobuf:"bytes,4,opt,name=switch,proto3" json:"switch,omitempty"`
+	Feeder     string `protobuf:"bytes,5,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Substation string `protobuf:"bytes,6,opt,name=substation,proto3" json:"substation,omitempty"`
+	Id         uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
+	Version    uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
+	// The holder of the tag to release.
+	Holder        string `protobuf:"bytes,9,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NextAction) Reset() {
+	*x = NextAction{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NextAction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NextAction) ProtoMessage() {}
+
+func (x *NextAction) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NextAction.ProtoReflect.Descriptor instead.
+func (*NextAction) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *NextAction) GetKind() NextAction_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return NextAction_KIND_UNSPECIFIED
+}
+
+func (x *NextAction) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *NextAction) GetBus() string {
+	if x != nil {
+		return x.Bus
+	}
+	return ""
+}
+
+func (x *NextAction) GetSwitch() string {
+	if x != nil {
+		return x.Switch
+	}
+	return ""
+}
+
+func (x *NextAction) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *NextAction) GetSubstation() string {
+	if x != nil {
+		return x.Substation
+	}
+	return ""
+}
+
+func (x *NextAction) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *NextAction) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NextAction) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
 type SwitchState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -501,13 +710,15 @@ type SwitchState struct {
 	Stuck             bool     `protobuf:"varint,7,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	IndicatorBad      bool     `protobuf:"varint,8,opt,name=indicator_bad,json=indicatorBad,proto3" json:"indicator_bad,omitempty"`
 	Tagged            bool     `protobuf:"varint,9,opt,name=tagged,proto3" json:"tagged,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A person opened it, so no automatic plan closes it.
+	Held          bool `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SwitchState) Reset() {
 	*x = SwitchState{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[1]
+	mi := &file_fenmark_v1_types_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +730,7 @@ func (x *SwitchState) String() string {
 func (*SwitchState) ProtoMessage() {}
 
 func (x *SwitchState) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[1]
+	mi := &file_fenmark_v1_types_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +743,7 @@ func (x *SwitchState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchState.ProtoReflect.Descriptor instead.
 func (*SwitchState) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{1}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SwitchState) GetId() string {
@@ -598,6 +809,13 @@ func (x *SwitchState) GetTagged() bool {
 	return false
 }
 
+func (x *SwitchState) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 type Plan struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -607,13 +825,15 @@ type Plan struct {
 	// The index of the log entry that last changed the plan.
 	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// For an unfinished plan: the customers to whom its remaining steps give supply.
+	Restores      []*FeederCustomers `protobuf:"bytes,7,rep,name=restores,proto3" json:"restores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[2]
+	mi := &file_fenmark_v1_types_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +845,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[2]
+	mi := &file_fenmark_v1_types_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +858,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Plan) GetId() uint64 {
@@ -683,6 +903,66 @@ func (x *Plan) GetCreatedUnixMs() int64 {
 	return 0
 }
 
+func (x *Plan) GetRestores() []*FeederCustomers {
+	if x != nil {
+		return x.Restores
+	}
+	return nil
+}
+
+// FeederCustomers counts customers by the feeder that normally supplies them.
+type FeederCustomers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Feeder        string                 `protobuf:"bytes,1,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	Customers     int32                  `protobuf:"varint,2,opt,name=customers,proto3" json:"customers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeederCustomers) Reset() {
+	*x = FeederCustomers{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeederCustomers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeederCustomers) ProtoMessage() {}
+
+func (x *FeederCustomers) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeederCustomers.ProtoReflect.Descriptor instead.
+func (*FeederCustomers) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FeederCustomers) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *FeederCustomers) GetCustomers() int32 {
+	if x != nil {
+		return x.Customers
+	}
+	return 0
+}
+
 type Step struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Switch   string                 `protobuf:"bytes,1,opt,name=switch,proto3" json:"switch,omitempty"`
@@ -700,7 +980,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[3]
+	mi := &file_fenmark_v1_types_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +992,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[3]
+	mi := &file_fenmark_v1_types_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +1005,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Step) GetSwitch() string {
@@ -771,21 +1051,26 @@ func (x *Step) GetFailure() string {
 }
 
 type Tag struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Bus           string                 `protobuf:"bytes,2,opt,name=bus,proto3" json:"bus,omitempty"`
-	Switch        string                 `protobuf:"bytes,3,opt,name=switch,proto3" json:"switch,omitempty"`
-	Holder        string                 `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
-	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
-	PlacedUnixMs  int64                  `protobuf:"varint,6,opt,name=placed_unix_ms,json=placedUnixMs,proto3" json:"placed_unix_ms,omitempty"`
-	Confirmed     bool                   `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Bus          string                 `protobuf:"bytes,2,opt,name=bus,proto3" json:"bus,omitempty"`
+	Switch       string                 `protobuf:"bytes,3,opt,name=switch,proto3" json:"switch,omitempty"`
+	Holder       string                 `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	Reason       string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	PlacedUnixMs int64                  `protobuf:"varint,6,opt,name=placed_unix_ms,json=placedUnixMs,proto3" json:"placed_unix_ms,omitempty"`
+	Confirmed    bool                   `protobuf:"varint,7,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	// The id of the segment of bus.
+	Segment string `protobuf:"bytes,8,opt,name=segment,proto3" json:"segment,omitempty"`
+	Feeder  string `protobuf:"bytes,9,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	// That segment has supply, so the tag protects nobody on it.
+	Live          bool `protobuf:"varint,10,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[4]
+	mi := &file_fenmark_v1_types_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1082,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[4]
+	mi := &file_fenmark_v1_types_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1095,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{4}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tag) GetId() uint64 {
@@ -862,6 +1147,27 @@ func (x *Tag) GetConfirmed() bool {
 	return false
 }
 
+func (x *Tag) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *Tag) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *Tag) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
 type DeadSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the segment's first bus.
@@ -875,15 +1181,17 @@ type DeadSegment struct {
 	// The cause in a sentence, with the limit that binds.
 	Detail string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
 	// One sentence for each tie that could not be used.
-	RejectedTies  []string `protobuf:"bytes,8,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
-	Incident      uint64   `protobuf:"varint,9,opt,name=incident,proto3" json:"incident,omitempty"`
+	RejectedTies  []string    `protobuf:"bytes,8,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
+	Incident      uint64      `protobuf:"varint,9,opt,name=incident,proto3" json:"incident,omitempty"`
+	NextAction    *NextAction `protobuf:"bytes,10,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	Held          bool        `protobuf:"varint,11,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeadSegment) Reset() {
 	*x = DeadSegment{}
-	mi := &file_fenmark_v1_types_proto_msgTypes[5]
+	mi := &file_fenmark_v1_types_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1203,7 @@ func (x *DeadSegment) String() string {
 func (*DeadSegment) ProtoMessage() {}
 
 func (x *DeadSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_types_proto_msgTypes[5]
+	mi := &file_fenmark_v1_types_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1216,7 @@ func (x *DeadSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadSegment.ProtoReflect.Descriptor instead.
 func (*DeadSegment) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{5}
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeadSegment) GetId() string {
@@ -974,16 +1282,32 @@ func (x *DeadSegment) GetIncident() uint64 {
 	return 0
 }
 
+func (x *DeadSegment) GetNextAction() *NextAction {
+	if x != nil {
+		return x.NextAction
+	}
+	return nil
+}
+
+func (x *DeadSegment) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 var File_fenmark_v1_types_proto protoreflect.FileDescriptor
 
 const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16fenmark/v1/types.proto\x12\n" +
-	"fenmark.v1\"\x90\x02\n" +
+	"fenmark.v1\"\xc9\x02\n" +
 	"\aRefusal\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.fenmark.v1.Refusal.CodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\x05R\x06leader\"\xa6\x01\n" +
+	"\x06leader\x18\x03 \x01(\x05R\x06leader\x127\n" +
+	"\vnext_action\x18\x04 \x01(\v2\x16.fenmark.v1.NextActionR\n" +
+	"nextAction\"\xa6\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x0e\n" +
@@ -993,7 +1317,35 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\fCODE_INVALID\x10\x04\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x05\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x06\x12\x0f\n" +
-	"\vCODE_UNSAFE\x10\a\"\x82\x03\n" +
+	"\vCODE_UNSAFE\x10\a\"\x9f\x04\n" +
+	"\n" +
+	"NextAction\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.fenmark.v1.NextAction.KindR\x04kind\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x10\n" +
+	"\x03bus\x18\x03 \x01(\tR\x03bus\x12\x16\n" +
+	"\x06switch\x18\x04 \x01(\tR\x06switch\x12\x16\n" +
+	"\x06feeder\x18\x05 \x01(\tR\x06feeder\x12\x1e\n" +
+	"\n" +
+	"substation\x18\x06 \x01(\tR\n" +
+	"substation\x12\x0e\n" +
+	"\x02id\x18\a \x01(\x04R\x02id\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12\x16\n" +
+	"\x06holder\x18\t \x01(\tR\x06holder\"\xa7\x02\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eKIND_PLACE_TAG\x10\x01\x12\x14\n" +
+	"\x10KIND_RELEASE_TAG\x10\x02\x12\x16\n" +
+	"\x12KIND_REPORT_REPAIR\x10\x03\x12\x15\n" +
+	"\x11KIND_RELEASE_HOLD\x10\x04\x12\x15\n" +
+	"\x11KIND_APPROVE_PLAN\x10\x05\x12\x13\n" +
+	"\x0fKIND_ABORT_PLAN\x10\x06\x12\x17\n" +
+	"\x13KIND_RESUME_CLOSING\x10\a\x12\x16\n" +
+	"\x12KIND_SET_AUTOMATIC\x10\b\x12\x14\n" +
+	"\x10KIND_OPEN_SWITCH\x10\t\x12\x13\n" +
+	"\x0fKIND_MARK_FIXED\x10\n" +
+	"\x12\x12\n" +
+	"\x0eKIND_MARK_OPEN\x10\v\x12\x14\n" +
+	"\x10KIND_MARK_CLOSED\x10\f\"\x96\x03\n" +
 	"\vSwitchState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12D\n" +
@@ -1003,14 +1355,17 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x05local\x18\x06 \x01(\bR\x05local\x12\x14\n" +
 	"\x05stuck\x18\a \x01(\bR\x05stuck\x12#\n" +
 	"\rindicator_bad\x18\b \x01(\bR\findicatorBad\x12\x16\n" +
-	"\x06tagged\x18\t \x01(\bR\x06tagged\"\x92\x04\n" +
+	"\x06tagged\x18\t \x01(\bR\x06tagged\x12\x12\n" +
+	"\x04held\x18\n" +
+	" \x01(\bR\x04held\"\xcb\x04\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.fenmark.v1.Plan.StateR\x05state\x122\n" +
 	"\apurpose\x18\x03 \x01(\x0e2\x18.fenmark.v1.Plan.PurposeR\apurpose\x12&\n" +
 	"\x05steps\x18\x04 \x03(\v2\x10.fenmark.v1.StepR\x05steps\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"\x7f\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x127\n" +
+	"\brestores\x18\a \x03(\v2\x1b.fenmark.v1.FeederCustomersR\brestores\"\x7f\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_PROPOSED\x10\x01\x12\x11\n" +
@@ -1025,7 +1380,10 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x10PURPOSE_OPERATOR\x10\x03\x12\x11\n" +
 	"\rPURPOSE_PROBE\x10\x04\x12\x12\n" +
 	"\x0ePURPOSE_RELIEF\x10\x05\x12\x14\n" +
-	"\x10PURPOSE_TRANSFER\x10\x06\"\xb6\x02\n" +
+	"\x10PURPOSE_TRANSFER\x10\x06\"G\n" +
+	"\x0fFeederCustomers\x12\x16\n" +
+	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1c\n" +
+	"\tcustomers\x18\x02 \x01(\x05R\tcustomers\"\xb6\x02\n" +
 	"\x04Step\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12,\n" +
@@ -1040,7 +1398,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x0eSTATE_RELEASED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"STATE_DONE\x10\x03\x12\x10\n" +
-	"\fSTATE_FAILED\x10\x04\"\xb3\x01\n" +
+	"\fSTATE_FAILED\x10\x04\"\xf9\x01\n" +
 	"\x03Tag\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
@@ -1048,7 +1406,11 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
 	"\x0eplaced_unix_ms\x18\x06 \x01(\x03R\fplacedUnixMs\x12\x1c\n" +
-	"\tconfirmed\x18\a \x01(\bR\tconfirmed\"\xff\x01\n" +
+	"\tconfirmed\x18\a \x01(\bR\tconfirmed\x12\x18\n" +
+	"\asegment\x18\b \x01(\tR\asegment\x12\x16\n" +
+	"\x06feeder\x18\t \x01(\tR\x06feeder\x12\x12\n" +
+	"\x04live\x18\n" +
+	" \x01(\bR\x04live\"\xcc\x02\n" +
 	"\vDeadSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x0e\n" +
@@ -1058,7 +1420,11 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x05cause\x18\x06 \x01(\tR\x05cause\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12#\n" +
 	"\rrejected_ties\x18\b \x03(\tR\frejectedTies\x12\x1a\n" +
-	"\bincident\x18\t \x01(\x04R\bincident*H\n" +
+	"\bincident\x18\t \x01(\x04R\bincident\x127\n" +
+	"\vnext_action\x18\n" +
+	" \x01(\v2\x16.fenmark.v1.NextActionR\n" +
+	"nextAction\x12\x12\n" +
+	"\x04held\x18\v \x01(\bR\x04held*H\n" +
 	"\bPosition\x12\x14\n" +
 	"\x10POSITION_UNKNOWN\x10\x00\x12\x11\n" +
 	"\rPOSITION_OPEN\x10\x01\x12\x13\n" +
@@ -1087,39 +1453,46 @@ func file_fenmark_v1_types_proto_rawDescGZIP() []byte {
 	return file_fenmark_v1_types_proto_rawDescData
 }
 
-var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fenmark_v1_types_proto_goTypes = []any{
-	(Position)(0),       // 0: fenmark.v1.Position
-	(Mode)(0),           // 1: fenmark.v1.Mode
-	(Role)(0),           // 2: fenmark.v1.Role
-	(Refusal_Code)(0),   // 3: fenmark.v1.Refusal.Code
-	(Plan_State)(0),     // 4: fenmark.v1.Plan.State
-	(Plan_Purpose)(0),   // 5: fenmark.v1.Plan.Purpose
-	(Step_State)(0),     // 6: fenmark.v1.Step.State
-	(*Refusal)(nil),     // 7: fenmark.v1.Refusal
-	(*SwitchState)(nil), // 8: fenmark.v1.SwitchState
-	(*Plan)(nil),        // 9: fenmark.v1.Plan
-	(*Step)(nil),        // 10: fenmark.v1.Step
-	(*Tag)(nil),         // 11: fenmark.v1.Tag
-	(*DeadSegment)(nil), // 12: fenmark.v1.DeadSegment
+	(Position)(0),           // 0: fenmark.v1.Position
+	(Mode)(0),               // 1: fenmark.v1.Mode
+	(Role)(0),               // 2: fenmark.v1.Role
+	(Refusal_Code)(0),       // 3: fenmark.v1.Refusal.Code
+	(NextAction_Kind)(0),    // 4: fenmark.v1.NextAction.Kind
+	(Plan_State)(0),         // 5: fenmark.v1.Plan.State
+	(Plan_Purpose)(0),       // 6: fenmark.v1.Plan.Purpose
+	(Step_State)(0),         // 7: fenmark.v1.Step.State
+	(*Refusal)(nil),         // 8: fenmark.v1.Refusal
+	(*NextAction)(nil),      // 9: fenmark.v1.NextAction
+	(*SwitchState)(nil),     // 10: fenmark.v1.SwitchState
+	(*Plan)(nil),            // 11: fenmark.v1.Plan
+	(*FeederCustomers)(nil), // 12: fenmark.v1.FeederCustomers
+	(*Step)(nil),            // 13: fenmark.v1.Step
+	(*Tag)(nil),             // 14: fenmark.v1.Tag
+	(*DeadSegment)(nil),     // 15: fenmark.v1.DeadSegment
 }
 var file_fenmark_v1_types_proto_depIdxs = []int32{
 	3,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
-	0,  // 1: fenmark.v1.SwitchState.position:type_name -> fenmark.v1.Position
-	0,  // 2: fenmark.v1.SwitchState.last_known_position:type_name -> fenmark.v1.Position
-	0,  // 3: fenmark.v1.SwitchState.normal_position:type_name -> fenmark.v1.Position
-	0,  // 4: fenmark.v1.SwitchState.commanded_position:type_name -> fenmark.v1.Position
-	4,  // 5: fenmark.v1.Plan.state:type_name -> fenmark.v1.Plan.State
-	5,  // 6: fenmark.v1.Plan.purpose:type_name -> fenmark.v1.Plan.Purpose
-	10, // 7: fenmark.v1.Plan.steps:type_name -> fenmark.v1.Step
-	0,  // 8: fenmark.v1.Step.position:type_name -> fenmark.v1.Position
-	6,  // 9: fenmark.v1.Step.state:type_name -> fenmark.v1.Step.State
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 1: fenmark.v1.Refusal.next_action:type_name -> fenmark.v1.NextAction
+	4,  // 2: fenmark.v1.NextAction.kind:type_name -> fenmark.v1.NextAction.Kind
+	0,  // 3: fenmark.v1.SwitchState.position:type_name -> fenmark.v1.Position
+	0,  // 4: fenmark.v1.SwitchState.last_known_position:type_name -> fenmark.v1.Position
+	0,  // 5: fenmark.v1.SwitchState.normal_position:type_name -> fenmark.v1.Position
+	0,  // 6: fenmark.v1.SwitchState.commanded_position:type_name -> fenmark.v1.Position
+	5,  // 7: fenmark.v1.Plan.state:type_name -> fenmark.v1.Plan.State
+	6,  // 8: fenmark.v1.Plan.purpose:type_name -> fenmark.v1.Plan.Purpose
+	13, // 9: fenmark.v1.Plan.steps:type_name -> fenmark.v1.Step
+	12, // 10: fenmark.v1.Plan.restores:type_name -> fenmark.v1.FeederCustomers
+	0,  // 11: fenmark.v1.Step.position:type_name -> fenmark.v1.Position
+	7,  // 12: fenmark.v1.Step.state:type_name -> fenmark.v1.Step.State
+	9,  // 13: fenmark.v1.DeadSegment.next_action:type_name -> fenmark.v1.NextAction
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_types_proto_init() }
@@ -1132,8 +1505,8 @@ func file_fenmark_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_types_proto_rawDesc), len(file_fenmark_v1_types_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   6,
+			NumEnums:      8,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,9 @@ import (
 	"fenmark.example/fenmark/internal/sim/generate"
 )
 
+// OperatorName is the caller of the script's writes, so that none is attributed to the user.
+const OperatorName = "demo script"
+
 const (
 	feederCount = 12
 	switchCount = 96

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (h *host) runShare(ctx context.Context) (err error) {
 }
 
 func (h *host) startProcesses(ctx context.Context) (err error) {
-	if h.api, err = client.Open(h.cluster.ProfilePath(cluster.AdminName)); err != nil {
+	if h.api, err = client.Open(h.cluster.ProfilePath(cmp.Or(h.ClientName, cluster.AdminName))); err != nil {
 		return err
 	}
 	if err := h.listenFleet(ctx); err != nil {

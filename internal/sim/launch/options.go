@@ -35,6 +35,8 @@ type Workload struct {
 	Packed bool
 	// TokenRoles maps the name of each further API token of a new cluster to its role.
 	TokenRoles map[string]string
+	// ClientName names the token with which the scenario is played. The default is the administrator's.
+	ClientName string
 }
 
 // Environment is what each host chooses for itself.

@@ -40,6 +40,9 @@ func (h *host) playScenario(ctx context.Context) error {
 		driver:       driver.New(driver.Config{Model: h.Model, Scenario: h.Scenario, Seed: h.Seed, Passive: !h.share.Client}),
 		plantActions: make(chan driver.Action, inboxSize), controllerActions: make(chan driver.Action, inboxSize),
 	}
+	for _, bus := range h.fleet.ListResumedFaults() {
+		p.driver.AddFault(bus)
+	}
 	if h.placement != nil {
 		p.followHosts(ctx)
 	}

@@ -33,6 +33,8 @@ const (
 // Simulator is the running utility behind the panel.
 type Simulator interface {
 	InjectEvent(scenario.Event) error
+	// RemoveFaults returns the buses of the faults that it removed from the segment of bus, or an error if it had none.
+	RemoveFaults(bus string) ([]string, error)
 	GetLeader() int
 }
 
@@ -59,6 +61,7 @@ func Start(listener net.Listener, directory *cluster.Directory, simulator Simula
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /simulator", s.requireOperator(s.serveStatus))
 	routes.HandleFunc("POST /simulator/events", s.requireOperator(s.serveEvent))
+	routes.HandleFunc("POST /simulator/repairs", s.requireOperator(s.serveRepair))
 	routes.Handle("/", &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "https", "replica" },
 		// A new connection for each request follows the leader as it changes.
@@ -119,17 +122,26 @@ func (s *Server) requireOperator(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (s *Server) serveStatus(w http.ResponseWriter, _ *http.Request) {
+func writeJSON(w http.ResponseWriter, value any) {
 	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(map[string]int{"leader": s.simulator.GetLeader()}) // fails only if the client has gone
+	_ = json.NewEncoder(w).Encode(value) // fails only if the client has gone
+}
+
+func readJSON(w http.ResponseWriter, r *http.Request, name string, value any) error {
+	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxEventBytes))
+	if err != nil {
+		return err
+	}
+	return input.DecodeJSON(name, data, value)
+}
+
+func (s *Server) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, map[string]int{"leader": s.simulator.GetLeader()})
 }
 
 func (s *Server) serveEvent(w http.ResponseWriter, r *http.Request) {
 	var event scenario.Event
-	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxEventBytes))
-	if err == nil {
-		err = input.DecodeJSON("event", data, &event)
-	}
+	err := readJSON(w, r, "event", &event)
 	if err == nil {
 		err = s.simulator.InjectEvent(event)
 	}
@@ -138,4 +150,20 @@ func (s *Server) serveEvent(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.WriteHeader(http.StatusAccepted)
+}
+
+func (s *Server) serveRepair(w http.ResponseWriter, r *http.Request) {
+	var request struct {
+		Bus string `json:"bus" input:"required"`
+	}
+	var buses []string
+	err := readJSON(w, r, "repair", &request)
+	if err == nil {
+		buses, err = s.simulator.RemoveFaults(request.Bus)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	writeJSON(w, map[string][]string{"buses": buses})
 }

@@ -48,6 +48,9 @@ const (
 	// ConsoleServiceGetFeederProcedure is the fully-qualified name of the ConsoleService's GetFeeder
 	// RPC.
 	ConsoleServiceGetFeederProcedure = "/fenmark.v1.ConsoleService/GetFeeder"
+	// ConsoleServiceListRepairsProcedure is the fully-qualified name of the ConsoleService's
+	// ListRepairs RPC.
+	ConsoleServiceListRepairsProcedure = "/fenmark.v1.ConsoleService/ListRepairs"
 	// ConsoleServiceGetHealthProcedure is the fully-qualified name of the ConsoleService's GetHealth
 	// RPC.
 	ConsoleServiceGetHealthProcedure = "/fenmark.v1.ConsoleService/GetHealth"
@@ -76,6 +79,8 @@ type ConsoleServiceClient interface {
 	GetSubstation(context.Context, *v1.GetSubstationRequest) (*v1.GetSubstationResponse, error)
 	// Returns a feeder with its ties, evidence, loading, plans and tags.
 	GetFeeder(context.Context, *v1.GetFeederRequest) (*v1.GetFeederResponse, error)
+	// Returns the open faults in the order in which their repair restores the most weight.
+	ListRepairs(context.Context, *v1.ListRepairsRequest) (*v1.ListRepairsResponse, error)
 	// It is never refused, since it serves to diagnose a lost majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
 	// Finds elements by a prefix of their id, in any letter case.
@@ -129,6 +134,12 @@ func NewConsoleServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(consoleServiceMethods.ByName("GetFeeder")),
 			connect.WithClientOptions(opts...),
 		),
+		listRepairs: connect.NewClient[v1.ListRepairsRequest, v1.ListRepairsResponse](
+			httpClient,
+			baseURL+ConsoleServiceListRepairsProcedure,
+			connect.WithSchema(consoleServiceMethods.ByName("ListRepairs")),
+			connect.WithClientOptions(opts...),
+		),
 		getHealth: connect.NewClient[v1.GetHealthRequest, v1.GetHealthResponse](
 			httpClient,
 			baseURL+ConsoleServiceGetHealthProcedure,
@@ -169,6 +180,7 @@ type consoleServiceClient struct {
 	watchOverview *connect.Client[v1.GetOverviewRequest, v1.Overview]
 	getSubstation *connect.Client[v1.GetSubstationRequest, v1.GetSubstationResponse]
 	getFeeder     *connect.Client[v1.GetFeederRequest, v1.GetFeederResponse]
+	listRepairs   *connect.Client[v1.ListRepairsRequest, v1.ListRepairsResponse]
 	getHealth     *connect.Client[v1.GetHealthRequest, v1.GetHealthResponse]
 	search        *connect.Client[v1.SearchRequest, v1.SearchResponse]
 	listEvents    *connect.Client[v1.ListEventsRequest, v1.ListEventsResponse]
@@ -211,6 +223,15 @@ func (c *consoleServiceClient) GetSubstation(ctx context.Context, req *v1.GetSub
 // GetFeeder calls fenmark.v1.ConsoleService.GetFeeder.
 func (c *consoleServiceClient) GetFeeder(ctx context.Context, req *v1.GetFeederRequest) (*v1.GetFeederResponse, error) {
 	response, err := c.getFeeder.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListRepairs calls fenmark.v1.ConsoleService.ListRepairs.
+func (c *consoleServiceClient) ListRepairs(ctx context.Context, req *v1.ListRepairsRequest) (*v1.ListRepairsResponse, error) {
+	response, err := c.listRepairs.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -270,6 +291,8 @@ type ConsoleServiceHandler interface {
 	GetSubstation(context.Context, *v1.GetSubstationRequest) (*v1.GetSubstationResponse, error)
 	// Returns a feeder with its ties, evidence, loading, plans and tags.
 	GetFeeder(context.Context, *v1.GetFeederRequest) (*v1.GetFeederResponse, error)
+	// Returns the open faults in the order in which their repair restores the most weight.
+	ListRepairs(context.Context, *v1.ListRepairsRequest) (*v1.ListRepairsResponse, error)
 	// It is never refused, since it serves to diagnose a lost majority.
 	GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error)
 	// Finds elements by a prefix of their id, in any letter case.
@@ -319,6 +342,12 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 		connect.WithSchema(consoleServiceMethods.ByName("GetFeeder")),
 		connect.WithHandlerOptions(opts...),
 	)
+	consoleServiceListRepairsHandler := connect.NewUnaryHandlerSimple(
+		ConsoleServiceListRepairsProcedure,
+		svc.ListRepairs,
+		connect.WithSchema(consoleServiceMethods.ByName("ListRepairs")),
+		connect.WithHandlerOptions(opts...),
+	)
 	consoleServiceGetHealthHandler := connect.NewUnaryHandlerSimple(
 		ConsoleServiceGetHealthProcedure,
 		svc.GetHealth,
@@ -361,6 +390,8 @@ func NewConsoleServiceHandler(svc ConsoleServiceHandler, opts ...connect.Handler
 			consoleServiceGetSubstationHandler.ServeHTTP(w, r)
 		case ConsoleServiceGetFeederProcedure:
 			consoleServiceGetFeederHandler.ServeHTTP(w, r)
+		case ConsoleServiceListRepairsProcedure:
+			consoleServiceListRepairsHandler.ServeHTTP(w, r)
 		case ConsoleServiceGetHealthProcedure:
 			consoleServiceGetHealthHandler.ServeHTTP(w, r)
 		case ConsoleServiceSearchProcedure:
@@ -398,6 +429,10 @@ func (UnimplementedConsoleServiceHandler) GetSubstation(context.Context, *v1.Get
 
 func (UnimplementedConsoleServiceHandler) GetFeeder(context.Context, *v1.GetFeederRequest) (*v1.GetFeederResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.ConsoleService.GetFeeder is not implemented"))
+}
+
+func (UnimplementedConsoleServiceHandler) ListRepairs(context.Context, *v1.ListRepairsRequest) (*v1.ListRepairsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.ConsoleService.ListRepairs is not implemented"))
 }
 
 func (UnimplementedConsoleServiceHandler) GetHealth(context.Context, *v1.GetHealthRequest) (*v1.GetHealthResponse, error) {

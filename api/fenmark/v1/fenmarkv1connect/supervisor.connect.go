@@ -48,6 +48,9 @@ const (
 	// SupervisorServiceListOutagesProcedure is the fully-qualified name of the SupervisorService's
 	// ListOutages RPC.
 	SupervisorServiceListOutagesProcedure = "/fenmark.v1.SupervisorService/ListOutages"
+	// SupervisorServiceGetSettingsProcedure is the fully-qualified name of the SupervisorService's
+	// GetSettings RPC.
+	SupervisorServiceGetSettingsProcedure = "/fenmark.v1.SupervisorService/GetSettings"
 	// SupervisorServicePlaceTagProcedure is the fully-qualified name of the SupervisorService's
 	// PlaceTag RPC.
 	SupervisorServicePlaceTagProcedure = "/fenmark.v1.SupervisorService/PlaceTag"
@@ -84,6 +87,9 @@ const (
 	// SupervisorServiceMarkSwitchProcedure is the fully-qualified name of the SupervisorService's
 	// MarkSwitch RPC.
 	SupervisorServiceMarkSwitchProcedure = "/fenmark.v1.SupervisorService/MarkSwitch"
+	// SupervisorServiceCancelWriteProcedure is the fully-qualified name of the SupervisorService's
+	// CancelWrite RPC.
+	SupervisorServiceCancelWriteProcedure = "/fenmark.v1.SupervisorService/CancelWrite"
 )
 
 // SupervisorServiceClient is a client for the fenmark.v1.SupervisorService service.
@@ -97,6 +103,8 @@ type SupervisorServiceClient interface {
 	ListTags(context.Context, *v1.ListTagsRequest) (*v1.ListTagsResponse, error)
 	// Returns every dead segment with the reason why it is dead.
 	ListOutages(context.Context, *v1.ListOutagesRequest) (*v1.ListOutagesResponse, error)
+	// Returns the modes and the forecast in force.
+	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
 	// Blocks closes from its commit. The tag protects a crew once it is confirmed.
 	PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error)
 	ReleaseTag(context.Context, *v1.ReleaseTagRequest) (*v1.WriteResponse, error)
@@ -116,6 +124,9 @@ type SupervisorServiceClient interface {
 	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.WriteResponse, error)
 	// Marks an indicator as bad or good, or a stuck switch as fixed.
 	MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error)
+	// Settles a write whose outcome is unknown. If it has committed, this returns its
+	// response. Otherwise the response is cancelled, and the write can no longer take effect.
+	CancelWrite(context.Context, *v1.CancelWriteRequest) (*v1.WriteResponse, error)
 }
 
 // NewSupervisorServiceClient constructs a client for the fenmark.v1.SupervisorService service. By
@@ -157,6 +168,12 @@ func NewSupervisorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+SupervisorServiceListOutagesProcedure,
 			connect.WithSchema(supervisorServiceMethods.ByName("ListOutages")),
+			connect.WithClientOptions(opts...),
+		),
+		getSettings: connect.NewClient[v1.GetSettingsRequest, v1.GetSettingsResponse](
+			httpClient,
+			baseURL+SupervisorServiceGetSettingsProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("GetSettings")),
 			connect.WithClientOptions(opts...),
 		),
 		placeTag: connect.NewClient[v1.PlaceTagRequest, v1.WriteResponse](
@@ -231,6 +248,12 @@ func NewSupervisorServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(supervisorServiceMethods.ByName("MarkSwitch")),
 			connect.WithClientOptions(opts...),
 		),
+		cancelWrite: connect.NewClient[v1.CancelWriteRequest, v1.WriteResponse](
+			httpClient,
+			baseURL+SupervisorServiceCancelWriteProcedure,
+			connect.WithSchema(supervisorServiceMethods.ByName("CancelWrite")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -241,6 +264,7 @@ type supervisorServiceClient struct {
 	listPlans         *connect.Client[v1.ListPlansRequest, v1.ListPlansResponse]
 	listTags          *connect.Client[v1.ListTagsRequest, v1.ListTagsResponse]
 	listOutages       *connect.Client[v1.ListOutagesRequest, v1.ListOutagesResponse]
+	getSettings       *connect.Client[v1.GetSettingsRequest, v1.GetSettingsResponse]
 	placeTag          *connect.Client[v1.PlaceTagRequest, v1.WriteResponse]
 	releaseTag        *connect.Client[v1.ReleaseTagRequest, v1.WriteResponse]
 	reportRepair      *connect.Client[v1.ReportRepairRequest, v1.WriteResponse]
@@ -253,6 +277,7 @@ type supervisorServiceClient struct {
 	probeSegment      *connect.Client[v1.ProbeSegmentRequest, v1.WriteResponse]
 	releaseHold       *connect.Client[v1.ReleaseHoldRequest, v1.WriteResponse]
 	markSwitch        *connect.Client[v1.MarkSwitchRequest, v1.WriteResponse]
+	cancelWrite       *connect.Client[v1.CancelWriteRequest, v1.WriteResponse]
 }
 
 // GetStatus calls fenmark.v1.SupervisorService.GetStatus.
@@ -294,6 +319,15 @@ func (c *supervisorServiceClient) ListTags(ctx context.Context, req *v1.ListTags
 // ListOutages calls fenmark.v1.SupervisorService.ListOutages.
 func (c *supervisorServiceClient) ListOutages(ctx context.Context, req *v1.ListOutagesRequest) (*v1.ListOutagesResponse, error) {
 	response, err := c.listOutages.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetSettings calls fenmark.v1.SupervisorService.GetSettings.
+func (c *supervisorServiceClient) GetSettings(ctx context.Context, req *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
+	response, err := c.getSettings.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -408,6 +442,15 @@ func (c *supervisorServiceClient) MarkSwitch(ctx context.Context, req *v1.MarkSw
 	return nil, err
 }
 
+// CancelWrite calls fenmark.v1.SupervisorService.CancelWrite.
+func (c *supervisorServiceClient) CancelWrite(ctx context.Context, req *v1.CancelWriteRequest) (*v1.WriteResponse, error) {
+	response, err := c.cancelWrite.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SupervisorServiceHandler is an implementation of the fenmark.v1.SupervisorService service.
 type SupervisorServiceHandler interface {
 	// Reports this replica's own condition. It is never refused.
@@ -419,6 +462,8 @@ type SupervisorServiceHandler interface {
 	ListTags(context.Context, *v1.ListTagsRequest) (*v1.ListTagsResponse, error)
 	// Returns every dead segment with the reason why it is dead.
 	ListOutages(context.Context, *v1.ListOutagesRequest) (*v1.ListOutagesResponse, error)
+	// Returns the modes and the forecast in force.
+	GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error)
 	// Blocks closes from its commit. The tag protects a crew once it is confirmed.
 	PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error)
 	ReleaseTag(context.Context, *v1.ReleaseTagRequest) (*v1.WriteResponse, error)
@@ -438,6 +483,9 @@ type SupervisorServiceHandler interface {
 	ReleaseHold(context.Context, *v1.ReleaseHoldRequest) (*v1.WriteResponse, error)
 	// Marks an indicator as bad or good, or a stuck switch as fixed.
 	MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error)
+	// Settles a write whose outcome is unknown. If it has committed, this returns its
+	// response. Otherwise the response is cancelled, and the write can no longer take effect.
+	CancelWrite(context.Context, *v1.CancelWriteRequest) (*v1.WriteResponse, error)
 }
 
 // NewSupervisorServiceHandler builds an HTTP handler from the service implementation. It returns
@@ -475,6 +523,12 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 		SupervisorServiceListOutagesProcedure,
 		svc.ListOutages,
 		connect.WithSchema(supervisorServiceMethods.ByName("ListOutages")),
+		connect.WithHandlerOptions(opts...),
+	)
+	supervisorServiceGetSettingsHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceGetSettingsProcedure,
+		svc.GetSettings,
+		connect.WithSchema(supervisorServiceMethods.ByName("GetSettings")),
 		connect.WithHandlerOptions(opts...),
 	)
 	supervisorServicePlaceTagHandler := connect.NewUnaryHandlerSimple(
@@ -549,6 +603,12 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 		connect.WithSchema(supervisorServiceMethods.ByName("MarkSwitch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	supervisorServiceCancelWriteHandler := connect.NewUnaryHandlerSimple(
+		SupervisorServiceCancelWriteProcedure,
+		svc.CancelWrite,
+		connect.WithSchema(supervisorServiceMethods.ByName("CancelWrite")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fenmark.v1.SupervisorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SupervisorServiceGetStatusProcedure:
@@ -561,6 +621,8 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 			supervisorServiceListTagsHandler.ServeHTTP(w, r)
 		case SupervisorServiceListOutagesProcedure:
 			supervisorServiceListOutagesHandler.ServeHTTP(w, r)
+		case SupervisorServiceGetSettingsProcedure:
+			supervisorServiceGetSettingsHandler.ServeHTTP(w, r)
 		case SupervisorServicePlaceTagProcedure:
 			supervisorServicePlaceTagHandler.ServeHTTP(w, r)
 		case SupervisorServiceReleaseTagProcedure:
@@ -585,6 +647,8 @@ func NewSupervisorServiceHandler(svc SupervisorServiceHandler, opts ...connect.H
 			supervisorServiceReleaseHoldHandler.ServeHTTP(w, r)
 		case SupervisorServiceMarkSwitchProcedure:
 			supervisorServiceMarkSwitchHandler.ServeHTTP(w, r)
+		case SupervisorServiceCancelWriteProcedure:
+			supervisorServiceCancelWriteHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -612,6 +676,10 @@ func (UnimplementedSupervisorServiceHandler) ListTags(context.Context, *v1.ListT
 
 func (UnimplementedSupervisorServiceHandler) ListOutages(context.Context, *v1.ListOutagesRequest) (*v1.ListOutagesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.ListOutages is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) GetSettings(context.Context, *v1.GetSettingsRequest) (*v1.GetSettingsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.GetSettings is not implemented"))
 }
 
 func (UnimplementedSupervisorServiceHandler) PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error) {
@@ -660,4 +728,8 @@ func (UnimplementedSupervisorServiceHandler) ReleaseHold(context.Context, *v1.Re
 
 func (UnimplementedSupervisorServiceHandler) MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.MarkSwitch is not implemented"))
+}
+
+func (UnimplementedSupervisorServiceHandler) CancelWrite(context.Context, *v1.CancelWriteRequest) (*v1.WriteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fenmark.v1.SupervisorService.CancelWrite is not implemented"))
 }

@@ -1,19 +1,21 @@
 // The Connect protocol's JSON form, over fetch.
 
-const tokenKey = "fenmark-token";
+import { pageToken } from "./identity.js";
+
 const callTimeoutMs = 4000;
 
 export class ApiError extends Error {
-  /** @param {string} code A Connect error code. @param {string} message */
-  constructor(code, message) {
+  /** @param {string} code A Connect error code. @param {string} message @param {NextAction} [nextAction] */
+  constructor(code, message, nextAction) {
     super(message);
     this.code = code;
+    this.nextAction = nextAction;
   }
 }
 
 /** Reports whether the request may succeed, or may have succeeded, despite error. @param {unknown} error */
 export function isTransient(error) {
-  return !(error instanceof ApiError) || error.code === "unavailable" || error.code === "deadline_exceeded";
+  return !(error instanceof ApiError) || ["unavailable", "deadline_exceeded", "canceled"].includes(error.code);
 }
 
 /** @param {unknown} error */
@@ -21,26 +23,22 @@ export function describeError(error) {
   return error instanceof ApiError ? error.message : "the supervisor does not answer";
 }
 
-/** Keeps token until the tab closes. @param {string} token */
-export function storeToken(token) {
-  sessionStorage.setItem(tokenKey, token);
-}
-
 /** @param {string} path @param {RequestInit} options @param {string} [contentType] */
 export async function sendRequest(path, options, contentType = "application/json") {
-  const headers = { Authorization: `Bearer ${encodeURI(sessionStorage.getItem(tokenKey) ?? "")}`, "Content-Type": contentType };
-  const response = await fetch(path, { signal: AbortSignal.timeout(callTimeoutMs), ...options, headers });
+  const headers = { Authorization: `Bearer ${encodeURI(pageToken)}`, "Content-Type": contentType };
+  const response = await fetch(path, { ...options, signal: options.signal ?? AbortSignal.timeout(callTimeoutMs), headers });
   if (response.ok) return response;
   if (response.headers.get("Content-Type")?.startsWith("application/json")) {
-    const { code, message } = await response.json();
-    throw new ApiError(code, message);
+    const { code, message } = await response.json(), nextAction = response.headers.get("Fenmark-Next-Action");
+    throw new ApiError(code, message, nextAction ? JSON.parse(decodeURIComponent(nextAction)) : undefined);
   }
   throw new ApiError(response.status >= 500 ? "unavailable" : "unknown", await response.text());
 }
 
-/** @param {string} path @param {object} request */
-async function callMethod(path, request) {
-  return (await sendRequest(path, { method: "POST", body: JSON.stringify(request) })).json();
+/** @param {string} path @param {object} request @param {AbortSignal} [cancellation] */
+async function callMethod(path, request, cancellation) {
+  const signal = cancellation && AbortSignal.any([cancellation, AbortSignal.timeout(callTimeoutMs)]);
+  return (await sendRequest(path, { method: "POST", body: JSON.stringify(request), signal })).json();
 }
 
 /** Calls a ConsoleService method on the replica that served the page. @param {string} method @param {object} request */
@@ -48,9 +46,9 @@ export function callConsole(method, request = {}) {
   return callMethod(`fenmark.v1.ConsoleService/${method}`, request);
 }
 
-/** Calls a method on the leader. @param {"Console" | "Supervisor"} service @param {string} method @param {object} request */
-export function callLeader(service, method, request = {}) {
-  return callMethod(`leader/fenmark.v1.${service}Service/${method}`, request);
+/** Calls a method on the leader. @param {"Console" | "Supervisor"} service @param {string} method @param {object} request @param {AbortSignal} [cancellation] */
+export function callLeader(service, method, request = {}, cancellation) {
+  return callMethod(`leader/fenmark.v1.${service}Service/${method}`, request, cancellation);
 }
 
 /** Yields each overview until the stream ends. @param {AbortSignal} signal @returns {AsyncGenerator<Overview>} */

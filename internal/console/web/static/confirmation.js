@@ -1,82 +1,153 @@
 // Select, then confirm: every write goes through this dialog.
 
-import { callLeader, describeError, isTransient, waitFor } from "./api.js";
+import { convertNextAction } from "./actions.js";
+import { ApiError, callLeader, describeError, isTransient, waitFor } from "./api.js";
 import { createNode as node, getElement, getValue, patchChildren } from "./dom.js";
+import { showNotice } from "./notices.js";
 
 /** A selection lapses after this time without input, so that nobody confirms an old decision. */
 const selectionTimeoutMs = 60_000;
-const retryTimeoutMs = 5000;
+const retryTimeoutMs = 5000, retryDelayMs = 200;
 
-/** @typedef {{action: Action, key: string, inputAt: number, phase: "checking" | "ready" | "refused" | "sending" | "unknown", message: string}} Selection */
+/**
+ * @typedef {object} Selection
+ * @property {Action} action
+ * @property {string} key The idempotency key.
+ * @property {number} inputAt
+ * @property {"checking" | "ready" | "refused" | "sending" | "unknown"} phase
+ * @property {string} message
+ * @property {Effect[]} effects
+ * @property {NextAction} [nextAction] From a refusal.
+ * @property {boolean} isInDoubt The write has been sent, and may have taken effect or may yet.
+ * @property {AbortController} controller Ends the selection's requests.
+ */
 
 /** @type {Selection | null} */
 let selection = null;
-let canOperate = false;
+/** @type {Context} */
+let context;
 
 /** @returns {HTMLDialogElement} */
 const getDialog = () => getElement("confirmation");
 
 /** Opens the dialog for action, and checks it with a dry run. @param {Action} action */
 export async function selectAction(action) {
+  closeDialog();
   const key = Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
   /** @type {Selection} */
-  const selected = { action, key, inputAt: performance.now(), phase: "checking", message: "Checking…" };
+  const selected = { action, key, inputAt: performance.now(), phase: "checking", message: "Checking…", effects: [], isInDoubt: false, controller: new AbortController() };
   selection = selected;
-  patchChildren(getDialog(), null);
   renderDialog();
+  getDialog().oncancel = closeDialog;
   getDialog().showModal();
   try {
-    await sendWrite(selected, { dryRun: true, reason: "dry run" });
-    Object.assign(selected, { phase: "ready", message: "The check passed. It is repeated when you confirm." });
+    Object.assign(selected, { effects: await checkWrite(selected), phase: "ready", message: "The check passed. It is repeated when you confirm." });
   } catch (error) {
-    Object.assign(selected, { phase: "refused", message: `Refused: ${describeError(error)}` });
+    recordFailure(selected, error);
   }
   renderDialog();
 }
 
-/** Retries through a change of leader. @param {Selection} selected @param {object} options */
-async function sendWrite({ action }, options) {
+/** @param {Selection} selected @returns {Promise<Effect[]>} */
+async function checkWrite(selected) {
+  return (await sendWrite(selected, { dryRun: true, reason: "dry run" })).effects;
+}
+
+/** Retries through a change of leader, until the selection ends. @param {Selection} selected @param {{dryRun?: boolean, idempotencyKey?: string, reason: string}} options */
+async function sendWrite(selected, options) {
+  const { action, controller: { signal } } = selected;
   const request = { ...action.request, ...action.numberField?.buildRequest(Number(getValue("action-number"))), options };
-  for (const deadline = performance.now() + retryTimeoutMs; ; await waitFor(200)) {
+  for (const deadline = performance.now() + retryTimeoutMs; ; await waitFor(retryDelayMs)) {
+    signal.throwIfAborted();
+    const wasInDoubt = selected.isInDoubt;
+    selected.isInDoubt ||= !options.dryRun;
     try {
-      return await callLeader("Supervisor", action.method, request);
+      return await callLeader("Supervisor", action.method, request, signal);
     } catch (error) {
+      if (!isTransient(error)) selected.isInDoubt = wasInDoubt;
       if (!isTransient(error) || performance.now() > deadline) throw error;
     }
   }
 }
 
+/** @param {Selection} selected @param {unknown} error */
+function recordFailure(selected, error) {
+  const cause = describeError(error);
+  if (error instanceof ApiError && !isTransient(error)) {
+    Object.assign(selected, { phase: "refused", message: `Refused: ${cause}`, effects: [], nextAction: error.nextAction });
+  } else {
+    Object.assign(selected, {
+      phase: "unknown", message: selected.isInDoubt
+        ? `The outcome is unknown: ${cause}. Confirming again cannot apply it twice. Cancel finds out what happened.`
+        : `Nothing was changed: ${cause}. Confirm to try again.`,
+    });
+  }
+}
+
 /** @param {Selection} selected */
 async function confirmAction(selected) {
-  Object.assign(selected, { phase: "sending", message: "Sending…" });
+  const reason = getValue("action-reason");
+  Object.assign(selected, { phase: "sending", message: "Sending…", inputAt: performance.now() });
   renderDialog();
   try {
-    await sendWrite(selected, { idempotencyKey: selected.key, reason: getValue("action-reason") });
-    if (selection === selected) getDialog().close();
+    const effects = selected.isInDoubt ? selected.effects : await checkWrite(selected);
+    if (JSON.stringify(effects) === JSON.stringify(selected.effects)) {
+      await sendWrite(selected, { idempotencyKey: selected.key, reason });
+      selected.isInDoubt = false;
+      if (selection === selected) closeDialog();
+    } else {
+      Object.assign(selected, { phase: "ready", effects, message: "Nothing was changed, because the effect is now different. Read it, and confirm again." });
+    }
   } catch (error) {
-    Object.assign(selected, isTransient(error)
-      ? { phase: "unknown", message: `The outcome is unknown: ${describeError(error)}. Confirming again cannot apply it twice.` }
-      : { phase: "refused", message: `Refused: ${describeError(error)}` });
+    recordFailure(selected, error);
   }
   renderDialog();
 }
 
-/** Follows the page's state: stale data disables Confirm. @param {boolean} isAllowed */
-export function updateConfirmation(isAllowed) {
-  canOperate = isAllowed;
-  if (!getDialog().open) selection = null;
-  if (selection?.phase === "ready" && performance.now() - selection.inputAt > selectionTimeoutMs) {
+function closeDialog() {
+  selection?.controller.abort();
+  if (selection?.isInDoubt) settleWrite(selection);
+  selection = null;
+  getDialog().close();
+}
+
+/** Bars a write that is in doubt from taking effect later, and reports whether it already has. @param {Selection} selected */
+async function settleWrite({ action: { title }, key }) {
+  showNotice(key, "pending", `${title}: the outcome is UNKNOWN. The write is no longer sent, and the page keeps asking whether it took effect.`);
+  for (; ; await waitFor(retryDelayMs)) {
+    try {
+      const { cancelled } = await callLeader("Supervisor", "CancelWrite", { options: { idempotencyKey: key, reason: title.slice(0, 400) } });
+      if (cancelled) return showNotice(key, "plain", `${title}: cancelled. It did not take effect, and cannot any more.`);
+      return showNotice(key, "warning", `${title}: it TOOK EFFECT before it could be cancelled.`);
+    } catch (error) {
+      if (!isTransient(error)) return showNotice(key, "warning", `${title}: the outcome is UNKNOWN (${describeError(error)}). Look in the audit log.`);
+    }
+  }
+}
+
+/** Follows the page's state: stale data disables Confirm. @param {Context} current */
+export function updateConfirmation(current) {
+  context = current;
+  if (!getDialog().open) closeDialog();
+  if (selection && ["ready", "unknown"].includes(selection.phase) && performance.now() - selection.inputAt > selectionTimeoutMs) {
     Object.assign(selection, { phase: "refused", message: "The selection has lapsed. Cancel, and select it again." });
   }
   renderDialog();
+}
+
+/** @param {NextAction} next */
+function renderRemedy(next) {
+  return node("div.next", null, node("span", null, next.text), convertNextAction(next, context.session).map((action) =>
+    node("button", { type: "button", disabled: !context.canOperate, onclick: () => selectAction(action) }, action.label)));
 }
 
 function renderDialog() {
   const selected = selection;
   if (!selected) return;
   const { action, phase } = selected;
-  const canConfirm = canOperate && (phase === "ready" || phase === "unknown");
+  const canConfirm = context.canOperate && (phase === "ready" || phase === "unknown");
   patchChildren(getDialog(), node("form", {
+    "data-key": selected.key,
     oninput: () => { selected.inputAt = performance.now(); },
     onsubmit: (/** @type {Event} */ event) => {
       event.preventDefault();
@@ -84,13 +155,15 @@ function renderDialog() {
     },
   },
   node("h2", null, action.title),
-  node("p", null, action.consequence),
+  node("div", null, selected.effects.map(({ text, warning }) => node("p.effect", { class: warning && "warning" }, text))),
+  action.consequence && node("p", null, action.consequence),
   action.numberField && node("label", null, action.numberField.label,
-    node("input", { id: "action-number", type: "number", min: 0, step: "any", value: 1, required: true, readonly: phase === "unknown" })),
-  node("label", null, action.needsReason ? "Reason (required)" : "Reason",
-    node("input", { id: "action-reason", maxlength: 500, autocomplete: "off", required: action.needsReason })),
-  node("p.verdict", { class: phase, role: "status" }, canOperate ? selected.message : "The data is stale, so this cannot be confirmed."),
+    node("input", { id: "action-number", type: "number", min: 0, step: "any", value: action.numberField.value, required: true, readonly: selected.isInDoubt })),
+  node("label", null, action.reasonLabel ?? "Reason",
+    node("input", { id: "action-reason", maxlength: 500, autocomplete: "off", required: Boolean(action.reasonLabel), pattern: ".*\\S.*", title: "Spaces alone are not a reason." })),
+  node("p.verdict", { class: phase, role: "status" }, context.canOperate || phase !== "ready" ? selected.message : "The data is stale, so this cannot be confirmed."),
+  node("div", null, selected.nextAction && renderRemedy(selected.nextAction)),
   node("div.buttons", null,
-    node("button", { type: "button", onclick: () => getDialog().close() }, "Cancel"),
+    node("button", { type: "button", onclick: closeDialog }, "Cancel"),
     node("button.primary", { type: "submit", disabled: !canConfirm }, "Confirm"))));
 }

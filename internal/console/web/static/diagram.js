@@ -3,6 +3,7 @@
 import { createNode as node } from "./dom.js";
 import { formatCount, formatEnum, formatRoute } from "./format.js";
 import { layOutFeeder } from "./layout.js";
+import { getTagState } from "./tags.js";
 
 /** @typedef {import("./layout.js").Cell} Cell */
 
@@ -10,8 +11,8 @@ import { layOutFeeder } from "./layout.js";
 const columnWidth = 156, rowHeight = 96, branchX = 116, switchRadius = 9, maxLabelLength = 13, maxFeederLength = 8;
 /** The source takes only the right part of its cell. */
 const leftEdge = 20;
-/** A wider diagram probably scrolls, so it also gets a miniature. */
-const maxUnscrolledWidth = 1220;
+/** A diagram up to this width shrinks to fit. A wider one scrolls, and also gets a miniature. */
+const maxUnscrolledWidth = 1100;
 
 /** @param {SegmentDetail} segment */
 export function holdsFault(segment) {
@@ -20,7 +21,7 @@ export function holdsFault(segment) {
 
 /** Returns the class and the label of a segment's state. @param {SegmentDetail} segment @returns {[string, string]} */
 export function getSegmentState(segment) {
-  if (holdsFault(segment)) return ["faulted", segment.condition];
+  if (holdsFault(segment)) return ["faulted", segment.held ? `${segment.condition}, held` : segment.condition];
   if (segment.unknown) return ["unknown", segment.dead ? "unknown, was dead" : "unknown"];
   if (segment.dead) return ["dead", segment.held ? "dead, held" : "dead"];
   return segment.supplier && segment.supplier !== segment.feeder ? ["backfed", `via ${segment.supplier}`] : ["live", ""];
@@ -30,7 +31,7 @@ export function getSegmentState(segment) {
 export function listSwitchNotes({ state, inDoubt, tripped, held, remote }) {
   const isKnown = state.position !== "POSITION_UNKNOWN";
   return /** @type {string[]} */ ([
-    inDoubt && "in doubt", !isKnown && (remote ? "unknown" : "manual"), state.stuck && "stuck", state.local && "local",
+    inDoubt && "in doubt", !isKnown && (remote ? "unknown" : `manual, ${formatEnum(state.lastKnownPosition)}`), state.stuck && "stuck", state.local && "local",
     state.commandedPosition === "POSITION_OPEN" && "opening", tripped && "tripped", held && "held",
     isKnown && !tripped && state.position !== state.normalPosition && formatEnum(state.position), state.indicatorBad && "bad indicator",
   ].filter(Boolean));
@@ -41,13 +42,17 @@ function shortenLabel(text, maxLength = maxLabelLength) {
   return text.length > maxLength ? `…${text.slice(1 - maxLength)}` : text;
 }
 
-/** @param {number} x @param {number} y */
-function renderTagSymbol(x, y) {
-  return node("g.tag", { transform: `translate(${x} ${y})` }, node("path", { d: "M-18 0l7-7h27v14h-27z" }), node("text", { x: 1, y: 3.5 }, "TAG"));
+/** @param {Tag[]} tags Those on one element. @param {number} x @param {number} y */
+function renderTagSymbol(tags, x, y) {
+  const state = getTagState(tags);
+  if (!state) return null;
+  const width = 9 + 6 * state.symbol.length;
+  return node("g.tag", { class: state.tone, transform: `translate(${x} ${y})` },
+    node("path", { d: `M${-width / 2 - 6} 0l7-7h${width}v14h${-width}z` }), node("text", { y: 3.5 }, state.symbol));
 }
 
-/** @param {Cell} cell @param {Route} route @param {string} feeder */
-function renderSegment({ segment, parent, children, row, isTie }, route, feeder) {
+/** @param {Cell} cell @param {Route} route @param {FeederDetail} detail */
+function renderSegment({ segment, parent, children, row, isTie }, route, { feeder, tags }) {
   const [stateClass, stateLabel] = getSegmentState(segment), centre = 70;
   const lastBranch = children.at(-1), end = children.length ? columnWidth - switchRadius : branchX - 8;
   const path = `M${parent ? switchRadius : 82} 0H${isTie ? 40 : end}` + children.slice(1).map((child) => `M${branchX} ${(child.row - row) * rowHeight}H${end}`).join("") +
@@ -63,12 +68,12 @@ function renderSegment({ segment, parent, children, row, isTie }, route, feeder)
     node("text", { class: !isTie && "name", x: parent ? centre : 60, y: parent && !isTie ? -23 : -17 }, shortenLabel(segment.id)),
     parent && !isTie && node("text", { x: centre, y: -10 }, segment.customers > 0 ? `${formatCount(segment.customers)} cust.` : `${formatCount(segment.kw)} kW`),
     stateClass === "faulted" && !isTie && node("path.bolt", { d: "M108 -17l-12 19h7l-3 15 13-20h-7l5-14z" }),
-    node("text.state", { x: centre, y: isTie ? 23 : 18 }, stateClass === "backfed" ? `via ${shortenLabel(segment.supplier, maxFeederLength)}` : stateLabel),
-    segment.tagged && renderTagSymbol(centre, stateLabel || isTie ? 32 : 16));
+    parent && node("text.state", { x: centre, y: isTie ? 23 : 18 }, stateClass === "backfed" ? `via ${shortenLabel(segment.supplier, maxFeederLength)}` : stateLabel),
+    renderTagSymbol(tags.filter((tag) => tag.segment === segment.id), centre, stateLabel || isTie ? 32 : 16));
 }
 
-/** @param {Cell} cell @param {SwitchDetail} device @param {Route} route */
-function renderSwitch(cell, device, route) {
+/** @param {Cell} cell @param {SwitchDetail} device @param {Route} route @param {Tag[]} tags */
+function renderSwitch(cell, device, route, tags) {
   const { state, kind } = device, notes = listSwitchNotes(device), r = switchRadius;
   const position = device.inDoubt ? "doubt" : state.position === "POSITION_UNKNOWN" ? "unknown" : formatEnum(state.position);
   const classes = [position, notes.length > 0 && device.remote && "abnormal", route.switch === state.id && "selected"];
@@ -80,9 +85,9 @@ function renderSwitch(cell, device, route) {
   kind === "sectionalizer" ? node("circle.body", { r }) : node("rect.body", { x: -r, y: -r, width: 2 * r, height: 2 * r }),
   position === "doubt" && node("path.half", { d: "M-6 6L6 -6V6z" }),
   node("text.letter", { y: 4 }, position === "unknown" ? "?" : { breaker: "B", recloser: "R" }[kind]),
-  node("text", { y: 23 }, shortenLabel(state.id)), node("text.state", { y: 35 }, notes[0]),
+  node("text", { y: 23 }, shortenLabel(state.id)), node("text.state", { y: 35 }, notes[0], notes.indexOf("held") > 0 && ", held"),
   device.passageToward && node("path.passage", { d: device.passageToward === cell.segment.id ? "M-11 -20h12v-4l10 6-10 6v-4h-12z" : "M11 -20h-12v-4l-10 6 10 6v-4h12z" }),
-  state.tagged && renderTagSymbol(0, device.passageToward ? -33 : -20));
+  renderTagSymbol(tags.filter((tag) => tag.switch === state.id), 0, device.passageToward ? -33 : -20));
 }
 
 /** @param {FeederDetail} feeder @param {Route} route */
@@ -92,10 +97,10 @@ export function renderDiagram(feeder, route) {
   const height = rowHeight * (1 + Math.max(...cells.map((cell) => cell.row)));
   const viewBox = `${leftEdge} ${-rowHeight / 2} ${width} ${height}`;
   const drawing = cells.map((cell) => node("g", { transform: `translate(${cell.column * columnWidth} ${cell.row * rowHeight})` },
-    renderSegment(cell, route, feeder.feeder), cell.device && renderSwitch(cell, cell.device, route)));
+    renderSegment(cell, route, feeder), cell.device && renderSwitch(cell, cell.device, route, feeder.tags)));
   return [
     width > maxUnscrolledWidth && node("svg.diagram.minimap", { viewBox, preserveAspectRatio: "xMinYMid", "aria-label": "The whole feeder" }, drawing),
-    node("div.diagram-frame", null, node("svg.diagram", { width, height, viewBox }, drawing)),
+    node("div.diagram-frame", null, node("svg.diagram", { class: width <= maxUnscrolledWidth && "fitted", width, height, viewBox }, drawing)),
   ];
 }
 

@@ -3,7 +3,8 @@
 
 /**
  * Describes an element. An attribute whose name starts with "on" is a handler; one
- * that is false or undefined is left out.
+ * that is false or undefined is left out. An element with a "data-key" is reused only for
+ * that key, so the focus stays with its row when rows come, go or move.
  * @param {string} selector A tag name and optional classes, such as "td.number".
  * @param {Record<string, unknown> | null} attributes
  * @param {Child[]} children
@@ -27,20 +28,33 @@ const rendered = new WeakMap();
 
 /** Makes the children of parent match content. @param {Element} parent @param {Child} content */
 export function patchChildren(parent, content) {
+  const focused = /** @type {HTMLElement | null} */ (document.activeElement);
   patchNodes(parent, flattenChildren(content));
+  // Moving an element takes the focus from it.
+  if (focused?.isConnected && focused !== document.activeElement) focused.focus({ preventScroll: true });
+}
+
+/** @param {VirtualNode | string | undefined} node */
+function getKey(node) {
+  return typeof node === "object" ? node.attributes["data-key"] : undefined;
 }
 
 /** @param {Element} parent @param {(VirtualNode | string)[]} nodes */
 function patchNodes(parent, nodes) {
-  /** @type {ChildNode | null} */
-  let existing = parent.firstChild;
-  for (const node of nodes) {
-    const patched = patchNode(parent, existing, node);
-    if (!existing) parent.append(patched);
-    else if (patched !== existing) existing.replaceWith(patched);
-    existing = patched.nextSibling;
+  /** Children that share a key, or have none, are reused in order. @type {Map<unknown, ChildNode[]>} */
+  const candidates = new Map();
+  for (const child of [...parent.childNodes].reverse()) {
+    const key = getKey(rendered.get(child));
+    if (!candidates.has(key)) candidates.set(key, []);
+    candidates.get(key)?.push(child);
   }
-  while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+  const patched = new Set(nodes.map((node) => patchNode(parent, candidates.get(getKey(node))?.pop() ?? null, node)));
+  for (const child of [...parent.childNodes]) if (!patched.has(child)) child.remove();
+  let next = parent.firstChild;
+  for (const child of patched) {
+    if (child === next) next = next.nextSibling;
+    else parent.insertBefore(child, next);
+  }
 }
 
 /** @param {Element} parent @param {ChildNode | null} existing @param {VirtualNode | string} node @returns {ChildNode} */

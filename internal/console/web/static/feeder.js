@@ -1,11 +1,13 @@
 // The incident view: one feeder with its ties.
 
+import { renderAlarm } from "./alarms.js";
 import { callConsole, callLeader } from "./api.js";
 import { renderPlan, renderSegmentChips, renderSelection } from "./controls.js";
 import { renderDiagram, renderLegend } from "./diagram.js";
 import { createNode as node } from "./dom.js";
-import { formatCount, formatDuration, formatEnum, formatRoute } from "./format.js";
-import { renderChip, renderControl, renderEvents, renderFeederLink, renderModeSelector, renderPanel, renderTable, renderTags } from "./widgets.js";
+import { formatCount, formatDuration, formatEnum, formatQuantity, formatRoute } from "./format.js";
+import { renderTags } from "./tags.js";
+import { describeArea, renderChip, renderControl, renderEvents, renderFeederLink, renderModeSelector, renderNextAction, renderPanel, renderTable } from "./widgets.js";
 
 /** The limit's position along a loading bar, in percent. */
 const limitPosition = 85;
@@ -27,11 +29,18 @@ function renderLoading({ feeder, presentKva, reservedKva, limitKva }, _, loading
 
 /** @param {Context} context @param {FeederDetail} feeder */
 function renderOutages(context, feeder) {
-  return renderTable(["Segment", "State", "Customers", "For", "Why it is dead"], feeder.segments.filter((segment) => segment.dead && segment.feeder === feeder.feeder).map((segment) => [
-    node("a", { href: formatRoute({ ...context.route, segment: segment.id, switch: "" }) }, segment.id), renderSegmentChips(segment),
+  const own = feeder.segments.filter((segment) => segment.feeder === feeder.feeder);
+  const dead = own.filter((segment) => segment.dead), unknown = own.filter((segment) => segment.unknown && !segment.dead);
+  const table = renderTable(["Segment", "State", "Customers", "For", "Why it is dead", "What to do"], dead.map((segment) => [
+    node("a", { href: formatRoute({ ...context.route, segment: segment.id, switch: "" }) }, segment.id), renderSegmentChips(segment, feeder.tags),
     formatCount(segment.customers), node("time", null, formatDuration(Number(context.overview.unixMs) - Number(segment.deadSinceUnixMs))),
-    [feeder.fromLeader ? segment.detail : "only the leader knows", segment.rejectedTies.map((tie) => node("small.line", null, tie))],
-  ]), "Every segment has supply.");
+    [segment.detail || "only the leader knows", segment.rejectedTies.map((tie) => node("small.line", null, tie))], renderNextAction(context, segment.nextAction),
+  ]), "Every segment had supply at its last report, less than 5 s ago.", dead.map((segment) => segment.id));
+  if (unknown.length === 0) return table;
+  const customerCount = unknown.reduce((sum, segment) => sum + segment.customers, 0);
+  return [dead.length > 0 && table, node("p", null, renderChip("low", "unknown"),
+    `The supply of ${formatQuantity(customerCount, "customer")} in ${formatQuantity(unknown.length, "segment")} is unknown: no controller reports their voltage, so a fault there would not show. `,
+    node("a", { href: formatRoute({ view: "health" }) }, "Check the radio."))];
 }
 
 /** Lists the newest status of each switch beside a dead segment. @param {FeederDetail} feeder */
@@ -65,24 +74,25 @@ export const feederView = {
         node("span", null, "Substation ", node("a", { href: formatRoute({ view: "substation", substation: feeder.substation }) }, feeder.substation),
           route.incident && `, incident ${route.incident}`, " ",
           feeder.mode !== feeder.ownMode && renderChip("notice", `${formatEnum(feeder.mode)} applies`), feeder.returnRequested && renderChip("notice", "return requested")),
-        renderControl(context, "Return to normal", {
-          title: `Return ${id} to normal`, method: "ReturnToNormal", request: { feeder: id },
+        renderControl(context, {
+          label: "Return to normal", title: `Return ${id} to normal`, method: "ReturnToNormal", request: { feeder: id },
           consequence: "Load on ties moves back as faults and limits allow. Each move briefly interrupts its customers.",
         }),
-        renderModeSelector(context, feeder.ownMode, `feeder ${id}`, { feeder: id })),
-      renderPanel("One-line diagram", renderLegend(), renderDiagram(feeder, route)),
+        renderModeSelector(context, feeder.ownMode, { feeder: id })),
+      feeder.alarms.length > 0 && renderPanel("Needs a person", node("span", null, describeArea(feeder.summary)),
+        node("div.feeder-alarms", null, feeder.alarms.map((alarm) => renderAlarm(context, alarm)))),
+      renderPanel("Diagram", renderLegend(), renderSelection(context, feeder), renderDiagram(feeder, route)),
+      feeder.tags.length > 0 && renderPanel("Tags", null, renderTags(context, feeder.tags)),
+      renderPanel("Dead segments", null, renderOutages(context, feeder)),
       node("div.columns", null,
         node("div.stack", null,
-          renderSelection(context, feeder),
           renderPanel("Plans", null, feeder.plans.length ? feeder.plans.map((plan) => renderPlan(context, plan)) : node("p.empty", null, "No plans.")),
           renderPanel("Loading", node("small", null, "MVA; reserved counts plans, forecast and cold load"),
-            renderTable(["Feeder", "", "Present", "Reserved", "Limit"], feeder.loadings.map(renderLoading), "")),
-          renderPanel("Tags", null, renderTags(context, feeder.tags))),
+            renderTable(["Feeder", "", "Present", "Reserved", "Limit"], feeder.loadings.map(renderLoading), "", feeder.loadings.map((loading) => loading.feeder)))),
         node("div.stack", null,
-          renderPanel("Dead segments", null, renderOutages(context, feeder)),
-          renderPanel("Evidence", null, renderEvidence(feeder)),
           renderPanel(route.incident ? `Timeline of incident ${route.incident}` : "Recent events",
             route.incident && node("a", { href: formatRoute({ ...route, feeder: id, incident: "" }) }, "All of the feeder's events"), renderEvents(events, false)))),
+      renderPanel("Evidence", null, renderEvidence(feeder)),
     ];
   },
 };

@@ -1,9 +1,11 @@
-// The status bar and the alarm queue, which every view keeps in sight.
+// The status bar, which every view keeps in sight.
 
+import { buildClosingStop } from "./actions.js";
 import { createNode as node } from "./dom.js";
 import { formatCount, formatDuration, formatEnum, formatRoute } from "./format.js";
+import { signOut } from "./identity.js";
 import { renderSearch } from "./search.js";
-import { renderControl, renderPriority } from "./widgets.js";
+import { renderControl } from "./widgets.js";
 
 const tabs = { overview: "Overview", tags: "Tags", history: "History", health: "Health" };
 
@@ -26,42 +28,16 @@ export function renderHeader(context, cluster, ageMs, isStale) {
   const age = ageMs === Infinity ? "No data" : ageMs < 10_000 ? `${(ageMs / 1000).toFixed(1)} s` : formatDuration(ageMs);
   const hasData = ageMs < Infinity;
   return [
-    node("div.brand", null, node("b", null, "Fenmark"), node("small", null, `${session.caller}, ${formatEnum(session.role)}`)),
+    node("b.brand", null, "Fenmark"),
     node("nav", null, Object.entries(tabs).map(([view, label]) =>
       node("a", { href: formatRoute({ view }), "aria-current": (route.view ?? "overview") === view && "page" }, label))),
     renderSearch(),
     renderMajority(cluster),
     renderStatus("data-age", "Data age", age, isStale && "high"),
     renderStatus("mode", "System mode", hasData ? formatEnum(overview.mode) : "?", overview.mode !== "MODE_AUTOMATIC" && "notice"),
-    renderStatus("customers-out", "Customers out", hasData ? formatCount(overview.customersOut) : "?", overview.incidentCount > 0 && "medium"),
-    overview.closingStopped
-      ? renderControl(context, "Closing stopped: resume", {
-        title: "Resume automatic closing", method: "SetClosingStopped", request: { stopped: false },
-        consequence: "Every dead segment that is not faulted, tagged or held may be energized at once. Check the tags first.",
-      }, "stop high")
-      : renderControl(context, "Stop all closing", {
-        title: "Stop all automatic closing", method: "SetClosingStopped", request: { stopped: true },
-        consequence: "No further automatic close is released anywhere. Isolation continues. A close already released may still complete.",
-      }, "stop"),
-  ];
-}
-
-/** @param {Alarm} alarm @returns {Route} */
-function getAlarmRoute(alarm) {
-  if (alarm.feeder) return { view: "feeder", feeder: alarm.feeder, incident: alarm.incident };
-  return { view: alarm.kind === "closing_stopped" ? "tags" : "health" };
-}
-
-/** @param {Overview} overview */
-export function renderAlarms({ alarms, alarmCount, unixMs }) {
-  return [
-    node("div.panel-head", null, node("h2", null, "Needs a person"), node("span", null, alarms.length < alarmCount ? `${alarms.length} of ${formatCount(alarmCount)}` : alarmCount)),
-    alarms.length === 0 ? node("p.empty", null, "Nothing.") : node("div.queue", null, alarms.map((alarm) =>
-      node("a.alarm", { href: formatRoute(getAlarmRoute(alarm)), "data-kind": alarm.kind },
-        renderPriority(alarm.priority),
-        node("b", null, alarm.feeder || alarm.substation || "System", alarm.incident !== "0" && node("small", null, ` incident ${alarm.incident}`)),
-        node("small", null, [alarm.customers > 0 && `${formatCount(alarm.customers)} out`,
-          alarm.sinceUnixMs !== "0" && formatDuration(Number(unixMs) - Number(alarm.sinceUnixMs))].filter(Boolean).join(", ")),
-        node("span", null, alarm.text)))),
+    renderStatus("customers-out", "Customers out", hasData ? `${overview.customersUnknown > 0 ? "≥ " : ""}${formatCount(overview.customersOut)}` : "?",
+      overview.incidentCount + overview.customersUnknown > 0 && "medium"),
+    renderControl(context, buildClosingStop(!overview.closingStopped), overview.closingStopped ? "stop high" : "stop"),
+    node("div", { id: "caller", title: `${session.caller}, ${formatEnum(session.role)}` }, node("b", null, session.caller), node("button", { onclick: signOut }, "Sign out")),
   ];
 }

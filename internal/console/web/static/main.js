@@ -1,16 +1,19 @@
 // Connects to the replica, loads the data of the current view, and draws the page.
 
-import { ApiError, callConsole, describeError, storeToken, waitFor, watchOverview } from "./api.js";
+import { renderDangers, renderQueue } from "./alarms.js";
+import { ApiError, callConsole, describeError, waitFor, watchOverview } from "./api.js";
 import { updateConfirmation } from "./confirmation.js";
 import { scrollDiagram } from "./diagram.js";
-import { createNode as node, getElement, getValue, patchChildren } from "./dom.js";
+import { createNode as node, getElement, patchChildren } from "./dom.js";
 import { feederView } from "./feeder.js";
 import { formatClock, formatRoute } from "./format.js";
-import { renderAlarms, renderHeader } from "./header.js";
+import { renderHeader } from "./header.js";
 import { healthView } from "./health.js";
+import { announceCaller, requestToken } from "./identity.js";
 import { overviewView, substationView } from "./overview.js";
-import { historyView, tagsView } from "./records.js";
+import { historyView } from "./history.js";
 import { detectSimulator, renderSimulator } from "./simulator.js";
+import { tagsView } from "./tags.js";
 
 const staleAgeMs = 5000;
 /** The stream sends at least once a second, so this much silence or delay means that it is broken. */
@@ -27,7 +30,7 @@ let cluster = null;
 /** The newest proved overview. @type {Overview} */
 let overview = {
   cluster: /** @type {ClusterView} */ ({}), version: "0", unixMs: "0", mode: "MODE_AUTOMATIC", closingStopped: false, customersOut: 0, kwOut: 0, incidentCount: 0,
-  tagCount: 0, modelDigest: "0", substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
+  faultCount: 0, customersUnknown: 0, tagCount: 0, modelDigest: "0", substations: [], alarms: [], alarmCount: 0, trend: { startUnixMs: "0", intervalMs: 0, customersOut: [] },
 };
 /** When that overview was true, by performance.now(). */
 let provedAt = -Infinity;
@@ -44,13 +47,7 @@ function createPage(key) {
 }
 
 function handleNavigation() {
-  const parameters = new URLSearchParams(location.hash.slice(1)), token = parameters.get("token");
-  if (token) {
-    storeToken(token);
-    parameters.delete("token");
-    history.replaceState(null, "", `#${parameters}`);
-  }
-  route = Object.fromEntries(parameters);
+  route = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   const key = formatRoute({ ...route, view: route.view ?? "overview", segment: "", switch: "" });
   if (key !== page.key) {
     page = createPage(key);
@@ -91,7 +88,7 @@ function renderStatus(signedIn) {
     !cluster ? "No replica answers. " : cluster.serving ? `${page.error}. ` : `Replica ${cluster.replica} cannot reach a majority. `,
     provedAt > -Infinity && `This shows the state at ${formatClock(Date.now() - ageMs)}. `, "Controls are disabled."]);
   patchChildren(getElement("simulator"), renderSimulator(context));
-  updateConfirmation(context.canOperate);
+  updateConfirmation(context);
   return context;
 }
 
@@ -99,7 +96,8 @@ function renderPage() {
   if (!session) return;
   const context = renderStatus(session), hasOverview = provedAt > -Infinity;
   const isReady = page.data !== undefined && (hasOverview || page.view !== overviewView);
-  patchChildren(getElement("alarms"), hasOverview && renderAlarms(overview));
+  patchChildren(getElement("alarms"), hasOverview && renderQueue(context));
+  patchChildren(getElement("dangers"), renderDangers(context));
   patchChildren(getElement("view"), isReady ? page.view.renderContent(page.data, context) : node("p.empty", null, page.error || "Waiting for data…"));
   scrollDiagram();
 }
@@ -133,30 +131,27 @@ async function followStream() {
   }
 }
 
-/** Resolves when the user has entered a token. */
-function requestToken() {
-  const dialog = /** @type {HTMLDialogElement} */ (getElement("sign-in"));
-  patchChildren(dialog, null);
-  patchChildren(dialog, node("form", { onsubmit: (/** @type {Event} */ event) => { event.preventDefault(); storeToken(getValue("token")); dialog.close(); } },
-    node("h2", null, "Sign in to Fenmark"), node("p", null, "The token is missing, unknown or revoked. Enter the one in your profile file. It is kept until this tab closes."),
-    node("label", null, "Token", node("input", { id: "token", type: "password", required: true, autocomplete: "off" })),
-    node("div.buttons", null, node("button.primary", { type: "submit" }, "Sign in"))));
-  dialog.showModal();
-  return new Promise((resolve) => { dialog.onclose = resolve; });
-}
-
 async function runConnection() {
   for (; ; await waitFor(reconnectDelayMs)) {
     if (document.hidden) continue;
     try {
-      const previousCaller = session?.caller;
-      session = await callConsole("GetSession");
-      if (session?.caller !== previousCaller) detectSimulator();
+      /** @type {Session} */
+      const signedIn = await callConsole("GetSession");
+      if (!session) {
+        announceCaller(signedIn.caller);
+        detectSimulator();
+      }
+      session = signedIn;
+      /** @type {HTMLDialogElement} */ (getElement("sign-in")).close();
       await followStream();
     } catch (error) {
       cluster = null;
-      if (error instanceof ApiError && error.code === "unauthenticated") await requestToken();
-      else if (!session) patchChildren(getElement("view"), node("p.empty", null, describeError(error)));
+      if (error instanceof ApiError && error.code === "unauthenticated") {
+        requestToken();
+        await waitFor(staleAgeMs); // A replica that was cut off may yet learn of a new token.
+      } else if (!session) {
+        patchChildren(getElement("view"), node("p.empty", null, describeError(error)));
+      }
     }
   }
 }

@@ -1,7 +1,8 @@
-import { callConsole } from "./api.js";
+import { nameArea } from "./actions.js";
+import { callConsole, callLeader } from "./api.js";
 import { createNode as node } from "./dom.js";
-import { formatClock, formatCount, formatQuantity } from "./format.js";
-import { renderControl, renderFigures, renderModeSelector, renderPanel, renderTile } from "./widgets.js";
+import { formatClock, formatCount, formatDuration, formatEnum, formatQuantity, formatRoute } from "./format.js";
+import { describeArea, renderChip, renderControl, renderFigures, renderModeSelector, renderPanel, renderTile } from "./widgets.js";
 
 const trendWidth = 720, trendHeight = 96;
 /** The trend widens from this many intervals as data arrives. */
@@ -23,29 +24,43 @@ function renderTrend({ startUnixMs, intervalMs, customersOut }) {
     node("path.area", { d: `M${getX(firstIndex)} ${trendHeight}${steps.join("")}V${trendHeight}` }));
 }
 
-/** @type {View<null>} */
+const maxForecastSteps = 6;
+
+/** @param {Context} context @param {Settings} settings */
+function renderSettings(context, { forecast, peakScale, systemMode, areaModes }) {
+  const steps = forecast.slice(0, maxForecastSteps).map(({ atS, scale }) => `${scale} ${atS > 0 ? `in ${formatDuration(atS * 1000)}` : "now"}`);
+  if (forecast.length > steps.length) steps.push(`${formatCount(forecast.length - steps.length)} more steps`);
+  return node("div.columns", null,
+    renderPanel("Load forecast", renderControl(context, {
+      label: "Set forecast", title: "Set the load forecast", method: "SetForecast", request: {},
+      consequence: "This replaces the whole forecast with one scale, at which every later close is checked.",
+      numberField: { label: "Highest expected load, as a multiple of nominal", value: peakScale, buildRequest: (scale) => ({ profile: [{ atS: 0, scale }] }) },
+    }), "Every close is checked at ", node("b", null, `${peakScale} × nominal load`), ", plus cold load. ", steps.length ? `Forecast: ${steps.join(", ")}.` : "No forecast is set."),
+    renderPanel("Modes in force", null, node("div.modes", null, "The system is ", node("b", null, formatEnum(systemMode)), ". ",
+      areaModes.length === 0 ? "No substation or feeder is restricted further." : areaModes.map((area) => node("a.chip.notice", {
+        "data-key": nameArea(area), href: formatRoute({ view: area.feeder ? "feeder" : "substation", feeder: area.feeder, substation: area.substation }),
+      }, `${nameArea(area)}: ${formatEnum(area.mode)}`)))));
+}
+
+/** @type {View<Settings | null>} */
 export const overviewView = {
   isLive: false,
   reloadMs: 1000,
-  loadData: async () => null,
-  renderContent(_, context) {
+  loadData: () => callLeader("Supervisor", "GetSettings").catch(() => null),
+  renderContent(settings, context) {
     const { overview, session } = context;
     const summaries = new Map(overview.substations.map((summary) => [summary.id, summary]));
     return [
       node("div.title", null, node("h1", null, session.network || "Overview"),
         node("span", null, `${formatQuantity(session.feederCount, "feeder")}, ${formatCount(session.switchCount)} switches, ${formatCount(session.customerCount)} customers`),
-        renderControl(context, "Set forecast", {
-          title: "Set the load forecast", method: "SetForecast", request: {},
-          consequence: "This replaces the whole forecast with one scale, at which every later close is checked.",
-          numberField: { label: "Highest expected load, as a multiple of nominal", buildRequest: (scale) => ({ profile: [{ atS: 0, scale }] }) },
-        }),
-        renderModeSelector(context, overview.mode, "the system", {})),
+        renderModeSelector(context, overview.mode, {})),
       node("div.columns.summary", null,
         renderPanel("Now", null, renderFigures([
           ["Customers out", formatCount(overview.customersOut)], ["Load out", `${(overview.kwOut / 1000).toFixed(1)} MW`],
-          ["Open incidents", formatCount(overview.incidentCount)], ["Tags", formatCount(overview.tagCount)],
-        ])),
+          ["Faults to repair", formatCount(overview.faultCount)], ["Tags", formatCount(overview.tagCount)],
+        ]), overview.customersUnknown > 0 && renderChip("low", `Supply unknown for ${formatQuantity(overview.customersUnknown, "customer")}`)),
         renderPanel("Customers out", null, renderTrend(overview.trend))),
+      settings && renderSettings(context, settings),
       renderPanel("Substations", null, node("div.tiles", { class: session.substations.length > 40 && "dense" },
         session.substations.map((id) => renderTile(summaries.get(id) ?? { id }, { view: "substation", substation: id })))),
     ];
@@ -59,8 +74,8 @@ export const substationView = {
   loadData: ({ substation }) => callConsole("GetSubstation", { substation }),
   renderContent: ({ summary, feeders }, context) => [
     node("div.title", null, node("h1", null, `Substation ${summary.id}`),
-      node("span", null, `${formatCount(summary.customersOut)} customers out, ${formatQuantity(summary.incidentCount, "incident")}`),
-      renderModeSelector(context, summary.mode, `substation ${summary.id}`, { substation: summary.id })),
+      node("span", null, describeArea(summary)),
+      renderModeSelector(context, summary.mode, { substation: summary.id })),
     renderPanel("Feeders", null, node("div.tiles", null, feeders.map((feeder) => renderTile(feeder, { view: "feeder", feeder: feeder.id })))),
   ],
 };

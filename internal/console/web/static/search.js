@@ -25,7 +25,7 @@ async function runSearch() {
     const { matches } = await callConsole("Search", { query });
     if (query !== getValue("search")) return;
     showResults(query && (matches.length === 0 ? node("p.empty", null, "No id starts with that.") : matches.map((match) =>
-      node("a", { href: formatRoute(getMatchRoute(match)), onclick: () => setTimeout(clearSearch) },
+      node("a", { "data-key": `${match.kind}/${match.id}`, href: formatRoute(getMatchRoute(match)), onclick: () => setTimeout(clearSearch) },
         match.id, node("small", null, match.kind, match.feeder && match.kind !== "feeder" && ` on ${match.feeder}`)))));
     return matches[0];
   } catch (error) {

@@ -11,25 +11,39 @@ export function detectSimulator() {
   sendRequest("simulator", {}).then(() => { getElement("simulator").hidden = false; }, () => { getElement("simulator").hidden = true; });
 }
 
-/** @param {string} label @param {() => object} buildEvent */
-function renderInjector(label, buildEvent) {
-  return node("button", {
-    onclick: () => sendRequest("simulator/events", { method: "POST", body: JSON.stringify({ at_s: 0, ...buildEvent() }) })
-      .then(() => { message = `Done: ${label}`; }, (error) => { message = describeError(error); }),
-  }, label);
+/** @param {string} path @param {object} request */
+function postRequest(path, request) {
+  return sendRequest(`simulator/${path}`, { method: "POST", body: JSON.stringify(request) });
+}
+
+/** @param {object} event @param {string} outcome */
+async function injectEvent(event, outcome) {
+  await postRequest("events", { at_s: 0, ...event });
+  return outcome;
+}
+
+/** @param {string} bus */
+async function removeFaults(bus) {
+  const { buses } = await (await postRequest("repairs", { bus })).json();
+  return `The crew removed the fault at ${buses.join(", ")}. Now report the repair.`;
+}
+
+/** @param {string} label @param {() => Promise<string>} perform Resolves to the outcome. */
+function renderButton(label, perform) {
+  return node("button", { onclick: async () => { message = await perform().catch(describeError); } }, label);
 }
 
 /** @param {Context} context */
 export function renderSimulator({ route }) {
-  const getBus = () => getValue("simulator-bus") || route.segment;
+  const getBus = () => getValue("simulator-bus") || (route.segment ?? ""), getSubstation = () => getValue("simulator-substation") || route.substation;
   return [
     node("b", null, "Simulator"),
-    node("input", { id: "simulator-bus", "aria-label": "Bus", placeholder: route.segment ?? "Bus, or select a segment" }),
-    renderInjector("Inject fault", () => ({ type: "fault", bus: getBus() })),
-    renderInjector("Send crew to repair", () => ({ type: "repair", bus: getBus() })),
+    node("input", { id: "simulator-bus", "aria-label": "Bus", placeholder: route.segment ?? "Bus" }),
+    renderButton("Inject fault", () => injectEvent({ type: "fault", bus: getBus() }, `A fault began at ${getBus()}.`)),
+    renderButton("Send crew to repair", () => removeFaults(getBus())),
     node("input", { id: "simulator-substation", "aria-label": "Substation", placeholder: route.substation ?? "Substation" }),
-    renderInjector("Drop radio for 30 s", () => ({ type: "radio_down", substation: getValue("simulator-substation") || route.substation, for_s: 30 })),
-    renderInjector("Kill leader for 10 s", () => ({ type: "replica_kill", replicas: ["leader"], for_s: 10 })),
+    renderButton("Drop radio", () => injectEvent({ type: "radio_down", substation: getSubstation(), for_s: 30 }, `The radio of ${getSubstation()} is down for 30 s.`)),
+    renderButton("Kill leader", () => injectEvent({ type: "replica_kill", replicas: ["leader"], for_s: 10 }, "The leader was killed, and restarts in 10 s.")),
     node("span", { role: "status" }, message),
   ];
 }

@@ -1,20 +1,21 @@
 // Elements that several views share.
 
+import { buildModeChange, convertNextAction, modes, nameArea } from "./actions.js";
 import { selectAction } from "./confirmation.js";
 import { createNode as node } from "./dom.js";
-import { formatCount, formatEnum, formatInstant, formatRoute } from "./format.js";
+import { formatCount, formatEnum, formatInstant, formatQuantity, formatRoute } from "./format.js";
 
 /** @param {string} title @param {Child} tools @param {Child[]} content */
 export function renderPanel(title, tools, ...content) {
-  return node("section.panel", { "aria-label": title }, node("div.panel-head", null, node("h2", null, title), tools), node("div.panel-body", null, content));
+  return node("section.panel", { "data-key": title, "aria-label": title }, node("div.panel-head", null, node("h2", null, title), tools), node("div.panel-body", null, content));
 }
 
-/** @param {string[]} headings @param {Child[][]} rows @param {string} emptyText */
-export function renderTable(headings, rows, emptyText) {
+/** @param {string[]} headings @param {Child[][]} rows @param {string} emptyText @param {string[]} [keys] The identity of each row. */
+export function renderTable(headings, rows, emptyText, keys) {
   if (rows.length === 0) return node("p.empty", null, emptyText);
   return node("table", null,
     node("thead", null, node("tr", null, headings.map((heading) => node("th", null, heading)))),
-    node("tbody", null, rows.map((cells) => node("tr", null, cells.map((cell) => node("td", null, cell))))));
+    node("tbody", null, rows.map((cells, index) => node("tr", { "data-key": keys?.[index] }, cells.map((cell) => node("td", null, cell))))));
 }
 
 /** @param {[string, Child][]} figures */
@@ -42,24 +43,20 @@ export function renderPriority(priority) {
     node("path", { d: shape.outline }), node("text", { x: 10, y: priority === "PRIORITY_MEDIUM" ? 17 : 14 }, shape.rank));
 }
 
-/** A button that selects action for confirmation. @param {Context} context @param {string} label @param {Action} action @param {string} [className] */
-export function renderControl(context, label, action, className) {
-  return node("button.control", { class: className, disabled: !context.canOperate, onclick: () => selectAction(action) }, label);
+/** A button that selects action for confirmation. It never turns into the button of another action. @param {Context} context @param {Action} action @param {string | false} [className] */
+export function renderControl(context, action, className) {
+  return node("button.control", { "data-key": `${action.label}/${action.title}`, class: className, disabled: !context.canOperate, onclick: () => selectAction(action) }, action.label);
 }
 
-/** @type {Record<Mode, string>} */
-const modeConsequences = {
-  MODE_AUTOMATIC: "Faults are isolated and supply is restored with no approval, unless a wider area has a more restrictive mode.",
-  MODE_ADVISORY: "Restoration plans wait for an operator's approval.",
-  MODE_SUPPLY_ONLY: "The feeders may back up others, and are not restored themselves.",
-  MODE_DISABLED: "There is no automatic switching. Protection still trips.",
-};
+/** Says what to do next, with the controls that do it. @param {Context} context @param {NextAction | undefined} next */
+export function renderNextAction(context, next) {
+  return next && node("div.next", null, node("span", null, next.text), convertNextAction(next, context.session).map((action) => renderControl(context, action)));
+}
 
-/** @param {Context} context @param {Mode} current @param {string} areaName @param {{feeder?: string, substation?: string}} area */
-export function renderModeSelector(context, current, areaName, area) {
-  return node("div.selector", { role: "group", "aria-label": `Mode of ${areaName}` }, Object.entries(modeConsequences).map(([mode, consequence]) =>
-    renderControl(context, formatEnum(mode), { title: `Set ${areaName} to ${formatEnum(mode)}`, consequence, method: "SetMode", request: { mode, ...area } },
-      mode !== current ? undefined : mode === "MODE_AUTOMATIC" ? "current" : "current notice")));
+/** @param {Context} context @param {Mode} current @param {Area} area */
+export function renderModeSelector(context, current, area) {
+  return node("div.selector", { role: "group", "aria-label": `Mode of ${nameArea(area)}` }, modes.map((mode) =>
+    renderControl(context, buildModeChange(area, mode), mode === current && (mode === "MODE_AUTOMATIC" ? "current" : "current notice"))));
 }
 
 /** @param {string} feeder @param {Route} [selection] */
@@ -67,18 +64,30 @@ export function renderFeederLink(feeder, selection) {
   return feeder && node("a", { href: formatRoute({ view: "feeder", feeder, ...selection }) }, feeder);
 }
 
+/** @param {AreaSummary} summary */
+export function describeArea({ customersOut, incidentCount, faultCount, customersUnknown }) {
+  return [
+    incidentCount > 0 && `${formatQuantity(customersOut, "customer")} out in ${formatQuantity(incidentCount, "incident")}`,
+    faultCount > 0 && `${formatQuantity(faultCount, "fault")} to repair`, customersUnknown > 0 && `supply unknown for ${formatQuantity(customersUnknown, "customer")}`,
+  ].filter(Boolean).join(", ") || "no outage is reported";
+}
+
 /** A tile of a substation or a feeder. It is plain grey while the area is normal. @param {Partial<AreaSummary>} summary @param {Route} route */
 export function renderTile(summary, route) {
+  const unknown = summary.customersUnknown && `${formatCount(summary.customersUnknown)} unknown`;
   const notes = [
+    summary.faultCount && formatQuantity(summary.faultCount, "fault"),
+    summary.customersOut && unknown,
     summary.mode && summary.mode !== "MODE_AUTOMATIC" && formatEnum(summary.mode),
     summary.silentCount && `${summary.silentCount} silent`,
+    summary.heldSwitchCount && `${summary.heldSwitchCount} held`,
     summary.tagCount && `${summary.tagCount} tagged`,
     summary.restrictedFeederCount && `${summary.restrictedFeederCount} not auto`,
     summary.offNormalCount && `${summary.offNormalCount} off normal`,
   ].filter(Boolean).join(", ");
   return node("a.tile", { href: formatRoute(route), class: summary.priority && priorityShapes[summary.priority] && formatEnum(summary.priority), title: `${summary.id} ${notes}` },
     node("span.tile-name", null, summary.id), summary.priority && renderPriority(summary.priority),
-    node("b", null, summary.customersOut ? `${formatCount(summary.customersOut)} out` : ""), node("small", null, notes));
+    node("b", null, summary.customersOut ? `${formatCount(summary.customersOut)} out` : unknown || ""), node("small", null, notes));
 }
 
 /** @param {HistoryGap[]} gaps */
@@ -95,21 +104,7 @@ export function renderEvents(page, hasLinks) {
       event.incident !== "0" && node("a", { href: formatRoute({ view: "feeder", feeder: event.feeder, incident: event.incident }) }, event.incident),
       renderFeederLink(event.feeder),
     ] : []),
-    node("span.text", null, event.text, event.request && [" ", node("code", null, event.request)], event.reason && [" ", node("q", null, event.reason)]),
-  ]), "No events.")];
-}
-
-/** @param {Context} context @param {Tag[]} tags */
-export function renderTags(context, tags) {
-  return renderTable(["Tag", "On", "Holder", "Reason", "Placed", "State", ""], tags.map((tag) => {
-    const target = tag.bus ? `bus ${tag.bus}` : `switch ${tag.switch}`, isOwn = tag.holder === context.session.caller;
-    return [
-      tag.id, target, tag.holder, node("span.text", null, tag.reason), node("time", null, formatInstant(tag.placedUnixMs)),
-      tag.confirmed ? renderChip("tagged", "Confirmed") : renderChip("medium", "Not confirmed"),
-      (isOwn || context.session.role === "ROLE_ADMINISTRATOR") && renderControl(context, isOwn ? "Release" : "Override", {
-        title: `Release tag ${tag.id} of ${tag.holder} on ${target}`, method: "ReleaseTag", request: { id: tag.id, override: !isOwn }, needsReason: !isOwn,
-        consequence: "If no other tag remains, automation may switch and energize here at once. Make sure that the crew is clear.",
-      }),
-    ];
-  }), "No tags.");
+    // Earlier releases stored no sentence for a write.
+    node("span.text", null, event.text, event.text.endsWith(` called ${event.action}`) && [" ", node("code", null, event.request)], event.reason && [" ", node("q", null, event.reason)]),
+  ]), "No events.", page.events.map(({ version, sequence }) => `${version}/${sequence}`))];
 }

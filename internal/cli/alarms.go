@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+func init() {
+	register("alarms", "List what needs a person, most urgent first.", &alarmsCommand{})
+	register("repairs", "List the open faults in the order in which to repair them.", &repairsCommand{})
+}
+
+type alarmsCommand struct{ remoteFlags }
+
+func (c *alarmsCommand) Run(ctx context.Context, console *Console) error {
+	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
+		overview, err := cluster.GetOverview(ctx, &fenmarkv1.GetOverviewRequest{})
+		if err != nil {
+			return err
+		}
+		return c.printResponse(console, overview, func(table io.Writer) {
+			fmt.Fprintf(table, "%d customers out in %d incidents; %d of %d alarms\n", overview.CustomersOut, overview.IncidentCount, len(overview.Alarms), overview.AlarmCount)
+			if overview.CustomersUnknown > 0 {
+				fmt.Fprintf(table, "the supply of %d more customers is unknown\n", overview.CustomersUnknown)
+			}
+			printRow(table, "PRIORITY", "KIND", "INCIDENT", "SUBSTATION", "FEEDER", "CUSTOMERS", "TEXT")
+			for _, alarm := range overview.Alarms {
+				printAlarm(table, alarm)
+			}
+		})
+	})
+}
+
+func printAlarm(table io.Writer, alarm *fenmarkv1.Alarm) {
+	priority, text := formatEnum(alarm.Priority), alarm.Text
+	if alarm.Danger {
+		priority = "DANGER"
+	}
+	if alarm.Repair != nil {
+		text += fmt.Sprintf(" (repair rank %d)", alarm.Repair.Rank)
+	}
+	printRow(table, priority, alarm.Kind, formatID(alarm.Incident), alarm.Substation, alarm.Feeder, alarm.Customers, text)
+	if alarm.NextAction != nil {
+		printRow(table, "", "", "", "", "", "", formatNextAction(alarm.NextAction))
+	}
+}
+
+type repairsCommand struct{ remoteFlags }
+
+func (c *repairsCommand) Run(ctx context.Context, console *Console) error {
+	return c.useClient(ctx, func(ctx context.Context, cluster *client.Client) error {
+		response, err := cluster.ListRepairs(ctx, &fenmarkv1.ListRepairsRequest{})
+		if err != nil {
+			return err
+		}
+		return c.printResponse(console, response, func(table io.Writer) {
+			printRow(table, "RANK", "SEGMENTS", "FEEDER", "SINCE", "RESTORES WEIGHT", "KW", "CUSTOMERS", "TOGETHER WITH")
+			for _, repair := range response.Repairs {
+				printRow(table, repair.Rank, strings.Join(repair.Segments, ","), repair.Feeder, formatTime(repair.SinceUnixMs),
+					fmt.Sprintf("%.0f", repair.RestoredWeight), fmt.Sprintf("%.0f", repair.RestoredKw), repair.RestoredCustomers, repair.PairedSegment)
+			}
+		})
+	})
+}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+)
+
+// formatNextAction returns the action's sentence, with the command that carries it out.
+func formatNextAction(next *fenmarkv1.NextAction) string {
+	if command := buildCommand(next); command != "" {
+		return fmt.Sprintf("next: %s (fenmark %s)", next.Text, command)
+	}
+	return "next: " + next.Text
+}
+
+var plainWord = regexp.MustCompile(`^[\w.:/-]+$`)
+
+// quoteWord keeps an id as one literal word when the command is pasted into a shell.
+func quoteWord(id string) string {
+	if plainWord.MatchString(id) {
+		return id
+	}
+	return "'" + strings.ReplaceAll(id, "'", `'\''`) + "'"
+}
+
+func buildCommand(next *fenmarkv1.NextAction) string {
+	bus, sw, area := quoteWord(next.Bus), quoteWord(next.Switch), ""
+	if next.Feeder != "" {
+		area = " --feeder " + quoteWord(next.Feeder)
+	} else if next.Substation != "" {
+		area = " --substation " + quoteWord(next.Substation)
+	}
+	return map[fenmarkv1.NextAction_Kind]string{
+		fenmarkv1.NextAction_KIND_PLACE_TAG:      "tags place --bus " + bus + " --reason CREW",
+		fenmarkv1.NextAction_KIND_RELEASE_TAG:    fmt.Sprint("tags release ", next.Id),
+		fenmarkv1.NextAction_KIND_REPORT_REPAIR:  "outages repair " + bus + " --return-to-normal",
+		fenmarkv1.NextAction_KIND_RELEASE_HOLD:   "outages release-hold " + bus,
+		fenmarkv1.NextAction_KIND_APPROVE_PLAN:   fmt.Sprintf("plans approve %d --version %d", next.Id, next.Version),
+		fenmarkv1.NextAction_KIND_ABORT_PLAN:     fmt.Sprint("plans abort ", next.Id),
+		fenmarkv1.NextAction_KIND_RESUME_CLOSING: "closing resume",
+		fenmarkv1.NextAction_KIND_SET_AUTOMATIC:  "mode automatic" + area,
+		fenmarkv1.NextAction_KIND_OPEN_SWITCH:    "switches open " + sw,
+		fenmarkv1.NextAction_KIND_MARK_FIXED:     "switches mark " + sw + " fixed",
+		fenmarkv1.NextAction_KIND_MARK_OPEN:      "switches mark " + sw + " open",
+		fenmarkv1.NextAction_KIND_MARK_CLOSED:    "switches mark " + sw + " closed",
+	}[next.Kind]
+}

@@ -1,0 +1,89 @@
+package console
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// Each answer costs the leader's event loop a search. So the leader is asked about few segments
+// at a time, and not about those that automation has had no time to restore.
+const (
+	maxQuestions  = 16
+	questionDelay = 3 * time.Second
+	// recheckDelay puts off a question about a segment for which the log already shows a cause.
+	recheckDelay = 10 * time.Second
+)
+
+// question identifies a dead segment and what the log says about it, so that an answer ends with either.
+type question struct {
+	segment, loggedDetail string
+	deadSinceMS           int64
+}
+
+func buildQuestion(current *state.State, segment grid.SegmentIndex, logged advice.Reason) question {
+	return question{current.Model.SegmentID(segment), logged.Detail, current.Segment(segment).DeadSinceWallMs}
+}
+
+type leaderAnswer struct {
+	reason     plan.Reason
+	answeredAt time.Time
+}
+
+// leaderAnswers holds the causes that only the leader knows, such as a limit that binds.
+type leaderAnswers map[question]leaderAnswer
+
+func (answers leaderAnswers) getDueTime(q question) time.Time {
+	if q.loggedDetail != "" {
+		return answers[q].answeredAt.Add(recheckDelay)
+	}
+	return answers[q].answeredAt
+}
+
+// askLeader returns the previous answers that still apply, with the most overdue ones renewed.
+func (s *Service) askLeader(ctx context.Context, previous leaderAnswers) (leaderAnswers, error) {
+	links, err := s.getLinks(ctx)
+	if err != nil {
+		return previous, err
+	}
+	now, answers := time.Now(), leaderAnswers{}
+	var due []question
+	s.recorder.ReadState(func(current *state.State) {
+		advisor := links.newAdvisor(current)
+		for _, segment := range current.DeadSegments() {
+			logged := advisor.ExplainSegment(segment)
+			q := buildQuestion(current, segment, logged)
+			if answer, ok := previous[q]; ok {
+				answers[q] = answer
+			}
+			if logged.NeedsLeader && now.Sub(time.UnixMilli(q.deadSinceMS)).Abs() > questionDelay && now.After(previous.getDueTime(q)) {
+				due = append(due, q)
+			}
+		}
+	})
+	if len(due) == 0 {
+		return answers, nil
+	}
+	slices.SortStableFunc(due, func(a, b question) int { return previous.getDueTime(a).Compare(previous.getDueTime(b)) })
+	request := &fenmarkv1.ListOutagesRequest{}
+	for _, q := range due[:min(len(due), maxQuestions)] {
+		request.Buses = append(request.Buses, q.segment)
+	}
+	cluster, err := s.describeCluster(ctx)
+	if err != nil {
+		return answers, err
+	}
+	response, err := s.host.ListOutages(ctx, int(cluster.Leader), request)
+	for _, segment := range response.GetSegments() {
+		if index := slices.Index(request.Buses, segment.Id); index >= 0 {
+			answers[due[index]] = leaderAnswer{plan.Reason{Cause: segment.Cause, Detail: segment.Detail}, now}
+		}
+	}
+	return answers, err
+}

@@ -1,0 +1,102 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"time"
+)
+
+// detachContext keeps the caller of ctx and not its end, since every waiting caller gets the result.
+func detachContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.WithoutCancel(ctx), inspectTimeout)
+}
+
+// cache shares one result among concurrent and closely spaced callers.
+type cache[T any] struct {
+	mutex     sync.Mutex
+	value     T
+	err       error
+	expiresAt time.Time
+}
+
+// getValue returns the cached result, or else that of compute.
+func (c *cache[T]) getValue(ctx context.Context, lifetime time.Duration, compute func(context.Context) (T, error)) (T, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if start := time.Now(); !start.Before(c.expiresAt) {
+		ctx, cancel := detachContext(ctx)
+		defer cancel()
+		c.value, c.err = compute(ctx)
+		if c.expiresAt = start.Add(lifetime); c.err != nil || time.Now().After(c.expiresAt) {
+			c.expiresAt = time.Now().Add(min(lifetime, refreshInterval)) // Waiting callers do not each repeat a slow computation.
+		}
+	}
+	return c.value, c.err
+}
+
+const (
+	// A background result is reused for backgroundLifetime, or for backgroundCostFactor
+	// times as long as it took if that is longer, which bounds its share of a core.
+	backgroundLifetime   = time.Second
+	backgroundCostFactor = 5
+)
+
+// backgroundCache holds a result that is too slow to compute for each survey.
+type backgroundCache[T any] struct {
+	mutex     sync.Mutex
+	value     T
+	err       error
+	expiresAt time.Time
+	// done is closed when the running computation ends; nil while none runs.
+	done chan struct{}
+	// isObsolete means that the result had long expired when that computation began.
+	isObsolete bool
+}
+
+// getValue returns the last result, and starts compute, which gets the last value, if that has
+// expired. It waits for compute only if nobody has asked for a result for some time.
+func (c *backgroundCache[T]) getValue(ctx context.Context, compute func(context.Context, T) (T, error)) (value T, err error) {
+	c.mutex.Lock()
+	if overdue := time.Since(c.expiresAt); overdue >= 0 && c.done == nil {
+		c.done, c.isObsolete = make(chan struct{}), overdue > 2*refreshInterval
+		go c.refreshValue(ctx, c.value, compute)
+	}
+	done, isObsolete := c.done, c.isObsolete
+	c.mutex.Unlock()
+	if isObsolete {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return value, ctx.Err()
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.value, c.err
+}
+
+func (c *backgroundCache[T]) refreshValue(ctx context.Context, previous T, compute func(context.Context, T) (T, error)) {
+	ctx, cancel := detachContext(ctx)
+	defer cancel()
+	start, lifetime := time.Now(), refreshInterval
+	value, err := recoverPanic(func() (T, error) { return compute(ctx, previous) })
+	if err == nil {
+		lifetime = max(backgroundLifetime, backgroundCostFactor*time.Since(start))
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	close(c.done)
+	c.value, c.err, c.expiresAt, c.done, c.isObsolete = value, err, time.Now().Add(lifetime), nil, false
+}
+
+// recoverPanic does for a background computation what net/http does for a handler: a defect in a view must not end the replica.
+func recoverPanic[T any](compute func() (T, error)) (value T, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	return compute()
+}

@@ -1,0 +1,173 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// restorationTime is how long automation has before its outage needs a person.
+const restorationTime = 10 * time.Second
+
+// outageRow is the dead segments of one alarm. They share a feeder.
+type outageRow struct {
+	// fault is nil for healthy segments, which share reason.
+	fault  []grid.SegmentIndex
+	reason advice.Reason
+	// segments holds the fault's, and then those that only wait for its repair.
+	segments []grid.SegmentIndex
+}
+
+// surveyOutages counts each dead segment in exactly one alarm, and adds the alarms up to every other count.
+func (s surveyor) surveyOutages() {
+	repairs := map[string]*fenmarkv1.Repair{}
+	for _, repair := range s.ranking.GetRepairs() {
+		repairs[repair.Segments[0]] = repair
+	}
+	hasAlarm := map[uint64]bool{} // by plan id
+	for _, row := range s.groupDeadSegments() {
+		first := row.segments[0]
+		alarm := &fenmarkv1.Alarm{Segment: s.model.SegmentID(first), Incident: s.current.Segment(first).Incident, SinceUnixMs: s.current.Segment(first).DeadSinceWallMs}
+		for _, segment := range row.segments {
+			alarm.Customers += int32(s.model.Segments[segment].Customers)
+			s.overview.KwOut += s.model.Segments[segment].KW
+		}
+		var faultCount int32
+		if isRecent := s.takenAt.Sub(time.UnixMilli(alarm.SinceUnixMs)) < restorationTime; row.fault != nil {
+			s.describeFault(alarm, row, isRecent)
+			alarm.Repair, faultCount = repairs[alarm.Segment], 1
+		} else {
+			s.describeOutage(alarm, row, isRecent)
+		}
+		if alarm.Kind == "approval" {
+			hasAlarm[alarm.NextAction.Id] = true
+		}
+		feeder := s.model.Segments[first].Feeder
+		s.addAlarm(feeder, alarm)
+		s.overview.CustomersOut += alarm.Customers
+		s.overview.FaultCount += faultCount
+		s.updateSummaries(feeder, func(summary *fenmarkv1.AreaSummary) {
+			summary.CustomersOut += alarm.Customers
+			summary.FaultCount += faultCount
+		})
+	}
+	s.countIncidents()
+	for _, proposed := range s.current.ActivePlans() {
+		if proposed.State == statepb.PlanState_PLAN_STATE_PROPOSED && !hasAlarm[proposed.Id] {
+			s.addAlarm(s.model.Switches[proposed.Steps[0].Switch].Feeder, &fenmarkv1.Alarm{
+				Id: fmt.Sprint("plan/", proposed.Id), Priority: high, Kind: "approval", SinceUnixMs: proposed.CreatedWallMs,
+				Text: fmt.Sprintf("Plan %d waits for approval", proposed.Id), NextAction: advice.AdviseApproval(proposed),
+			})
+		}
+	}
+}
+
+// groupDeadSegments gives each fault its own row. Healthy segments that only a repair can
+// restore join the row of a fault on their feeder, and the others are grouped by their reason.
+func (s surveyor) groupDeadSegments() (rows []*outageRow) {
+	faultRows := map[grid.SegmentIndex]*outageRow{}
+	for _, fault := range s.advisor.ListFaults() {
+		rows = append(rows, &outageRow{fault: fault, segments: slices.Clone(fault)})
+		for _, segment := range fault {
+			faultRows[segment] = rows[len(rows)-1]
+		}
+	}
+	type rowKey struct {
+		feeder   grid.FeederIndex
+		incident uint64
+		detail   string
+	}
+	healthyRows := map[rowKey]*outageRow{}
+	for _, segment := range s.current.DeadSegments() {
+		if faultRows[segment] != nil {
+			continue
+		}
+		reason := s.advisor.ExplainSegment(segment)
+		if answer, ok := s.answers[buildQuestion(s.current, segment, reason)]; ok {
+			reason = s.advisor.CompleteReason(segment, reason, answer.reason)
+		}
+		key := rowKey{s.model.Segments[segment].Feeder, s.current.Segment(segment).Incident, reason.Detail}
+		row := healthyRows[key]
+		index := slices.IndexFunc(reason.Faults, func(faulted grid.SegmentIndex) bool { return s.model.Segments[faulted].Feeder == key.feeder })
+		if index >= 0 && reason.Cause == plan.CauseNoPath {
+			row = faultRows[reason.Faults[index]]
+		} else if row == nil {
+			row = &outageRow{reason: reason}
+			healthyRows[key], rows = row, append(rows, row)
+		}
+		row.segments = append(row.segments, segment)
+	}
+	return rows
+}
+
+func (s surveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {
+	alarm.Id, alarm.Priority, alarm.Kind, alarm.Cause = "fault/"+alarm.Segment, medium, "repair", advice.CauseFaulted
+	alarm.Text, alarm.NextAction = "Fault in ", s.advisor.AdviseRepair(row.fault...)
+	if s.current.Segment(row.fault[0]).Condition == statepb.Condition_CONDITION_DOUBTFUL {
+		alarm.Text = "Possible fault in "
+	}
+	if len(row.fault) > 1 {
+		alarm.Text += "one of "
+	}
+	if alarm.Text += s.advisor.NameSegments(row.fault); len(row.segments) > len(row.fault) {
+		alarm.Text += ", which also cuts off " + s.advisor.NameSegments(row.segments[len(row.fault):])
+	}
+	isolation := s.advisor.ExplainIsolation(row.fault)
+	if isolation == nil {
+		return
+	}
+	if isRecent && isolation.Cause == advice.CauseRestoring {
+		alarm.Priority, alarm.Kind = low, "restoring"
+	} else {
+		alarm.Priority, alarm.Kind = high, "not_isolated"
+	}
+	alarm.Text, alarm.NextAction = alarm.Text+". Not isolated: "+isolation.Detail, isolation.NextAction
+}
+
+func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecent bool) {
+	reason := row.reason
+	alarm.Id, alarm.Cause = "outage/"+alarm.Segment, reason.Cause
+	alarm.Text = fmt.Sprintf("No supply in %s: %s", s.advisor.NameSegments(row.segments), cmp.Or(reason.Detail, "the cause is not yet known"))
+	alarm.NextAction = cmp.Or(reason.NextAction, advice.Advise("Wait a few seconds."))
+	switch cause := reason.Cause; {
+	case cause == advice.CauseApproval:
+		alarm.Priority, alarm.Kind = high, "approval"
+	case cause == advice.CauseTagged:
+		alarm.Priority, alarm.Kind = low, "tagged"
+	case s.current.Segment(row.segments[0]).Held:
+		alarm.Priority, alarm.Kind = medium, "held"
+	case isRecent && (cause == "" || cause == "locating" || cause == advice.CauseRestoring):
+		alarm.Priority, alarm.Kind = low, "restoring"
+	default:
+		alarm.Priority, alarm.Kind = high, "unrestored"
+	}
+}
+
+// countIncidents counts an incident in every area in which it has a dead segment.
+func (s surveyor) countIncidents() {
+	type areaIncident struct {
+		area     *fenmarkv1.AreaSummary // nil for the whole utility
+		incident uint64
+	}
+	isCounted := map[areaIncident]bool{}
+	countOnce := func(key areaIncident, count *int32) {
+		if !isCounted[key] {
+			isCounted[key] = true
+			*count++
+		}
+	}
+	for _, segment := range s.current.DeadSegments() {
+		incident := s.current.Segment(segment).Incident
+		countOnce(areaIncident{nil, incident}, &s.overview.IncidentCount)
+		s.updateSummaries(s.model.Segments[segment].Feeder, func(summary *fenmarkv1.AreaSummary) {
+			countOnce(areaIncident{summary, incident}, &summary.IncidentCount)
+		})
+	}
+}

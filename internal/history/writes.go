@@ -1,0 +1,137 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/enumname"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// writeArguments has the fields of every write's request, as a receipt holds them.
+type writeArguments struct {
+	Bus, Switch, Feeder, Substation string
+	ID                              uint64 `json:"id,string"`
+	Position, Mode, Decision, Mark  string
+	Stopped                         bool
+	ReturnToNormal                  bool `json:"return_to_normal"`
+	Profile                         []struct {
+		AtS   float64 `json:"at_s"`
+		Scale float64
+	}
+	Digest string
+}
+
+// compareReceipt adds the audit log's event for one write.
+func (d *derivation) compareReceipt(receipt *statepb.Receipt) {
+	var arguments writeArguments
+	_ = json.Unmarshal([]byte(receipt.Request), &arguments) // A field that is absent is left out of the sentence.
+	at := location{feeder: arguments.Feeder}
+	if bus, ok := d.model.BusByID[arguments.Bus]; ok {
+		at = d.locateSegment(d.model.Buses[bus].Segment)
+	} else if sw, ok := d.model.SwitchByID[arguments.Switch]; ok {
+		at = d.locateSwitch(sw)
+	} else if plan := d.before.ActivePlan(arguments.ID); plan != nil {
+		at = d.locatePlan(plan)
+	} else if tag := d.before.Tag(arguments.ID); tag != nil {
+		at = d.locateTag(tag)
+	}
+	event := d.addEvent(fenmarkv1.Event_KIND_WRITE, at, "%s %s", receipt.Caller, d.describeWrite(receipt, arguments, nameEquipment(arguments, at)))
+	event.Caller, event.Action, event.Request, event.Reason = receipt.Caller, receipt.Action, receipt.Request, receipt.Reason
+}
+
+func nameEquipment(arguments writeArguments, at location) string {
+	switch {
+	case arguments.Bus != "" && arguments.Bus != at.element:
+		return fmt.Sprintf("segment %s (bus %s)", at.element, arguments.Bus)
+	case arguments.Bus != "":
+		return "segment " + arguments.Bus
+	case arguments.Switch != "":
+		return "switch " + arguments.Switch
+	case arguments.Feeder != "":
+		return "feeder " + arguments.Feeder
+	case arguments.Substation != "":
+		return "substation " + arguments.Substation
+	}
+	return "the system"
+}
+
+// These hold the predicate for each value of a request's enum.
+var (
+	decisionVerbs = map[string]string{"DECISION_APPROVE": "approved", "DECISION_REJECT": "rejected", "DECISION_ABORT": "aborted"}
+	positionVerbs = map[string]string{"POSITION_OPEN": "open", "POSITION_CLOSED": "close"}
+	markFormats   = map[string]string{
+		"MARK_INDICATOR_BAD": "marked the indicator of %s as bad", "MARK_INDICATOR_GOOD": "marked the indicator of %s as good",
+		"MARK_FIXED": "marked %s as fixed", "MARK_OPEN": "recorded that a crew opened %s", "MARK_CLOSED": "recorded that a crew closed %s",
+	}
+)
+
+// describeWrite returns the predicate of a sentence whose subject is the caller.
+func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArguments, equipment string) string {
+	switch receipt.Action {
+	case "PlaceTag":
+		if arguments.Bus == "" {
+			return fmt.Sprintf("placed do-not-operate tag %d on %s", receipt.Id, equipment)
+		}
+		return fmt.Sprintf("placed do-not-energize tag %d on %s", receipt.Id, equipment)
+	case "ReleaseTag":
+		return d.describeRelease(receipt.Caller, arguments.ID)
+	case "ReportRepair":
+		if arguments.ReturnToNormal {
+			return "reported " + equipment + " repaired, and requested the return to normal"
+		}
+		return "reported " + equipment + " repaired"
+	case "ReturnToNormal":
+		return "requested the return of " + equipment + " to normal"
+	case "SetForecast":
+		var steps []string
+		for _, step := range arguments.Profile {
+			steps = append(steps, fmt.Sprintf("%g from %v", step.Scale, time.Duration(step.AtS*float64(time.Second))))
+		}
+		return "set the forecast to " + cmp.Or(wording.JoinNames(steps), "a profile too long to list")
+	case "SetMode":
+		return fmt.Sprintf("set %s to %s", equipment, enumname.FormatKeyword(arguments.Mode))
+	case "SetClosingStopped":
+		if arguments.Stopped {
+			return "stopped all automatic closing"
+		}
+		return "resumed automatic closing"
+	case "OperateSwitch":
+		return fmt.Sprintf("commanded %s to %s, as plan %d", equipment, positionVerbs[arguments.Position], receipt.Id)
+	case "DecidePlan":
+		text := fmt.Sprintf("%s plan %d", decisionVerbs[arguments.Decision], arguments.ID)
+		if plan := d.before.ActivePlan(arguments.ID); plan != nil {
+			text += " (" + d.describeSteps(plan) + ")"
+		}
+		return text
+	case "ProbeSegment":
+		return fmt.Sprintf("commanded a line test of %s, as plan %d", equipment, receipt.Id)
+	case "ReleaseHold":
+		return "released the hold on " + equipment + " and its switches"
+	case "MarkSwitch":
+		return fmt.Sprintf(markFormats[arguments.Mark], equipment)
+	case "CancelWrite":
+		return "cancelled a write before it took effect"
+	case "ChangeModel":
+		return strings.TrimSuffix("changed the network model to "+arguments.Digest, " to ")
+	}
+	return "called " + receipt.Action
+}
+
+func (d *derivation) describeRelease(caller string, id uint64) string {
+	tag := d.before.Tag(id)
+	if tag == nil { // The same entry placed it.
+		return fmt.Sprint("released tag ", id)
+	}
+	text := fmt.Sprintf("released %s on %s", advice.NameTag(tag), advice.NameTaggedElement(d.model, tag))
+	if tag.Holder != caller {
+		text += ", by override"
+	}
+	return text
+}

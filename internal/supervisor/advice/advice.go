@@ -1,0 +1,144 @@
+// Package advice derives, from the logged state alone, what operators are told:
+// why a segment is dead, which faults need a crew, what a write would do, and the
+// next action for each. The API, the alarms and the refusals all use it, so they agree.
+// It decides no switching.
+package advice
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// A controller is silent after three missed heartbeats, or after it has received
+// nothing for maxDownlinkAge. Neither happens through ordinary loss.
+const (
+	maxUplinkAge   = 6 * time.Second
+	maxDownlinkAge = 20 * time.Second
+)
+
+// IsSilent reports whether operators are told that a controller is silent.
+func IsSilent(uplinkAge, downlinkAge time.Duration) bool {
+	return uplinkAge > maxUplinkAge || downlinkAge > maxDownlinkAge
+}
+
+// Advisor answers for one state, which must not change while the Advisor is in use.
+type Advisor struct {
+	current  *state.State
+	model    *grid.Model
+	walker   *topology.Walker
+	isSilent func(grid.SwitchIndex) bool
+
+	// These caches keep the cost of explaining every dead segment linear.
+	restoringPlans map[grid.SegmentIndex]*statepb.Plan
+	joinReasons    map[grid.SegmentIndex]*Reason
+	regionReasons  map[grid.SegmentIndex]*Reason
+	segmentTags    map[grid.SegmentIndex][]*statepb.Tag
+	switchTags     map[grid.SwitchIndex][]*statepb.Tag
+}
+
+// New returns an Advisor. isSilent is called only for switches that have a controller.
+func New(current *state.State, walker *topology.Walker, isSilent func(grid.SwitchIndex) bool) *Advisor {
+	return &Advisor{
+		current: current, model: current.Model, walker: walker, isSilent: isSilent,
+		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{}, regionReasons: map[grid.SegmentIndex]*Reason{},
+	}
+}
+
+// Reason says why a segment is dead, or why a switch cannot be used.
+type Reason struct {
+	// Cause is one of the keywords in docs/operating.md.
+	Cause string
+	// Detail is a clause about the segment or switch, such as "it holds a fault".
+	Detail       string
+	RejectedTies []string
+	NextAction   *fenmarkv1.NextAction
+	// Faults holds the faulted segments whose repair the segment waits for.
+	Faults []grid.SegmentIndex
+	// NeedsLeader means that the leader may know a cause that the log does not show. See CompleteReason.
+	NeedsLeader bool
+}
+
+// Advise returns a next action that no write carries out.
+func Advise(format string, arguments ...any) *fenmarkv1.NextAction {
+	return &fenmarkv1.NextAction{Text: fmt.Sprintf(format, arguments...)}
+}
+
+// adviseOnSegment returns an action on segment, whose id is the one argument of format.
+func (a *Advisor) adviseOnSegment(kind fenmarkv1.NextAction_Kind, segment grid.SegmentIndex, format string) *fenmarkv1.NextAction {
+	id := a.model.SegmentID(segment)
+	return &fenmarkv1.NextAction{Kind: kind, Bus: id, Text: fmt.Sprintf(format, id)}
+}
+
+// adviseOnSwitch returns an action on sw, whose id is the one argument of format.
+func (a *Advisor) adviseOnSwitch(kind fenmarkv1.NextAction_Kind, sw grid.SwitchIndex, format string) *fenmarkv1.NextAction {
+	id := a.model.Switches[sw].ID
+	return &fenmarkv1.NextAction{Kind: kind, Switch: id, Text: fmt.Sprintf(format, id)}
+}
+
+// NameSegments returns the ids of segments as a list in a sentence.
+func (a *Advisor) NameSegments(segments []grid.SegmentIndex) string {
+	ids := make([]string, len(segments))
+	for i, segment := range segments {
+		ids[i] = a.model.SegmentID(segment)
+	}
+	return wording.JoinNames(ids)
+}
+
+// CountCustomers totals the customers of segments by their normal feeder.
+func (a *Advisor) CountCustomers(segments []grid.SegmentIndex) (counts []*fenmarkv1.FeederCustomers) {
+	byFeeder := map[grid.FeederIndex]*fenmarkv1.FeederCustomers{}
+	for _, index := range slices.Sorted(slices.Values(segments)) {
+		segment := &a.model.Segments[index]
+		if byFeeder[segment.Feeder] == nil {
+			byFeeder[segment.Feeder] = &fenmarkv1.FeederCustomers{Feeder: a.model.Feeders[segment.Feeder].ID}
+			counts = append(counts, byFeeder[segment.Feeder])
+		}
+		byFeeder[segment.Feeder].Customers += int32(segment.Customers)
+	}
+	return counts
+}
+
+// NameCustomers returns, for instance, "300 customers on f1 and 20 customers on f2".
+func NameCustomers(counts []*fenmarkv1.FeederCustomers) string {
+	names := make([]string, len(counts))
+	for i, count := range counts {
+		names[i] = wording.FormatQuantity(int(count.Customers), "customer") + " on " + count.Feeder
+	}
+	return wording.JoinNames(names)
+}
+
+// findZone returns segments and all that closed switches with no controller join to them.
+func (a *Advisor) findZone(segments ...grid.SegmentIndex) []grid.SegmentIndex {
+	return a.walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !a.model.Switches[sw].Remote && a.current.IsClosed(sw) }, segments...).Segments
+}
+
+// IsObserved reports whether isReporting holds for some controller that senses the voltage of segment.
+func (a *Advisor) IsObserved(segment grid.SegmentIndex, isReporting func(grid.SwitchIndex) bool) bool {
+	hasReport := func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(a.model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote && isReporting(sw) })
+	}
+	return hasReport(segment) || slices.ContainsFunc(a.findZone(segment), hasReport)
+}
+
+// ListUnobserved returns the segments whose voltage only the given silent controllers sense.
+func (a *Advisor) ListUnobserved(silent []grid.SwitchIndex) []grid.SegmentIndex {
+	var unobserved []grid.SegmentIndex
+	for _, sw := range silent {
+		for _, side := range a.model.Switches[sw].Segments {
+			if !a.IsObserved(side, a.isReporting) {
+				unobserved = append(unobserved, side)
+			}
+		}
+	}
+	return a.findZone(unobserved...)
+}
+
+func (a *Advisor) isReporting(sw grid.SwitchIndex) bool { return !a.isSilent(sw) }

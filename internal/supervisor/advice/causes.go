@@ -1,0 +1,166 @@
+package advice
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// The causes that the log shows, besides plan.CauseInseparable and plan.CauseNoPath.
+const (
+	CauseFaulted   = "faulted"
+	CauseTagged    = "tagged"
+	CauseHeld      = "held"
+	CauseMode      = "mode"
+	CauseStopped   = "closing_stopped"
+	CauseApproval  = "awaiting_approval"
+	CauseRestoring = "restoring"
+)
+
+// ExplainSegment returns why a dead segment is dead. Cause is empty if the log
+// shows a usable path to a supply; only the leader then knows, and CompleteReason takes its answer.
+func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
+	if reason := a.findOwnObstacle(segment); reason != nil {
+		return *reason
+	}
+	restoring := a.FindRestoringPlan(segment)
+	var reason Reason
+	switch {
+	case restoring.GetState() == statepb.PlanState_PLAN_STATE_PROPOSED:
+		return Reason{Cause: CauseApproval, Detail: fmt.Sprintf("plan %d waits for approval", restoring.Id), NextAction: AdviseApproval(restoring)}
+	case restoring != nil:
+		reason = Reason{Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is restoring supply", restoring.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring])}
+	case a.findJoinObstacle(segment) != nil:
+		return *a.findJoinObstacle(segment)
+	default:
+		reason = *a.explainRegion(segment)
+	}
+	if a.current.Policy().ClosingStopped && (reason.Cause == "" || restoring.GetPurpose() == statepb.Purpose_PURPOSE_RESTORATION) {
+		return Reason{Cause: CauseStopped, Detail: "automatic closing is stopped", NextAction: AdviseResumption(), RejectedTies: reason.RejectedTies}
+	}
+	return reason
+}
+
+// leaderAdvice holds the next action for the causes that only the leader knows.
+var leaderAdvice = map[string]string{
+	CauseRestoring:         "Wait a few seconds.",
+	"locating":             "Wait a few seconds, then check the radio.",
+	plan.CauseLimit:        "Repair the fault, or lower the forecast if load will stay below it.",
+	"failed_line_test":     "Have a crew patrol the tested segments, then report each one repaired.",
+	"unreported_line_test": "Restore the radio, or have a crew patrol the segment and report it repaired.",
+	"fault_zone":           "Have a crew patrol the zone, then report each of its segments repaired.",
+	"unproved":             "Restore the radio, or have a crew patrol the segment and report it repaired.",
+	"close_refused":        "Remove what the refusal names; the close is then tried again.",
+}
+
+// needsPatrol reports a cause that a crew's repair report ends.
+func needsPatrol(cause string) bool {
+	return slices.Contains([]string{"failed_line_test", "unreported_line_test", "fault_zone", "unproved"}, cause)
+}
+
+// loggedCauses are those that ExplainSegment can return.
+var loggedCauses = []string{CauseFaulted, CauseTagged, CauseHeld, CauseMode, CauseStopped, CauseApproval, CauseRestoring, plan.CauseInseparable, plan.CauseNoPath}
+
+// CompleteReason returns the leader's answer if it adds to the Reason from the log.
+func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answer plan.Reason) Reason {
+	if logged.Cause != "" && slices.Contains(loggedCauses, answer.Cause) {
+		return logged
+	}
+	reason := Reason{Cause: answer.Cause, Detail: answer.Detail, RejectedTies: slices.Clone(logged.RejectedTies)}
+	reason.NextAction = Advise("%s", cmp.Or(leaderAdvice[answer.Cause], "Check the radio links of the switches around it."))
+	if needsPatrol(answer.Cause) {
+		reason.NextAction.Kind, reason.NextAction.Bus = fenmarkv1.NextAction_KIND_REPORT_REPAIR, a.model.SegmentID(segment)
+	}
+	for _, tie := range answer.RejectedTies {
+		id, _, _ := strings.Cut(tie, ": ")
+		if !slices.ContainsFunc(logged.RejectedTies, func(known string) bool { return strings.HasPrefix(known, id+": ") }) {
+			reason.RejectedTies = append(reason.RejectedTies, tie)
+		}
+	}
+	return reason
+}
+
+// AdviseApproval returns the next action for a proposed plan.
+func AdviseApproval(proposed *statepb.Plan) *fenmarkv1.NextAction {
+	return &fenmarkv1.NextAction{
+		Kind: fenmarkv1.NextAction_KIND_APPROVE_PLAN, Id: proposed.Id, Version: proposed.Version, Text: fmt.Sprintf("Approve or reject plan %d.", proposed.Id),
+	}
+}
+
+// AdviseResumption returns the next action while closing is stopped.
+func AdviseResumption() *fenmarkv1.NextAction {
+	return &fenmarkv1.NextAction{Kind: fenmarkv1.NextAction_KIND_RESUME_CLOSING, Text: "Check the tags with the crews, then resume closing."}
+}
+
+// mustStayDead reports a dead segment that no automatic plan may energize.
+func (a *Advisor) mustStayDead(segment grid.SegmentIndex) bool {
+	return a.current.IsDead(segment) && (HoldsFault(a.current.Segment(segment)) || a.current.IsSegmentTagged(segment) ||
+		a.current.Segment(segment).Held || a.current.SegmentMode(segment) > state.Advisory)
+}
+
+// findOwnObstacle explains mustStayDead, or returns nil.
+func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
+	switch record := a.current.Segment(segment); {
+	case !a.mustStayDead(segment):
+		return nil
+	case HoldsFault(record):
+		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.AdviseRepair(segment)}
+	case a.current.IsSegmentTagged(segment):
+		tags := a.listSegmentTags(segment)
+		return &Reason{Cause: CauseTagged, Detail: "it carries do-not-energize " + nameTags(tags), NextAction: adviseRelease(tags[0])}
+	case record.Held:
+		return &Reason{Cause: CauseHeld, Detail: "it is held, since a person opened its switch or rejected its plan",
+			NextAction: a.adviseOnSegment(fenmarkv1.NextAction_KIND_RELEASE_HOLD, segment, "Release the hold on %s, or close a switch that supplies it.")}
+	}
+	return a.explainMode(segment)
+}
+
+// findJoinObstacle reports closed switches that cannot be opened between a dead segment and one that must stay dead, or returns nil.
+func (a *Advisor) findJoinObstacle(segment grid.SegmentIndex) *Reason {
+	if reason, ok := a.joinReasons[segment]; ok {
+		return reason
+	}
+	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return a.current.IsClosed(sw) && a.current.IsDead(far) && a.findPlanObstacle(sw, false) != nil
+	}
+	var origins []grid.SegmentIndex
+	for _, member := range a.walker.Walk(isJoined, segment).Segments {
+		if a.joinReasons[member] = nil; a.mustStayDead(member) {
+			origins = append(origins, member)
+		}
+	}
+	joined := a.walker.Walk(isJoined, origins...)
+	for i := len(origins); i < len(joined.Segments); i++ {
+		member, sw := joined.Segments[i], joined.Parents[i]
+		parent := a.model.Switches[sw].Across(member)
+		if a.joinReasons[member] = a.joinReasons[parent]; a.mustStayDead(parent) {
+			obstacle := a.findPlanObstacle(sw, false)
+			a.joinReasons[member] = &Reason{
+				Cause: plan.CauseInseparable, NextAction: obstacle.NextAction, Faults: a.selectFaulted(parent), NeedsLeader: true,
+				Detail: fmt.Sprintf("joined to %s by %s, which cannot be opened: %s", a.nameBarrier(parent), a.model.Switches[sw].ID, obstacle.Detail),
+			}
+		}
+	}
+	return a.joinReasons[segment]
+}
+
+// nameBarrier names a dead segment through which no supply may pass.
+func (a *Advisor) nameBarrier(segment grid.SegmentIndex) string {
+	switch id := a.model.SegmentID(segment); {
+	case HoldsFault(a.current.Segment(segment)):
+		return "the fault in " + id
+	case a.current.IsSegmentTagged(segment):
+		return "tagged segment " + id
+	case a.current.Segment(segment).Held:
+		return "held segment " + id
+	default:
+		return "dead segment " + id
+	}
+}

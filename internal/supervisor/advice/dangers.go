@@ -1,0 +1,84 @@
+package advice
+
+import (
+	"fmt"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// Danger is a state that only a person can cause, and that endangers a crew or equipment.
+type Danger struct {
+	// One of Segment and Switch is grid.None.
+	Segment    grid.SegmentIndex
+	Switch     grid.SwitchIndex
+	Text       string
+	NextAction *fenmarkv1.NextAction
+}
+
+// ListLiveTagged returns the segments that have supply under a do-not-energize tag.
+func (a *Advisor) ListLiveTagged() (dangers []Danger) {
+	a.indexTags()
+	for segment, tags := range a.segmentTags {
+		if a.current.IsDead(segment) {
+			continue
+		}
+		action := Advise("Find the switch that supplies it, and open it.")
+		if path := a.walker.FindSupplyPath(a.current.IsClosed, segment); path != nil {
+			action = a.adviseOpen(path)
+		}
+		action.Text = "Warn the crew. " + action.Text
+		dangers = append(dangers, Danger{segment, grid.None, fmt.Sprintf("Segment %s is LIVE under %s", a.model.SegmentID(segment), nameTags(tags)), action})
+	}
+	slices.SortFunc(dangers, func(x, y Danger) int { return int(x.Segment - y.Segment) })
+	return dangers
+}
+
+// adviseOpen returns the open of the first of switches that takes a command, or else the field action for the first.
+func (a *Advisor) adviseOpen(switches []grid.SwitchIndex) *fenmarkv1.NextAction {
+	for _, sw := range switches {
+		if a.findCommandObstacle(sw, false) == nil && !a.current.Switch(sw).Stuck {
+			return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_OPEN_SWITCH, sw, "Open %s.")
+		}
+	}
+	if !a.model.Switches[switches[0]].Remote {
+		return a.findCommandObstacle(switches[0], false).NextAction
+	}
+	return Advise("Have a crew open %s by hand.", a.model.Switches[switches[0]].ID)
+}
+
+// ListParallels returns the closed ties that join two supplies or close a live loop.
+// The normal state is radial, so every loop holds one.
+func (a *Advisor) ListParallels() (dangers []Danger) {
+	for i := range a.model.Switches {
+		tie, device := grid.SwitchIndex(i), &a.model.Switches[i]
+		if !device.NormallyOpen || !a.current.IsClosed(tie) || slices.ContainsFunc(device.Segments[:], a.current.IsDead) {
+			continue
+		}
+		var supplies []*grid.Feeder
+		for _, side := range device.Segments {
+			if a.model.Segments[side].Source != grid.None {
+				supplies = append(supplies, &a.model.Feeders[device.Heads])
+			} else if component := a.walker.WalkToSource(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+				return sw != tie && a.current.IsClosed(sw) && !a.current.IsDead(far)
+			}, side); component.IsSupplied() {
+				supplies = append(supplies, &a.model.Feeders[a.model.Switches[component.Breakers[0]].Heads])
+			}
+		}
+		if len(supplies) == 2 {
+			dangers = append(dangers, Danger{grid.None, tie, a.describeParallel(device.ID, supplies[0], supplies[1]), a.adviseOpen([]grid.SwitchIndex{tie})})
+		}
+	}
+	return dangers
+}
+
+func (a *Advisor) describeParallel(tie string, first, second *grid.Feeder) string {
+	switch {
+	case first == second:
+		return fmt.Sprintf("%s closes a loop on feeder %s", tie, first.ID)
+	case first.Source == second.Source:
+		return fmt.Sprintf("Feeders %s and %s are paralleled through %s", first.ID, second.ID, tie)
+	}
+	return fmt.Sprintf("Sources %s and %s are paralleled through %s", a.model.Sources[first.Source].ID, a.model.Sources[second.Source].ID, tie)
+}

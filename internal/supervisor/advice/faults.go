@@ -1,0 +1,94 @@
+package advice
+
+import (
+	"fmt"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+var faultDetails = map[statepb.Condition]string{
+	statepb.Condition_CONDITION_SUSPECT:  "the indications place a fault in it",
+	statepb.Condition_CONDITION_DOUBTFUL: "it may hold a fault, and the indications do not decide",
+	statepb.Condition_CONDITION_FAULTED:  "it holds a fault",
+}
+
+// HoldsFault reports whether the log places a fault in the segment of record.
+func HoldsFault(record *statepb.Segment) bool {
+	return record.Dead && record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_REPAIRED
+}
+
+// selectFaulted returns a list of segment alone if it holds a fault, or else nil.
+func (a *Advisor) selectFaulted(segment grid.SegmentIndex) []grid.SegmentIndex {
+	if HoldsFault(a.current.Segment(segment)) {
+		return []grid.SegmentIndex{segment}
+	}
+	return nil
+}
+
+// ListFaults returns each fault that needs a crew: a faulted segment, or several of
+// one feeder and one incident that closed switches join. The lowest index comes first.
+func (a *Advisor) ListFaults() (faults [][]grid.SegmentIndex) {
+	isListed := map[grid.SegmentIndex]bool{}
+	for _, segment := range a.current.DeadSegments() {
+		record := a.current.Segment(segment)
+		if isListed[segment] || !HoldsFault(record) {
+			continue
+		}
+		fault := a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return a.current.IsClosed(sw) && HoldsFault(a.current.Segment(far)) &&
+				a.current.Segment(far).Incident == record.Incident && a.model.Segments[far].Feeder == a.model.Segments[segment].Feeder
+		}, segment).Segments
+		for _, member := range fault {
+			isListed[member] = true
+		}
+		faults = append(faults, fault)
+	}
+	return faults
+}
+
+// AdviseRepair returns the next step of the work on a fault.
+func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction {
+	for _, segment := range fault {
+		if !a.current.IsSegmentTagged(segment) {
+			return a.adviseOnSegment(fenmarkv1.NextAction_KIND_PLACE_TAG, segment, "Tag %s, then send a crew.")
+		}
+		if tags := a.listSegmentTags(segment); !slices.ContainsFunc(tags, (*statepb.Tag).GetConfirmed) {
+			return Advise("Keep the crew clear until tag %d is confirmed.", tags[0].Id)
+		}
+	}
+	return a.adviseOnSegment(fenmarkv1.NextAction_KIND_REPORT_REPAIR, fault[0], "Report %s repaired when the crew has finished.")
+}
+
+// ExplainIsolation returns why a switch around fault may still be closed, or nil if all are open.
+func (a *Advisor) ExplainIsolation(fault []grid.SegmentIndex) *Reason {
+	zone := a.findZone(fault...)
+	for _, member := range zone {
+		for _, sw := range a.model.Segments[member].Switches {
+			if device := &a.model.Switches[sw]; a.current.MayBeClosed(sw) && !slices.Contains(zone, device.Across(member)) {
+				reason := a.explainClosedSwitch(sw, member)
+				reason.Detail = fmt.Sprintf("%s may be closed, and %s", device.ID, reason.Detail)
+				return reason
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Advisor) explainClosedSwitch(sw grid.SwitchIndex, faulted grid.SegmentIndex) *Reason {
+	if obstacle := a.findPlanObstacle(sw, false); obstacle != nil {
+		return obstacle
+	}
+	switch opening, _ := a.current.FindStep(sw); {
+	case opening.GetState() == statepb.PlanState_PLAN_STATE_PROPOSED:
+		return &Reason{Cause: CauseApproval, Detail: fmt.Sprintf("plan %d opens it once approved", opening.Id), NextAction: AdviseApproval(opening)}
+	case opening != nil:
+		return &Reason{Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is opening it", opening.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring])}
+	case a.current.SegmentMode(faulted) > state.Advisory:
+		return a.explainMode(faulted)
+	}
+	return &Reason{Detail: "no plan opens it", NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_OPEN_SWITCH, sw, "Open %s before a crew starts work.")}
+}

@@ -1,0 +1,56 @@
+package advice
+
+import (
+	"fmt"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// AdviseOnRefusedMove returns what would let an operator's refused open or close succeed.
+func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmarkv1.NextAction {
+	sides := a.model.Switches[sw].Segments
+	switch active, _ := a.current.FindStep(sw); {
+	case a.findCommandObstacle(sw, closing) != nil:
+		return a.findCommandObstacle(sw, closing).NextAction
+	case closing && a.current.Policy().EntriesLost:
+		return AdviseResumption()
+	case a.current.Switch(sw).Pending != nil:
+		return Advise("Wait for the controller's answer, then try again.")
+	case active != nil:
+		return &fenmarkv1.NextAction{Kind: fenmarkv1.NextAction_KIND_ABORT_PLAN, Id: active.Id, Text: fmt.Sprintf("Let plan %d finish, or abort it.", active.Id)}
+	case a.current.IsClosed(sw) == closing:
+		return Advise("Nothing needs to be done.")
+	case !closing:
+		return Advise("Check the radio link of %s, then try again.", a.model.Switches[sw].ID)
+	case !slices.ContainsFunc(sides[:], a.current.IsDead):
+		return Advise("Both sides are live. First open the switch that supplies one of them.")
+	case a.current.IsDead(sides[grid.From]) && a.current.IsDead(sides[grid.To]):
+		return Advise("Both sides are dead. First close the switches nearer to a source.")
+	}
+	energized := a.findUnsuppliedSide(sw)
+	if index := slices.IndexFunc(energized, a.current.IsSegmentTagged); index >= 0 {
+		return adviseRelease(a.listSegmentTags(energized[index])[0])
+	}
+	for _, segment := range energized {
+		if HoldsFault(a.current.Segment(segment)) {
+			return a.adviseOnSegment(fenmarkv1.NextAction_KIND_REPORT_REPAIR, segment, "Isolate %s, or report it repaired once a crew has finished.")
+		}
+	}
+	return Advise("Open a switch beyond it, so that it energizes less, or use another supply.")
+}
+
+// AdviseOnRefusedProbe returns what to do instead of a refused line test.
+func (a *Advisor) AdviseOnRefusedProbe(segment grid.SegmentIndex) *fenmarkv1.NextAction {
+	switch {
+	case !HoldsFault(a.current.Segment(segment)):
+		return Advise("Select a faulted segment.")
+	case a.current.IsSegmentTagged(segment):
+		return adviseRelease(a.listSegmentTags(segment)[0])
+	}
+	if reason := a.ExplainIsolation([]grid.SegmentIndex{segment}); reason != nil {
+		return reason.NextAction
+	}
+	return a.AdviseRepair(segment)
+}

@@ -1,0 +1,99 @@
+package advice
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// isRestorable reports a dead segment that needs only a supply.
+func (a *Advisor) isRestorable(segment grid.SegmentIndex) bool {
+	return a.current.IsDead(segment) && !a.mustStayDead(segment) && a.findJoinObstacle(segment) == nil
+}
+
+// findCloseObstacle returns why sw stays open, or nil.
+func (a *Advisor) findCloseObstacle(sw grid.SwitchIndex) *Reason {
+	if a.current.MayBeClosed(sw) {
+		return nil
+	}
+	return a.findPlanObstacle(sw, true)
+}
+
+// regionBoundary is what surrounds the restorable segments that switching could join.
+type regionBoundary struct {
+	hasSupply bool
+	// blockedSupplies lead to a live segment, and cannot be closed.
+	blockedSupplies []grid.SwitchIndex
+	// barriers are the adjacent dead segments that are not restorable.
+	barriers     []grid.SegmentIndex
+	rejectedTies []string
+}
+
+// explainRegion returns the Reason that a restorable segment shares with all that switching could join to it.
+func (a *Advisor) explainRegion(segment grid.SegmentIndex) *Reason {
+	if reason := a.regionReasons[segment]; reason != nil {
+		return reason
+	}
+	region := a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return a.isRestorable(far) && a.findCloseObstacle(sw) == nil
+	}, segment).Segments
+	slices.Sort(region) // The answer must not depend on the segment that is asked about first.
+	reason := a.explainBoundary(a.findBoundary(region))
+	for _, member := range region {
+		a.regionReasons[member] = reason
+	}
+	return reason
+}
+
+func (a *Advisor) findBoundary(region []grid.SegmentIndex) (boundary regionBoundary) {
+	for _, member := range region {
+		for _, sw := range a.model.Segments[member].Switches {
+			device := &a.model.Switches[sw]
+			switch far, obstacle := device.Across(member), a.findCloseObstacle(sw); {
+			case a.isRestorable(far):
+			case a.current.IsDead(far):
+				if !slices.Contains(boundary.barriers, far) {
+					boundary.barriers = append(boundary.barriers, far)
+				}
+				if device.NormallyOpen {
+					boundary.rejectedTies = append(boundary.rejectedTies, fmt.Sprintf("%s: it leads to %s", device.ID, a.nameBarrier(far)))
+				}
+			case obstacle != nil:
+				boundary.blockedSupplies = append(boundary.blockedSupplies, sw)
+				boundary.rejectedTies = append(boundary.rejectedTies, device.ID+": "+obstacle.Detail)
+			default:
+				boundary.hasSupply = true
+			}
+		}
+	}
+	return boundary
+}
+
+func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
+	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true}
+	switch {
+	case boundary.hasSupply:
+	case len(boundary.blockedSupplies) > 0:
+		// A switch with a controller can usually be freed from the control room.
+		sw := boundary.blockedSupplies[max(0, slices.IndexFunc(boundary.blockedSupplies, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote }))]
+		obstacle := a.findCloseObstacle(sw)
+		reason.Cause, reason.NextAction = cmp.Or(obstacle.Cause, plan.CauseNoPath), obstacle.NextAction
+		reason.Detail = fmt.Sprintf("%s leads to a supply, but %s", a.model.Switches[sw].ID, obstacle.Detail)
+	case len(boundary.barriers) > 0:
+		var names []string
+		for _, barrier := range boundary.barriers {
+			obstacle := cmp.Or(a.findOwnObstacle(barrier), a.findJoinObstacle(barrier))
+			names, reason.NextAction = append(names, a.nameBarrier(barrier)), cmp.Or(reason.NextAction, obstacle.NextAction)
+			reason.Faults = slices.Concat(reason.Faults, a.selectFaulted(barrier), obstacle.Faults)
+		}
+		reason.Cause, reason.Detail = plan.CauseNoPath, "cut off from every supply by "+wording.JoinNames(names)
+	default:
+		reason.Cause, reason.Detail = plan.CauseNoPath, "no operable switch leads to a live segment"
+		reason.NextAction = Advise("Restore the dead segments around it first.")
+	}
+	return reason
+}

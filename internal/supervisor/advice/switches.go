@@ -1,0 +1,87 @@
+package advice
+
+import (
+	"fmt"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/enumname"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// findCommandObstacle returns why nobody can command sw, or nil.
+func (a *Advisor) findCommandObstacle(sw grid.SwitchIndex, closing bool) *Reason {
+	switch isRemote := a.model.Switches[sw].Remote; {
+	case a.current.IsSwitchTagged(sw):
+		tags := a.listSwitchTags(sw)
+		return &Reason{Detail: "it carries do-not-operate " + nameTags(tags), NextAction: adviseRelease(tags[0])}
+	case !isRemote && closing:
+		return &Reason{Detail: "it has no controller", NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_CLOSED, sw,
+			"If the section is clear and the supply has room, have a crew close %s by hand, then record that.")}
+	case !isRemote:
+		return &Reason{Detail: "it has no controller", NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_OPEN, sw, "Have a crew open %s by hand, then record that.")}
+	case a.current.Switch(sw).Local:
+		return &Reason{Detail: "it is in local mode", NextAction: Advise("Have the crew at %s set it to remote.", a.model.Switches[sw].ID)}
+	case a.isSilent(sw):
+		return &Reason{Detail: "its controller is silent", NextAction: Advise("Restore the radio link of %s, or have a crew move it by hand.", a.model.Switches[sw].ID)}
+	}
+	return nil
+}
+
+// findPlanObstacle returns why no automatic plan moves sw, or nil.
+func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
+	if reason := a.findCommandObstacle(sw, closing); reason != nil {
+		return reason
+	}
+	switch record := a.current.Switch(sw); {
+	case record.Stuck:
+		return &Reason{Detail: "its mechanism is stuck", NextAction: a.AdviseOnStuckSwitch(sw)}
+	case closing && record.Held:
+		return &Reason{Cause: CauseHeld, Detail: "it is held open since a person opened it", NextAction: a.AdviseOnHeldSwitch(sw)}
+	}
+	for _, side := range a.model.Switches[sw].Segments {
+		if a.current.SegmentMode(side) == state.Disabled {
+			return a.explainMode(side)
+		}
+	}
+	return nil
+}
+
+// IsOperable reports whether an automatic plan may move sw.
+func (a *Advisor) IsOperable(sw grid.SwitchIndex) bool {
+	return a.findPlanObstacle(sw, !a.current.IsClosed(sw)) == nil
+}
+
+// AdviseOnStuckSwitch returns the action that makes a stuck switch usable again.
+func (a *Advisor) AdviseOnStuckSwitch(sw grid.SwitchIndex) *fenmarkv1.NextAction {
+	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_FIXED, sw, "Send a crew to %s, then mark it as fixed.")
+}
+
+// AdviseOnHeldSwitch returns the action that hands a held switch back to automation.
+func (a *Advisor) AdviseOnHeldSwitch(sw grid.SwitchIndex) *fenmarkv1.NextAction {
+	device := &a.model.Switches[sw]
+	side := device.Segments[grid.To]
+	if a.model.Segments[side].Source != grid.None || a.current.IsDead(device.Across(side)) && !a.current.IsDead(side) {
+		side = device.Across(side)
+	}
+	action := a.adviseOnSwitch(fenmarkv1.NextAction_KIND_RELEASE_HOLD, sw, "Release the hold on %s if automation may close it.")
+	action.Bus = a.model.SegmentID(side)
+	return action
+}
+
+// explainMode names the setting that gives segment its mode.
+func (a *Advisor) explainMode(segment grid.SegmentIndex) *Reason {
+	mode, feeder := a.current.SegmentMode(segment), a.model.Segments[segment].Feeder
+	action, area := &fenmarkv1.NextAction{Kind: fenmarkv1.NextAction_KIND_SET_AUTOMATIC}, "the system"
+	switch {
+	case a.current.SystemMode() == mode:
+	case state.Mode(a.current.Feeder(feeder).Mode) == mode:
+		action.Feeder = a.model.Feeders[feeder].ID
+		area = "feeder " + action.Feeder
+	default:
+		action.Substation = a.model.Substations[a.model.Sources[a.model.Feeders[feeder].Source].Substation].ID
+		area = "substation " + action.Substation
+	}
+	action.Text = fmt.Sprintf("Set %s to automatic, or switch manually.", area)
+	return &Reason{Cause: CauseMode, Detail: fmt.Sprintf("the mode of %s is %s", area, enumname.FormatKeyword(fenmarkv1.Mode(mode).String())), NextAction: action}
+}

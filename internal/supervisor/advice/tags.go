@@ -1,0 +1,75 @@
+package advice
+
+import (
+	"fmt"
+	"strings"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// maxQuotedRunes bounds a tag's reason within a sentence.
+const maxQuotedRunes = 80
+
+// NameTag returns, for instance, `tag 7 of bob ("crew 3")`.
+func NameTag(tag *statepb.Tag) string {
+	name, reason := fmt.Sprintf("tag %d of %s", tag.Id, tag.Holder), []rune(strings.TrimSpace(tag.Reason))
+	if len(reason) == 0 {
+		return name
+	}
+	if len(reason) > maxQuotedRunes {
+		reason = append(reason[:maxQuotedRunes], '…')
+	}
+	return name + ` ("` + string(reason) + `")`
+}
+
+// NameTaggedElement returns "segment ID" or "switch ID".
+func NameTaggedElement(model *grid.Model, tag *statepb.Tag) string {
+	if tag.Bus != grid.None {
+		return "segment " + model.SegmentID(model.Buses[tag.Bus].Segment)
+	}
+	return "switch " + model.Switches[tag.Switch].ID
+}
+
+func nameTags(tags []*statepb.Tag) string {
+	names := make([]string, len(tags))
+	for i, tag := range tags {
+		names[i] = NameTag(tag)
+	}
+	return wording.JoinNames(names)
+}
+
+// indexTags scans the tags once, when the first tagged element is met.
+func (a *Advisor) indexTags() {
+	if a.segmentTags != nil {
+		return
+	}
+	a.segmentTags, a.switchTags = map[grid.SegmentIndex][]*statepb.Tag{}, map[grid.SwitchIndex][]*statepb.Tag{}
+	for _, tag := range a.current.Tags() {
+		if sw := grid.SwitchIndex(tag.Switch); tag.Bus == grid.None {
+			a.switchTags[sw] = append(a.switchTags[sw], tag)
+		} else {
+			segment := a.model.Buses[tag.Bus].Segment
+			a.segmentTags[segment] = append(a.segmentTags[segment], tag)
+		}
+	}
+}
+
+func (a *Advisor) listSegmentTags(segment grid.SegmentIndex) []*statepb.Tag {
+	a.indexTags()
+	return a.segmentTags[segment]
+}
+
+func (a *Advisor) listSwitchTags(sw grid.SwitchIndex) []*statepb.Tag {
+	a.indexTags()
+	return a.switchTags[sw]
+}
+
+func adviseRelease(tag *statepb.Tag) *fenmarkv1.NextAction {
+	return &fenmarkv1.NextAction{
+		Kind: fenmarkv1.NextAction_KIND_RELEASE_TAG, Id: tag.Id, Holder: tag.Holder,
+		Text: fmt.Sprintf("Once the crew is clear, have %s release tag %d.", tag.Holder, tag.Id),
+	}
+}

@@ -1,0 +1,64 @@
+package supervisor
+
+import (
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
+	return advice.New(current, s.tools.Walker(), func(sw grid.SwitchIndex) bool {
+		link := s.Links.Link(sw)
+		return advice.IsSilent(now-link.ReceivedAt, now-link.ContactAt)
+	})
+}
+
+// explainSegment returns why a dead segment is dead. On a follower, Cause may be empty.
+func (s *Supervisor) explainSegment(advisor *advice.Advisor, segment grid.SegmentIndex) advice.Reason {
+	reason := advisor.ExplainSegment(segment)
+	if reason.NeedsLeader && s.Leader != nil && s.Leader.Draft().IsDead(segment) {
+		return advisor.CompleteReason(segment, reason, s.Leader.Explain(segment))
+	}
+	return reason
+}
+
+// ListOutages returns the dead segments with their reasons. Only the leader can.
+func (s *Supervisor) ListOutages(now time.Duration, request *fenmarkv1.ListOutagesRequest) (*fenmarkv1.ListOutagesResponse, *fenmarkv1.Refusal) {
+	draft := s.Leader.Draft()
+	segments, refusal := selectDeadSegments(draft, request.GetBuses())
+	if refusal != nil {
+		return nil, refusal
+	}
+	advisor, response := s.newAdvisor(now, draft), &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
+	for _, index := range segments {
+		segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(advisor, index)
+		response.Segments = append(response.Segments, &fenmarkv1.DeadSegment{
+			Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
+			DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident, Held: record.Held,
+			Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction,
+		})
+	}
+	return response, nil
+}
+
+// selectDeadSegments returns the dead ones among the segments of buses, or with no buses, all of them.
+func selectDeadSegments(current *state.State, buses []string) (segments []grid.SegmentIndex, refusal *fenmarkv1.Refusal) {
+	if len(buses) == 0 {
+		return current.DeadSegments(), nil
+	}
+	for _, id := range buses {
+		bus, refusal := findElement(current.Model.BusByID, "bus", id)
+		if refusal != nil {
+			return nil, refusal
+		}
+		if segment := current.Model.Buses[bus].Segment; current.IsDead(segment) {
+			segments = append(segments, segment)
+		}
+	}
+	slices.Sort(segments)
+	return slices.Compact(segments), nil
+}
