@@ -95,7 +95,7 @@ func (s *Switches) drawSenseTimes(now time.Duration, h *hostedSwitch, sense *Sen
 	at, earlierIndicatorsAt := &h.sensedAt, h.sensedAt[quantityIndicators]
 	for q, isChanged := range changed {
 		if isChanged {
-			at[q] = max(at[q], now+s.drawDelay(s.settings.SenseTime))
+			at[q] = max(at[q], now+h.drawDelay(s.settings.SenseTime))
 		}
 	}
 	// No loss of voltage is sensed before a passage or a sag that preceded it.

@@ -101,3 +101,16 @@ func TestCurrentAndRefusalRevealNoUnsensedChange(t *testing.T) {
 		}
 	}
 }
+
+func TestSwitchesDrawIndependently(t *testing.T) {
+	plain, changed := newSeededFixture(t, testNetwork, scenario.Default(), 1), newSeededFixture(t, testNetwork, scenario.Default(), 1)
+	changed.moveByHand("cb3", scenario.PositionOpen)
+	plain.injectFaults("a4")
+	changed.injectFaults("a4")
+	if plain.getReading("rec") != changed.getReading("rec") {
+		t.Errorf("a move on another feeder changes the reading %+v to %+v", plain.getReading("rec"), changed.getReading("rec"))
+	}
+	if first, second := plain.getReading("cb1"), plain.getReading("sw1"); first.PassageTime == second.PassageTime {
+		t.Errorf("two switches both sense the passage at %v, expected different times", first.PassageTime)
+	}
+}

@@ -53,7 +53,6 @@ type SwitchOutput struct {
 type Switches struct {
 	settings Settings
 	hosted   map[grid.SwitchIndex]*hostedSwitch
-	random   *rand.Rand
 	travels  schedule.Queue[travel]
 	changes  schedule.Queue[change]
 	output   SwitchOutput
@@ -62,6 +61,8 @@ type Switches struct {
 type hostedSwitch struct {
 	SwitchSetup
 	holds [conditionCount]int
+	// random is the switch's own stream, so that what happens at one switch shifts no other's draws.
+	random rand.PCG
 	// actual is the electrical truth, which Reading follows.
 	actual SwitchState
 	// sensedAt holds, for each quantity, when its latest change is sensed.
@@ -85,13 +86,11 @@ type travel struct {
 // must be called only for those.
 func NewSwitches(settings Settings, setups []SwitchSetup) *Switches {
 	s := &Switches{settings: settings, hosted: make(map[grid.SwitchIndex]*hostedSwitch, len(setups))}
-	var stream uint64 // differs between the machines of one plant
 	for _, setup := range setups {
 		r := &setup.Reading
 		actual := SwitchState{Closed: r.Closed, Live: [2]bool{r.Terminals[grid.From].Live, r.Terminals[grid.To].Live}}
-		s.hosted[setup.Index], stream = &hostedSwitch{SwitchSetup: setup, actual: actual}, uint64(setup.Index)
+		s.hosted[setup.Index] = &hostedSwitch{SwitchSetup: setup, actual: actual, random: *rand.NewPCG(settings.Seed, 0x7365_6e73<<32|uint64(setup.Index))}
 	}
-	s.random = rand.New(rand.NewPCG(settings.Seed, 0x7365_6e73<<32|stream))
 	return s
 }
 
@@ -144,7 +143,7 @@ func (s *Switches) startTravel(now time.Duration, h *hostedSwitch, request switc
 	if request.Close {
 		travelTime = h.CloseTime
 	}
-	travelTime -= s.drawDelay(time.Duration(float64(travelTime) * s.settings.TravelSpread))
+	travelTime -= h.drawDelay(time.Duration(float64(travelTime) * s.settings.TravelSpread))
 	s.travels.Push(now+travelTime, travel{h, h.travelNumber})
 	if request.Close && !h.jammed {
 		s.submitOperation(now, h, OperationStartClose)
@@ -163,8 +162,8 @@ func (h *hostedSwitch) isTravelling(number uint64) bool {
 }
 
 // drawDelay returns a uniform duration from 0 to limit.
-func (s *Switches) drawDelay(limit time.Duration) time.Duration {
-	return time.Duration(s.random.Int64N(int64(limit) + 1))
+func (h *hostedSwitch) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(rand.New(&h.random).Int64N(int64(limit) + 1))
 }
 
 // ChangeCondition begins or ends a condition.
