@@ -30,7 +30,7 @@ type feature struct {
 var features = []feature{
 	{name: "tight-ratings", probability: 0.5, singleFaultProbability: 0.5, changeNetwork: (*drawer).tightenRatings},
 	{name: "no-line-test", probability: 0.3, singleFaultProbability: 0.6, changeNetwork: (*drawer).removeLineTests},
-	{name: "no-controller", probability: 0.1, changeNetwork: (*drawer).removeControllers},
+	{name: "no-controller", probability: 0.1, singleFaultProbability: 0.15, changeNetwork: (*drawer).removeControllers},
 	{name: "switch-times", probability: 0.15, singleFaultProbability: 0.15, changeNetwork: (*drawer).drawSwitchTimes},
 	{name: "five-replicas", probability: 0.3, changeScenario: func(d *drawer) { d.scenario.Replicas = 5 }},
 	{name: "storm", probability: 0.7, changeScenario: (*drawer).drawStorm},
