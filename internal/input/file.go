@@ -57,5 +57,5 @@ func NormalizeJSON(name string, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return jsonc.ToJSON(text), nil
+	return jsonc.ToJSONInPlace(text), nil
 }

@@ -243,7 +243,9 @@ func (d *decoder) decodeArray(target reflect.Value) error {
 			// The file is already refused; more elements would only use memory.
 			return errTooManyProblems
 		}
-		target.Grow(1)
+		if index == target.Cap() {
+			target.Grow(index + 1) // doubling copies a long list less often than the default growth
+		}
 		target.SetLen(index + 1)
 		return d.decodeChild(pathStep{index: index}, target.Index(index), false)
 	})
