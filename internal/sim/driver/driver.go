@@ -27,6 +27,8 @@ type Config struct {
 	// the one with the API client. It learns which replicas "leader" and
 	// "follower" were from that host's failure_start records, through ObserveRecord.
 	Passive bool
+	// KeepsForecast leaves the forecast in force, instead of setting the scenario's.
+	KeepsForecast bool
 }
 
 // Output is the work that Flush hands to the runtime.
@@ -66,8 +68,10 @@ func New(config Config) *Driver {
 		tags:     map[int][]*tag{},
 	}
 	d.scheduleEvents()
-	if !config.Passive {
+	if !config.Passive && !config.KeepsForecast {
 		d.sendForecast()
+	}
+	if !config.Passive {
 		d.startQueries()
 		d.pollPlans()
 	}

@@ -37,7 +37,7 @@ type player struct {
 func (h *host) playScenario(ctx context.Context) error {
 	p := &player{
 		host:         h,
-		driver:       driver.New(driver.Config{Model: h.Model, Scenario: h.Scenario, Seed: h.Seed, Passive: !h.share.Client}),
+		driver:       driver.New(driver.Config{Model: h.Model, Scenario: h.Scenario, Seed: h.Seed, Passive: !h.share.Client, KeepsForecast: h.lasting}),
 		plantActions: make(chan driver.Action, inboxSize), controllerActions: make(chan driver.Action, inboxSize),
 	}
 	for _, bus := range h.fleet.ListResumedFaults() {

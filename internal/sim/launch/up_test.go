@@ -62,6 +62,10 @@ func TestUpResumesAnOutageAndReturnsToNormal(t *testing.T) {
 	console.injectEvent(t, fault, http.StatusAccepted)
 	console.waitForPosition(t, "b-tie", "CLOSED")
 
+	if status, answer := console.postJSON(t, "/fenmark.v1.SupervisorService/SetForecast", `{"profile": [{"scale": 0.875}]}`); status != http.StatusOK {
+		t.Fatalf("SetForecast got status %d: %s", status, answer)
+	}
+
 	concurrent := startProgram(t, arguments...)
 	concurrent.waitForExit(t, 3)
 	concurrent.waitForOutput(t, "in use")
@@ -75,6 +79,10 @@ func TestUpResumesAnOutageAndReturnsToNormal(t *testing.T) {
 	console.injectEvent(t, `{"at_s": 0, "type": "repair", "bus": "a2"}`, http.StatusAccepted)
 	console.waitForPosition(t, "b-tie", "OPEN")
 	console.waitForPosition(t, "a-section-2", "CLOSED")
+	_, writes := console.postJSON(t, "/fenmark.v1.ConsoleService/ListEvents", `{"writes_only": true}`)
+	if count := strings.Count(writes, `"SetForecast"`); count != 1 || !strings.Contains(writes, "0.875") {
+		t.Errorf("the forecast was set %d times, expected only the operator's: %s", count, writes)
+	}
 }
 
 // It is not parallel, because it runs 210 processes.
