@@ -54,7 +54,13 @@ groups:
         annotations:
           summary: A replica lacks the latest manifest, and may accept revoked credentials.
       - alert: FenmarkCertificateExpires
-        expr: fenmark_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: fenmark_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run fenmark admin rotate-certificate."
+          summary: "The certificate of {{ $labels.instance }} expires within 90 days. Run fenmark admin renew-certificates, and check its timer."
+      - alert: FenmarkHistoryNotWritten
+        expr: rate(fenmark_events_total{event="history_write_failed"}[1m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its history. Its log gives the cause."

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
@@ -90,6 +91,45 @@ func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
 	d.killReplicas(0)
 	d.run("fenmark replica --dir machine-0 --check")
 	d.expect("cp old.pem machine-0/identity.pem; fenmark replica --dir machine-0", 2, "does not accept")
+}
+
+// reissueCertificatesAt gives the stopped replicas an authority and certificates that were issued at a past time.
+func (d *deployment) reissueCertificatesAt(issuedAt time.Time) {
+	redateAuthority(d.t, d.joinPath("cluster"), issuedAt)
+	synctest.Test(d.t, func(t *testing.T) {
+		time.Sleep(time.Until(issuedAt)) // The fake clock starts in 2000.
+		directory, err := cluster.Open(d.joinPath("cluster"))
+		check(t, err)
+		for index := range replicaCount {
+			check(t, directory.WriteCredentials(index, d.joinPath(fmt.Sprint("machine-", index))))
+		}
+	})
+}
+
+func TestExpiredCertificatesStopNoCommitAndAreRenewed(t *testing.T) {
+	f := startField(t)
+	f.killReplicas(0, 1, 2)
+	for _, command := range []string{"credentials", "key list", "renew-certificates"} {
+		f.expect("fenmark admin "+command, 3, "only 0 of 3 replicas answer")
+	}
+	f.reissueCertificatesAt(time.Now().AddDate(-3, 0, 0))
+	f.startReplica(0)
+	f.startProcess("bash", "-c", "exec fenmark replica --dir machine-1 2>log")
+	f.run(`jq '.buses[-1].customers += 1' network.json >next.json; fenmark admin model apply next.json`, "committed")
+	f.expect("fenmark closing stop --timeout 1s", 3)
+	for index := range 2 {
+		f.waitForOutput("cat log", fmt.Sprintf("certificate of replica %d expired", index))
+	}
+	f.expect("fenmark admin renew-certificates", 3, "replica 0 has certificate", "replica 1 has certificate", "fenmark: replica 2")
+	f.run("fenmark closing stop; fenmark admin backup -o fenmark.backup")
+
+	f.expect("fenmark admin rotate-certificate 2 --offline machine-0", 2, "expected replica-2")
+	f.run("fenmark admin rotate-certificate 2 --offline machine-2")
+	f.startReplica(2)
+	f.run("fenmark status --wait replicas")
+	if output := f.run("fenmark admin renew-certificates"); strings.Count(output, "is valid until") != replicaCount {
+		t.Errorf("expected no certificate to be due:\n%s", output)
+	}
 }
 
 func TestAuthorityRotatesWithoutARestart(t *testing.T) {

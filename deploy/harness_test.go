@@ -34,6 +34,9 @@ func TestMain(m *testing.M) {
 	if output, err := exec.Command("go", "build", "-o", binaryDirectory+"/", "../cmd/...").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, output))
 	}
+	if err := os.Setenv("PATH", binaryDirectory+":"+os.Getenv("PATH")); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
@@ -54,7 +57,7 @@ func startDeployment(t *testing.T, gateway string) *deployment {
 		}
 	}
 	d := &deployment{t: t, path: t.TempDir()}
-	d.environment = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"), "GATEWAY="+gateway,
+	d.environment = append(os.Environ(), "GATEWAY="+gateway,
 		"FENMARK_CLUSTER="+d.joinPath("cluster"), "FENMARK_PROFILE="+d.joinPath("cluster/profiles/admin.json"))
 	d.run("fenmark generate network --feeders 2 --switches 8 -o network.json")
 	d.runBlock("deployment.md", "Initialize a cluster", 0)
@@ -134,8 +137,8 @@ func (d *deployment) runBlock(page, heading string, index int, fragments ...stri
 // startProcess logs the process's output if the test fails.
 func (d *deployment) startProcess(program string, arguments ...string) *exec.Cmd {
 	var output strings.Builder
-	command := exec.Command(filepath.Join(binaryDirectory, program), arguments...)
-	command.Dir, command.Stdout, command.Stderr = d.path, &output, &output
+	command := exec.Command(program, arguments...)
+	command.Dir, command.Env, command.Stdout, command.Stderr = d.path, d.environment, &output, &output
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	check(d.t, command.Start())
 	d.t.Cleanup(func() {

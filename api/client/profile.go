@@ -25,6 +25,9 @@ type Profile struct {
 	// CheckCertificate, if set, can reject a replica's certificate after the
 	// usual verification, such as one that the caller knows to be revoked.
 	CheckCertificate func(*x509.Certificate) error `json:"-"`
+	// AcceptsExpired ignores the validity period of a replica's certificate. It is for
+	// a caller whose CheckCertificate knows which certificates are still accepted.
+	AcceptsExpired bool `json:"-"`
 }
 
 // LoadProfile reads the profile at path. The error lists all of its problems.

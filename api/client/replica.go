@@ -15,6 +15,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
+	"fenmark.example/fenmark/internal/cluster/issuer"
 )
 
 // pingTimeout is both the idle time before an HTTP/2 ping and the time allowed
@@ -45,6 +46,9 @@ func newReplica(index int, profile *Profile, roots *x509.CertPool) *Replica {
 	}
 	if check := profile.CheckCertificate; check != nil {
 		r.transport.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error { return check(state.PeerCertificates[0]) }
+	}
+	if profile.AcceptsExpired {
+		issuer.IgnoreValidityPeriod(r.transport.TLSClientConfig)
 	}
 	r.SupervisorServiceClient = fenmarkv1connect.NewSupervisorServiceClient(r, r.URL())
 	r.AdminServiceClient = fenmarkv1connect.NewAdminServiceClient(r, r.URL())

@@ -18,7 +18,8 @@ type adminCommand struct {
 	Token             tokenCommand             `cmd:"" help:"Add, list or revoke API tokens."`
 	Key               keyCommand               `cmd:"" help:"Rotate or revoke field keys."`
 	Provision         provisionCommand         `cmd:"" help:"Write controllers' key files."`
-	RotateCertificate rotateCertificateCommand `cmd:"" help:"Give a running replica a new TLS key, and revoke its old one."`
+	RotateCertificate rotateCertificateCommand `cmd:"" help:"Give a replica a new TLS key, and revoke its old one."`
+	RenewCertificates renewCertificatesCommand `cmd:"" help:"Rotate each certificate that is past half of its life. Run it daily."`
 	Authority         authorityCommand         `cmd:"" help:"Rotate the certificate authority."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
@@ -53,7 +54,7 @@ func (f *clusterFlag) useSession(console *Console, use func(*adminSession) error
 	if err != nil {
 		return usageError("%w", err)
 	}
-	profile.CheckCertificate = directory.CheckCertificate
+	profile.CheckCertificate, profile.AcceptsExpired = directory.CheckCertificate, true
 	api, err := client.New(profile)
 	if err != nil {
 		return usageError("%s: %w", directory.ProfilePath(cluster.AdminName), err)
@@ -82,12 +83,7 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.InstallManifestResponse, error) {
 		return replica.InstallManifest(ctx, request)
 	})
-	var failures []error
-	for index, result := range results {
-		if result.err != nil {
-			failures = append(failures, fmt.Errorf("replica %d: %w", index, result.err))
-		}
-	}
+	failures := listFailures(results)
 	summary := fmt.Sprintf("manifest version %d is installed on %d of %d replicas", s.Manifest.Version, len(results)-len(failures), len(results))
 	if len(results)-len(failures) < requiredCount {
 		return fmt.Errorf("%s; run `fenmark admin sync` when %d are up\n%w", summary, requiredCount, errors.Join(failures...))
@@ -97,6 +93,15 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 	}
 	_, err := fmt.Fprintln(s.console.Out, summary)
 	return err
+}
+
+func listFailures[Response any](results []replicaResult[Response]) (failures []error) {
+	for index, result := range results {
+		if result.err != nil {
+			failures = append(failures, fmt.Errorf("replica %d: %w", index, result.err))
+		}
+	}
+	return failures
 }
 
 type syncCommand struct{ clusterFlag }

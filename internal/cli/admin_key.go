@@ -101,7 +101,10 @@ func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]stri
 	if err != nil {
 		return nil, err
 	}
-	results := s.getCredentials(ctx)
+	results, err := s.getCredentials(ctx)
+	if err != nil {
+		return nil, err
+	}
 	newest := map[int]uint32{}
 	for replica, result := range results {
 		if result.err != nil {

@@ -2,27 +2,37 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
 )
 
-func (s *adminSession) getCredentials(ctx context.Context) []replicaResult[*fenmarkv1.GetCredentialsResponse] {
-	return callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetCredentialsResponse, error) {
+type credentialsResult = replicaResult[*fenmarkv1.GetCredentialsResponse]
+
+// getCredentials asks every replica. It returns an error too if fewer than a majority answer.
+func (s *adminSession) getCredentials(ctx context.Context) ([]credentialsResult, error) {
+	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetCredentialsResponse, error) {
 		return replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
 	})
+	if failures := listFailures(results); 2*len(failures) >= len(results) {
+		return results, fmt.Errorf("only %d of %d replicas answer\n%w", len(results)-len(failures), len(results), errors.Join(failures...))
+	}
+	return results, nil
 }
 
 type credentialsCommand struct{ clusterFlag }
 
 func (c *credentialsCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
-		return printTable(console, func(table io.Writer) {
+		results, err := session.getCredentials(ctx)
+		return errors.Join(err, printTable(console, func(table io.Writer) {
 			printRow(table, "REPLICA", "MANIFEST", "EXPIRES", "CERTIFICATE")
-			for index, result := range session.getCredentials(ctx) {
+			for index, result := range results {
 				if result.err != nil {
 					printRow(table, index, "no answer", "", result.err)
 					continue
@@ -30,17 +40,50 @@ func (c *credentialsCommand) Run(ctx context.Context, console *Console) error {
 				printRow(table, index, fmt.Sprintf("%d of %d", result.response.ManifestVersion, session.Manifest.Version),
 					formatTime(result.response.CertificateExpiryUnixMs), result.response.CertificateSerial)
 			}
-		})
+		}))
+	})
+}
+
+type renewCertificatesCommand struct{ clusterFlag }
+
+// Run fails if any replica is left with a certificate that is due or unknown.
+func (c *renewCertificatesCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		results, err := session.getCredentials(ctx)
+		if err := errors.Join(err, session.CheckAuthorityExpiry()); err != nil {
+			return err
+		}
+		failures := listFailures(results)
+		for index, result := range results {
+			switch expiryMS := result.response.GetCertificateExpiryUnixMs(); {
+			case result.err != nil:
+			case time.Until(time.UnixMilli(expiryMS)) > cluster.RenewalPeriod:
+				fmt.Fprintf(console.Out, "the certificate of replica %d is valid until %s\n", index, formatTime(expiryMS))
+			default:
+				failures = append(failures, session.rotateCertificate(ctx, index))
+			}
+		}
+		return errors.Join(failures...)
 	})
 }
 
 type rotateCertificateCommand struct {
 	clusterFlag
-	Replica int `arg:"" help:"The replica's index."`
+	Replica int    `arg:"" help:"The replica's index."`
+	Offline string `placeholder:"DIR" help:"Contact no replica, and write identity.pem, manifest.json and ca.crt to DIR: the stopped replica's directory, or one to copy them from."`
 }
 
 func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error { return session.rotateCertificate(ctx, c.Replica) })
+	return c.useSession(console, func(session *adminSession) error {
+		if c.Offline == "" {
+			return session.rotateCertificate(ctx, c.Replica)
+		}
+		if err := session.WriteCredentials(c.Replica, c.Offline); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(console.Out, "wrote the credentials of replica %d to %s; start it with them\n", c.Replica, c.Offline)
+		return err
+	})
 }
 
 // rotateCertificate has the manifest accept both certificates, installs the new one,
@@ -59,9 +102,7 @@ func (s *adminSession) rotateCertificate(ctx context.Context, index int) error {
 	if err != nil {
 		return fmt.Errorf("the old certificate of replica %d stays valid: %w", index, err)
 	}
-	member := &s.Manifest.Replicas[index]
-	member.Certificates = member.Certificates[len(member.Certificates)-1:]
-	fmt.Fprintf(s.console.Out, "replica %d has certificate %s\n", index, member.Certificates[0])
+	fmt.Fprintf(s.console.Out, "replica %d has certificate %s\n", index, s.RevokeOlderCertificates(index))
 	return s.publishManifest(ctx)
 }
 

@@ -19,6 +19,8 @@ const (
 	day                 = 24 * time.Hour
 	authorityLifetime   = 20 * 365 * day
 	certificateLifetime = 2 * 365 * day
+	// expiryStagger shortens the lifetime for each replica index, so that certificates issued together expire apart.
+	expiryStagger = 14 * day
 	// clockAllowance backdates certificates for machines whose clocks are behind.
 	clockAllowance = day
 )
@@ -76,7 +78,8 @@ func issueIdentity(authority *tls.Certificate, replica int, apiAddress string) (
 	} else {
 		template.DNSNames = append(template.DNSNames, host)
 	}
-	if identity, err = createIdentity(template, certificateLifetime, authority); err != nil {
+	lifetime := min(certificateLifetime-time.Duration(replica)*expiryStagger, time.Until(authority.Leaf.NotAfter))
+	if identity, err = createIdentity(template, lifetime, authority); err != nil {
 		return nil, "", err
 	}
 	parsed, err := parseIdentity(identity)

@@ -110,6 +110,14 @@ func (d *Directory) AddCertificate(index int) ([]byte, error) {
 	return identity, nil
 }
 
+// RevokeOlderCertificates keeps only a replica's newest certificate in the manifest,
+// and returns its serial number. Call Save afterwards.
+func (d *Directory) RevokeOlderCertificates(index int) string {
+	member := &d.Manifest.Replicas[index]
+	member.Certificates = member.Certificates[len(member.Certificates)-1:]
+	return member.Certificates[0]
+}
+
 // AddFieldGeneration adds a generation of field keys to the manifest, and
 // returns its number. Call Save afterwards.
 func (d *Directory) AddFieldGeneration() uint32 {

@@ -144,7 +144,7 @@ func (s *Spec) check(path string) error {
 	users := map[string]int{}
 	for index, replica := range s.Replicas {
 		replica.Listen.check(problems, fmt.Sprintf("replica %d", index))
-		for _, address := range []string{replica.Listen.API, replica.Listen.Peer} {
+		for _, address := range []string{replica.Listen.API, replica.Listen.Peer, replica.Listen.Field + "/udp"} {
 			if other, used := users[address]; used {
 				problems.Addf("replicas %d and %d both use the address %q", other, index, address)
 			}

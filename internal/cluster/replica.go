@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"fenmark.example/fenmark/internal/cluster/issuer"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/input"
 )
@@ -32,6 +33,8 @@ type Replica struct {
 	authorities atomic.Pointer[authoritySet]
 	manifest    atomic.Pointer[Manifest]
 	identity    atomic.Pointer[tls.Certificate]
+	// peerExpiries maps the serial number of each certificate that a peer has presented to its expiry.
+	peerExpiries sync.Map
 }
 
 // LoadReplica reads and checks the replica directory at path.
@@ -159,7 +162,7 @@ func (r *Replica) InstallIdentity(data []byte) error {
 }
 
 func (r *Replica) checkIdentity(identity *tls.Certificate) error {
-	if _, err := identity.Leaf.Verify(x509.VerifyOptions{Roots: r.Roots()}); err != nil {
+	if err := issuer.VerifyCertificate(identity.Leaf, r.Roots(), ""); err != nil {
 		return err
 	}
 	if index, ok := r.Manifest().FindReplica(identity.Leaf); !ok || index != r.Config.Index {

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	"fenmark.example/fenmark/api/client"
+	"fenmark.example/fenmark/internal/cluster/issuer"
 	"fenmark.example/fenmark/internal/replica"
 )
 
@@ -23,6 +24,9 @@ const (
 	// A browser needs that, since it can call only the replica that served its page.
 	leaderPrefix   = "/leader"
 	forwardTimeout = 2 * time.Second
+	// forwardPingTimeout is both the idle time before an HTTP/2 ping and the time allowed
+	// for its answer. It retires a connection to a machine that lost power.
+	forwardPingTimeout = time.Second
 )
 
 // buildForwarder passes a call, with the caller's own token, to the leader. With
@@ -65,15 +69,18 @@ func (s *Server) buildForwarder() http.Handler {
 func (s *Server) buildPeerTransport(index int) *http.Transport {
 	return &http.Transport{
 		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, forwardTimeout) // A dial outlives its request.
+			defer cancel()
 			return (&tls.Dialer{Config: s.buildForwardingTLSConfig(index)}).DialContext(ctx, network, address)
 		},
 		ForceAttemptHTTP2: true, IdleConnTimeout: idleTimeout / 2,
+		HTTP2: &http.HTTP2Config{SendPingTimeout: forwardPingTimeout, PingTimeout: forwardPingTimeout},
 	}
 }
 
 // buildForwardingTLSConfig is called for each connection, since the authorities can change.
 func (s *Server) buildForwardingTLSConfig(index int) *tls.Config {
-	return &tls.Config{
+	return issuer.IgnoreValidityPeriod(&tls.Config{
 		RootCAs: s.directory.Roots(), ServerName: client.ServerName(index), MinVersion: tls.VersionTLS13, NextProtos: []string{"h2"},
 		VerifyConnection: func(connection tls.ConnectionState) error {
 			if _, isAccepted := s.directory.Manifest().FindReplica(connection.PeerCertificates[0]); !isAccepted {
@@ -81,5 +88,5 @@ func (s *Server) buildForwardingTLSConfig(index int) *tls.Config {
 			}
 			return nil
 		},
-	}
+	})
 }

@@ -124,6 +124,7 @@ func (s *Server) Run(ctx context.Context) error {
 	group.Go(func() { s.field.Run(ctx) })
 	group.Go(func() { s.sendBusyNotices(ctx) })
 	group.Go(func() { s.runHistory(ctx) })
+	group.Go(func() { s.logAlarms(ctx) })
 	var apiErr error
 	group.Go(func() {
 		apiErr = s.serveAPI(ctx)

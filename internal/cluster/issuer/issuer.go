@@ -1,0 +1,31 @@
+// Package issuer verifies who issued a replica's certificate, whatever the time.
+//
+// It is for the holders of the manifest, which lists the accepted certificates. For
+// them a validity period adds no protection, and would let a missed renewal or a
+// wrong wall clock stop restoration and lock the administrator out.
+package issuer
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+)
+
+// VerifyCertificate checks that one of roots issued certificate, and for serverName unless that is empty.
+func VerifyCertificate(certificate *x509.Certificate, roots *x509.CertPool, serverName string) error {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: roots, DNSName: serverName, CurrentTime: certificate.NotBefore})
+	return err
+}
+
+// IgnoreValidityPeriod makes config require a certificate from the other end, and verify
+// it with VerifyCertificate, for its RootCAs and ServerName. It returns config.
+func IgnoreValidityPeriod(config *tls.Config) *tls.Config {
+	roots, serverName, verifyFurther := config.RootCAs, config.ServerName, config.VerifyConnection
+	config.InsecureSkipVerify, config.ClientAuth = true, tls.RequireAnyClientCert
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := VerifyCertificate(state.PeerCertificates[0], roots, serverName); err != nil || verifyFurther == nil {
+			return err
+		}
+		return verifyFurther(state)
+	}
+	return config
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+)
+
+const (
+	alarmCheckInterval = time.Second
+	// alarmLogInterval is how often an alarm is logged again while it lasts.
+	alarmLogInterval = time.Hour
+)
+
+// listAlarms returns the conditions of the runtime that need an administrator.
+func (s *Server) listAlarms() []*fenmarkv1.Alarm {
+	alarms := s.listCertificateAlarms()
+	if problem := s.recorder.Store.GetProblem(); problem != nil {
+		alarms = append(alarms, &fenmarkv1.Alarm{
+			Id: "history", Priority: fenmarkv1.Alarm_PRIORITY_LOW, Kind: "history_not_written",
+			Text: fmt.Sprintf("Replica %d cannot write its history: %v", s.directory.Config.Index, problem),
+		})
+	}
+	return alarms
+}
+
+func (s *Server) listCertificateAlarms() (alarms []*fenmarkv1.Alarm) {
+	for index := range s.directory.Manifest().Replicas {
+		expiry, isKnown := s.directory.GetCertificateExpiry(index)
+		if !isKnown || time.Until(expiry) > cluster.ExpiryWarningPeriod {
+			continue
+		}
+		priority, verb := fenmarkv1.Alarm_PRIORITY_MEDIUM, "expires"
+		if time.Now().After(expiry) {
+			priority, verb = fenmarkv1.Alarm_PRIORITY_HIGH, "expired"
+		}
+		alarms = append(alarms, &fenmarkv1.Alarm{
+			Id: fmt.Sprint("certificate/", index), Priority: priority, Kind: "certificate_expiry",
+			Text: fmt.Sprintf("The certificate of replica %d %s on %s. Run `fenmark admin renew-certificates`.", index, verb, expiry.Format(time.DateOnly)),
+		})
+	}
+	return alarms
+}
+
+// logAlarms logs each alarm of listAlarms when it begins and at every alarmLogInterval, until ctx ends.
+func (s *Server) logAlarms(ctx context.Context) {
+	var loggedAt map[string]time.Time
+	for ticks := time.Tick(alarmCheckInterval); ; {
+		active := map[string]time.Time{}
+		for _, alarm := range s.listAlarms() {
+			if active[alarm.Id] = loggedAt[alarm.Id]; time.Since(active[alarm.Id]) > alarmLogInterval {
+				active[alarm.Id] = time.Now()
+				s.logger.Warn("alarm", "kind", alarm.Kind, "text", alarm.Text)
+			}
+		}
+		loggedAt = active
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
