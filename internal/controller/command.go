@@ -15,8 +15,6 @@ type actuator struct {
 	result fieldpb.Result
 	// queued is an accepted command that waits for the mechanism.
 	queued *switchio.Request
-	// startAt is the earliest start of queued, or 0 once that has passed.
-	startAt time.Duration
 	// active has gone to the switch and has no final outcome yet.
 	active *switchio.Request
 	// mayBeRefused is set when the mechanism moved for another reason while
@@ -31,9 +29,6 @@ func (a *actuator) getDeadline() time.Duration {
 	deadline := Never
 	if a.queued != nil {
 		deadline = a.queued.Deadline + 1
-		if a.startAt != 0 {
-			deadline = min(deadline, a.startAt)
-		}
 	}
 	if a.mayBeRefused {
 		deadline = min(deadline, a.active.Deadline+1)
@@ -72,7 +67,6 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldpb.Command) 
 	}
 	stamp := c.bootTime + time.Duration(command.TimeMs)*time.Millisecond
 	deadline := stamp + fieldlink.CommandLifetime
-	c.actuator.startAt = stamp + time.Duration(command.DelayMs)*time.Millisecond
 	if planted.IsActive(planted.NoExpiry) {
 		deadline = now + time.Hour
 	}
@@ -102,16 +96,13 @@ func (c *Controller) advanceCommand(now time.Duration) {
 	if request == nil {
 		return
 	}
-	if now >= a.startAt {
-		a.startAt = 0
-	}
 	isIdle := a.active == nil && !s.Moving
 	switch {
 	case isIdle && !request.Close && !s.Closed:
 		c.endCommand(now, fieldpb.Result_RESULT_DONE)
 	case now > request.Deadline:
 		c.endCommand(now, fieldpb.Result_RESULT_EXPIRED)
-	case !isIdle || a.startAt != 0:
+	case !isIdle:
 	case s.Local:
 		c.endCommand(now, fieldpb.Result_RESULT_LOCAL)
 	case request.Close && !s.Closed && s.Terminals[fromSide].Live && s.Terminals[toSide].Live,

@@ -165,14 +165,9 @@ func FuzzPayloads(f *testing.F) {
 	})
 }
 
-func TestDelayedStartCountsFromTimestamp(t *testing.T) {
+func TestCloseWithoutSupplyIsReported(t *testing.T) {
 	f := createTie(t)
-	command := f.buildCommand(10, true)
-	command.DelayMs = 300
-	f.sendCommand(command)
-	f.advanceTime(f.bootTime + time.Duration(command.TimeMs+299)*ms - f.now)
-	f.expectRequestCount(0)
-	f.advanceTime(ms)
+	f.sendCommand(f.buildCommand(10, true))
 	f.expectRequestCount(1)
 	f.answerRequest(switchio.OutcomeDead)
 	f.expectResult(10, fieldpb.Result_RESULT_DEAD, false)

@@ -439,9 +439,6 @@ type Command struct {
 	OnlyIfDead bool   `protobuf:"varint,5,opt,name=only_if_dead,json=onlyIfDead,proto3" json:"onlyIfDead,omitempty"`
 	Plan       uint64 `protobuf:"varint,6,opt,name=plan,proto3" json:"plan,omitempty"`
 	Probe      bool   `protobuf:"varint,7,opt,name=probe,proto3" json:"probe,omitempty"`
-	// The mechanism starts no earlier than this long after time_ms. Staggered starts
-	// let a chain of closes overlap and still finish in order.
-	DelayMs uint32 `protobuf:"varint,8,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -497,13 +494,6 @@ func (x *Command) GetProbe() bool {
 		return x.Probe
 	}
 	return false
-}
-
-func (x *Command) GetDelayMs() uint32 {
-	if x != nil {
-		return x.DelayMs
-	}
-	return 0
 }
 
 // Peer is another boundary controller of an adjacent segment.
@@ -889,7 +879,6 @@ func (m *Command) CloneVT() *Command {
 	r.OnlyIfDead = m.OnlyIfDead
 	r.Plan = m.Plan
 	r.Probe = m.Probe
-	r.DelayMs = m.DelayMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1205,11 +1194,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if m.DelayMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DelayMs))
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.Probe {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Probe)
@@ -1643,7 +1627,6 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.OnlyIfDead)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Plan)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probe)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -2097,15 +2080,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Probe = bool(v)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
-			}
-			m.DelayMs = 0
-			m.DelayMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

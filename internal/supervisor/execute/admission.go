@@ -119,18 +119,14 @@ func (l *Leader) findObstacle(segment grid.SegmentIndex, hasLineTest bool, purpo
 	}
 }
 
-// checkClose runs the admission check, and returns the segments that the close energizes.
+// checkClose runs the admission check, and returns the segments that the close energizes. A line test
+// draws on the supply, so a close waits until the one that supplies it has been read back.
 func (l *Leader) checkClose(sw grid.SwitchIndex, purpose statepb.Purpose) ([]grid.SegmentIndex, error) {
-	view := admissionView{loadView: l.newLoadView(), purpose: purpose, opened: grid.None}
-	energized, err := l.admission.CheckClose(view, sw, view.peakScale)
-	if err != nil {
-		return nil, err
-	}
-	if supply := l.model.Switches[sw].Across(energized[0]); l.draft.IsDead(supply) &&
-		(purpose != statepb.Purpose_PURPOSE_RESTORATION || l.findEnergizingClose(supply) == nil) {
+	if l.isDeadSwitch(sw) {
 		return nil, admit.ErrNoSupply
 	}
-	return energized, nil
+	view := admissionView{loadView: l.newLoadView(), purpose: purpose, opened: grid.None}
+	return l.admission.CheckClose(view, sw, view.peakScale)
 }
 
 // findInterrupted returns the segments that lose their path to a source if sw opens.

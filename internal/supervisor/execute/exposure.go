@@ -9,7 +9,7 @@ import (
 )
 
 // A pickup that has lain dead through part of a storm is likely to hold a hidden fault. It is
-// cut into sections before its first close, so that the first cascade already finds the fault.
+// cut into sections before its first close, so that the first series of closes finds the fault.
 // Doing so for every pickup costs more than it gains; journal/hidden-faults.md has the measurements.
 
 const (

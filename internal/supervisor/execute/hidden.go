@@ -39,7 +39,7 @@ func (l *Leader) divideFailedTests(view *planView) (testZones [][]grid.SegmentIn
 	return testZones
 }
 
-// isRejoining reports that a cascade is closing a switch between two members. The view counts
+// isRejoining reports that a plan is closing a switch between two members. The view counts
 // its sections as one, and cutting that again would hold up the closes that follow.
 func (l *Leader) isRejoining(view *planView, members []grid.SegmentIndex) bool {
 	return slices.ContainsFunc(members, func(member grid.SegmentIndex) bool {

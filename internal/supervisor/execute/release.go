@@ -67,7 +67,6 @@ func (l *Leader) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	l.contacts[sw].requested = false
 	l.switchTimers.schedule(sw, l.now)
 	l.logRelease(active, sw, command)
-	l.wakeNextCloses(command)
 	return nil
 }
 
@@ -128,7 +127,7 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 	if l.reversesClose(energized) {
 		return errAwaitingClose
 	}
-	if slices.ContainsFunc(energized, l.isAwaitingReconcile) || !l.scheduleClose(sw, energized[0], command) {
+	if slices.ContainsFunc(energized, l.isAwaitingReconcile) {
 		return errAwaitingStatus
 	}
 	command.Energizes = state.ConvertIndexes[int32](energized)
@@ -189,4 +188,25 @@ func (l *Leader) findDeadBoundary(sw grid.SwitchIndex) []grid.SwitchIndex {
 		}
 	}
 	return switches
+}
+
+// reversesClose reports that supplying energized, which is in breadth-first order, would reach
+// a close under way from its load side. That close would then test the other side of its
+// switch, and a failure would be blamed on the wrong segments.
+func (l *Leader) reversesClose(energized []grid.SegmentIndex) bool {
+	for index, segment := range energized {
+		for _, sw := range l.model.Segments[segment].Switches {
+			if pending := l.draft.Switch(sw).Pending; pending.GetClose() && pending.Energizes[0] == int32(segment) && l.isTestUnresolved(sw) &&
+				slices.Contains(energized[index+1:], l.model.Switches[sw].Across(segment)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isTestUnresolved reports that the pending close of sw is under way, or has energized nothing so far. The
+// next heartbeats will then prove the switch open, and the close will count as a failed test.
+func (l *Leader) isTestUnresolved(sw grid.SwitchIndex) bool {
+	return l.isUnderWay(sw) || l.hasEnergizedNothing(l.draft.Switch(sw).Pending) && l.now < l.getSettledTime(sw)+l.getHeartbeatTimeout(sw)
 }

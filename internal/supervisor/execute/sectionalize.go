@@ -10,7 +10,7 @@ import (
 
 // In a storm, a second fault often lies hidden in an outage, and the first line test fails. So the
 // cut points then open by themselves whenever a fault cuts their supply, at the same
-// time as the switches that isolate it. The first cascade already tests short sections.
+// time as the switches that isolate it. The first closes already test short sections.
 // journal/sectionalizing.md has the measurements.
 
 // chooseCutPoints marks the ties, and the switches that divide each feeder, in its normal state, into sections
@@ -53,9 +53,4 @@ func (l *Leader) mayHaveSectionalized(sw grid.SwitchIndex) bool {
 	sides, heartbeat, leasedAt := l.model.Switches[sw].Segments, l.getHeartbeatInterval(sw), l.contacts[sw].leasedAt
 	lostAfter := min(l.getLossTime(sides[grid.From]), l.getLossTime(sides[grid.To]))
 	return l.isCutPoint[sw] && leasedAt != state.Never && leasedAt+fieldlink.GetSectionalizingLease(heartbeat)+heartbeat > lostAfter
-}
-
-// isSectionalizing reports a dead switch that is logged as closed, and has probably begun to open.
-func (l *Leader) isSectionalizing(sw grid.SwitchIndex) bool {
-	return l.shouldSectionalize(sw) && l.draft.IsClosed(sw) && l.isDeadSwitch(sw) && l.mayHaveOpenedAlone(sw, l.model.Switches[sw].Segments[grid.From])
 }

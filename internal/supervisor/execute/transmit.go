@@ -8,7 +8,6 @@ import (
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // serviceSwitch sends what is due to one controller, and reacts to its silence.
@@ -58,7 +57,7 @@ func (l *Leader) sendCommand(sw grid.SwitchIndex, command *statepb.Command) {
 	}
 	l.send(sw, &fieldpb.Downlink{AcknowledgedReading: c.reading, Command: &fieldpb.Command{
 		Epoch: command.Epoch, Boot: command.Boot, TimeMs: command.TimeMs,
-		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe, DelayMs: command.DelayMs,
+		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Plan: command.Plan, Probe: command.Probe,
 	}})
 	l.noteAsked(sw)
 	if c.copyCount++; c.copyCount < l.getCopyCount(sw) {
@@ -81,8 +80,7 @@ func (l *Leader) noteAsked(sw grid.SwitchIndex) {
 // getResultDelay is how long after an acknowledgement the result of command is overdue.
 func (l *Leader) getResultDelay(sw grid.SwitchIndex, command *statepb.Command) time.Duration {
 	if command.Close {
-		delay := telemetry.FromMilliseconds(command.TimeMs+uint64(command.DelayMs)) - telemetry.FromMilliseconds(l.Links.Link(sw).Status.TimeMs)
-		return max(0, delay) + l.Settings.CloseTime + l.Links.RoundTrip(sw)/2
+		return l.Settings.CloseTime + l.Links.RoundTrip(sw)/2
 	}
 	return l.Settings.CloseTime/4 + l.Links.RoundTrip(sw)/2
 }
