@@ -62,6 +62,10 @@ type Controller struct {
 	output       Output
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
+	// groupDeadline is nonzero while the readings of an event are incomplete. Nothing is sent or actuated meanwhile.
+	groupDeadline time.Duration
+	// observed is the last reading of the latest complete group.
+	observed switchio.Reading
 
 	sensor    sensor
 	uplink    uplink
@@ -94,6 +98,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		bootTime:     now,
 		replicaCount: config.ReplicaCount,
 		endpoint:     *endpoint,
+		sensor:       sensor{senseTime: config.SenseTime},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
 		pacing:       &defaultPacing,
@@ -118,7 +123,8 @@ func New(config Config, now time.Duration) (*Controller, error) {
 
 // HandleReading takes the switch's next reading.
 func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) {
-	previous, isFirst := c.sensor.Reading, !c.sensor.isAttached
+	c.observeGroup(now)
+	isFirst := !c.sensor.isAttached
 	c.sensor.update(reading)
 	c.observeOutcome()
 	if isFirst {
@@ -126,11 +132,25 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 			c.isolation.bootReading = reading.Number
 		}
 		c.resetIsolation(now)
+		c.observed = reading
+	}
+	c.groupDeadline = c.sensor.getGroupDeadline()
+	c.observeGroup(now)
+}
+
+// observeGroup reacts to the readings of the latest event, once they are complete.
+func (c *Controller) observeGroup(now time.Duration) {
+	if c.groupDeadline != 0 && now < c.groupDeadline {
 		return
 	}
-	c.reportChange(now, &previous)
-	c.observeVoltage(now, &previous)
-	c.observeFaultedLoss(now, &previous)
+	c.groupDeadline = 0
+	if c.observed.Number == c.sensor.Number {
+		return
+	}
+	c.reportChange(now, &c.observed)
+	c.observeVoltage(now, &c.observed)
+	c.observeFaultedLoss(now, &c.observed)
+	c.observed = c.sensor.Reading
 }
 
 // HandleDatagram takes a datagram from the radio. It does not retain data.
@@ -162,7 +182,7 @@ func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 // Flush runs the timers that are due, persists, and returns what to send and actuate.
 func (c *Controller) Flush(now time.Duration) *Output {
 	c.output.Datagrams, c.output.Requests = c.output.Datagrams[:0], c.output.Requests[:0]
-	if !c.sensor.isAttached {
+	if c.observeGroup(now); !c.sensor.isAttached || c.groupDeadline != 0 {
 		return &c.output
 	}
 	c.advanceCommand(now)
@@ -185,6 +205,9 @@ func (c *Controller) Flush(now time.Duration) *Output {
 func (c *Controller) NextDeadline() time.Duration {
 	if !c.sensor.isAttached {
 		return Never
+	}
+	if c.groupDeadline != 0 {
+		return c.groupDeadline
 	}
 	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
 }

@@ -72,7 +72,10 @@ func (c *Controller) isCollectorBusy(at time.Duration) bool {
 // the larger number of copies apply.
 func (c *Controller) reportEvent(at time.Duration, copies int) {
 	u := &c.uplink
-	c.counters.add(reports)
+	// A sag and the loss of voltage that follows it are one report.
+	if s := &c.sensor; u.eventReading != s.SagNumber || !s.isWithLoss(fromSide, s.SagNumber, s.SagTime) && !s.isWithLoss(toSide, s.SagNumber, s.SagTime) {
+		c.counters.add(reports)
+	}
 	u.eventReading = c.sensor.Number
 	if copies == 0 {
 		return

@@ -47,6 +47,8 @@ type fixture struct {
 	now     time.Duration
 	store   memoryStore
 	reading switchio.Reading
+	// senseTime applies from the next boot.
+	senseTime time.Duration
 
 	statuses    []sentStatus
 	peerReports []fieldlink.Datagram
@@ -56,7 +58,7 @@ type fixture struct {
 // createFixture boots the controller of a live, closed switch or of a live, open one.
 func createFixture(t testing.TB, index int, isClosed bool) *fixture {
 	f := &fixture{t: t, address: fieldlink.ControllerAddress(index), now: time.Hour}
-	f.reading = switchio.Reading{Closed: isClosed, Terminals: [2]switchio.Terminal{{Live: true}, {Live: true}}}
+	f.reading = switchio.Reading{Closed: isClosed, LineTest: true, Terminals: [2]switchio.Terminal{{Live: true}, {Live: true}}}
 	f.rebootController()
 	return f
 }
@@ -64,7 +66,7 @@ func createFixture(t testing.TB, index int, isClosed bool) *fixture {
 func (f *fixture) createController() (*Controller, error) {
 	return New(Config{
 		Address: f.address, Key: testKeys.ControllerKey(f.address), ReplicaCount: testReplicaCount,
-		Boot: uint32(f.reading.Number + 1), Store: &f.store,
+		Boot: uint32(f.reading.Number + 1), Store: &f.store, SenseTime: f.senseTime,
 	}, f.now)
 }
 

@@ -14,7 +14,7 @@ const (
 	// A close by hand within earlyCloseWindow of a loss of voltage precedes any report of the fault, and
 	// any line test, so the grant still isolates. A later one is the crew's decision, and is left to the supervisor.
 	earlyCloseWindow = 500 * time.Millisecond
-	// maxSensingSkew bounds how far apart two switches sense one loss of voltage.
+	// maxSensingSkew bounds how far apart two switches sense one loss of voltage, beyond Config.SenseTime.
 	maxSensingSkew    = 250 * time.Millisecond
 	grantOpenLifetime = time.Second
 	// A stored grant may have been revoked, so after a boot it waits for a leader's
@@ -173,13 +173,13 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	terminal := s.Terminals[side]
-	isUnmoved := terminal.LossNumber > s.MoveNumber || s.Cause == switchio.CauseManual && s.MoveTime-terminal.LossTime < earlyCloseWindow
+	isUnmoved := terminal.LossNumber > s.MoveNumber || s.hasMovedWithLoss(side) || s.Cause == switchio.CauseManual && s.MoveTime-terminal.LossTime < earlyCloseWindow
 	return view.mayIsolate && !c.isInhibited() && !view.hasActed && s.Closed && s.isDead() &&
 		terminal.LossNumber > c.durable.commandReading && isUnmoved && now-terminal.LossTime <= authorityWindow
 }
 
 func (c *Controller) hasEvidence(side int, p *peer) bool {
-	return p.evidence != nil && p.evidence.lostBy >= c.sensor.Terminals[side].LossTime-maxSensingSkew
+	return p.evidence != nil && p.evidence.lostBy >= c.sensor.Terminals[side].LossTime-c.sensor.senseTime-maxSensingSkew
 }
 
 // sumEvidence combines this switch's passage with that of the peers heard so far.

@@ -26,7 +26,7 @@ func (c *Controller) renewSectionalizing(now time.Duration, m *fieldpb.Downlink)
 // observeFaultedLoss decides whether to sectionalize. A fault sags the voltage before protection cuts it, and a transfer or a crew does not.
 func (c *Controller) observeFaultedLoss(now time.Duration, previous *switchio.Reading) {
 	s := &c.sensor
-	if now < c.isolation.sectionalizeUntil && s.SagCount != previous.SagCount && previous.Terminals[fromSide].Live && c.hasAuthorityOnEitherSide(now) {
+	if now < c.isolation.sectionalizeUntil && !s.losses[fromSide].isWithoutSag && previous.Terminals[fromSide].Live && c.hasAuthorityOnEitherSide(now) {
 		c.isolation.isSectionalizeDue = true
 	}
 }
@@ -47,6 +47,6 @@ func (c *Controller) sectionalize(now time.Duration) {
 	}
 	c.counters.add(sectionalizingOpens)
 	c.logger.Debug("sectionalizing under grant")
-	c.actuate(&switchio.Request{OnlyIfDead: true, Deadline: c.sensor.Terminals[fromSide].LossTime + sectionalizeDeadline, Cause: switchio.CauseGrant})
+	c.actuate(&switchio.Request{OnlyIfDead: true, Deadline: c.sensor.Terminals[fromSide].LossTime + c.sensor.senseTime + sectionalizeDeadline, Cause: switchio.CauseGrant})
 	c.uplink.eventAt = now + c.pacing.Retry
 }

@@ -11,6 +11,7 @@ import (
 // loseVoltageAfterSag de-energizes both sides, as a trip upstream does.
 func (f *fixture) loseVoltageAfterSag() {
 	f.reading.SagCount++
+	f.reading.SagNumber, f.reading.SagTime = f.reading.Number+1, f.now
 	f.loseVoltage(switchio.NoPassage, fromSide, toSide)
 }
 

@@ -27,13 +27,9 @@ const recentSupply = time.Minute
 type sensor struct {
 	switchio.Reading
 	isAttached bool
-	// wasConducting tells for each side whether the contacts were closed when
-	// it lost voltage. If not, passage latched at that loss is a false flag.
-	wasConducting [2]bool
-	// passages keeps what was latched at each side's loss of voltage, which a later passage replaces in the switch.
-	passages [2]switchio.Direction
-	// isLossWithoutSag tells for each side that its loss of voltage was observed, and came with no sag.
-	isLossWithoutSag [2]bool
+	// senseTime is Config.SenseTime.
+	senseTime time.Duration
+	losses    [2]loss
 	// shown is what each side's latest outage indicated. earlier is what the first
 	// of a series of outages did, when only brief supply separates them.
 	shown, earlier [2]indication
@@ -45,11 +41,14 @@ type sensor struct {
 type indication struct{ isValid, isIn, isOut bool }
 
 func (s *sensor) update(reading switchio.Reading) {
+	previousTerminals := s.Terminals
+	s.Reading = reading
 	for side, terminal := range reading.Terminals {
-		if s.isAttached && terminal.LossNumber == s.Terminals[side].LossNumber {
+		previous := previousTerminals[side]
+		isNewLoss := !s.isAttached || terminal.LossNumber != previous.LossNumber
+		if s.groupLoss(side, isNewLoss); !isNewLoss {
 			continue
 		}
-		previous := s.Terminals[side]
 		if s.suppliedFor[side] = 0; previous.Live && previous.LossNumber != 0 {
 			s.suppliedFor[side] = terminal.LossTime - previous.LossTime - previous.OutageDuration
 		}
@@ -58,21 +57,8 @@ func (s *sensor) update(reading switchio.Reading) {
 		} else if !s.earlier[side].isValid {
 			s.earlier[side] = s.shown[side]
 		}
-		s.passages[side], s.isLossWithoutSag[side] = switchio.NoPassage, s.isAttached && reading.SagCount == s.SagCount
-		if reading.PassageNumber == terminal.LossNumber {
-			s.passages[side] = reading.Passage
-		}
-		switch {
-		case reading.MoveNumber < terminal.LossNumber:
-			s.wasConducting[side] = reading.Closed
-		case reading.MoveNumber == terminal.LossNumber:
-			s.wasConducting[side] = reading.Cause == switchio.CauseProtection
-		default:
-			// The loss and a later move both precede this boot, so the switch may have tripped.
-			s.wasConducting[side] = true
-		}
 	}
-	s.Reading, s.isAttached = reading, true
+	s.isAttached = true
 	for side, terminal := range reading.Terminals {
 		if !terminal.Live {
 			isIn, isOut := s.getPassage(side)
@@ -84,18 +70,17 @@ func (s *sensor) update(reading switchio.Reading) {
 // getPassage reports whether fault current entered or left the segment on that
 // side through this switch, at the side's present loss of voltage.
 func (s *sensor) getPassage(side int) (isIn, isOut bool) {
-	terminal := s.Terminals[side]
-	if terminal.Live || terminal.LossNumber == 0 || !s.wasConducting[side] {
+	terminal, group := s.Terminals[side], s.losses[side]
+	if terminal.Live || terminal.LossNumber == 0 || !group.wasConducting {
 		return false, false
 	}
-	isTrip := s.Cause == switchio.CauseProtection && s.MoveNumber == terminal.LossNumber
-	if isTrip && s.Terminals[1-side].LossNumber != terminal.LossNumber {
+	if s.Cause == switchio.CauseProtection && s.hasMovedWithLoss(side) && !s.hasLostBothSides() {
 		return true, false // a trip is evidence even if the indicator missed
 	}
-	if s.passages[side] == switchio.NoPassage {
+	if group.passage == switchio.NoPassage {
 		return false, false
 	}
-	isIn = (s.passages[side] == switchio.Forward) == (side == toSide)
+	isIn = isToward(group.passage, side)
 	return isIn, !isIn
 }
 
@@ -108,7 +93,8 @@ func (s *sensor) hasPassage() bool {
 // hasPriorPassage reports a passage shortly before the present loss of voltage on that side.
 func (s *sensor) hasPriorPassage(side int) bool {
 	terminal := s.Terminals[side]
-	return !terminal.Live && s.PassageNumber != 0 && s.PassageNumber < terminal.LossNumber && terminal.LossTime-s.PassageTime <= fieldlink.PriorPassageWindow
+	return !terminal.Live && s.PassageNumber != 0 && s.PassageNumber < terminal.LossNumber &&
+		!s.isWithLoss(side, s.PassageNumber, s.PassageTime) && terminal.LossTime-s.PassageTime <= fieldlink.PriorPassageWindow
 }
 
 func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Terminals[toSide].Live }
@@ -117,7 +103,7 @@ func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Termin
 func (s *sensor) getFlags() uint32 {
 	fromIn, fromOut := s.getPassage(fromSide)
 	toIn, toOut := s.getPassage(toSide)
-	hasPassageWithSag := (fromIn || fromOut) && !s.isLossWithoutSag[fromSide] || (toIn || toOut) && !s.isLossWithoutSag[toSide]
+	hasPassageWithSag := (fromIn || fromOut) && !s.losses[fromSide].isWithoutSag || (toIn || toOut) && !s.losses[toSide].isWithoutSag
 	return selectFlag(s.Closed, fieldpb.Flag_FLAG_CLOSED) |
 		selectFlag(s.Terminals[fromSide].Live, fieldpb.Flag_FLAG_FROM_LIVE) |
 		selectFlag(s.Terminals[toSide].Live, fieldpb.Flag_FLAG_TO_LIVE) |
@@ -131,6 +117,8 @@ func (s *sensor) getFlags() uint32 {
 		s.getEarlierFlags(toSide, fieldpb.Flag_FLAG_EARLIER_TO_IN, fieldpb.Flag_FLAG_EARLIER_TO_OUT) |
 		selectFlag(s.hasPriorPassage(fromSide) || s.hasPriorPassage(toSide), fieldpb.Flag_FLAG_PRIOR_PASSAGE) |
 		selectFlag(s.hasPassage() && !hasPassageWithSag, fieldpb.Flag_FLAG_PASSAGE_WITHOUT_SAG) |
+		selectFlag(s.hasLostBothSides() && (!s.Terminals[fromSide].Live || !s.Terminals[toSide].Live), fieldpb.Flag_FLAG_LOST_BOTH_SIDES) |
+		selectFlag(!s.LineTest, fieldpb.Flag_FLAG_NO_LINE_TEST) |
 		selectFlag(s.Cause == switchio.CauseProtection, fieldpb.Flag_FLAG_TRIPPED) |
 		selectFlag(s.Cause == switchio.CauseManual, fieldpb.Flag_FLAG_MANUAL)
 }
@@ -165,7 +153,7 @@ func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
 // describeLivePassage adds to status a recent passage of fault current that protection further from the source cleared.
 func (s *sensor) describeLivePassage(now time.Duration, status *fieldpb.Status) {
 	age := now - s.PassageTime
-	if age > livePassageWindow || s.PassageNumber <= max(s.MoveNumber, s.Terminals[fromSide].LossNumber, s.Terminals[toSide].LossNumber) {
+	if s.senseTime > 0 && s.isSameEvent(s.PassageTime, now) || age > livePassageWindow || s.PassageNumber <= max(s.MoveNumber, s.Terminals[fromSide].LossNumber, s.Terminals[toSide].LossNumber) {
 		return
 	}
 	if ageMs := uint32(max(1, toMilliseconds(age))); s.Passage == switchio.Forward {

@@ -66,7 +66,7 @@ func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
 		config: config, tools: execute.NewTools(config.Model, config.Settings), Counters: map[string]uint64{},
-		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
+		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock, config.Settings.SenseTime),
 	}
 }
 

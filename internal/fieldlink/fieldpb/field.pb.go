@@ -63,6 +63,10 @@ const (
 	Flag_FLAG_PRIOR_PASSAGE Flag = 8388608
 	// Passage is flagged for a loss of voltage that the controller saw come with no sag.
 	Flag_FLAG_PASSAGE_WITHOUT_SAG Flag = 16777216
+	// While a side is dead: the latest losses of voltage of the two sides belong to one event.
+	Flag_FLAG_LOST_BOTH_SIDES Flag = 33554432
+	// The switch cannot test the line before it closes.
+	Flag_FLAG_NO_LINE_TEST Flag = 67108864
 )
 
 // Enum value maps for Flag.
@@ -94,6 +98,8 @@ var (
 		4194304:  "FLAG_TO_PEER_UNHEARD",
 		8388608:  "FLAG_PRIOR_PASSAGE",
 		16777216: "FLAG_PASSAGE_WITHOUT_SAG",
+		33554432: "FLAG_LOST_BOTH_SIDES",
+		67108864: "FLAG_NO_LINE_TEST",
 	}
 	Flag_value = map[string]int32{
 		"FLAG_NONE":                0,
@@ -122,6 +128,8 @@ var (
 		"FLAG_TO_PEER_UNHEARD":     4194304,
 		"FLAG_PRIOR_PASSAGE":       8388608,
 		"FLAG_PASSAGE_WITHOUT_SAG": 16777216,
+		"FLAG_LOST_BOTH_SIDES":     33554432,
+		"FLAG_NO_LINE_TEST":        67108864,
 	}
 )
 
@@ -155,7 +163,7 @@ const (
 	Result_RESULT_LINE_TEST_FAILED Result = 7
 	// The controller could not persist the epoch of a close.
 	Result_RESULT_DISK_FAILED Result = 8
-	// A close found both sides dead, so it could not test the line and stayed open.
+	// A close had no supply, or lost it, so it could not test the line and stayed open.
 	Result_RESULT_DEAD Result = 9
 )
 

@@ -53,7 +53,7 @@ func (l *Leader) sendAnswer(sw grid.SwitchIndex) {
 	message.Poll = message.Poll || l.now-link.ContactAt > l.getHeartbeatTimeout(sw) && slices.ContainsFunc(l.model.Switches[sw].Segments[:], l.draft.IsDead)
 	// The copies of an event share one acknowledgement. If that is lost, a retry gets another.
 	c := &l.contacts[sw]
-	if message.Poll || c.acknowledgedReading != link.Status.Reading || link.SampledAfter >= c.acknowledgedAt {
+	if message.Poll || c.acknowledgedReading != link.Status.Reading || link.SampledAfter+l.Settings.SenseTime >= c.acknowledgedAt {
 		c.acknowledgedReading, c.acknowledgedAt = link.Status.Reading, l.now
 		l.send(sw, message)
 	}

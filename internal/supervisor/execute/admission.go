@@ -41,7 +41,7 @@ func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	for _, segment := range segments {
-		if cause := v.findObstacle(segment, v.model.Switches[sw].LineTest, v.purpose); cause != "" {
+		if cause := v.findObstacle(segment, v.Links.HasLineTest(sw), v.purpose); cause != "" {
 			return fmt.Errorf("segment %s: %s", v.model.SegmentID(segment), causeDetails[cause])
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// outageTolerance is the most by which a switch may understate the duration of an outage.
+	// outageTolerance is the most by which a switch with instant sensors may understate the duration of an outage.
 	outageTolerance = 20 * time.Millisecond
 	// minColdFactorRevision is the smallest decrease of a cold-load factor that is worth a log record.
 	minColdFactorRevision = 0.001
@@ -98,7 +98,7 @@ func (l *Leader) getElapsedColdFactor(segment grid.SegmentIndex) float64 {
 	for _, sw := range l.model.Segments[segment].Switches {
 		link, terminal := l.Links.Link(sw), l.getTerminal(sw, segment)
 		if !terminal.Live && link.IsTimed && l.containsLoss(l.draft.Segment(segment).Losses, sw, terminal) {
-			duration = min(duration, telemetry.Lengthen(l.now-link.SampledAfter+terminal.DeadFor)+outageTolerance)
+			duration = min(duration, telemetry.Lengthen(l.now-link.SampledAfter+terminal.DeadFor)+l.getIntervalError())
 		}
 	}
 	return l.getColdFactor(duration)
@@ -111,7 +111,7 @@ func (l *Leader) getMeasuredColdFactor(segment grid.SegmentIndex, losses []*stat
 	for _, sw := range l.model.Segments[segment].Switches {
 		terminal := l.getTerminal(sw, segment)
 		if terminal.Live && l.containsLoss(losses, sw, terminal) && l.Links.Link(sw).ReceivedAt > l.Links.LostAfter(segment) {
-			duration = min(duration, telemetry.Lengthen(terminal.DeadFor)+outageTolerance)
+			duration = min(duration, telemetry.Lengthen(terminal.DeadFor)+l.getIntervalError())
 		}
 	}
 	return l.getColdFactor(duration)
@@ -153,7 +153,7 @@ func (l *Leader) addUnloggedColdLoads(sw grid.SwitchIndex) {
 		if l.getColdFactor(terminal.DeadFor) < coveredFactor+minColdFactorRevision {
 			continue
 		}
-		cold := &statepb.ColdLoad{Factor: l.getColdFactor(telemetry.Lengthen(terminal.DeadFor) + outageTolerance), UntilMs: l.getColdLoadEndMs()}
+		cold := &statepb.ColdLoad{Factor: l.getColdFactor(telemetry.Lengthen(terminal.DeadFor) + l.getIntervalError()), UntilMs: l.getColdLoadEndMs()}
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.ColdLoads = append(slices.Clone(record.ColdLoads), cold) })
 	}
 }

@@ -33,7 +33,7 @@ func (e evidence) IsSupplyTraced(segment grid.SegmentIndex) bool {
 func (e evidence) IsUnlikelyEntry(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	device, far := &e.model.Switches[sw], e.model.Switches[sw].Across(segment)
 	trippedElsewhere := e.Links.Link(sw).Has(fieldpb.Flag_FLAG_TRIPPED) && !e.getTerminal(sw, segment).PassageIn ||
-		e.draft.IsDead(far) && e.Links.LostAfter(segment) > e.Links.LostAfter(far)+e.Settings.CloseTime
+		e.draft.IsDead(far) && e.Links.LostAfter(segment) > e.Links.LostAfter(far)+e.getOutageSeparation()
 	return (e.draft.IsInDoubt(sw) || e.isAdmittedOutage(segment, sw) || e.draft.Switch(sw).Tripped && trippedElsewhere) &&
 		(!device.Remote || e.now > e.getSilenceDeadline(sw)+lateReportTimeout)
 }
@@ -124,7 +124,7 @@ func (e evidence) LostTogether(a, b grid.SegmentIndex) bool {
 }
 
 func (e evidence) LostSimultaneously(a, b grid.SegmentIndex) bool {
-	return (e.getLossTime(a) - e.getLossTime(b)).Abs() < e.Links.RoundTrip(e.model.Segments[a].Switches[0])
+	return (e.getLossTime(a) - e.getLossTime(b)).Abs() < e.Links.RoundTrip(e.model.Segments[a].Switches[0])+e.Settings.SenseTime
 }
 
 // getDeadTerminal returns the side of sw in segment if its status shows the
@@ -134,7 +134,7 @@ func (l *Leader) getDeadTerminal(sw grid.SwitchIndex, segment grid.SegmentIndex)
 	// A close that is still unreported may have ended one outage before another began.
 	// Two such losses are a close time apart, and the status must belong to the later.
 	latestLoss := l.Links.LostAfter(segment)
-	showsLatestLoss := link.SampledAfter > latestLoss || link.SampledAfter-terminal.DeadFor > latestLoss-l.Settings.CloseTime
+	showsLatestLoss := link.SampledAfter > latestLoss || link.SampledAfter-terminal.DeadFor > latestLoss-l.getOutageSeparation()
 	// Without an echo, a status could show a loss later than that of the others unnoticed.
 	showsLatestLoss = showsLatestLoss && link.IsTimed && l.Links.ShowsLatestLoss(sw, segment)
 	return terminal, l.isCurrent(sw) && showsLatestLoss &&

@@ -25,7 +25,7 @@ func (l *Leader) recordFailedTest(sw grid.SwitchIndex, command *statepb.Command,
 	if assumed {
 		test.Command = &statepb.Command{Epoch: command.Epoch, Boot: command.Boot, TimeMs: command.TimeMs, Reading: command.Reading}
 	}
-	test.TestedEventMs = l.estimateTestTime(test, command.ReleasedEventMs+(l.Links.RoundTrip(sw)/2+l.Settings.CloseTime).Milliseconds())
+	test.TestedEventMs = l.estimateTestTime(test, command.ReleasedEventMs+(l.Links.RoundTrip(sw)/2+l.getCloseTime(sw)).Milliseconds())
 	energizes := state.ConvertIndexes[grid.SegmentIndex](command.Energizes)
 	tested := l.walker.Walk(func(other grid.SwitchIndex, far grid.SegmentIndex) bool {
 		record := l.draft.Switch(other)

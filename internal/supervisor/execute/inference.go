@@ -79,7 +79,7 @@ func (l *Leader) recordInferredOpen(sw grid.SwitchIndex) {
 func (l *Leader) mayHaveFailedTest(sw grid.SwitchIndex, command *statepb.Command) bool {
 	hasBegun := l.Links.Link(sw).Status.Epoch == command.Epoch
 	isTransfer := slices.ContainsFunc(l.draft.ActivePlan(command.Plan).GetSteps(), (*statepb.Step).GetUnderLoad)
-	return l.model.Switches[sw].LineTest && !l.draft.Switch(sw).Stuck && (hasBegun || !isTransfer)
+	return (l.Links.HasLineTest(sw) || l.Links.HasLineTestMismatch(sw)) && !l.draft.Switch(sw).Stuck && (hasBegun || !isTransfer)
 }
 
 // isProvedOpen reports that one side of sw was dead at a moment when the other was live.
@@ -148,7 +148,7 @@ func (l *Leader) hasOpenedUnseen(sw grid.SwitchIndex) bool {
 // wasDeadAround reports a status that shows segment in its latest outage from well before a local time until after it.
 func (l *Leader) wasDeadAround(segment grid.SegmentIndex, at time.Duration) bool {
 	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return l.Links.Link(sw).SampledAfter > at && l.showsLossBefore(sw, segment, at-l.Settings.CloseTime)
+		return l.Links.Link(sw).SampledAfter > at && l.showsLossBefore(sw, segment, at-l.getOutageSeparation())
 	})
 }
 

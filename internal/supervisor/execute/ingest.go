@@ -130,7 +130,7 @@ func getResult(command *statepb.Command, link *telemetry.Link) (result fieldpb.R
 // getSettledTime returns a local time after which no command issued before the
 // switch came into doubt can still move it.
 func (l *Leader) getSettledTime(sw grid.SwitchIndex) time.Duration {
-	return l.draft.SwitchTimes(sw).DoubtedBefore + fieldlink.CommandLifetime + l.Settings.CloseTime + expiryMargin
+	return l.draft.SwitchTimes(sw).DoubtedBefore + fieldlink.CommandLifetime + l.getCloseTime(sw) + expiryMargin
 }
 
 func (l *Leader) isOperatorCommand(command *statepb.Command) bool {

@@ -52,14 +52,22 @@ type Tools struct {
 	solver    *powerflow.Solver
 	// isCutPoint marks the switches that sectionalize in a storm.
 	isCutPoint []bool
+	// maxCloseTime is the travel time of the slowest switch that has a controller.
+	maxCloseTime time.Duration
 }
 
 // NewTools returns the work areas for model.
 func NewTools(model *grid.Model, settings Settings) *Tools {
 	checker := limits.NewChecker(model)
+	maxCloseTime := settings.CloseTime
+	for i := range model.Switches {
+		if device := &model.Switches[i]; device.Remote {
+			maxCloseTime = max(maxCloseTime, device.GetCloseTime(settings.CloseTime))
+		}
+	}
 	return &Tools{
 		topology.NewWalker(model), locate.NewLocator(model), checker, admit.NewChecker(model, checker),
-		plan.NewPlanner(model), powerflow.NewSolver(model), chooseCutPoints(model, settings.SectionSize),
+		plan.NewPlanner(model), powerflow.NewSolver(model), chooseCutPoints(model, settings.SectionSize), maxCloseTime,
 	}
 }
 

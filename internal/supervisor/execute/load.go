@@ -60,7 +60,7 @@ func (v loadView) InterruptedScale(segment grid.SegmentIndex) float64 {
 	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment, v.logTime), v.getColdFactor(v.getCloseDelay()+blockedTimeout))
 }
 
-// getCloseDelay is the longest time from the release of a close to its contacts closing.
+// getCloseDelay is the longest time from the release of any close until it is sensed.
 func (l *Leader) getCloseDelay() time.Duration {
-	return fieldlink.CommandLifetime + l.Settings.CloseTime + expiryMargin
+	return fieldlink.CommandLifetime + l.maxCloseTime + l.Settings.SenseTime + expiryMargin
 }

@@ -126,7 +126,7 @@ func (l *Leader) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, e
 	var refusals []error
 	for _, sw := range l.model.Segments[segment].Switches {
 		err := l.checkManualMove(sw, true, statepb.Purpose_PURPOSE_PROBE)
-		if !l.model.Switches[sw].LineTest {
+		if !l.Links.HasLineTest(sw) {
 			err = errors.New("the switch has no line test")
 		}
 		if err == nil {

@@ -50,7 +50,7 @@ func (l *Leader) newPlanView(area []grid.SegmentIndex) *planView {
 			}
 		}
 		for _, sw := range l.model.Segments[segment].Switches {
-			view.hasLineTests = view.hasLineTests && (l.model.Switches[sw].LineTest || !l.model.Switches[sw].Remote)
+			view.hasLineTests = view.hasLineTests && (l.Links.HasLineTest(sw) || !l.model.Switches[sw].Remote)
 		}
 	}
 	slices.Sort(view.ownPlans)
@@ -177,7 +177,7 @@ func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.draft.Switch(sw)
 	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || v.draft.SwitchMode(sw) != state.Advisory) &&
-		(v.testZone == nil || v.model.Switches[sw].LineTest) &&
+		(v.testZone == nil || v.Links.HasLineTest(sw)) &&
 		!slices.ContainsFunc(v.excludedTargets, func(segment grid.SegmentIndex) bool {
 			return slices.Contains(v.model.Switches[sw].Segments[:], segment)
 		})

@@ -46,7 +46,7 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 	case !hasEntered && (isComplete || suppliedFor == 0 || suppliedFor > l.getMaxTripTime()) || wasAdmitted || mayBeRepaired:
 		return verdict
 	// A fault that was still there would have drawn current in the time that a trip takes.
-	case isComplete && (drewCurrent || suppliedFor+time.Millisecond < l.Settings.TripTime || l.mayHaveMissedEntry(segment, suppliedFor)):
+	case isComplete && (drewCurrent || suppliedFor+time.Millisecond+l.Settings.SenseTime < l.Settings.TripTime || l.mayHaveMissedEntry(segment, suppliedFor)):
 		return locate.Faulted
 	// That current may have entered through a switch whose report of the close by hand is still on the way.
 	case record.Condition == statepb.Condition_CONDITION_SUSPECT && !l.isSupplierReported(segment):
@@ -59,7 +59,7 @@ func (l *Leader) judgeEarlierOutage(segment grid.SegmentIndex, verdict locate.Ve
 // mayHaveMissedEntry reports that segment had supply for about one trip, and that the indications
 // of that trip end just before it. One indicator then probably missed the current.
 func (l *Leader) mayHaveMissedEntry(segment grid.SegmentIndex, suppliedFor time.Duration) bool {
-	return suppliedFor < l.Settings.TripTime+maxTripDelay/2 && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+	return suppliedFor < l.Settings.TripTime+maxTripDelay/2+l.Settings.SenseTime && slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		far := l.model.Switches[sw].Across(segment)
 		return l.draft.IsDead(far) && (l.holdsKnownFault(far) || l.verdicts[far] == locate.InZone) && evidence{l}.LostSimultaneously(segment, far)
 	})

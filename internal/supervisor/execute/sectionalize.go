@@ -44,7 +44,7 @@ func chooseCutPoints(model *grid.Model, sectionSize int) []bool {
 
 // shouldSectionalize reports that sw is to open at a fault, which needs a storm and a leader that can close it again.
 func (l *Leader) shouldSectionalize(sw grid.SwitchIndex) bool {
-	return l.isCutPoint[sw] && l.now < l.getStormEnd() && !l.draft.Policy().ClosingStopped && !l.isSilent(sw)
+	return l.isCutPoint[sw] && l.Links.HasLineTest(sw) && l.now < l.getStormEnd() && !l.draft.Policy().ClosingStopped && !l.isSilent(sw)
 }
 
 // mayHaveSectionalized reports that sw may have held a lease when it lost supply. A lease counts

@@ -1,6 +1,10 @@
 package execute
 
-import "time"
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+)
 
 // Settings describes the utility's equipment and load behaviour.
 type Settings struct {
@@ -58,7 +62,7 @@ const (
 	minTripAllowance = 500 * time.Millisecond
 	// testTimeError is the usual bound on the error in the estimated time of a line test.
 	testTimeError = 25 * time.Millisecond
-	// expiryMargin covers clock drift and the delay of voltage sensing.
+	// expiryMargin covers clock drift and delays within a cabinet.
 	expiryMargin = 300 * time.Millisecond
 	// Bytes on the air, used to keep steady traffic within half of a collector.
 	statusBytes = 100
@@ -88,7 +92,20 @@ const (
 	logTimeInterval = 5 * time.Second
 )
 
-// getMaxTripTime returns the longest that protection takes to clear a fault.
+// getMaxTripTime returns the longest that protection can seem to take to clear a fault.
 func (l *Leader) getMaxTripTime() time.Duration {
-	return max(minTripAllowance, l.Settings.TripTime+maxTripDelay)
+	return max(minTripAllowance, l.Settings.TripTime+maxTripDelay) + l.Settings.SenseTime
+}
+
+// getCloseTime returns the longest time from the start of a close of sw until it is sensed.
+func (l *Leader) getCloseTime(sw grid.SwitchIndex) time.Duration {
+	return l.model.Switches[sw].GetCloseTime(l.Settings.CloseTime) + l.Settings.SenseTime
+}
+
+// getIntervalError returns the most by which a switch may misstate the time between two changes.
+func (l *Leader) getIntervalError() time.Duration { return outageTolerance + l.Settings.SenseTime }
+
+// getOutageSeparation returns the least difference between two reported losses of voltage that a close lies between.
+func (l *Leader) getOutageSeparation() time.Duration {
+	return l.Settings.CloseTime + l.Settings.SenseTime
 }

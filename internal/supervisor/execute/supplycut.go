@@ -45,14 +45,14 @@ func (l *Leader) traceInterruptions(area []grid.SegmentIndex) {
 func (l *Leader) wasClosedAtLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	link := l.Links.Link(sw)
 	terminal, isReported := l.getDeadTerminal(sw, segment)
-	hasMovedSince := link.Status.MovedMs != 0 && telemetry.FromMilliseconds(link.Status.MovedMs) <= terminal.DeadFor+outageTolerance
-	return isReported && link.Status.FromLoss == link.Status.ToLoss && (link.Has(fieldpb.Flag_FLAG_CLOSED) || hasMovedSince)
+	hasMovedSince := link.Status.MovedMs != 0 && telemetry.FromMilliseconds(link.Status.MovedMs) <= terminal.DeadFor+l.getIntervalError()
+	return isReported && link.HasLostBothSides() && (link.Has(fieldpb.Flag_FLAG_CLOSED) || hasMovedSince)
 }
 
 // hasCutSupply reports that sw opened as segment lost voltage, and that its other side did not.
 func (l *Leader) hasCutSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	link := l.Links.Link(sw)
 	terminal, isReported := l.getDeadTerminal(sw, segment)
-	return isReported && !link.Has(fieldpb.Flag_FLAG_CLOSED) && link.Status.MovedMs != 0 && link.Status.FromLoss != link.Status.ToLoss &&
-		(telemetry.FromMilliseconds(link.Status.MovedMs)-terminal.DeadFor).Abs() <= outageTolerance
+	return isReported && !link.Has(fieldpb.Flag_FLAG_CLOSED) && link.Status.MovedMs != 0 && !link.HasLostBothSides() &&
+		(telemetry.FromMilliseconds(link.Status.MovedMs)-terminal.DeadFor).Abs() <= l.getIntervalError()
 }

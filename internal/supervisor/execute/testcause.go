@@ -94,7 +94,7 @@ func (l *Leader) wasProbablyClosed(sw grid.SwitchIndex, test *statepb.FailedTest
 func (l *Leader) mayHaveTripped(sw grid.SwitchIndex) bool {
 	segments := l.model.Switches[sw].Segments
 	from, to := l.Links.LostAfter(segments[grid.From]), l.Links.LostAfter(segments[grid.To])
-	return l.model.Switches[sw].IsProtective() && min(from, to) != state.Never && (from-to).Abs() > l.Links.RoundTrip(sw)/2
+	return l.model.Switches[sw].IsProtective() && min(from, to) != state.Never && (from-to).Abs() > l.Links.RoundTrip(sw)/2+l.Settings.SenseTime
 }
 
 // hasCarriedFaultCurrent reports a silent protective switch, with fault current unaccounted for on either side.

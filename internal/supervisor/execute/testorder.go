@@ -57,7 +57,7 @@ func (l *Leader) wasDeadThroughout(segment grid.SegmentIndex, test *statepb.Fail
 // wasClosedAfter reports that a crew has closed sw since test, so it had opened unseen.
 func (l *Leader) wasClosedAfter(sw grid.SwitchIndex, test *statepb.FailedTest) bool {
 	handClose := l.draft.Switch(sw).HandClose
-	return handClose != nil && l.getTimeSinceTest(l.draft.FromEventMS(handClose.FromEventMs), test) > testTimeError
+	return handClose != nil && l.getTimeSinceTest(l.draft.FromEventMS(handClose.FromEventMs), test) > testTimeError+l.Settings.SenseTime
 }
 
 // getMoveTime estimates when the contacts of sw last moved, if its status tells.

@@ -80,9 +80,9 @@ func (l *Leader) noteAsked(sw grid.SwitchIndex) {
 // getResultDelay is how long after an acknowledgement the result of command is overdue.
 func (l *Leader) getResultDelay(sw grid.SwitchIndex, command *statepb.Command) time.Duration {
 	if command.Close {
-		return l.Settings.CloseTime + l.Links.RoundTrip(sw)/2
+		return l.getCloseTime(sw) + l.Links.RoundTrip(sw)/2
 	}
-	return l.Settings.CloseTime/4 + l.Links.RoundTrip(sw)/2
+	return l.model.Switches[sw].GetOpenTime(l.Settings.CloseTime/4) + l.Settings.SenseTime + l.Links.RoundTrip(sw)/2
 }
 
 func (l *Leader) send(sw grid.SwitchIndex, message *fieldpb.Downlink) {

@@ -4,7 +4,7 @@ import "fenmark.example/fenmark/internal/grid"
 
 // Convert returns the table for another model. Controllers are matched by address.
 func (t *Table) Convert(model *grid.Model) *Table {
-	converted := NewTable(model, t.Clocks.Local)
+	converted := NewTable(model, t.Clocks.Local, t.senseTime)
 	converted.Clocks = t.Clocks
 	for i := range model.Switches {
 		sw := grid.SwitchIndex(i)

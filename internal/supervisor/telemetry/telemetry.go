@@ -21,8 +21,8 @@ const maxEstimateRoundTrips = 6
 // Link is what is known about one controller.
 type Link struct {
 	Status fieldpb.Status
-	// The status was sampled between SampledAfter and ReceivedAt, on the local
-	// clock. Each is state.Never without a status or without a proof.
+	// The status shows every change in the plant before SampledAfter, which allows for the sensing delay,
+	// and none after ReceivedAt, on the local clock. Each is state.Never without a status or without a proof.
 	SampledAfter, ReceivedAt time.Duration
 	// IsTimed means that the status echoed a known clock. Otherwise SampledAfter is that of an older one.
 	IsTimed bool
@@ -61,6 +61,11 @@ func (l *Link) IsHeard() bool { return l.ReceivedAt != state.Never }
 
 // Has reports whether the status carries flag.
 func (l *Link) Has(flag fieldpb.Flag) bool { return l.Status.Flags&uint32(flag) != 0 }
+
+// HasLostBothSides reports that the latest losses of voltage of the two sides belong to one event.
+func (l *Link) HasLostBothSides() bool {
+	return l.Status.FromLoss == l.Status.ToLoss || l.Has(fieldpb.Flag_FLAG_LOST_BOTH_SIDES)
+}
 
 // ExtrapolateClockMS returns a lower bound on the controller's clock at a local time after ReceivedAt.
 func (l *Link) ExtrapolateClockMS(at time.Duration) uint64 {
@@ -137,6 +142,7 @@ func FromMilliseconds(milliseconds uint64) time.Duration {
 type Table struct {
 	Clocks    Clocks
 	model     *grid.Model
+	senseTime time.Duration
 	links     []Link
 	lostAfter []time.Duration // by segment
 	// untimedLosses bounds from above, by segment, the latest loss that a status without an echo has shown.
@@ -146,10 +152,12 @@ type Table struct {
 }
 
 // NewTable returns an empty table for a replica whose clock has the id localClock.
-func NewTable(model *grid.Model, localClock uint32) *Table {
+// senseTime is the longest delay with which a switch senses a change.
+func NewTable(model *grid.Model, localClock uint32, senseTime time.Duration) *Table {
 	t := &Table{
 		Clocks:     Clocks{Local: localClock},
 		model:      model,
+		senseTime:  senseTime,
 		links:      make([]Link, len(model.Switches)),
 		lostAfter:  make([]time.Duration, len(model.Segments)),
 		roundTrips: make([]roundTrip, len(model.Substations)),
@@ -169,6 +177,16 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 
 // Link returns the link of the controller of sw.
 func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[sw] }
+
+// HasLineTest reports that the model gives sw a line test, and that its controller does not deny it.
+func (t *Table) HasLineTest(sw grid.SwitchIndex) bool {
+	return t.model.Switches[sw].LineTest && !t.links[sw].Has(fieldpb.Flag_FLAG_NO_LINE_TEST)
+}
+
+// HasLineTestMismatch reports that sw and the model disagree about its line test.
+func (t *Table) HasLineTestMismatch(sw grid.SwitchIndex) bool {
+	return t.links[sw].IsHeard() && t.model.Switches[sw].LineTest == t.links[sw].Has(fieldpb.Flag_FLAG_NO_LINE_TEST)
+}
 
 // HeardCount returns how many controllers have sent a status.
 func (t *Table) HeardCount() int { return t.heardCount }
@@ -212,7 +230,7 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.S
 	// A bound for an older status holds for this one too. An echo from the future proves nothing.
 	echo, ok := t.Clocks.Translate(status.Clock, FromMilliseconds(status.EchoMs))
 	if link.IsTimed = ok && echo <= now; link.IsTimed {
-		link.SampledAfter = max(link.SampledAfter, echo)
+		link.SampledAfter = max(link.SampledAfter, echo-t.senseTime)
 		link.ContactAt = max(link.ContactAt, echo-FromMilliseconds(uint64(status.ContactMs)))
 		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - echo)
 	}
@@ -254,10 +272,10 @@ func (t *Table) EstimateTime(sw grid.SwitchIndex, ageMs uint64) (time.Duration, 
 }
 
 // boundSampleTime bounds when the status of sw was sampled, if it shows the latest loss on each dead side.
-// All switches around a segment saw it lose voltage at one instant, so the fastest of their statuses dates the others.
+// All switches around a segment sensed its loss of voltage within senseTime, so the fastest of their statuses dates the others.
 func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duration) {
 	link := &t.links[sw]
-	after, before = link.SampledAfter, link.getSampledBefore()
+	after, before = link.SampledAfter+t.senseTime, link.getSampledBefore()
 	for _, segment := range t.model.Switches[sw].Segments {
 		if !t.ShowsLatestLoss(sw, segment) {
 			continue
@@ -266,7 +284,7 @@ func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duratio
 		after = max(after, t.lostAfter[segment]+Shorten(deadFor))
 		for _, other := range t.model.Segments[segment].Switches {
 			if t.ShowsLatestLoss(other, segment) {
-				before = min(before, t.links[other].LostBefore[t.model.Switches[other].SideOf(segment)]+Lengthen(deadFor))
+				before = min(before, t.links[other].LostBefore[t.model.Switches[other].SideOf(segment)]+t.senseTime+Lengthen(deadFor))
 			}
 		}
 	}

@@ -20,7 +20,7 @@ func newTestTable(t *testing.T) *Table {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return NewTable(model, localClock)
+	return NewTable(model, localClock, 0)
 }
 
 // drawClockPair returns the local clock's reading at each millisecond of a remote

@@ -620,6 +620,9 @@ type Command struct {
 	Probe      bool   `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
 	// For a close: the segments under test, starting with the adjacent one.
 	Energizes []int32 `protobuf:"varint,9,rep,packed,name=energizes,proto3" json:"energizes,omitempty"`
+	// No longer written or read. Logs of overlapping closes hold them.
+	DelayMs          uint32 `protobuf:"varint,10,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
+	StartAfterLossMs uint64 `protobuf:"varint,11,opt,name=start_after_loss_ms,json=startAfterLossMs,proto3" json:"startAfterLossMs,omitempty"`
 	// For a close: the event time of its release, and the generation of the adjacent segment then.
 	ReleasedEventMs int64  `protobuf:"varint,12,opt,name=released_event_ms,json=releasedEventMs,proto3" json:"releasedEventMs,omitempty"`
 	Generation      uint64 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -694,6 +697,20 @@ func (x *Command) GetEnergizes() []int32 {
 		return x.Energizes
 	}
 	return nil
+}
+
+func (x *Command) GetDelayMs() uint32 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *Command) GetStartAfterLossMs() uint64 {
+	if x != nil {
+		return x.StartAfterLossMs
+	}
+	return 0
 }
 
 func (x *Command) GetReleasedEventMs() int64 {
@@ -1742,6 +1759,8 @@ func (m *Command) CloneVT() *Command {
 	r.OnlyIfDead = m.OnlyIfDead
 	r.Plan = m.Plan
 	r.Probe = m.Probe
+	r.DelayMs = m.DelayMs
+	r.StartAfterLossMs = m.StartAfterLossMs
 	r.ReleasedEventMs = m.ReleasedEventMs
 	r.Generation = m.Generation
 	r.EndedMs = m.EndedMs
@@ -2498,6 +2517,16 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReleasedEventMs))
 		i--
 		dAtA[i] = 0x60
+	}
+	if m.StartAfterLossMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartAfterLossMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.DelayMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DelayMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Energizes) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Energizes)
@@ -3582,6 +3611,8 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Plan)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probe)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Energizes)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartAfterLossMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedEventMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedMs)
@@ -4643,6 +4674,24 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Energizes", wireType)
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
+			}
+			m.DelayMs = 0
+			m.DelayMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartAfterLossMs", wireType)
+			}
+			m.StartAfterLossMs = 0
+			m.StartAfterLossMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		case 12:
 			if wireType != 0 {
