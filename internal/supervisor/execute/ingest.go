@@ -72,6 +72,7 @@ func (l *Leader) recordStatus(sw grid.SwitchIndex, link *telemetry.Link) {
 			record.Unverified = record.Unverified && !verified
 			if closed != previous.Closed {
 				record.Held, record.Tripped = !closed && byPerson, !closed && link.Has(fieldpb.Flag_FLAG_TRIPPED)
+				record.HeldByOperator = record.Held && !link.Has(fieldpb.Flag_FLAG_MANUAL)
 				record.OpenEpoch = previous.Pending.GetEpoch()
 				if link.Status.Boot == previous.Pending.GetBoot() && link.Status.Epoch < record.OpenEpoch {
 					record.OpenEpoch = 0 // It moved before the command arrived.

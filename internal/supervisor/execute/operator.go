@@ -171,20 +171,6 @@ func (l *Leader) AbortPlan(active *statepb.Plan, reason string) {
 	}
 }
 
-// ReleaseHold hands segment, the held segments next to it, and their switches back to automatic restoration.
-func (l *Leader) ReleaseHold(segment grid.SegmentIndex) {
-	held := l.walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return l.draft.Segment(far).Held }, segment).Segments
-	l.setHeld(held, false)
-	for _, member := range held {
-		for _, sw := range l.model.Segments[member].Switches {
-			if l.draft.Switch(sw).Held {
-				l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held = false })
-				l.wakeSwitch(sw)
-			}
-		}
-	}
-}
-
 // MarkIndicator sets whether the fault indicator of sw is ignored.
 func (l *Leader) MarkIndicator(sw grid.SwitchIndex, bad bool) {
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = bad })

@@ -162,6 +162,9 @@ func (l *Leader) findIncident(segment grid.SegmentIndex) uint64 {
 // markLive ends the outage of segment, and with it all that was concluded about it.
 // liveBefore is the present, unless the segment has lost supply again.
 func (l *Leader) markLive(segment grid.SegmentIndex, liveBefore time.Duration) {
+	if l.draft.Segment(segment).Held {
+		l.endOperatorHolds(segment)
+	}
 	coldLoads, passedTests := l.addColdLoad(segment), l.recordPassedTest(segment, liveBefore)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Held, record.Probed = false, false, false
@@ -216,13 +219,6 @@ func (l *Leader) recordEnergization(sw grid.SwitchIndex, command *statepb.Comman
 	l.markDeadIfUnsupplied(segment)
 	if !terminal.Live {
 		l.requestStatus(sw, 0)
-	}
-}
-
-func (l *Leader) setHeld(segments []grid.SegmentIndex, held bool) {
-	for _, segment := range segments {
-		l.draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Held = held })
-		l.wakeSegment(segment)
 	}
 }
 

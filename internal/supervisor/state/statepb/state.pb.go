@@ -434,6 +434,8 @@ type Switch struct {
 	Unverified bool `protobuf:"varint,8,opt,name=unverified,proto3" json:"unverified,omitempty"`
 	// Opened by a person, so no automatic plan closes it.
 	Held bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
+	// With held: an operator's command opened it, so the hold ends once a person has supplied its load again.
+	HeldByOperator bool `protobuf:"varint,15,opt,name=held_by_operator,json=heldByOperator,proto3" json:"heldByOperator,omitempty"`
 	// The last move was a protection trip.
 	Tripped bool `protobuf:"varint,10,opt,name=tripped,proto3" json:"tripped,omitempty"`
 	// The epoch of the command that was pending when the switch last opened, or 0.
@@ -517,6 +519,13 @@ func (x *Switch) GetUnverified() bool {
 func (x *Switch) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *Switch) GetHeldByOperator() bool {
+	if x != nil {
+		return x.HeldByOperator
 	}
 	return false
 }
@@ -1710,6 +1719,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.IndicatorBad = m.IndicatorBad
 	r.Unverified = m.Unverified
 	r.Held = m.Held
+	r.HeldByOperator = m.HeldByOperator
 	r.Tripped = m.Tripped
 	r.OpenEpoch = m.OpenEpoch
 	r.InferredClosed = m.InferredClosed
@@ -2338,6 +2348,11 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf5
+	}
+	if m.HeldByOperator {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOperator)
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.UnreportedClose != nil {
 		size, err := m.UnreportedClose.MarshalToSizedBufferVT(dAtA[:i])
@@ -3577,6 +3592,7 @@ func (m *Switch) SizeVT() (n int) {
 		l = m.UnreportedClose.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HeldByOperator)
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += len(m.unknownFields)
@@ -4436,6 +4452,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldByOperator", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HeldByOperator = bool(v)
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
