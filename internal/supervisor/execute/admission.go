@@ -51,7 +51,7 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 	if v.purpose != statepb.Purpose_PURPOSE_PROBE && v.repeatsUnreportedTest(segments) {
 		return errors.New("a line test of these segments may have failed, and its controller is silent")
 	}
-	return nil
+	return v.checkSegmentModes(segments, v.purpose)
 }
 
 // The reasons, apart from limits and missing ties, for which a segment stays dead.

@@ -91,7 +91,7 @@ func (l *Leader) advanceSequence(active *statepb.Plan) {
 	default:
 		var err error
 		if next != nil {
-			err = l.prepareTransfer(sw, grid.SwitchIndex(next.Switch))
+			err = l.prepareTransfer(sw, grid.SwitchIndex(next.Switch), active.Purpose)
 		}
 		if err == nil {
 			err = l.releaseStep(active, step)

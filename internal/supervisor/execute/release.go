@@ -95,14 +95,12 @@ func (l *Leader) checkOperable(sw grid.SwitchIndex, closing bool, purpose statep
 		return errors.New("the controller is silent")
 	case closing && l.draft.Policy().EntriesLost:
 		return errors.New("log entries were lost, so tags may be missing; check them, then resume closing")
-	case automatic && l.draft.SwitchMode(sw) == state.Disabled:
-		return errors.New("the feeder is disabled")
 	case automatic && closing && l.draft.Policy().ClosingStopped:
 		return errors.New(causeDetails[causeStopped])
 	case automatic && closing && record.Held:
 		return errors.New("a person opened the switch")
 	}
-	return nil
+	return l.checkSwitchModes(sw, closing, purpose)
 }
 
 // admitClose admits a close, completes its command, and logs the cold load that it may cause.

@@ -131,7 +131,7 @@ func (l *Leader) relieveFeeder(feeder grid.FeederIndex, segments []grid.SegmentI
 	bestRank, bestWeight := 0, math.Inf(1)
 	for _, opened := range l.walker.WalkClosed(l.draft.IsClosed, segments[0]).Parents[1:] {
 		interrupted := l.findInterrupted(opened)
-		if !l.isOperable(opened) || slices.ContainsFunc(interrupted, func(segment grid.SegmentIndex) bool {
+		if !l.isOperable(opened) || l.checkSwitchModes(opened, false, statepb.Purpose_PURPOSE_RELIEF) != nil || slices.ContainsFunc(interrupted, func(segment grid.SegmentIndex) bool {
 			return l.model.Segments[segment].Feeder == feeder
 		}) {
 			continue

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -61,7 +62,7 @@ func (l *Leader) makeRoom(view *planView) {
 	next := transferPace{notBefore: l.now + transferInterval}
 	steps := l.runPlanner(view, plan.Options{MoveLiveLoad: true}).Steps
 	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.UnderLoad && !step.Close })
-	if index >= 0 && l.checkTransfer(steps[index].Switch, steps[index+1].Switch) == nil {
+	if index >= 0 && l.checkTransfer(steps[index].Switch, steps[index+1].Switch, statepb.Purpose_PURPOSE_TRANSFER) == nil {
 		l.startSequence(statepb.Purpose_PURPOSE_TRANSFER, steps[index:index+2], view.area)
 		// An earlier request for the normal configuration would undo the transfer before the pickup.
 		l.cancelReturn(steps[index].Switch)
@@ -92,14 +93,14 @@ func (l *Leader) excludeAwaitingTransfer(view *planView) (hasOthers bool) {
 
 // prepareTransfer allows an interruption only when the pickup would be admitted
 // and both controllers have just answered.
-func (l *Leader) prepareTransfer(opened, closed grid.SwitchIndex) error {
+func (l *Leader) prepareTransfer(opened, closed grid.SwitchIndex, purpose statepb.Purpose) error {
 	if l.draft.Policy().ClosingStopped {
 		return errors.New(causeDetails[causeStopped])
 	}
 	if !l.isOperable(closed) || l.draft.Switch(closed).Stuck {
 		return errors.New("the switch that would pick up the load is not operable")
 	}
-	if err := l.checkTransfer(opened, closed); err != nil {
+	if err := l.checkTransfer(opened, closed, purpose); err != nil {
 		return err
 	}
 	maxContactAge := minSilenceTimeout + 2*max(l.Links.RoundTrip(opened), l.Links.RoundTrip(closed))
@@ -110,9 +111,12 @@ func (l *Leader) prepareTransfer(opened, closed grid.SwitchIndex) error {
 }
 
 // checkTransfer checks that closing one switch would be admitted after opening another under load.
-func (l *Leader) checkTransfer(opened, closed grid.SwitchIndex) error {
-	view := admissionView{loadView: l.newLoadView(), opened: opened, interrupted: l.findInterrupted(opened)}
-	if !l.model.Switches[closed].LineTest && slices.ContainsFunc(view.interrupted, l.hasSilentRecloser) {
+func (l *Leader) checkTransfer(opened, closed grid.SwitchIndex, purpose statepb.Purpose) error {
+	if err := cmp.Or(l.checkSwitchModes(opened, false, purpose), l.checkSwitchModes(closed, true, purpose)); err != nil {
+		return err
+	}
+	view := admissionView{loadView: l.newLoadView(), purpose: purpose, opened: opened, interrupted: l.findInterrupted(opened)}
+	if !l.Links.HasLineTest(closed) && slices.ContainsFunc(view.interrupted, l.hasSilentRecloser) {
 		return errors.New(causeDetails[causeUnproved])
 	}
 	energized, err := l.admission.CheckClose(view, closed, view.peakScale)
@@ -140,5 +144,5 @@ func (l *Leader) canTransfer(opened, closed grid.SwitchIndex, purpose statepb.Pu
 			return false
 		}
 	}
-	return l.checkTransfer(opened, closed) == nil
+	return l.checkTransfer(opened, closed, purpose) == nil
 }
