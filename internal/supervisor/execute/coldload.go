@@ -160,5 +160,5 @@ func (l *Leader) addUnloggedColdLoads(sw grid.SwitchIndex) {
 
 // getColdLoadEndMs returns the log time until which the cold load of a pickup that has just happened holds.
 func (l *Leader) getColdLoadEndMs() uint64 {
-	return uint64((l.draft.LogTime(l.now) + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin).Milliseconds())
+	return uint64((l.stampLogTime() + telemetry.Lengthen(l.Settings.ColdLoad.Hold) + expiryMargin).Milliseconds())
 }

@@ -204,6 +204,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	}
 	l.now, l.wall, l.progress = now, wall, progress
 	l.draft.Begin(now, wall, progress.NextIndex)
+	l.catchUpLogTime()
 	if !l.started {
 		l.started = true
 		l.resumeWork()

@@ -26,7 +26,7 @@ type ForecastStep struct {
 
 // SetForecast replaces the load forecast. steps is ascending by time.
 func (l *Leader) SetForecast(steps []ForecastStep) {
-	logTime := l.draft.LogTime(l.now)
+	logTime := l.stampLogTime()
 	l.draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.Forecast = nil
 		for _, step := range steps {

@@ -130,7 +130,7 @@ func (l *Leader) admitClose(active *statepb.Plan, sw grid.SwitchIndex, command *
 	}
 	command.Energizes = state.ConvertIndexes[int32](energized)
 	command.ReleasedEventMs, command.Generation = l.draft.ToEventMS(l.now), l.draft.Segment(energized[0]).Generation
-	command.EndedMs = uint64((l.draft.LogTime(l.now) + l.getCloseDelay()).Milliseconds())
+	command.EndedMs = uint64((l.stampLogTime() + l.getCloseDelay()).Milliseconds())
 	for _, segment := range energized {
 		factor, losses := l.getPickupFactor(segment), l.findLosses(segment)
 		l.draft.UpdateSegment(segment, func(record *statepb.Segment) {

@@ -18,7 +18,7 @@ func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
 	clocks := l.readControllerClocks(segment)
 	l.reviews[segment].briefSupplyCount = 0
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(l.draft.LogTime(l.now).Milliseconds()), l.draft.ToEventMS(l.now), false
+		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(l.stampLogTime().Milliseconds()), l.draft.ToEventMS(l.now), false
 		record.RepairedVersion, record.RepairClocks = l.draft.Version, clocks
 	})
 	if l.draft.IsDead(segment) {

@@ -32,7 +32,7 @@ func (l *Leader) recordFaultTime(segment grid.SegmentIndex) {
 	until := l.faultTimes[len(l.faultTimes)-stormCount] + stormWindow
 	if until > max(l.now, l.getStormEnd()+minStormExtension) {
 		l.draft.UpdatePolicy(func(policy *statepb.Policy) {
-			policy.StormUntilMs = max(policy.StormUntilMs, uint64(l.draft.LogTime(until).Milliseconds()))
+			policy.StormUntilMs = max(policy.StormUntilMs, uint64((l.stampLogTime() + until - l.now).Milliseconds()))
 		})
 	}
 }

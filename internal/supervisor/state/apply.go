@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -28,7 +29,7 @@ func Decode(data []byte) (*statepb.Entry, error) {
 func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	s.logTime, s.logTimeAt = time.Duration(entry.LogTimeMs)*time.Millisecond, now
 	s.wallMS, s.lastID = entry.WallMs, entry.LastId
-	s.eventMS = entry.EventMs
+	s.eventMS, s.timeAnchor = entry.EventMs, cmp.Or(entry.TimeAnchor, s.timeAnchor)
 	s.events.observeEntry(now, s.getEventMS())
 	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
 	for _, record := range entry.Switches {
@@ -67,7 +68,7 @@ func (s *State) Snapshot() *statepb.Entry {
 		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, EventMs: s.eventMS, LastId: s.lastID,
 		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
 		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts,
-		Model: s.modelRecord, ModelDigest: s.ModelDigest(),
+		Model: s.modelRecord, ModelDigest: s.ModelDigest(), TimeAnchor: s.timeAnchor,
 	}
 	for i := range s.switches {
 		initial := statepb.Switch{Index: int32(i), Closed: s.switches[i].Closed}

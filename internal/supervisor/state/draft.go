@@ -32,6 +32,19 @@ func (d *Draft) Begin(now time.Duration, wall time.Time, index uint64) {
 // WallMS returns the wall time given to Begin, in Unix milliseconds.
 func (d *Draft) WallMS() int64 { return d.wallMS }
 
+// AdvanceLogTime makes the present log time at least logTime.
+func (d *Draft) AdvanceLogTime(logTime time.Duration) {
+	d.logTime, d.logTimeAt = max(logTime, d.LogTime(d.now)), d.now
+}
+
+// PutTimeAnchor ties the present log time to the result of readClocks, once for each entry.
+func (d *Draft) PutTimeAnchor(readClocks func() []*statepb.ClockReading) {
+	if d.entry.TimeAnchor == nil {
+		d.timeAnchor = &statepb.TimeAnchor{LogTimeMs: uint64(d.LogTime(d.now).Milliseconds()), WallMs: d.wallMS, Clocks: readClocks()}
+		d.entry.TimeAnchor = d.timeAnchor
+	}
+}
+
 // HasChanges reports whether the next entry holds a record.
 func (d *Draft) HasChanges() bool { return d.entry.SizeVT() > 0 }
 

@@ -50,12 +50,13 @@ type State struct {
 
 	modelRecord *statepb.Model
 
-	logTime   time.Duration
-	logTimeAt time.Duration // the local time at which logTime was recorded
-	wallMS    int64
-	eventMS   int64
-	events    eventClock
-	lastID    uint64
+	logTime    time.Duration
+	logTimeAt  time.Duration // the local time at which logTime was recorded
+	timeAnchor *statepb.TimeAnchor
+	wallMS     int64
+	eventMS    int64
+	events     eventClock
+	lastID     uint64
 
 	switches     []statepb.Switch
 	switchTimes  []SwitchTimes
@@ -135,6 +136,9 @@ func (s *State) clone() *State {
 
 // LogTime returns the log time at local time now.
 func (s *State) LogTime(now time.Duration) time.Duration { return s.logTime + now - s.logTimeAt }
+
+// TimeAnchor returns the anchor of the latest log time that a record holds, or nil.
+func (s *State) TimeAnchor() *statepb.TimeAnchor { return s.timeAnchor }
 
 // Switch returns the record of sw.
 func (s *State) Switch(sw grid.SwitchIndex) *statepb.Switch { return &s.switches[sw] }

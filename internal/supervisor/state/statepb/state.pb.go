@@ -203,8 +203,10 @@ func (x StepState) String() string {
 type Entry struct {
 	unknownFields []byte
 	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	// Log time never runs faster than real time, and stops while no replica runs.
+	// Log time never runs faster than real time. It stops while there is no leader, and catches up by time_anchor.
 	LogTimeMs uint64 `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
+	// Present in every entry whose records hold a new log time.
+	TimeAnchor *TimeAnchor `protobuf:"bytes,22,opt,name=time_anchor,json=timeAnchor,proto3" json:"timeAnchor,omitempty"`
 	// The leader's wall clock.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wallMs,omitempty"`
 	// The event clock, which orders repairs, line tests and closes by hand. It starts at the wall
@@ -249,6 +251,13 @@ func (x *Entry) GetLogTimeMs() uint64 {
 		return x.LogTimeMs
 	}
 	return 0
+}
+
+func (x *Entry) GetTimeAnchor() *TimeAnchor {
+	if x != nil {
+		return x.TimeAnchor
+	}
+	return nil
 }
 
 func (x *Entry) GetWallMs() int64 {
@@ -850,6 +859,42 @@ func (x *ClockReading) GetTimeMs() uint64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+// TimeAnchor ties a log time to clocks that keep running while there is no leader.
+type TimeAnchor struct {
+	unknownFields []byte
+	LogTimeMs     uint64 `protobuf:"varint,1,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
+	WallMs        int64  `protobuf:"varint,2,opt,name=wall_ms,json=wallMs,proto3" json:"wallMs,omitempty"`
+	// Upper bounds on some controllers' clocks at that time.
+	Clocks []*ClockReading `protobuf:"bytes,3,rep,name=clocks,proto3" json:"clocks,omitempty"`
+}
+
+func (x *TimeAnchor) Reset() {
+	*x = TimeAnchor{}
+}
+
+func (*TimeAnchor) ProtoMessage() {}
+
+func (x *TimeAnchor) GetLogTimeMs() uint64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
+}
+
+func (x *TimeAnchor) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+func (x *TimeAnchor) GetClocks() []*ClockReading {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
 }
 
 type Segment struct {
@@ -1665,6 +1710,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
 	r.ModelDigest = m.ModelDigest
+	r.TimeAnchor = protobuf_go_lite.CloneVTValue(m.TimeAnchor)
 	r.Switches = protobuf_go_lite.CloneVTSlice(m.Switches)
 	r.Segments = protobuf_go_lite.CloneVTSlice(m.Segments)
 	r.Feeders = protobuf_go_lite.CloneVTSlice(m.Feeders)
@@ -1836,6 +1882,24 @@ func (m *ClockReading) CloneVT() *ClockReading {
 }
 
 func (m *ClockReading) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *TimeAnchor) CloneVT() *TimeAnchor {
+	if m == nil {
+		return (*TimeAnchor)(nil)
+	}
+	r := new(TimeAnchor)
+	r.LogTimeMs = m.LogTimeMs
+	r.WallMs = m.WallMs
+	r.Clocks = protobuf_go_lite.CloneVTSlice(m.Clocks)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *TimeAnchor) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2082,6 +2146,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TimeAnchor != nil {
+		size, err := m.TimeAnchor.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Model != nil {
 		size, err := m.Model.MarshalToSizedBufferVT(dAtA[:i])
@@ -2733,6 +2809,60 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Address != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Address))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *TimeAnchor) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *TimeAnchor) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *TimeAnchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Clocks) > 0 {
+		for iNdEx := len(m.Clocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Clocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.WallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.WallMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.LogTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3538,6 +3668,10 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Model.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	if m.TimeAnchor != nil {
+		l = m.TimeAnchor.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3674,6 +3808,22 @@ func (m *ClockReading) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Boot)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeMs)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *TimeAnchor) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.WallMs)
+	for _, e := range m.Clocks {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4102,6 +4252,21 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.Model = &Model{}
 			}
 			if err := m.Model.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeAnchor", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.TimeAnchor == nil {
+				m.TimeAnchor = &TimeAnchor{}
+			}
+			if err := m.TimeAnchor.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4963,6 +5128,79 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *TimeAnchor) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: TimeAnchor: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: TimeAnchor: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
+			}
+			m.LogTimeMs = 0
+			m.LogTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallMs", wireType)
+			}
+			m.WallMs = 0
+			m.WallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Clocks", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Clocks = append(m.Clocks, &ClockReading{})
+			if err := m.Clocks[len(m.Clocks)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
