@@ -25,6 +25,10 @@ type story struct {
 	// Scenario is a scenario file without format and duration_s.
 	Scenario object    `json:"scenario"`
 	Expect   []outcome `json:"expect"`
+	// LoggedDead, if set, lists the segments that the supervisor has as dead at the end, like outcome.Dead.
+	LoggedDead *string `json:"logged_dead"`
+	// MaxFaultsEnergized bounds the commanded closes that energize a fault.
+	MaxFaultsEnergized int `json:"max_faults_energized"`
 	// SectionSize is virtual.Options.SectionSize.
 	SectionSize int `json:"section_size"`
 	// Counters names counters that must be above 0, to prove that the story reaches its path.

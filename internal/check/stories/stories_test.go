@@ -7,8 +7,10 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,7 +60,14 @@ func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64
 	if err != nil {
 		problems = append(problems, err.Error())
 	}
-	for _, violation := range audit.Check(told.model, played, result.Records).Violations {
+	if actual := strings.Join(slices.Sorted(maps.Keys(result.Outages)), " "); told.LoggedDead != nil && actual != *told.LoggedDead {
+		problems = append(problems, fmt.Sprintf("the supervisor has %q as dead, expected %q", actual, *told.LoggedDead))
+	}
+	summary := audit.Check(told.model, played, result.Records)
+	if summary.FaultsEnergized > told.MaxFaultsEnergized {
+		problems = append(problems, fmt.Sprintf("%d closes energized a fault, expected at most %d", summary.FaultsEnergized, told.MaxFaultsEnergized))
+	}
+	for _, violation := range summary.Violations {
 		problems = append(problems, violation.String())
 	}
 	observer := newObserver(told.model, result.Records)

@@ -49,7 +49,7 @@ func (l *Leader) locateFaults(area []grid.SegmentIndex) {
 				l.recordLocatedFault(segment, condition)
 			}
 		}
-		l.verdicts[segment] = l.applyLockout(segment, verdict)
+		l.verdicts[segment] = l.requireLineTest(segment, verdict)
 		l.reviews[segment].isInZone = verdict == locate.InZone || verdict == locate.Pending && l.reviews[segment].isInZone
 		switch {
 		case verdict == locate.Faulted && condition == statepb.Condition_CONDITION_NONE:

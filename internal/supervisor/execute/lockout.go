@@ -1,35 +1,33 @@
 package execute
 
 import (
-	"time"
-
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/locate"
 )
 
-// Wrong indicators can clear a faulted segment after every trip, and a switch with no line test would
-// then close onto it without end. So, as a recloser locks out, such a segment comes to need a line test.
+// maxTripCount commanded closes that each ended in a trip lock a segment out. Wrong indicators can clear
+// a faulted segment after every trip, and a switch with no line test would otherwise close onto it without end.
+const maxTripCount = 3
 
-const (
-	// A supply is brief if its loss is logged within briefSupplyTime of its return.
-	briefSupplyTime = time.Second
-	// lockoutSupplyCount brief supplies in a row lock a segment out.
-	lockoutSupplyCount = 3
-)
-
-// countBriefSupply follows a loss of supply.
-func (l *Leader) countBriefSupply(segment grid.SegmentIndex) {
-	energizedBefore := l.draft.SegmentTimes(segment).EnergizedBefore
-	if energizedBefore > l.since && l.now < energizedBefore+briefSupplyTime {
-		l.reviews[segment].briefSupplyCount++
-	} else {
-		l.reviews[segment].briefSupplyCount = 0
+// countTrips returns the trip count of a segment that has just lost supply.
+func (l *Leader) countTrips(segment grid.SegmentIndex) uint32 {
+	switch count := l.draft.Segment(segment).TripCount; {
+	case l.getPickupLossTime(segment) > l.draft.SegmentTimes(segment).EnergizedBefore+l.getMaxTripTime():
+		return 0
+	case l.getLastColdLoad(segment).GetAdmitted():
+		return count + 1
+	default:
+		return count
 	}
 }
 
-// applyLockout returns the verdict for a segment, given that of its indications.
-func (l *Leader) applyLockout(segment grid.SegmentIndex, verdict locate.Verdict) locate.Verdict {
-	if verdict == locate.Healthy && l.reviews[segment].briefSupplyCount >= lockoutSupplyCount {
+// requireLineTest returns locate.Unproved instead of a healthy verdict if only a switch with a line test may energize segment.
+func (l *Leader) requireLineTest(segment grid.SegmentIndex, verdict locate.Verdict) locate.Verdict {
+	if !verdict.IsHealthy() {
+		return verdict
+	}
+	isCleared := l.reviews[segment].isInterrupted || l.locator.ExcludesShownFault(evidence{l}, segment) || evidence{l}.IsRepaired(segment)
+	if !isCleared || len(l.draft.FailedTestsOf(segment)) > 0 || l.draft.Segment(segment).TripCount >= maxTripCount {
 		return locate.Unproved
 	}
 	return verdict

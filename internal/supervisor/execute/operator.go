@@ -187,6 +187,7 @@ func (l *Leader) MarkPosition(sw grid.SwitchIndex, closed bool) {
 	l.draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Closed, record.Held, record.Tripped = closed, !closed, false })
 	l.reissueGrants(sw)
 	l.updateSupply(sw, wasClosed)
+	l.supplyUnmeasuredSide(sw)
 }
 
 // MarkFixed clears the stuck flag of sw.

@@ -16,14 +16,16 @@ import (
 // ReportRepair records that segment holds no fault.
 func (l *Leader) ReportRepair(segment grid.SegmentIndex) {
 	clocks := l.readControllerClocks(segment)
-	l.reviews[segment].briefSupplyCount = 0
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.RepairedMs, record.RepairedWallMs, record.Probed = uint64(l.stampLogTime().Milliseconds()), l.draft.ToEventMS(l.now), false
-		record.RepairedVersion, record.RepairClocks = l.draft.Version, clocks
+		record.RepairedVersion, record.RepairClocks, record.TripCount = l.draft.Version, clocks, 0
 	})
 	if l.draft.IsDead(segment) {
 		l.setCondition(segment, statepb.Condition_CONDITION_REPAIRED)
 		l.wakeSegment(segment)
+		for _, sw := range l.model.Segments[segment].Switches {
+			l.supplyUnmeasuredSide(sw)
+		}
 	}
 }
 

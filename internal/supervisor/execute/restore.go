@@ -24,8 +24,6 @@ type areaReview struct {
 	// isOwnOutage means that this leader logged the outage. lostAfter then bounds its start, as known at that time.
 	isOwnOutage bool
 	lostAfter   time.Duration
-	// briefSupplyCount counts the latest supplies that each ended at once, since any repair.
-	briefSupplyCount int
 	// isInZone means that the last conclusive verdict was locate.InZone.
 	isInZone bool
 	// isSupplyTraced means that reporting switches lead to the one that cut the supply.

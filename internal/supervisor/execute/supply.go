@@ -137,10 +137,9 @@ func (l *Leader) markDeadIfUnsupplied(segment grid.SegmentIndex) {
 }
 
 func (l *Leader) markDead(segment grid.SegmentIndex) {
-	l.countBriefSupply(segment)
-	incident := l.findIncident(segment)
+	incident, tripCount := l.findIncident(segment), l.countTrips(segment)
 	l.draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, l.draft.WallMS()
+		record.Dead, record.Incident, record.DeadSinceWallMs, record.TripCount = true, incident, l.draft.WallMS(), tripCount
 	})
 	l.verdicts[segment], l.reviews[segment].isOwnOutage = locate.Pending, true
 	l.reviews[segment].lostAfter = l.getLossTime(segment)
@@ -195,6 +194,20 @@ func (l *Leader) spreadSupply(live grid.SegmentIndex, liveAfter, liveBefore time
 	}, live)
 	for _, segment := range component.Segments[1:] {
 		l.markLive(segment, liveBefore)
+	}
+}
+
+// supplyUnmeasuredSide ends the outage behind a closed switch with no controller, if no controller can report its end.
+func (l *Leader) supplyUnmeasuredSide(sw grid.SwitchIndex) {
+	device := &l.model.Switches[sw]
+	if device.Remote || !l.draft.IsClosed(sw) {
+		return
+	}
+	for _, segment := range device.Segments {
+		if l.draft.IsDead(segment) && !l.draft.IsDead(device.Across(segment)) && len(l.findSensors(segment, sw)) == 0 {
+			l.markLive(segment, l.now)
+			l.spreadSupply(segment, l.now, l.now)
+		}
 	}
 }
 

@@ -128,7 +128,7 @@ func (l *Leader) checkTransfer(opened, closed grid.SwitchIndex, purpose statepb.
 
 func (l *Leader) hasSilentRecloser(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(l.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return l.model.Switches[sw].IsProtective() && l.draft.IsClosed(sw) && l.isSilent(sw)
+		return l.model.Switches[sw].IsProtective() && l.draft.IsClosed(sw) && l.isSilent(sw) && !l.locator.IsLateralTap(sw)
 	})
 }
 

@@ -198,6 +198,7 @@ func (l *Locator) countIndications(evidence Evidence, segment grid.SegmentIndex)
 		}
 		device := &l.model.Switches[sw]
 		switch far := device.Across(segment); {
+		case l.IsLateralTap(sw) && evidence.IsDead(far) && evidence.IsClosed(sw):
 		case passage == Unavailable && evidence.IsDead(far) && evidence.IsInDoubt(sw) && l.isOnlyEntry(evidence, far, sw):
 			counts.zoneExits++
 			counts.blindSpots++

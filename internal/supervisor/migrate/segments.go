@@ -34,7 +34,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 			merged.DeadSinceWallMs, merged.Incident = other.DeadSinceWallMs, other.Incident
 		}
 		merged.Held, merged.Probed = merged.Held || other.Held, merged.Probed || other.Probed
-		merged.Generation = max(merged.Generation, other.Generation)
+		merged.Generation, merged.TripCount = max(merged.Generation, other.Generation), max(merged.TripCount, other.TripCount)
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.AdmittedColdFactor = max(merged.AdmittedColdFactor, other.AdmittedColdFactor)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)

@@ -923,6 +923,8 @@ type Segment struct {
 	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
 	// Lower bounds on some controllers' clocks at that report. They outlast a restart of the replicas.
 	RepairClocks []*ClockReading `protobuf:"bytes,21,rep,name=repair_clocks,json=repairClocks,proto3" json:"repairClocks,omitempty"`
+	// The commanded closes that may have energized the segment into a trip, since its last repair report or lasting supply.
+	TripCount uint32 `protobuf:"varint,22,opt,name=trip_count,json=tripCount,proto3" json:"tripCount,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The index of the entry that logged the last repair report.
@@ -1039,6 +1041,13 @@ func (x *Segment) GetRepairClocks() []*ClockReading {
 		return x.RepairClocks
 	}
 	return nil
+}
+
+func (x *Segment) GetTripCount() uint32 {
+	if x != nil {
+		return x.TripCount
+	}
+	return 0
 }
 
 func (x *Segment) GetProbed() bool {
@@ -1919,6 +1928,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
 	r.RepairedWallMs = m.RepairedWallMs
+	r.TripCount = m.TripCount
 	r.Probed = m.Probed
 	r.RepairedVersion = m.RepairedVersion
 	r.TestedEventMs = m.TestedEventMs
@@ -2898,6 +2908,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.TripCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TripCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.RepairClocks) > 0 {
 		for iNdEx := len(m.RepairClocks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RepairClocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3866,6 +3883,7 @@ func (m *Segment) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.TripCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5471,6 +5489,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TripCount", wireType)
+			}
+			m.TripCount = 0
+			m.TripCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
