@@ -123,7 +123,6 @@ func New(config Config, now time.Duration) (*Controller, error) {
 
 // HandleReading takes the switch's next reading.
 func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) {
-	c.observeGroup(now)
 	isFirst := !c.sensor.isAttached
 	c.sensor.update(reading)
 	c.observeOutcome()
@@ -134,8 +133,10 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 		c.resetIsolation(now)
 		c.observed = reading
 	}
-	c.groupDeadline = c.sensor.getGroupDeadline()
-	c.observeGroup(now)
+	// Only Flush ends an incomplete group, since the next reading may be pending already.
+	if c.groupDeadline = c.sensor.getGroupDeadline(); c.groupDeadline == 0 {
+		c.observeGroup(now)
+	}
 }
 
 // observeGroup reacts to the readings of the latest event, once they are complete.

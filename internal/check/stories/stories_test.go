@@ -64,9 +64,6 @@ func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64
 		problems = append(problems, fmt.Sprintf("the supervisor has %q as dead, expected %q", actual, *told.LoggedDead))
 	}
 	summary := audit.Check(told.model, played, result.Records)
-	if summary.FaultsEnergized > told.MaxFaultsEnergized {
-		problems = append(problems, fmt.Sprintf("%d closes energized a fault, expected at most %d", summary.FaultsEnergized, told.MaxFaultsEnergized))
-	}
 	for _, violation := range summary.Violations {
 		problems = append(problems, violation.String())
 	}
@@ -75,6 +72,9 @@ func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64
 		if actual := observer.observeUntil(scenario.Seconds(expected.AtS)); !expected.matches(actual, checksMoves) {
 			problems = append(problems, fmt.Sprintf("actual:   %s\n  expected: %s", formatJSON(actual), formatJSON(expected)))
 		}
+	}
+	if observer.energizedFaultCount > told.MaxFaultsEnergized {
+		problems = append(problems, fmt.Sprintf("%d closes energized a fault, expected at most %d", observer.energizedFaultCount, told.MaxFaultsEnergized))
 	}
 	for _, name := range told.Counters {
 		if result.Counters[name] == 0 {

@@ -270,7 +270,7 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 17, &statepb.Switch{}: 16, &statepb.Command{}: 14, &statepb.Segment{}: 20, &statepb.Feeder{}: 4,
+		&statepb.Entry{}: 18, &statepb.Switch{}: 17, &statepb.Command{}: 14, &statepb.Segment{}: 21, &statepb.Feeder{}: 4,
 		&statepb.Plan{}: 8, &statepb.Step{}: 8, &statepb.Tag{}: 8, &statepb.FailedTest{}: 12, &statepb.Policy{}: 11,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
