@@ -21,6 +21,13 @@ func (s *sensor) isWithLoss(side int, number uint64, sensedAt time.Duration) boo
 // hasMovedWithLoss reports that the latest move belongs to the side's latest loss of voltage.
 func (s *sensor) hasMovedWithLoss(side int) bool { return s.isWithLoss(side, s.MoveNumber, s.MoveTime) }
 
+// hasPassageWithLoss reports that the latest passage belongs to the side's latest loss of voltage. A dead line
+// senses no sag, so a sag between the two shows that a later trip, whose current did not pass here, caused the loss.
+func (s *sensor) hasPassageWithLoss(side int) bool {
+	hasSagBetween := s.PassageNumber < s.SagNumber && s.SagNumber <= s.Terminals[side].LossNumber
+	return s.isWithLoss(side, s.PassageNumber, s.PassageTime) && !hasSagBetween
+}
+
 // hasLostBothSides reports that the latest losses of voltage of the two sides belong to one event.
 func (s *sensor) hasLostBothSides() bool {
 	return s.isWithLoss(fromSide, s.Terminals[toSide].LossNumber, s.Terminals[toSide].LossTime)
@@ -77,14 +84,14 @@ func (s *sensor) groupLoss(side int, isNew bool) {
 			isWithoutSag:  s.isAttached && !s.isWithLoss(side, s.SagNumber, s.SagTime),
 			wasConducting: s.Closed || s.MoveNumber > s.Terminals[side].LossNumber,
 		}
-		if s.isWithLoss(side, s.PassageNumber, s.PassageTime) {
+		if s.hasPassageWithLoss(side) {
 			group.passage = s.Passage
 		}
 	}
 	switch {
 	case !s.hasMovedWithLoss(side):
 	case s.Cause == switchio.CauseProtection: // A trip does not cut the side that the current came from.
-		group.wasConducting = group.passage == switchio.NoPassage || isToward(group.passage, side)
+		group.wasConducting = s.PassageNumber == 0 || !s.isSameEvent(s.PassageTime, s.MoveTime) || isToward(s.Passage, side)
 	default:
 		group.wasConducting = s.Closed || s.hasLostBothSides()
 	}

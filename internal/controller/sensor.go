@@ -74,7 +74,7 @@ func (s *sensor) getPassage(side int) (isIn, isOut bool) {
 	if terminal.Live || terminal.LossNumber == 0 || !group.wasConducting {
 		return false, false
 	}
-	if s.Cause == switchio.CauseProtection && s.hasMovedWithLoss(side) && !s.hasLostBothSides() {
+	if s.Cause == switchio.CauseProtection && s.hasMovedWithLoss(side) {
 		return true, false // a trip is evidence even if the indicator missed
 	}
 	if group.passage == switchio.NoPassage {
@@ -94,7 +94,7 @@ func (s *sensor) hasPassage() bool {
 func (s *sensor) hasPriorPassage(side int) bool {
 	terminal := s.Terminals[side]
 	return !terminal.Live && s.PassageNumber != 0 && s.PassageNumber < terminal.LossNumber &&
-		!s.isWithLoss(side, s.PassageNumber, s.PassageTime) && terminal.LossTime-s.PassageTime <= fieldlink.PriorPassageWindow
+		!s.hasPassageWithLoss(side) && terminal.LossTime-s.PassageTime <= fieldlink.PriorPassageWindow
 }
 
 func (s *sensor) isDead() bool { return !s.Terminals[fromSide].Live && !s.Terminals[toSide].Live }
