@@ -44,10 +44,16 @@ func (s *sensor) getGroupDeadline() time.Duration {
 			changedAt = max(changedAt, terminal.LossTime)
 		}
 	}
-	if s.senseTime == 0 || changedAt == 0 || s.isGroupComplete(changedAt) {
+	switch {
+	case s.senseTime == 0 || changedAt == 0:
+		return 0
+	case !s.isGroupComplete(changedAt):
+		return changedAt + s.senseTime + 1
+	case s.Closed && s.hasPassage(): // This switch may have tripped too, just before the one that cut its supply.
+		return s.PassageTime + s.senseTime + 1
+	default:
 		return 0
 	}
-	return changedAt + s.senseTime + 1
 }
 
 // isGroupComplete reports that the contacts and the voltages, last changed at changedAt, explain each other.
