@@ -34,14 +34,10 @@ type observer struct {
 	model    *grid.Model
 	records  []trace.Record
 	isClosed []bool
-	// faults holds the id of the segment of each faulted bus.
-	faults map[string]string
-	// energizedFaultCount counts the commanded closes that energized a fault.
-	energizedFaultCount int
 }
 
 func newObserver(model *grid.Model, records []trace.Record) *observer {
-	o := &observer{model: model, records: records, faults: map[string]string{}}
+	o := &observer{model: model, records: records}
 	for i := range model.Switches {
 		o.isClosed = append(o.isClosed, !model.Switches[i].NormallyOpen)
 	}
@@ -55,38 +51,15 @@ func (o *observer) observeUntil(end time.Duration) outcome {
 		if record.Type == trace.TypeOperator && record.Refused {
 			actual.Refused = append(actual.Refused, record.Event)
 		}
-		o.applyRecord(record)
+		if record.Type == trace.TypeSwitch {
+			o.isClosed[o.model.SwitchByID[record.Switch]] = record.Position == trace.Closed
+		}
 		if record.Type == trace.TypeSwitch || record.Type == trace.TypeLineTestFailed {
 			actual.Moves[record.Switch] = strings.TrimSpace(actual.Moves[record.Switch] + " " + nameMove(record))
 		}
 	}
 	actual.Dead = strings.Join(o.findDeadSegments(), " ")
 	return actual
-}
-
-func (o *observer) applyRecord(record *trace.Record) {
-	switch record.Type {
-	case trace.TypeFault:
-		o.faults[record.Bus] = o.model.SegmentID(o.model.GetSegmentOfBus(record.Bus))
-	case trace.TypeFaultCleared:
-		delete(o.faults, record.Bus)
-	case trace.TypeSwitch:
-		previousCount := o.countLiveFaults()
-		o.isClosed[o.model.SwitchByID[record.Switch]] = record.Position == trace.Closed
-		if record.Cause == trace.CauseCommand && o.countLiveFaults() > previousCount {
-			o.energizedFaultCount++
-		}
-	}
-}
-
-func (o *observer) countLiveFaults() (count int) {
-	dead := o.findDeadSegments()
-	for _, segment := range o.faults {
-		if !slices.Contains(dead, segment) {
-			count++
-		}
-	}
-	return count
 }
 
 // nameMove does not distinguish an open under a grant from a commanded one, since the two race.

@@ -73,8 +73,8 @@ func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64
 			problems = append(problems, fmt.Sprintf("actual:   %s\n  expected: %s", formatJSON(actual), formatJSON(expected)))
 		}
 	}
-	if observer.energizedFaultCount > told.MaxFaultsEnergized {
-		problems = append(problems, fmt.Sprintf("%d closes energized a fault, expected at most %d", observer.energizedFaultCount, told.MaxFaultsEnergized))
+	if summary.FaultsEnergized > told.MaxFaultsEnergized {
+		problems = append(problems, fmt.Sprintf("%d closes energized a fault, expected at most %d", summary.FaultsEnergized, told.MaxFaultsEnergized))
 	}
 	for _, name := range told.Counters {
 		if result.Counters[name] == 0 {
