@@ -29,7 +29,8 @@ func TestConflictIsProvedOnlyIfEveryCloseWouldRepeatATest(t *testing.T) {
 		"a short delay leaves it so":     {"a2", "a23", uplinkDown + `}, {"at_s": 0, "type": "radio_delay", "delay_s": 0.1, "switches": ["a34", "a45"]`, "a5", false},
 		"the segment has another supply": {"a4", "a45", uplinkDown, "a4", false},
 	} {
-		played, err := scenario.Parse(name, fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 60, "events": [
+		played, err := scenario.Parse(name, fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 60, "radio": {"loss": 0, "uplink_ms": {"median": 20, "p99": 30}},
+			"events": [
 			{"at_s": 0, "type": "switch_stuck", "switches": ["ab"]}, {"at_s": 1, "type": "fault", "bus": %[1]q}, {"at_s": 10, "type": "repair", "bus": %[1]q},
 			{"at_s": 0, "after": {"switch": %q, "position": "open"}, "switches": ["ab"], %s}]}`, test.faultBus, test.boundary, test.event), model)
 		if err != nil {

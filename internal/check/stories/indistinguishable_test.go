@@ -14,9 +14,11 @@ import (
 )
 
 // playEvents returns the audit of a scenario, and every status that reached a replica, with its time.
+// The radio is fast and lossless, so that a tie's stamp always arrives before the fault is isolated.
 func playEvents(t *testing.T, model *grid.Model, events string, seed uint64) (*audit.Summary, []string) {
 	t.Helper()
-	played, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 90, "events": [%s]}`, events), model)
+	played, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 90, "radio": {"loss": 0, "uplink_ms": {"median": 20, "p99": 30}},
+		"events": [%s]}`, events), model)
 	if err != nil {
 		t.Fatal(err)
 	}
