@@ -149,7 +149,7 @@ func TestRandomFaults(t *testing.T) {
 	}
 	for _, name := range []string{
 		"rollback_detected", "unproved_election", "snapshot_installed", "snapshot_saved", "progress_reset", "recovery_proved",
-		"recovery_unproved", "data_recovered", "corrupt_store", "disk_full", "step_down", "vote_withheld", "floor_lowered",
+		"recovery_unproved", "recovery_of_all", "data_recovered", "corrupt_store", "disk_full", "step_down", "vote_withheld", "floor_lowered",
 	} {
 		if totals[name] == 0 {
 			t.Errorf("no seed reached %s", name)

@@ -50,6 +50,7 @@ type recovery struct {
 	witnessPhase    witnessPhase
 	witnessDeadline time.Duration
 	hasWitness      bool
+	firstWitnessAt  time.Duration
 }
 
 func (n *Node) startRecovery(contents Contents) {
@@ -164,6 +165,8 @@ func (n *Node) evaluateReports() {
 		n.joinGroup("recovery_proved", n.now)
 	case r.isFirstStart && counts.intact+1 >= n.getQuorum():
 		n.joinGroup("first_start", n.now)
+	case n.isGroupIntact(counts):
+		n.joinGroup("recovery_of_all", n.now)
 	case hasWitnesses && !r.isLost && counts.all+1 >= n.getQuorum():
 		n.joinGroup("recovery_unproved", never)
 	case hasWitnesses && r.isLost && counts.all+1 == n.config.Count && counts.intact > 0 && counts.intact < n.getQuorum():
@@ -174,6 +177,33 @@ func (n *Node) evaluateReports() {
 	}
 }
 
+// isGroupIntact reports that every replica has restarted with its data, as after a power cut, and that the first
+// witnesses agree. With at most a minority of old disks, the longest log then holds every committed entry.
+func (n *Node) isGroupIntact(counts reportCounts) bool {
+	r := &n.recovery
+	if r.isLost || counts.intact+1 < n.config.Count || counts.intact < n.getQuorum() || !r.hasWitness || n.now < r.firstWitnessAt+shortWitnessWindow {
+		return false
+	}
+	_, longest, committed := n.summarizeReports()
+	longest.advanceTo(n.log.getLast())
+	committed.advanceTo(n.log.getPosition(n.log.commit))
+	// A leader that is not known to have committed may not have logged that its own election was unproved.
+	return committed.term == longest.term && committed.index <= longest.index
+}
+
+// summarizeReports returns the highest term, end of a log and committed position of the reports and witnesses.
+func (n *Node) summarizeReports() (term uint64, longest, committed position) {
+	term, committed = n.recovery.committed.term, n.recovery.committed
+	for replica := range n.peers {
+		if report := n.peers[replica].report; report != nil {
+			term = max(term, report.Term)
+			longest.advanceTo(position{report.LastTerm, report.LastIndex})
+			committed.advanceTo(position{report.CommitTerm, report.CommitIndex})
+		}
+	}
+	return term, longest, committed
+}
+
 // A random gap of up to maxUnprovedTermGap keeps an unproved group from reusing a term that it has forgotten.
 // A controller's witness of that term would then pass for one of the new history.
 const maxUnprovedTermGap = 1 << 20
@@ -181,15 +211,8 @@ const maxUnprovedTermGap = 1 << 20
 // joinGroup adopts the bounds that the reports and witnesses give.
 func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	r := &n.recovery
-	r.floor = position{}
-	term := r.committed.term
-	for replica := range n.peers {
-		if report := n.peers[replica].report; report != nil {
-			term = max(term, report.Term)
-			r.floor.advanceTo(position{report.LastTerm, report.LastIndex})
-			r.committed.advanceTo(position{report.CommitTerm, report.CommitIndex})
-		}
-	}
+	var term uint64
+	term, r.floor, r.committed = n.summarizeReports()
 	if provedFrom == never {
 		term = max(term, n.log.term) + 1 + n.random.Uint64N(maxUnprovedTermGap)
 	}

@@ -89,13 +89,48 @@ func TestAllReplicasRestartAtOnce(t *testing.T) {
 		runStory(t, replicaCount, func(c *cluster, _ []int) {
 			c.crashAll()
 			c.startAll()
-			c.commitEntries(1, 1800*millisecond)
-			if !c.getStatus(c.findLeader()).UnprovedElection {
-				failf("election after a restart of all replicas is proved")
+			timeout := 800 * millisecond
+			if replicaCount == 1 {
+				timeout += replication.WitnessWindow
+			}
+			c.commitEntries(1, timeout)
+			if isUnproved := c.getStatus(c.findLeader()).UnprovedElection; isUnproved != (replicaCount == 1) {
+				failf("UnprovedElection is %t, expected it only of a replica with no peers", isUnproved)
 			}
 			c.waitForConvergence(time.Second)
 		})
 	}
+}
+
+func TestWitnessesBlockRollbackOfAllReplicas(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		var old []*memstore.Store
+		for _, r := range c.replicas {
+			old = append(old, r.store.Clone())
+		}
+		c.commitEntries(3, time.Second)
+		for _, index := range order {
+			c.restartOnStore(index, old[index])
+		}
+		if c.runUntil(5*time.Second, func() bool { return c.findLeader() >= 0 }) {
+			failf("replicas with old disks elected a leader")
+		}
+	})
+}
+
+// Only the leader keeps the last entries, and no controller has witnessed them.
+func TestRestartOfAllReplicasKeepsEntriesThatOneOldDiskLost(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.hasWitnesses = false
+		old := c.replicas[order[1]].store.Clone()
+		c.crashReplica(order[2])
+		c.commitEntries(1, time.Second)
+		c.crashAll()
+		c.replicas[order[1]].store = old
+		c.startAll()
+		c.commitEntries(3, 2*time.Second)
+		c.waitForConvergence(time.Second)
+	})
 }
 
 func TestBareMajorityNeedsOneController(t *testing.T) {

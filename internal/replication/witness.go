@@ -5,6 +5,9 @@ import "time"
 // WitnessWindow is how long a replica that peers cannot prove listens to controllers.
 const WitnessWindow = time.Second
 
+// shortWitnessWindow is how long after the first witness a replica listens if all of its peers have their data.
+const shortWitnessWindow = 150 * time.Millisecond
+
 // maxWitnessedTerm keeps a false witness from exhausting the terms.
 const maxWitnessedTerm = 1 << 53
 
@@ -20,8 +23,8 @@ const (
 // leader, or zeros if it has heard none. Call it for every status sampled since this boot.
 func (n *Node) ObserveWitness(now time.Duration, term, index uint64) {
 	n.now = now
-	if r := &n.recovery; !r.isTrusted && r.provedFrom == never {
-		r.hasWitness = true
+	if r := &n.recovery; !r.isTrusted && r.provedFrom == never && !r.hasWitness {
+		r.hasWitness, r.firstWitnessAt = true, now
 	}
 	n.CheckWitness(term, index)
 }
