@@ -31,7 +31,11 @@ func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
 		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
 		return
 	}
-	if status, isNew := r.takeStatus(uint32(from.Index()), payload); isNew {
+	status, isNew := r.takeStatus(uint32(from.Index()), payload)
+	if status.Flags&uint32(fieldpb.Flag_FLAG_REPLY) != 0 {
+		r.fieldCheck.observeReply(uint32(from.Index()))
+	}
+	if isNew {
 		r.relay.add(uint32(from.Index()), payload, status.Flags&uint32(fieldpb.Flag_FLAG_EVENT|fieldpb.Flag_FLAG_REPLY) != 0)
 	}
 }
@@ -72,10 +76,13 @@ func (r *Replica) checkStoredWitnesses() {
 // Send implements execute.Field.
 func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	message.Clock, message.StampMs = g.supervisor.Links.Clocks.Local, uint64(g.now.Milliseconds())
-	message.ReachableReplicas = g.relay.getReachableMask()
+	message.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
 		// A grant always carries a poll, and a new key or model sends one to every controller.
 		datagram.IsUrgent = message.Command != nil || message.Poll && message.Grant == nil
+		if datagram.IsUrgent {
+			g.fieldCheck.observeRequest()
+		}
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
 	}
 }
@@ -90,9 +97,12 @@ func (g *gateway) getAddress(sw grid.SwitchIndex) fieldlink.Address {
 	return fieldlink.ControllerAddress(g.Model().GetAddress(sw))
 }
 
+// sendLeaderlessPoll asks for a reply to this replica, and changes nothing at the controller.
+func (g *gateway) sendLeaderlessPoll(sw grid.SwitchIndex) { g.Send(sw, &fieldpb.Downlink{Poll: true}) }
+
 // pollWitnesses asks the controllers for the log positions that they have seen, while recovery needs them.
 func (g *gateway) pollWitnesses() {
-	if !g.status.NeedsWitnesses || g.now < g.witnessPollAt {
+	if !g.needsWitnesses() || g.now < g.witnessPollAt {
 		return
 	}
 	g.witnessPollAt = g.now + witnessPollInterval
@@ -106,7 +116,7 @@ func (g *gateway) pollWitnesses() {
 		// A small substation is not polled faster than its controllers can answer.
 		index := g.witnessRound % max(len(switches), int(minWitnessPollPeriod/witnessPollInterval))
 		if index < len(switches) && model.Switches[switches[index]].Remote {
-			g.Send(switches[index], &fieldpb.Downlink{Poll: true})
+			g.sendLeaderlessPoll(switches[index])
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica/relaypb"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
@@ -63,6 +64,8 @@ type Replica struct {
 	supervisor *supervisor.Supervisor
 	gateway    *gateway
 	relay      *relay
+	fieldCheck *fieldCheck
+	health     *healthExchange
 	requests   requests
 	reads      reads
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
@@ -88,7 +91,8 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
 		MinRecoveryTime: replication.WitnessWindow,
 	}, now)
-	r.relay = newRelay(r)
+	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}
+	r.health = &healthExchange{Replica: r, peers: make([]*relaypb.Health, config.Count)}
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
@@ -147,6 +151,8 @@ const (
 	kindRoutineRelay
 	kindUrgentRelay
 	kindBusy
+	kindHealth
+	kindProbes
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
@@ -160,6 +166,17 @@ func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
 // while a call on its Replica takes long. See replication.Node.ObserveBusy.
 func EncodeBusyNotice() []byte { return []byte{kindBusy} }
 
+// sendToPeers sends message to the other replicas that have a bit in mask.
+func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ MarshalVT() ([]byte, error) }) {
+	data, err := message.MarshalVT()
+	r.failure, data = cmp.Or(r.failure, err), append(data, kind)
+	for to := range r.config.Count {
+		if to != r.config.Index && mask&(1<<to) != 0 {
+			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
+		}
+	}
+}
+
 // HandlePeer takes a message from the replica with index from.
 func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 	r.now = now
@@ -170,6 +187,10 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.node.HandleMessage(now, from, data[:last])
 	case data[last] == kindRoutineRelay || data[last] == kindUrgentRelay:
 		r.relay.handleMessage(from, data[:last])
+	case data[last] == kindHealth:
+		r.health.handleMessage(from, data[:last])
+	case data[last] == kindProbes:
+		r.fieldCheck.handleMessage(from, data[:last])
 	case data[last] == kindBusy:
 		r.node.ObserveBusy(now, from)
 	default:
@@ -213,6 +234,8 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	}
 	r.serveModelRequests()
 	r.gateway.pollWitnesses()
+	r.fieldCheck.runChecks()
+	r.health.sendHealth()
 	r.relay.flush()
 	r.released = r.output
 	r.output = Output{r.output.Datagrams[:0], r.output.Messages[:0], r.output.Responses[:0]}
@@ -257,14 +280,18 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.inputsPending || r.keysChanged {
 		return r.now
 	}
-	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline())
-	if r.status.NeedsWitnesses {
+	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt)
+	if r.needsWitnesses() {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}
 	if leader := r.getActiveLeader(); leader != nil {
 		deadline = min(deadline, leader.NextDeadline())
 	}
 	return deadline
+}
+
+func (r *Replica) needsWitnesses() bool {
+	return r.status.NeedsWitnesses || r.health.isPeerAwaitingWitnesses()
 }
 
 // Status returns the replication status as of the last Flush.

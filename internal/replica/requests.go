@@ -112,7 +112,9 @@ func (r *Replica) describeStatus() *fenmarkv1.GetStatusResponse {
 		Replica: int32(r.config.Index), ReplicaCount: int32(r.config.Count), Leader: int32(r.status.Leader), Term: r.status.Term,
 		Version: r.status.Applied, Serving: r.isServing(), Recovering: r.status.Recovering, Counters: r.Counters(),
 	}
-	status.ReachableReplicas = r.DescribeCluster(r.now).ReachableReplicas
+	cluster := r.DescribeCluster(r.now)
+	status.ReachableReplicas, status.Replicas = cluster.ReachableReplicas, cluster.Replicas
+	status.CommitMs = int32(r.status.CommitLatency.Milliseconds())
 	r.supervisor.FillStatus(r.now, status)
 	return status
 }

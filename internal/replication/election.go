@@ -19,6 +19,8 @@ const (
 	electionStagger = 40 * time.Millisecond
 	// leaderLease is how long after a leader's message a follower ignores pre-votes.
 	leaderLease = 130 * time.Millisecond
+	// voteSyncCount covers the running write, the vote's own, and a margin.
+	voteSyncCount = 3
 	// maxVoteDelay bounds the time for which slow disks postpone the next campaign.
 	maxVoteDelay = 10 * time.Second
 	// stepDownHeartbeats is how many unanswered heartbeats make a follower unreachable.
@@ -47,6 +49,10 @@ type election struct {
 	// isExtended means that deadline was already extended for a local stall.
 	isExtended bool
 	lastLeader int
+	// successor is the Raft ID to which a transfer of the leadership is due.
+	successor uint64
+	// decidedTerm is the last term in which a leader was known.
+	decidedTerm uint64
 	// ledTerm is the last term in which this boot was leader.
 	ledTerm       uint64
 	leaderHeardAt time.Duration
@@ -93,6 +99,9 @@ func (n *Node) observeRole(role raft.StateType, leader int) {
 	e := &n.election
 	if leader >= 0 && leader != n.status.Leader {
 		n.logger.Info("leader changed", "leader", leader)
+	}
+	if leader >= 0 {
+		e.decidedTerm = n.log.term
 	}
 	e.role, n.status.Leader = role, leader
 	if role != raft.StateLeader {
@@ -154,21 +163,23 @@ func (n *Node) runElectionTimer() {
 	}
 }
 
-// getVotesDeadline returns until when the votes of a term with no leader yet may still be waiting for disks.
-// A vote waits for the running write and for its own, on the fastest majority of the replicas that are heard.
+// getVotesDeadline returns until when the votes of a term with no leader yet may still be waiting
+// for this replica's disk, or for the fastest majority of the replicas heard.
 func (n *Node) getVotesDeadline() time.Duration {
 	e := &n.election
-	if e.leaderHeardAt >= e.termStartedAt || e.ledTerm == n.log.term {
+	if e.decidedTerm == n.log.term {
 		return longAgo
 	}
-	syncTimes := []time.Duration{n.disk.getSyncTime(n.now)}
+	own := n.disk.getSyncTime(n.now)
+	syncTimes := []time.Duration{own}
 	for replica := range n.peers {
 		if p := &n.peers[replica]; p.heardAt > 0 && e.termStartedAt-p.heardAt < electionTimeout {
 			syncTimes = append(syncTimes, p.syncTime)
 		}
 	}
 	slices.Sort(syncTimes)
-	return e.termStartedAt + min(2*syncTimes[min(n.getQuorum(), len(syncTimes))-1], maxVoteDelay)
+	syncTime := max(own, syncTimes[min(n.getQuorum(), len(syncTimes))-1])
+	return e.termStartedAt + min(voteSyncCount*syncTime, maxVoteDelay)
 }
 
 // sendHeartbeats is the leader's timer. It steps down when a majority is silent.

@@ -183,6 +183,30 @@ func TestLeaderWriteOverlapsFollowerWrites(t *testing.T) {
 	})
 }
 
+func TestTransferMakesTheSuccessorLeadAndKeepsProposals(t *testing.T) {
+	for _, saveTime := range []time.Duration{0, 200 * millisecond} {
+		runStory(t, 3, func(c *cluster, order []int) {
+			c.maxDelay = 1 // Messages stay in order, as on a TCP connection.
+			c.setSaveTime(order, saveTime)
+			leader := c.replicas[order[0]].node
+			index := leader.NextIndex()
+			c.proposeEntry()
+			if !leader.TransferLeadership(order[2]) {
+				failf("TransferLeadership returned false")
+			}
+			c.waitUntil("the successor", 3*saveTime+5*millisecond, func() bool { return c.findLeader() == order[2] })
+			if applied := c.getStatus(order[2]).Applied; applied != index+1 {
+				failf("the successor has applied index %d, expected %d", applied, index+1)
+			}
+			c.crashReplica(order[1])
+			c.runFor(time.Second)
+			if c.replicas[order[2]].node.TransferLeadership(order[1]) {
+				failf("TransferLeadership accepted a stopped successor")
+			}
+		})
+	}
+}
+
 func TestPartitionedLeaderIsReplaced(t *testing.T) {
 	for _, direction := range [][2]bool{{true, true}, {true, false}, {false, true}} {
 		runStory(t, 3, func(c *cluster, order []int) {

@@ -265,6 +265,7 @@ func (n *Node) advance() error {
 	if err := n.drainReady(); err != nil {
 		return err
 	}
+	n.finishTransfer()
 	n.runElectionTimer()
 	n.sendProofRequest()
 	if err := n.drainReady(); err != nil {

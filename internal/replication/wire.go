@@ -79,7 +79,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 		sender.follower.missedHeartbeats, sender.follower.isReset = 0, false
 		sender.follower.stamp = max(sender.follower.stamp, time.Duration(envelope.Stamp))
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if kind == raftpb.MsgPreVote && n.hasLiveLeader() {
+		if kind == raftpb.MsgPreVote && (n.hasLiveLeader() || n.now < n.getVotesDeadline()) {
 			return
 		}
 		if !n.mayVoteFor(position{message.GetLogTerm(), message.GetIndex()}) {
@@ -89,6 +89,10 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	case raftpb.MsgVoteResp:
 		if !message.GetReject() && message.GetTerm() >= sender.vote.term {
 			sender.vote = grantedVote{term: message.GetTerm(), isProved: !envelope.Unproved}
+		}
+	case raftpb.MsgTimeoutNow:
+		if !n.mayVoteFor(n.log.getLast()) {
+			return
 		}
 	case raftpb.MsgPreVoteResp:
 	default:

@@ -346,8 +346,10 @@ type ClusterView struct {
 	ReachableReplicas []int32 `protobuf:"varint,7,rep,packed,name=reachable_replicas,json=reachableReplicas,proto3" json:"reachable_replicas,omitempty"`
 	Recovering        bool    `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	DiskFull          bool    `protobuf:"varint,9,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By index.
+	Replicas      []*ReplicaHealth `protobuf:"bytes,40,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterView) Reset() {
@@ -441,6 +443,13 @@ func (x *ClusterView) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *ClusterView) GetReplicas() []*ReplicaHealth {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
 }
 
 type GetOverviewRequest struct {
@@ -3119,7 +3128,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\ffeeder_count\x18\x05 \x01(\x05R\vfeederCount\x12!\n" +
 	"\fswitch_count\x18\x06 \x01(\x05R\vswitchCount\x12%\n" +
 	"\x0ecustomer_count\x18\a \x01(\x03R\rcustomerCount\x12!\n" +
-	"\fmodel_digest\x18\b \x01(\x06R\vmodelDigest\"\x9e\x02\n" +
+	"\fmodel_digest\x18\b \x01(\x06R\vmodelDigest\"\xd5\x02\n" +
 	"\vClusterView\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\x05R\freplicaCount\x12\x16\n" +
@@ -3131,7 +3140,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\b \x01(\bR\n" +
 	"recovering\x12\x1b\n" +
-	"\tdisk_full\x18\t \x01(\bR\bdiskFull\"\x14\n" +
+	"\tdisk_full\x18\t \x01(\bR\bdiskFull\x125\n" +
+	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\"\x14\n" +
 	"\x12GetOverviewRequest\"\xe0\x04\n" +
 	"\bOverview\x121\n" +
 	"\acluster\x18\x01 \x01(\v2\x17.fenmark.v1.ClusterViewR\acluster\x12\x18\n" +
@@ -3475,77 +3485,79 @@ var file_fenmark_v1_console_proto_goTypes = []any{
 	(*GetReportResponse)(nil),     // 34: fenmark.v1.GetReportResponse
 	(*SearchResponse_Match)(nil),  // 35: fenmark.v1.SearchResponse.Match
 	(Role)(0),                     // 36: fenmark.v1.Role
-	(Mode)(0),                     // 37: fenmark.v1.Mode
-	(*NextAction)(nil),            // 38: fenmark.v1.NextAction
-	(*Plan)(nil),                  // 39: fenmark.v1.Plan
-	(*Tag)(nil),                   // 40: fenmark.v1.Tag
-	(*SwitchState)(nil),           // 41: fenmark.v1.SwitchState
+	(*ReplicaHealth)(nil),         // 37: fenmark.v1.ReplicaHealth
+	(Mode)(0),                     // 38: fenmark.v1.Mode
+	(*NextAction)(nil),            // 39: fenmark.v1.NextAction
+	(*Plan)(nil),                  // 40: fenmark.v1.Plan
+	(*Tag)(nil),                   // 41: fenmark.v1.Tag
+	(*SwitchState)(nil),           // 42: fenmark.v1.SwitchState
 }
 var file_fenmark_v1_console_proto_depIdxs = []int32{
 	36, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
-	5,  // 1: fenmark.v1.Overview.cluster:type_name -> fenmark.v1.ClusterView
-	37, // 2: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
-	8,  // 3: fenmark.v1.Overview.substations:type_name -> fenmark.v1.AreaSummary
-	10, // 4: fenmark.v1.Overview.alarms:type_name -> fenmark.v1.Alarm
-	9,  // 5: fenmark.v1.Overview.trend:type_name -> fenmark.v1.Trend
-	37, // 6: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
-	0,  // 7: fenmark.v1.AreaSummary.priority:type_name -> fenmark.v1.Alarm.Priority
-	0,  // 8: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
-	38, // 9: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
-	13, // 10: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
-	13, // 11: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
-	8,  // 12: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
-	8,  // 13: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
-	37, // 14: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
-	37, // 15: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
-	18, // 16: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
-	19, // 17: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
-	20, // 18: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
-	39, // 19: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
-	40, // 20: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
-	8,  // 21: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
-	10, // 22: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
-	38, // 23: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
-	41, // 24: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
-	5,  // 25: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
-	23, // 26: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
-	24, // 27: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	28, // 28: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	35, // 29: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
-	1,  // 30: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
-	27, // 31: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	28, // 32: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	27, // 33: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	28, // 34: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
-	2,  // 35: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	28, // 36: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
-	3,  // 37: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
-	6,  // 38: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
-	6,  // 39: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
-	14, // 40: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
-	16, // 41: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
-	11, // 42: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
-	21, // 43: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
-	25, // 44: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	29, // 45: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	31, // 46: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	33, // 47: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
-	4,  // 48: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
-	7,  // 49: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
-	7,  // 50: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
-	15, // 51: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
-	17, // 52: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
-	12, // 53: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
-	22, // 54: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
-	26, // 55: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	30, // 56: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	32, // 57: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	34, // 58: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
-	48, // [48:59] is the sub-list for method output_type
-	37, // [37:48] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	37, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
+	5,  // 2: fenmark.v1.Overview.cluster:type_name -> fenmark.v1.ClusterView
+	38, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
+	8,  // 4: fenmark.v1.Overview.substations:type_name -> fenmark.v1.AreaSummary
+	10, // 5: fenmark.v1.Overview.alarms:type_name -> fenmark.v1.Alarm
+	9,  // 6: fenmark.v1.Overview.trend:type_name -> fenmark.v1.Trend
+	38, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
+	0,  // 8: fenmark.v1.AreaSummary.priority:type_name -> fenmark.v1.Alarm.Priority
+	0,  // 9: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
+	39, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
+	13, // 11: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
+	13, // 12: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
+	8,  // 13: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
+	8,  // 14: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
+	38, // 15: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
+	38, // 16: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
+	18, // 17: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
+	19, // 18: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
+	20, // 19: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
+	40, // 20: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
+	41, // 21: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
+	8,  // 22: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
+	10, // 23: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
+	39, // 24: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
+	42, // 25: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
+	5,  // 26: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
+	23, // 27: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
+	24, // 28: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
+	28, // 29: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	35, // 30: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	1,  // 31: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
+	27, // 32: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
+	28, // 33: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	27, // 34: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
+	28, // 35: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	2,  // 36: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
+	28, // 37: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	3,  // 38: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
+	6,  // 39: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
+	6,  // 40: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
+	14, // 41: fenmark.v1.ConsoleService.GetSubstation:input_type -> fenmark.v1.GetSubstationRequest
+	16, // 42: fenmark.v1.ConsoleService.GetFeeder:input_type -> fenmark.v1.GetFeederRequest
+	11, // 43: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
+	21, // 44: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
+	25, // 45: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
+	29, // 46: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	31, // 47: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	33, // 48: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	4,  // 49: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
+	7,  // 50: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
+	7,  // 51: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
+	15, // 52: fenmark.v1.ConsoleService.GetSubstation:output_type -> fenmark.v1.GetSubstationResponse
+	17, // 53: fenmark.v1.ConsoleService.GetFeeder:output_type -> fenmark.v1.GetFeederResponse
+	12, // 54: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
+	22, // 55: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
+	26, // 56: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
+	30, // 57: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	32, // 58: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	34, // 59: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	49, // [49:60] is the sub-list for method output_type
+	38, // [38:49] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_console_proto_init() }

@@ -370,8 +370,9 @@ type GetStatusResponse struct {
 	// This replica restarted, and neither votes nor answers yet.
 	Recovering bool `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// This replica leads, has heard from every controller, and each holds its grant.
-	Ready              bool  `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
-	ControllerCount    int32 `protobuf:"varint,8,opt,name=controller_count,json=controllerCount,proto3" json:"controller_count,omitempty"`
+	Ready           bool  `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
+	ControllerCount int32 `protobuf:"varint,8,opt,name=controller_count,json=controllerCount,proto3" json:"controller_count,omitempty"`
+	// Those whose status has reached any replica within three heartbeats.
 	ControllersHeard   int32 `protobuf:"varint,9,opt,name=controllers_heard,json=controllersHeard,proto3" json:"controllers_heard,omitempty"`
 	ControllersGranted int32 `protobuf:"varint,10,opt,name=controllers_granted,json=controllersGranted,proto3" json:"controllers_granted,omitempty"`
 	// Event counts since this replica started, by name.
@@ -381,8 +382,12 @@ type GetStatusResponse struct {
 	ReplicaCount      int32   `protobuf:"varint,13,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	Mode              Mode    `protobuf:"varint,14,opt,name=mode,proto3,enum=fenmark.v1.Mode" json:"mode,omitempty"`
 	ClosingStopped    bool    `protobuf:"varint,15,opt,name=closing_stopped,json=closingStopped,proto3" json:"closing_stopped,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// By index.
+	Replicas []*ReplicaHealth `protobuf:"bytes,40,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// At the leader: the longest recent time from a proposal to its commit.
+	CommitMs      int32 `protobuf:"varint,41,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -518,6 +523,20 @@ func (x *GetStatusResponse) GetClosingStopped() bool {
 		return x.ClosingStopped
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetReplicas() []*ReplicaHealth {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetCommitMs() int32 {
+	if x != nil {
+		return x.CommitMs
+	}
+	return 0
 }
 
 // With no switch and no feeder, the request covers every switch.
@@ -1936,7 +1955,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06Effect\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +
-	"\x10GetStatusRequest\"\xf5\x04\n" +
+	"\x10GetStatusRequest\"\xc9\x05\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x05R\x06leader\x12\x12\n" +
@@ -1955,7 +1974,9 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x12reachable_replicas\x18\f \x03(\x05R\x11reachableReplicas\x12#\n" +
 	"\rreplica_count\x18\r \x01(\x05R\freplicaCount\x12$\n" +
 	"\x04mode\x18\x0e \x01(\x0e2\x10.fenmark.v1.ModeR\x04mode\x12'\n" +
-	"\x0fclosing_stopped\x18\x0f \x01(\bR\x0eclosingStopped\x1a;\n" +
+	"\x0fclosing_stopped\x18\x0f \x01(\bR\x0eclosingStopped\x125\n" +
+	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\x12\x1b\n" +
+	"\tcommit_ms\x18) \x01(\x05R\bcommitMs\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
@@ -2138,85 +2159,87 @@ var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(*GetSettingsResponse_AreaMode)(nil), // 31: fenmark.v1.GetSettingsResponse.AreaMode
 	(*SetForecastRequest_Step)(nil),      // 32: fenmark.v1.SetForecastRequest.Step
 	(Mode)(0),                            // 33: fenmark.v1.Mode
-	(*SwitchState)(nil),                  // 34: fenmark.v1.SwitchState
-	(*Plan)(nil),                         // 35: fenmark.v1.Plan
-	(*Tag)(nil),                          // 36: fenmark.v1.Tag
-	(*DeadSegment)(nil),                  // 37: fenmark.v1.DeadSegment
-	(Position)(0),                        // 38: fenmark.v1.Position
+	(*ReplicaHealth)(nil),                // 34: fenmark.v1.ReplicaHealth
+	(*SwitchState)(nil),                  // 35: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 36: fenmark.v1.Plan
+	(*Tag)(nil),                          // 37: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 38: fenmark.v1.DeadSegment
+	(Position)(0),                        // 39: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	4,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
 	30, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
 	33, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
-	34, // 3: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	35, // 4: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
-	36, // 5: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	37, // 6: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	33, // 7: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	31, // 8: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	32, // 9: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 10: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 11: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 12: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 13: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 14: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 15: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	32, // 16: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 17: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	33, // 18: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	2,  // 19: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 20: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	38, // 21: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	2,  // 22: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 23: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	2,  // 24: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 25: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 26: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	1,  // 27: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	33, // 28: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	5,  // 29: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	7,  // 30: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	9,  // 31: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	11, // 32: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	13, // 33: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	15, // 34: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	18, // 35: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	19, // 36: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	20, // 37: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	21, // 38: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	22, // 39: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	23, // 40: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	24, // 41: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	25, // 42: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	26, // 43: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	27, // 44: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	28, // 45: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	29, // 46: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	17, // 47: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	6,  // 48: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	8,  // 49: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	10, // 50: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	12, // 51: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	14, // 52: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	16, // 53: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	3,  // 54: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 55: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 56: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	3,  // 57: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	3,  // 58: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	3,  // 59: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	3,  // 60: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	3,  // 61: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 62: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	3,  // 63: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	3,  // 64: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	3,  // 65: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 66: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	48, // [48:67] is the sub-list for method output_type
-	29, // [29:48] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	34, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
+	35, // 4: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	36, // 5: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	37, // 6: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	38, // 7: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	33, // 8: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	31, // 9: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	32, // 10: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 11: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 12: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 13: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 14: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 15: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 16: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	32, // 17: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 18: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	33, // 19: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	2,  // 20: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 21: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	39, // 22: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	2,  // 23: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 24: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	2,  // 25: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 26: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 27: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	1,  // 28: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	33, // 29: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	5,  // 30: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	7,  // 31: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	9,  // 32: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	11, // 33: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	13, // 34: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	15, // 35: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	18, // 36: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	19, // 37: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	20, // 38: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	21, // 39: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	22, // 40: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	23, // 41: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	24, // 42: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	25, // 43: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	26, // 44: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	27, // 45: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	28, // 46: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	29, // 47: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	17, // 48: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	6,  // 49: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	8,  // 50: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	10, // 51: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	12, // 52: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	14, // 53: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	16, // 54: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	3,  // 55: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 56: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 57: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	3,  // 58: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	3,  // 59: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	3,  // 60: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	3,  // 61: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	3,  // 62: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 63: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	3,  // 64: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	3,  // 65: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	3,  // 66: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 67: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	49, // [49:68] is the sub-list for method output_type
+	30, // [30:49] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }

@@ -1296,6 +1296,94 @@ func (x *DeadSegment) GetHeld() bool {
 	return false
 }
 
+// ReplicaHealth is the condition of one replica. All else is unset if it is not reachable.
+type ReplicaHealth struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reachable bool                   `protobuf:"varint,1,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// No controller answers it, or controllers answer another replica far more often.
+	FieldImpaired bool `protobuf:"varint,2,opt,name=field_impaired,json=fieldImpaired,proto3" json:"field_impaired,omitempty"`
+	// The duration of its last or running write of the log.
+	SyncMs   int32 `protobuf:"varint,3,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
+	DiskSlow bool  `protobuf:"varint,4,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
+	DiskFull bool  `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The same problems as text, one for the link and one for the disk.
+	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaHealth) Reset() {
+	*x = ReplicaHealth{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaHealth) ProtoMessage() {}
+
+func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
+func (*ReplicaHealth) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReplicaHealth) GetReachable() bool {
+	if x != nil {
+		return x.Reachable
+	}
+	return false
+}
+
+func (x *ReplicaHealth) GetFieldImpaired() bool {
+	if x != nil {
+		return x.FieldImpaired
+	}
+	return false
+}
+
+func (x *ReplicaHealth) GetSyncMs() int32 {
+	if x != nil {
+		return x.SyncMs
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetDiskSlow() bool {
+	if x != nil {
+		return x.DiskSlow
+	}
+	return false
+}
+
+func (x *ReplicaHealth) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
+}
+
+func (x *ReplicaHealth) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 var File_fenmark_v1_types_proto protoreflect.FileDescriptor
 
 const file_fenmark_v1_types_proto_rawDesc = "" +
@@ -1424,7 +1512,14 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\vnext_action\x18\n" +
 	" \x01(\v2\x16.fenmark.v1.NextActionR\n" +
 	"nextAction\x12\x12\n" +
-	"\x04held\x18\v \x01(\bR\x04held*H\n" +
+	"\x04held\x18\v \x01(\bR\x04held\"\xc3\x01\n" +
+	"\rReplicaHealth\x12\x1c\n" +
+	"\treachable\x18\x01 \x01(\bR\treachable\x12%\n" +
+	"\x0efield_impaired\x18\x02 \x01(\bR\rfieldImpaired\x12\x17\n" +
+	"\async_ms\x18\x03 \x01(\x05R\x06syncMs\x12\x1b\n" +
+	"\tdisk_slow\x18\x04 \x01(\bR\bdiskSlow\x12\x1b\n" +
+	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12\x1a\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems*H\n" +
 	"\bPosition\x12\x14\n" +
 	"\x10POSITION_UNKNOWN\x10\x00\x12\x11\n" +
 	"\rPOSITION_OPEN\x10\x01\x12\x13\n" +
@@ -1454,7 +1549,7 @@ func file_fenmark_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fenmark_v1_types_proto_goTypes = []any{
 	(Position)(0),           // 0: fenmark.v1.Position
 	(Mode)(0),               // 1: fenmark.v1.Mode
@@ -1472,6 +1567,7 @@ var file_fenmark_v1_types_proto_goTypes = []any{
 	(*Step)(nil),            // 13: fenmark.v1.Step
 	(*Tag)(nil),             // 14: fenmark.v1.Tag
 	(*DeadSegment)(nil),     // 15: fenmark.v1.DeadSegment
+	(*ReplicaHealth)(nil),   // 16: fenmark.v1.ReplicaHealth
 }
 var file_fenmark_v1_types_proto_depIdxs = []int32{
 	3,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
@@ -1506,7 +1602,7 @@ func file_fenmark_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_types_proto_rawDesc), len(file_fenmark_v1_types_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

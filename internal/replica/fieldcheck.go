@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/replica/linkscore"
+)
+
+const (
+	// The leader compares the links at each reviewInterval. A verdict against its own must hold twice in a row.
+	reviewInterval = 50 * time.Millisecond
+	// followerAllowance is the extra time for a probe's request and result to pass between replicas.
+	followerAllowance = 500 * time.Millisecond
+	// The leader's link is suspect, for at most maxSuspectTime, once minUnansweredCount datagrams have had no reply.
+	minUnansweredCount = 2
+	maxSuspectTime     = 3 * time.Second
+	// silentCount datagrams in a row without a reply are beyond ordinary loss.
+	silentCount = 12
+	// From maxInputDelay on, replies may be waiting in this replica's own queues, so probes prove nothing.
+	maxInputDelay = 50 * time.Millisecond
+	// The wait between a replica's handovers doubles from minHandoverWait to maxHandoverWait, and restarts after handoverMemory.
+	minHandoverWait = time.Second
+	maxHandoverWait = 16 * time.Second
+	handoverMemory  = time.Minute
+)
+
+// fieldCheck is the leader's judgement of the replicas' links to the field. If
+// its own is impaired, it hands the leadership to the replica with the best.
+type fieldCheck struct {
+	prober
+	reviewAt time.Duration
+	// inactiveAt is the last time at which this replica did not lead.
+	inactiveAt time.Duration
+	// ownScore is the highest score of this replica's link at the last review.
+	ownScore int
+	// unansweredCount datagrams have asked for a reply since the last one came. The count reached minUnansweredCount at unansweredSince.
+	unansweredCount int
+	unansweredSince time.Duration
+	handoverWait    time.Duration
+	nextHandoverAt  time.Duration
+}
+
+// observeRequest notes a datagram that asks for a reply.
+func (c *fieldCheck) observeRequest() {
+	if c.unansweredCount++; c.unansweredCount <= minUnansweredCount {
+		c.unansweredSince = c.now
+	}
+}
+
+func (c *fieldCheck) observeReply(address uint32) {
+	c.unansweredCount = 0
+	c.prober.observeReply(address)
+}
+
+// isUnansweredFor reports that this replica has asked for replies for that long, too often for chance, and has had none.
+func (c *fieldCheck) isUnansweredFor(duration time.Duration) bool {
+	return c.unansweredCount >= silentCount && c.now-c.unansweredSince > duration
+}
+
+func (c *fieldCheck) isActive() bool { return c.status.Leading && c.config.Count > 1 }
+
+func (c *fieldCheck) getReplyTimeout() time.Duration { return 2 * c.roundTrip }
+
+func (c *fieldCheck) getPace() probePace {
+	overdue := c.now - max(c.unansweredSince+c.getReplyTimeout(), c.inactiveAt)
+	if c.ownScore >= linkscore.Suspect || c.unansweredCount >= minUnansweredCount && overdue > 0 && overdue < maxSuspectTime {
+		return suspectPace
+	}
+	return routinePace
+}
+
+func (c *fieldCheck) getDeadline() time.Duration {
+	switch {
+	case len(c.answers.Sequences) > 0:
+		return c.now
+	case c.isActive():
+		return min(c.reviewAt, c.getProbeDeadline(c.getPace()))
+	}
+	return never
+}
+
+func (c *fieldCheck) runChecks() {
+	c.sendAnswers()
+	if !c.isActive() {
+		c.ownScore, c.inactiveAt = 0, c.now
+		return
+	}
+	c.followLeader(c.config.Index, c.status.Term)
+	if c.inputDelay >= maxInputDelay {
+		c.history, c.unansweredCount = nil, 0
+	}
+	if c.now >= c.reviewAt {
+		c.reviewAt = c.now + reviewInterval
+		c.reviewLinks()
+	}
+	if c.isActive() && c.now >= c.getProbeDeadline(c.getPace()) {
+		c.startProbe()
+	}
+}
+
+func (c *fieldCheck) reviewLinks() {
+	overdueAt := c.now - c.getReplyTimeout()
+	for replica := range c.config.Count {
+		if replica != c.config.Index {
+			c.judgeLink(replica, overdueAt-followerAllowance)
+		}
+	}
+	score, best := c.judgeLink(c.config.Index, overdueAt)
+	if min(score, c.ownScore) >= linkscore.Impaired && c.now >= c.nextHandoverAt {
+		c.handOverLeadership(best)
+	}
+	c.ownScore = score
+}
+
+// judgeLink updates the verdict on the link of replica. It returns its highest score, and the reachable rival that gives it.
+func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, best int) {
+	isSound, rivals := false, c.relay.getReachableMask()&^(1<<replica)
+	for rival := range c.config.Count {
+		if rivals&(1<<rival) == 0 || c.health.peers[rival].GetDiskFull() {
+			continue
+		}
+		score, isCleared := c.history.CompareLinks(replica, rival, overdueAt)
+		if isSound = isSound || isCleared; score > highest {
+			highest, best = score, rival
+		}
+	}
+	if highest >= linkscore.Impaired {
+		c.health.setImpairedLinks(c.health.impairedLinks | 1<<replica)
+	} else if isSound && highest < linkscore.Suspect {
+		c.health.setImpairedLinks(c.health.impairedLinks &^ (1 << replica))
+	}
+	return highest, best
+}
+
+func (c *fieldCheck) handOverLeadership(successor int) {
+	if !c.node.TransferLeadership(successor) {
+		return
+	}
+	c.config.Logger.Warn("another replica reaches the field better; handing over the leadership", "successor", successor)
+	if c.now-c.nextHandoverAt > handoverMemory {
+		c.handoverWait = 0
+	}
+	c.handoverWait = min(max(2*c.handoverWait, minHandoverWait), maxHandoverWait)
+	c.nextHandoverAt = c.now + c.handoverWait
+}

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replica/relaypb"
+)
+
+const (
+	healthInterval = 200 * time.Millisecond
+	// slowSyncMS is the duration of a write of the log from which a disk counts as slow.
+	slowSyncMS = 100
+	// fieldSilenceTime without any controller's answer means that a replica's field link is down.
+	fieldSilenceTime = 4 * time.Second
+)
+
+// healthExchange gives every replica the condition of all.
+type healthExchange struct {
+	*Replica
+	// peers holds the newest message of each replica, this one included.
+	peers  []*relaypb.Health
+	sendAt time.Duration
+	// impairedLinks has a bit for each replica whose field link the leader has found impaired.
+	impairedLinks uint32
+}
+
+func (h *healthExchange) sendHealth() {
+	if h.now < h.sendAt {
+		return
+	}
+	h.sendAt = h.now + healthInterval
+	h.peers[h.config.Index] = &relaypb.Health{
+		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
+		NeedsWitnesses: h.status.NeedsWitnesses && h.fieldCheck.isUnansweredFor(2*healthInterval),
+		FieldSilent:    h.fieldCheck.isUnansweredFor(fieldSilenceTime),
+	}
+	h.sendToPeers(math.MaxUint32, kindHealth, h.peers[h.config.Index])
+}
+
+func (h *healthExchange) handleMessage(from int, data []byte) {
+	message := new(relaypb.Health)
+	if message.UnmarshalVTUnsafe(data) != nil {
+		h.supervisor.Counters["peer_message_malformed"]++
+		return
+	}
+	if h.peers[from] = message; from == h.status.Leader {
+		h.setImpairedLinks(message.ImpairedLinks)
+	}
+}
+
+func (h *healthExchange) setImpairedLinks(mask uint32) {
+	if own := uint32(1) << h.config.Index; (mask^h.impairedLinks)&own != 0 {
+		h.config.Logger.Warn("the condition of this replica's field link changed", "impaired", mask&own != 0)
+		h.supervisor.Counters["field_link_changed"]++
+	}
+	h.impairedLinks = mask
+}
+
+// isPeerAwaitingWitnesses reports that a recovering replica gets no answer to its own polls.
+func (h *healthExchange) isPeerAwaitingWitnesses() bool {
+	for index, peer := range h.peers {
+		if peer.GetNeedsWitnesses() && index != h.config.Index && h.relay.getReachableMask()&(1<<index) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// listReplicas returns the condition of each replica, by index. Nothing is stated of one that is unreachable.
+func (h *healthExchange) listReplicas() []*fenmarkv1.ReplicaHealth {
+	replicas, reachable := make([]*fenmarkv1.ReplicaHealth, len(h.peers)), h.relay.getReachableMask()
+	for index, peer := range h.peers {
+		if replicas[index] = new(fenmarkv1.ReplicaHealth); reachable&(1<<index) != 0 {
+			replicas[index] = describeHealth(peer, h.impairedLinks&(1<<index) != 0)
+		}
+	}
+	return replicas
+}
+
+func describeHealth(peer *relaypb.Health, isImpaired bool) *fenmarkv1.ReplicaHealth {
+	health := &fenmarkv1.ReplicaHealth{
+		Reachable: true, FieldImpaired: isImpaired || peer.GetFieldSilent(), SyncMs: int32(peer.GetSyncMs()),
+		DiskSlow: peer.GetSyncMs() >= slowSyncMS, DiskFull: peer.GetDiskFull(),
+	}
+	switch {
+	case peer.GetFieldSilent():
+		health.Problems = append(health.Problems, "field link down: no controller answers this replica")
+	case isImpaired:
+		health.Problems = append(health.Problems, "field link impaired: controllers answer other replicas far more often")
+	}
+	switch {
+	case health.DiskFull:
+		health.Problems = append(health.Problems, "disk full")
+	case health.DiskSlow:
+		health.Problems = append(health.Problems, fmt.Sprintf("disk slow: a write of the log takes %d ms", health.SyncMs))
+	}
+	return health
+}
+
+// IsFieldUnreachable reports that the field link of every reachable replica is impaired. Silence then says nothing about any collector.
+func IsFieldUnreachable(replicas []*fenmarkv1.ReplicaHealth) bool {
+	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(r *fenmarkv1.ReplicaHealth) bool { return r.Reachable && !r.FieldImpaired })
+}

@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica/linkscore"
+	"fenmark.example/fenmark/internal/replica/relaypb"
+)
+
+// probePace bounds the rate of probes: in all, and as a share of each collector.
+type probePace struct {
+	minInterval    time.Duration
+	collectorShare float64
+}
+
+var (
+	routinePace = probePace{50 * time.Millisecond, 0.02}
+	suspectPace = probePace{5 * time.Millisecond, 0.4}
+)
+
+const (
+	// probeBytes is the size of a reply on the air.
+	probeBytes = 80
+	// probeLifetime is how long a reply counts as the answer to a probe.
+	probeLifetime = 5 * time.Second
+	// maxTargetDraws bounds the search for a controller to probe.
+	maxTargetDraws = 8
+)
+
+// prober has every replica poll the controllers that the leader chooses, and collects the results at the leader.
+type prober struct {
+	*Replica
+	// history holds the probes of the leader of term.
+	history linkscore.History
+	term    uint64
+	leader  int
+	// drawCount rotates the choice of controllers, and numbers the probes.
+	drawCount uint64
+	probedAt  time.Duration
+	// roundTrip is a moving average over the collectors that are probed.
+	roundTrip time.Duration
+	// answers is due to the leader.
+	answers relaypb.Probes
+}
+
+func (p *prober) followLeader(leader int, term uint64) {
+	if p.term != term {
+		p.leader, p.term, p.history, p.answers.Sequences = leader, term, nil, nil
+	}
+}
+
+func (p *prober) getProbeDeadline(pace probePace) time.Duration {
+	kbitS := pace.collectorShare * p.config.Settings.CollectorKbitS * float64(len(p.Model().Substations))
+	return p.probedAt + max(pace.minInterval, time.Duration(float64(8*probeBytes*p.config.Count)/kbitS*float64(time.Millisecond)))
+}
+
+// startProbe polls the next controller, and asks the followers to do the same.
+func (p *prober) startProbe() {
+	p.probedAt = p.now
+	sw := p.chooseTarget()
+	if sw == grid.None {
+		return
+	}
+	p.roundTrip += (p.supervisor.Links.RoundTrip(sw) - p.roundTrip) / time.Duration(min(len(p.history)+1, 16))
+	address, asked := uint32(p.Model().GetAddress(sw)), p.relay.getReachableMask()
+	p.sendProbe(linkscore.Probe{Sequence: p.drawCount, Address: address, Asked: asked})
+	p.sendToPeers(asked, kindProbes, &relaypb.Probes{Term: p.term, Sequences: []uint64{p.drawCount}, Addresses: []uint32{address}})
+}
+
+// chooseTarget rotates over the substations. It skips a controller whose last probe may still be answered.
+func (p *prober) chooseTarget() grid.SwitchIndex {
+	model := p.Model()
+	substationCount := uint64(len(model.Substations))
+	for range maxTargetDraws {
+		p.drawCount++
+		switches := model.Substations[p.drawCount%substationCount].Switches
+		if len(switches) == 0 {
+			continue
+		}
+		// Multiples of the golden ratio spread evenly over any range.
+		_, fraction := math.Modf(float64(p.drawCount/substationCount) * math.Phi)
+		sw := switches[int(fraction*float64(len(switches)))]
+		if model.Switches[sw].Remote && p.findProbeOf(uint32(model.GetAddress(sw)), 2*p.roundTrip) == nil {
+			return sw
+		}
+	}
+	return grid.None
+}
+
+func (p *prober) findProbeOf(address uint32, maxAge time.Duration) *linkscore.Probe {
+	return p.history.FindProbe(p.now-maxAge, func(probe *linkscore.Probe) bool { return probe.Address == address })
+}
+
+func (p *prober) sendProbe(probe linkscore.Probe) {
+	if sw := p.Model().FindSwitchAt(int(probe.Address)); sw != grid.None {
+		probe.SentAt = p.now
+		p.history.AddProbe(probe)
+		p.supervisor.Counters["field_probe_sent"]++
+		p.gateway.sendLeaderlessPoll(sw)
+	}
+}
+
+// observeReply takes a reply that came directly from a controller, which proves both directions of the link.
+func (p *prober) observeReply(address uint32) {
+	own := uint32(1) << p.config.Index
+	if probe := p.findProbeOf(address, probeLifetime); probe != nil && probe.Answered&own == 0 {
+		if probe.Answered |= own; p.leader != p.config.Index {
+			p.answers.Sequences = append(p.answers.Sequences, probe.Sequence)
+		}
+	}
+}
+
+func (p *prober) sendAnswers() {
+	if len(p.answers.Sequences) > 0 {
+		p.answers.Term = p.term
+		p.sendToPeers(1<<p.leader, kindProbes, &p.answers)
+		p.answers.Sequences = p.answers.Sequences[:0]
+	}
+}
+
+func (p *prober) handleMessage(from int, data []byte) {
+	var message relaypb.Probes
+	switch err := message.UnmarshalVTUnsafe(data); {
+	case err != nil || len(message.Addresses) > len(message.Sequences):
+		p.supervisor.Counters["peer_message_malformed"]++
+	case message.Term != p.status.Term:
+	case p.status.Leading:
+		for _, sequence := range message.Sequences {
+			if probe := p.history.FindProbe(p.now-probeLifetime, func(probe *linkscore.Probe) bool { return probe.Sequence == sequence }); probe != nil {
+				probe.Answered |= 1 << from
+			}
+		}
+	default:
+		p.followLeader(from, message.Term)
+		for i, address := range message.Addresses {
+			p.sendProbe(linkscore.Probe{Sequence: message.Sequences[i], Address: address})
+		}
+	}
+}
