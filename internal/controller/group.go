@@ -9,13 +9,16 @@ import (
 // One event in the plant, such as a trip, reaches the controller in several readings, in any order and up
 // to senseTime apart. This file alone decides which changes form a group, and when a group is complete.
 
-// isSameEvent reports that changes sensed at times a and b can be effects of one event.
-func (s *sensor) isSameEvent(a, b time.Duration) bool { return (a - b).Abs() <= s.senseTime }
+// isSameEvent reports that changes sensed at times a and b can be effects of one event
+// in different readings. With instant sensors, one reading holds them all.
+func (s *sensor) isSameEvent(a, b time.Duration) bool {
+	return s.senseTime > 0 && (a-b).Abs() <= s.senseTime
+}
 
 // isWithLoss reports that a change belongs to the side's latest loss of voltage. A reading number of 0 means no change.
 func (s *sensor) isWithLoss(side int, number uint64, sensedAt time.Duration) bool {
 	terminal := &s.Terminals[side]
-	return number != 0 && terminal.LossNumber != 0 && (number == terminal.LossNumber || s.senseTime > 0 && s.isSameEvent(sensedAt, terminal.LossTime))
+	return number != 0 && terminal.LossNumber != 0 && (number == terminal.LossNumber || s.isSameEvent(sensedAt, terminal.LossTime))
 }
 
 // hasMovedWithLoss reports that the latest move belongs to the side's latest loss of voltage.
@@ -97,7 +100,8 @@ func (s *sensor) groupLoss(side int, isNew bool) {
 	switch {
 	case !s.hasMovedWithLoss(side):
 	case s.Cause == switchio.CauseProtection: // A trip does not cut the side that the current came from.
-		group.wasConducting = s.PassageNumber == 0 || !s.isSameEvent(s.PassageTime, s.MoveTime) || isToward(s.Passage, side)
+		hasTripPassage := s.Passage != switchio.NoPassage && (s.PassageNumber == s.MoveNumber || s.isSameEvent(s.PassageTime, s.MoveTime))
+		group.wasConducting = !hasTripPassage || isToward(s.Passage, side)
 	default:
 		group.wasConducting = s.Closed || s.hasLostBothSides()
 	}

@@ -153,7 +153,7 @@ func (s *sensor) describeOutage(now time.Duration, status *fieldpb.Status) {
 // describeLivePassage adds to status a recent passage of fault current that protection further from the source cleared.
 func (s *sensor) describeLivePassage(now time.Duration, status *fieldpb.Status) {
 	age := now - s.PassageTime
-	if s.senseTime > 0 && s.isSameEvent(s.PassageTime, now) || age > livePassageWindow || s.PassageNumber <= max(s.MoveNumber, s.Terminals[fromSide].LossNumber, s.Terminals[toSide].LossNumber) {
+	if s.isSameEvent(s.PassageTime, now) || age > livePassageWindow || s.PassageNumber <= max(s.MoveNumber, s.Terminals[fromSide].LossNumber, s.Terminals[toSide].LossNumber) {
 		return
 	}
 	if ageMs := uint32(max(1, toMilliseconds(age))); s.Passage == switchio.Forward {
