@@ -20,22 +20,39 @@ groups:
         annotations:
           summary: Automatic closing is stopped, by an operator or by a restore.
       - alert: FenmarkControllersSilent
-        expr: fenmark_controllers_heard / fenmark_controllers < 0.98 and fenmark_leader == 1
+        expr: fenmark_controllers_heard / fenmark_controllers < 0.98 and fenmark_leader == 1 and fenmark_field_impaired == 0
         for: 2m
         labels: {severity: ticket}
         annotations:
           summary: More than 2% of the controllers are silent.
+      - alert: FenmarkFieldUnreachable
+        expr: min(fenmark_field_impaired) == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: No replica reaches the field, so nothing is restored. Check the replicas' field network and the gateways.
+      - alert: FenmarkFieldLinkImpaired
+        expr: fenmark_field_impaired == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The field link of {{ $labels.instance }} loses most of its datagrams."
+      - alert: FenmarkDiskSlow
+        expr: avg_over_time(fenmark_log_write_seconds[2m]) > 0.1
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 100 ms to write its log. A majority of slow disks delays every command."
       - alert: FenmarkFrequentElections
         expr: max(changes(fenmark_term[10m])) > 3
         labels: {severity: ticket}
         annotations:
-          summary: More than three elections in ten minutes. Check the replicas' disks and network.
+          summary: More than three elections in ten minutes. Check the replicas' network.
       - alert: FenmarkEventLoopSlow
         expr: histogram_quantile(0.99, rate(fenmark_loop_turn_seconds_bucket[5m])) > 0.1
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} takes over 100 ms for a batch. Check its disk and CPU."
+          summary: "{{ $labels.instance }} takes over 100 ms for a batch. Check its CPU."
       - alert: FenmarkQueueOverflow
         expr: rate(fenmark_events_total{event=~".*queue_full"}[1m]) > 0
         labels: {severity: ticket}

@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -97,18 +99,18 @@ func (c *statusCommand) printStatuses(console *Console, api *client.Client, resu
 		return printStatusesAsJSON(console, api, results)
 	}
 	return printTable(console, func(table io.Writer) {
-		printRow(table, "REPLICA", "URL", "STATE", "TERM", "VERSION", "REACHES", "HEARD", "GRANTED", "MODE", "CLOSING")
+		printRow(table, "REPLICA", "URL", "STATE", "TERM", "VERSION", "REACHES", "HEARD", "GRANTED", "MODE", "CLOSING", "PROBLEMS")
 		for index, result := range results {
 			status, closing := result.response, "enabled"
 			if result.err != nil {
-				printRow(table, index, api.Replica(index).URL(), "no answer", "", "", "", "", "", "", result.err)
+				printRow(table, index, api.Replica(index).URL(), "no answer", "", "", "", "", "", "", "", result.err)
 				continue
 			}
 			if status.ClosingStopped {
 				closing = "STOPPED"
 			}
 			printRow(table, index, api.Replica(index).URL(), describeReplica(status), status.Term, status.Version, status.ReachableReplicas,
-				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted, formatEnum(status.Mode), closing)
+				fmt.Sprintf("%d/%d", status.ControllersHeard, status.ControllerCount), status.ControllersGranted, formatEnum(status.Mode), closing, describeProblems(status))
 		}
 	})
 }
@@ -140,4 +142,12 @@ func describeReplica(status *fenmarkv1.GetStatusResponse) string {
 		return "leader"
 	}
 	return "follower"
+}
+
+// describeProblems names the problems of the replica's own link and disk.
+func describeProblems(status *fenmarkv1.GetStatusResponse) string {
+	if int(status.Replica) >= len(status.Replicas) {
+		return "not reported"
+	}
+	return cmp.Or(strings.Join(status.Replicas[status.Replica].Problems, "; "), "none")
 }

@@ -87,6 +87,9 @@ func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
 
 // addRadioAlarms raises at most one alarm for each collector.
 func (s surveyor) addRadioAlarms() {
+	if s.links.isFieldUnreachable {
+		return
+	}
 	longestSilence := map[grid.SubstationIndex]time.Duration{}
 	for _, controller := range s.links.silent {
 		substation := s.model.Switches[controller.sw].Substation
@@ -146,6 +149,7 @@ func (s surveyor) addSystemAlarms() {
 			NextAction: advice.Advise("Have an administrator restore the replicas that the health view names."),
 		})
 	}
+	s.addReplicaAlarms()
 	for _, alarm := range s.hostAlarms {
 		s.addAlarm(grid.None, alarm)
 	}

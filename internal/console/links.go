@@ -32,14 +32,21 @@ type linkSurvey struct {
 	controllerCount int
 	collectors      []*fenmarkv1.Collector // by substation
 	silent          []silentController     // ascending by switch
+	// isFieldUnreachable means that the silence is due to the replicas' links.
+	isFieldUnreachable bool
 }
 
-func (s *Service) surveyLinks(ctx context.Context) (*linkSurvey, error) {
-	model := s.getModel()
+func newLinkSurvey(model *grid.Model) *linkSurvey {
 	links := &linkSurvey{model: model}
 	for i := range model.Substations {
 		links.collectors = append(links.collectors, &fenmarkv1.Collector{Substation: model.Substations[i].ID})
 	}
+	return links
+}
+
+func (s *Service) surveyLinks(ctx context.Context) (*linkSurvey, error) {
+	model := s.getModel()
+	links := newLinkSurvey(model)
 	buffer := make([]replica.LinkSample, linkBatchSize)
 	for first := 0; first < len(model.Switches); first += linkBatchSize {
 		samples := buffer[:min(linkBatchSize, len(model.Switches)-first)]
@@ -54,10 +61,19 @@ func (s *Service) surveyLinks(ctx context.Context) (*linkSurvey, error) {
 			links.addSample(grid.SwitchIndex(first+i), sample)
 		}
 	}
-	for _, collector := range links.collectors {
-		collector.Down = float64(collector.SilentCount) > collectorDownShare*float64(collector.ControllerCount)
+	var cluster *fenmarkv1.ClusterView
+	if err := s.host.InspectAtOnce(ctx, func(now time.Duration, core *replica.Replica) { cluster = core.DescribeCluster(now) }); err != nil {
+		return nil, err
 	}
+	links.judgeCollectors(cluster)
 	return links, nil
+}
+
+func (l *linkSurvey) judgeCollectors(cluster *fenmarkv1.ClusterView) {
+	l.isFieldUnreachable = replica.IsFieldUnreachable(cluster.Replicas)
+	for _, collector := range l.collectors {
+		collector.Down = !l.isFieldUnreachable && float64(collector.SilentCount) > collectorDownShare*float64(collector.ControllerCount)
+	}
 }
 
 func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {

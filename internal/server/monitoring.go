@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,12 +44,27 @@ func (s *Server) buildHealthCheck(needsServing bool) http.HandlerFunc {
 		switch {
 		case err != nil:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-		case needsServing && !status.Serving:
-			http.Error(writer, "the replica cannot prove that its view is fresh", http.StatusServiceUnavailable)
+		case needsServing:
+			code, text := judgeReadiness(status)
+			http.Error(writer, text, code)
 		default:
 			fmt.Fprintln(writer, "ok")
 		}
 	}
+}
+
+// judgeReadiness keeps a replica ready whose problem all may share, so that a load balancer still reaches the console.
+func judgeReadiness(status *fenmarkv1.GetStatusResponse) (code int, text string) {
+	own := status.Replicas[status.Replica]
+	switch problems := strings.Join(own.Problems, "; "); {
+	case !status.Serving:
+		return http.StatusServiceUnavailable, strings.TrimSuffix("the replica cannot prove that its view is fresh; "+problems, "; ")
+	case own.FieldImpaired && !replica.IsFieldUnreachable(status.Replicas):
+		return http.StatusServiceUnavailable, problems
+	case problems != "":
+		return http.StatusOK, "degraded: " + problems
+	}
+	return http.StatusOK, "ok"
 }
 
 // addRuntimeCounters adds the transports' counters to the core's.
@@ -96,6 +112,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		output <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
+	own := status.Replicas[status.Replica]
 	for _, gauge := range []struct {
 		name, help string
 		value      float64
@@ -103,13 +120,17 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"leader", "1 if this replica leads.", convertBool(status.Leader == status.Replica)},
 		{"serving", "1 if this replica has proved its view and answers queries.", convertBool(status.Serving)},
 		{"recovering", "1 if this replica has not rejoined since its start.", convertBool(status.Recovering)},
+		{"field_impaired", "1 if the controllers do not answer this replica, or answer another far more often.", convertBool(own.FieldImpaired)},
+		{"disk_full", "1 if this replica's disk is full.", convertBool(own.DiskFull)},
+		{"log_write_seconds", "The duration of the last or running write of the log.", float64(own.SyncMs) / 1000},
+		{"commit_seconds", "At the leader, the longest recent time from a proposal to its commit.", float64(status.CommitMs) / 1000},
 		{"closing_stopped", "1 if automatic closing is stopped.", convertBool(status.ClosingStopped)},
 		{"term", "The Raft term.", float64(status.Term)},
 		{"version", "The index of the last applied log entry.", float64(status.Version)},
 		{"replicas", "Replicas in the cluster.", float64(status.ReplicaCount)},
 		{"replicas_reachable", "Replicas heard in the last second, this one included.", float64(len(status.ReachableReplicas))},
 		{"controllers", "Controllers in the network.", float64(status.ControllerCount)},
-		{"controllers_heard", "Controllers heard.", float64(status.ControllersHeard)},
+		{"controllers_heard", "Controllers that are in contact.", float64(status.ControllersHeard)},
 		{"controllers_granted", "Controllers that hold their current grant.", float64(status.ControllersGranted)},
 		{"manifest_version", "The version of the installed manifest.", float64(s.directory.Manifest().Version)},
 		{"certificate_expiry_timestamp_seconds", "When the TLS certificate expires.", float64(s.directory.Identity().Leaf.NotAfter.Unix())},

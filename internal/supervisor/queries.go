@@ -136,8 +136,8 @@ func DescribeTag(current *state.State, tag *statepb.Tag) *fenmarkv1.Tag {
 
 // grantCount caches a scan of every switch, which takes about 35 ns for each.
 type grantCount struct {
-	controllers, granted int32
-	expiresAt            time.Duration
+	controllers, heard, granted int32
+	expiresAt                   time.Duration
 }
 
 // grantCountLifetimePerSwitch keeps those scans under 1% of the time, at any rate of requests.
@@ -150,6 +150,9 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 		for i := range switches {
 			if sw := grid.SwitchIndex(i); switches[sw].Remote {
 				s.grants.controllers++
+				if link := s.Links.Link(sw); !advice.IsSilent(now-link.ReceivedAt, now-max(link.ContactAt, 0)) {
+					s.grants.heard++
+				}
 				if s.Links.Link(sw).Status.GrantVersion >= execute.GetGrantVersion(s.Committed, sw) {
 					s.grants.granted++
 				}
@@ -157,7 +160,7 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 		}
 	}
 	status.ControllerCount, status.ControllersGranted = s.grants.controllers, s.grants.granted
-	status.ControllersHeard = int32(s.Links.HeardCount())
+	status.ControllersHeard = s.grants.heard
 	status.Ready = s.Leader != nil && status.ControllersGranted == status.ControllerCount
 	status.Mode, status.ClosingStopped = fenmarkv1.Mode(s.Committed.SystemMode()), s.Committed.Policy().ClosingStopped
 }

@@ -372,7 +372,7 @@ type GetStatusResponse struct {
 	// This replica leads, has heard from every controller, and each holds its grant.
 	Ready           bool  `protobuf:"varint,7,opt,name=ready,proto3" json:"ready,omitempty"`
 	ControllerCount int32 `protobuf:"varint,8,opt,name=controller_count,json=controllerCount,proto3" json:"controller_count,omitempty"`
-	// Those whose status has reached any replica within three heartbeats.
+	// Those that are in contact with the replicas now, in both directions.
 	ControllersHeard   int32 `protobuf:"varint,9,opt,name=controllers_heard,json=controllersHeard,proto3" json:"controllers_heard,omitempty"`
 	ControllersGranted int32 `protobuf:"varint,10,opt,name=controllers_granted,json=controllersGranted,proto3" json:"controllers_granted,omitempty"`
 	// Event counts since this replica started, by name.

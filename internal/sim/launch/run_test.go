@@ -42,6 +42,21 @@ func TestReplicaFailuresTakeEffectAndEnd(t *testing.T) {
 	}
 }
 
+func TestLeaderWithoutTheFieldGivesWayDespiteSlowDisksAndLinks(t *testing.T) {
+	t.Parallel()
+	r := runScenario(t, smallNetwork, writeScenario(t, 20, `{"at_s": 0, "type": "replica_field_down", "replicas": ["leader"]},
+		{"at_s": 0, "type": "replica_disk_slow", "replicas": [0, 1, 2], "sync_ms": 100},
+		{"at_s": 0, "type": "replica_delay", "replicas": [0, 1, 2], "delay_s": 0.03},
+		{"at_s": 6, "type": "fault", "bus": "a2"}`), "packed")
+	if r.Summary.RestoredKW == 0 {
+		t.Error("no load was restored")
+	}
+	// A proof of the view takes at least one round trip between replicas.
+	if medianS := r.Summary.QueryS.P50; medianS < 0.06 {
+		t.Errorf("the median query took %g s, expected at least 0.06", medianS)
+	}
+}
+
 func TestFieldEventsTagsAndRepairInBothLayouts(t *testing.T) {
 	t.Parallel()
 	for _, layout := range []string{"process", "packed"} {

@@ -5,13 +5,14 @@ import { renderChip, renderFeederLink, renderFigures, renderGaps, renderPanel, r
 
 /** @param {ClusterView} cluster */
 function renderReplicas(cluster) {
-  return renderTable(["Replica", "Role", "State"], Array.from({ length: cluster.replicaCount }, (_, index) => {
+  return renderTable(["Replica", "Role", "Log write", "State"], Array.from({ length: cluster.replicaCount }, (_, index) => {
     const isReachable = cluster.reachableReplicas.includes(index), isSelf = index === cluster.replica;
     return [
       [index, isSelf && " (serves this page)"], !isReachable ? "?" : index === cluster.leader ? `leader of term ${cluster.term}` : "follower",
+      isReachable && `${cluster.replicas[index].syncMs} ms`,
       [isReachable ? "reachable " : renderChip("high", "unreachable"), isSelf && [
-        !cluster.serving && renderChip("high", "view not proved"), cluster.recovering && renderChip("medium", "recovering"), cluster.diskFull && renderChip("high", "disk full"),
-      ]],
+        !cluster.serving && renderChip("high", "view not proved"), cluster.recovering && renderChip("medium", "recovering"),
+      ], cluster.replicas[index].problems.map((problem) => node("div", null, renderChip("high", problem)))],
     ];
   }), "");
 }
