@@ -24,22 +24,21 @@ type hold struct {
 type failures struct {
 	leader  int // the last one observed
 	holds   map[holdKey]hold
-	inForce []Action // partitions, delays and slow disks
+	inForce []Action // on replicas
 }
 
 // applyAction updates the failures in force, and returns the action with the targets that it changes.
 func (f *failures) applyAction(action Action) Action {
+	if action.End {
+		f.inForce = slices.DeleteFunc(f.inForce, func(p Action) bool { return p.Index == action.Index })
+	} else if len(action.Replicas) > 0 {
+		f.inForce = append(f.inForce, action)
+	}
 	switch action.Event.Type {
 	case scenario.ControllerKill, scenario.ControllerPause:
 		action.Switches, action.Disks = countHolds(f, action, action.Switches)
 	case scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaDiskFull:
 		action.Replicas, action.Disks = countHolds(f, action, action.Replicas)
-	case scenario.ReplicaPartition, scenario.ReplicaDelay, scenario.ReplicaDiskSlow:
-		if action.End {
-			f.inForce = slices.DeleteFunc(f.inForce, func(p Action) bool { return p.Index == action.Index })
-		} else {
-			f.inForce = append(f.inForce, action)
-		}
 	}
 	return action
 }
@@ -103,6 +102,11 @@ func (d *Driver) GetSyncTime(replica int) (syncTime time.Duration) {
 		}
 	}
 	return syncTime
+}
+
+// IsClockStopped reports whether a pause in force stops a replica's clock.
+func (d *Driver) IsClockStopped(replica int) bool {
+	return slices.ContainsFunc(d.failures.inForce, func(a Action) bool { return a.Event.ClockStopped && slices.Contains(a.Replicas, replica) })
 }
 
 // resolveReplicas turns selectors into distinct indexes. A "follower" is dropped if no running one is left.

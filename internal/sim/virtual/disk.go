@@ -12,10 +12,12 @@ type replicaDisk struct {
 	*memstore.Store
 	isFull     bool
 	crashPoint crashPoint
+	running    *replication.Update
 }
 
-// startSave finishes a write after the sync time in force. A write that a kill interrupts is lost.
+// startSave finishes a write after the sync time in force.
 func (s *simulation) startSave(node *replicaNode, update replication.Update) {
+	node.disk.running = &update
 	core, savedAt := node.core, s.now
 	if s.driver != nil {
 		savedAt += s.driver.GetSyncTime(node.index)
@@ -27,7 +29,16 @@ func (s *simulation) startSave(node *replicaNode, update replication.Update) {
 	})
 }
 
+// interruptSave draws whether the running write of a killed replica reaches its disk.
+func (s *simulation) interruptSave(node *replicaNode) {
+	if update := node.disk.running; update != nil && s.random.IntN(2) == 0 {
+		_ = node.disk.Save(*update) // A full disk loses it.
+	}
+	node.disk.running = nil
+}
+
 func (s *simulation) finishSave(node *replicaNode, update replication.Update) {
+	node.disk.running = nil
 	crashPoint := node.disk.crashPoint
 	if crashPoint != crashBeforeWrite {
 		err := node.disk.Save(update)

@@ -89,6 +89,7 @@ func (s *simulation) stopReplica(node *replicaNode) {
 	if node.core != nil {
 		s.addCounters("replica.", node.core.Counters())
 	}
+	s.interruptSave(node)
 	if node.disk.crashPoint != noCrash {
 		node.disk.Crash()
 		if s.random.IntN(2) == 0 {
@@ -182,6 +183,11 @@ func (s *simulation) releaseOutput(node *replicaNode, output *replica.Output) {
 }
 
 func (s *simulation) applyReplicaAction(action driver.Action) {
+	if action.Event.ClockStopped {
+		for _, node := range s.replicas {
+			node.clock.setStopped(s.now, s.driver.IsClockStopped(node.index))
+		}
+	}
 	for i, index := range action.Replicas {
 		node := s.replicas[index]
 		switch action.Event.Type {
@@ -192,7 +198,6 @@ func (s *simulation) applyReplicaAction(action driver.Action) {
 				s.killReplica(node, action.Event.Disk)
 			}
 		case scenario.ReplicaPause:
-			node.clock.setStopped(s.now, action.Event.ClockStopped && !action.End)
 			s.setReplicaPaused(node, !action.End)
 		case scenario.ReplicaDiskFull:
 			node.disk.isFull = !action.End
