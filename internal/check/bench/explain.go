@@ -123,9 +123,11 @@ func (e *explainer) addOperation(record *trace.Record, start time.Duration) {
 
 func (e *explainer) addFailure(event *scenario.Event, t float64) {
 	switch event.Type {
-	case scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaPartition:
+	case scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaPartition, scenario.ReplicaFieldDown:
 		if slices.Contains(event.Replicas, scenario.Leader) {
 			e.leaderLossT = append(e.leaderLossT, t)
+		} else if len(event.Replicas) > 1 && event.ForS > 0 {
+			e.leaderLossT = append(e.leaderLossT, t+event.ForS) // After a power cut, the time counts from the restart.
 		}
 	case scenario.RadioDown, scenario.UplinkDown, scenario.RadioDelay, scenario.ControllerKill, scenario.ControllerPause:
 		silence := interval{t, math.Inf(1)}

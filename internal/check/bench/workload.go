@@ -48,7 +48,7 @@ func limitP99(seconds float64) map[string]float64 {
 
 // ListWorkloads returns the named workloads.
 func ListWorkloads() []Workload {
-	return slices.Concat(listStormWorkloads(), listRadioWorkloads(), listNetworkWorkloads(), listScaleWorkloads())
+	return slices.Concat(listStormWorkloads(), listRadioWorkloads(), listNetworkWorkloads(), listScaleWorkloads(), listReplicaWorkloads())
 }
 
 func listStormWorkloads() []Workload {
