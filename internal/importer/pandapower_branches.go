@@ -68,8 +68,9 @@ func (r *pandapowerReader) readSwitches() {
 		switch kind := element.getKeyword("et"); kind {
 		case "b":
 			if b := r.addElement(element, couplerBranch, "bus", "element"); b != nil {
+				kv := r.buses[b.ends[0]].kv
 				// pandapower's load flow splits z_ohm with a ratio of resistance to reactance of 2.
-				b.switches[0], b.impedance = device, cmplx.Rect(element.getNumber("z_ohm", 0)/math.Pow(r.buses[b.ends[0]].kv, 2), math.Atan2(1, 2))
+				b.switches[0], b.impedance = device, cmplx.Rect(element.getNumber("z_ohm", 0)/(kv*kv), math.Atan2(1, 2))
 			}
 		case "l":
 			r.attachSwitch(element, device, "line"+element.getReference("element"))

@@ -21,12 +21,7 @@ var (
 func (p *Planner) improveSolution(incumbent solution, neighborhoods []neighborhood, deadline int) solution {
 	for i := 0; i < len(neighborhoods) && p.work < deadline; i++ {
 		p.applyMoves(incumbent.moves)
-		var liveOpens []grid.SwitchIndex
-		for _, index := range p.trail {
-			if p.switches[index].isLive {
-				liveOpens = append(liveOpens, index)
-			}
-		}
+		liveOpens := p.selectLiveOpens(incumbent.moves)
 		for _, index := range p.active {
 			p.segments[index].isInIncumbent = p.segments[index].isEnergized()
 		}
@@ -35,7 +30,7 @@ func (p *Planner) improveSolution(incumbent solution, neighborhoods []neighborho
 		p.setFixed(liveOpens, true)
 		improved := p.runSearch(incumbent, n, deadline)
 		p.setFixed(liveOpens, false)
-		p.undoMoves(0)
+		p.undoOwnMoves()
 		if improved.weight > incumbent.weight {
 			incumbent, i = p.completeSolution(improved.moves), -1
 		}
@@ -46,15 +41,15 @@ func (p *Planner) improveSolution(incumbent solution, neighborhoods []neighborho
 // completeSolution extends moves with every further pickup that fits, and removes
 // redundant moves. It leaves the initial state applied.
 func (p *Planner) completeSolution(moves []grid.SwitchIndex) solution {
-	p.undoMoves(0)
-	defer p.undoMoves(0)
+	p.undoOwnMoves()
+	defer p.undoOwnMoves()
 	p.applyMoves(moves)
 	p.pickUpRemainder()
 	if _, ok := p.orderSteps(); !ok {
-		p.undoMoves(0)
+		p.undoOwnMoves()
 		p.applyMoves(moves)
 	}
-	return solution{slices.Clone(p.trail), p.computeScore()}
+	return solution{slices.Clone(p.getOwnMoves()), p.computeScore()}
 }
 
 // pickUpRemainder extends the state under consideration until no single further

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -149,6 +151,17 @@ func (n *network) undoMoves(length int) {
 		}
 		n.setClosed(index)
 	}
+}
+
+// getOwnMoves returns the applied moves of the active regions.
+func (n *network) getOwnMoves() []grid.SwitchIndex { return n.trail[n.baseLength:] }
+
+// undoOwnMoves reverts the moves of the active regions.
+func (n *network) undoOwnMoves() { n.undoMoves(n.baseLength) }
+
+// selectLiveOpens returns the opens under load among moves.
+func (n *network) selectLiveOpens(moves []grid.SwitchIndex) []grid.SwitchIndex {
+	return slices.DeleteFunc(slices.Clone(moves), func(index grid.SwitchIndex) bool { return !n.switches[index].isLive })
 }
 
 // getParentSegment returns the segment that supplies an energized segment.

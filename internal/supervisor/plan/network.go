@@ -28,6 +28,7 @@ type segmentState struct {
 	isInOutage    bool
 	isActive      bool // a candidate of the regions being searched
 	canEnergize   bool
+	isForbidden   bool             // Conditions permits no close that would energize it
 	isInIncumbent bool             // energized by the solution from which the local search starts
 	feeder        grid.FeederIndex // None while not supplied through a breaker
 	parent        grid.SwitchIndex // the switch through which it is supplied
@@ -43,6 +44,12 @@ type segmentState struct {
 	// their sum is a lower bound of a feeder's apparent power.
 	size  int64
 	edges []edge
+
+	// The remaining fields belong to the forest. isPickedUp marks its members, and node indexes its nodes.
+	isPickedUp, hasPendingTime bool
+	node                       int32
+	// probability is that of a hidden fault, and untestedCost the cost of a close without a line test.
+	probability, untestedCost, pendingTime float64
 }
 
 func (s *segmentState) isEnergized() bool { return s.feeder != grid.None || s.class == sourceSegment }
@@ -69,6 +76,9 @@ type switchState struct {
 	isCleared bool
 	isFixed   bool // the current branch of the search has decided its position
 	canMove   permission
+	// startsSection marks a closed switch of the forest whose close energizes a section.
+	startsSection bool
+	sizeLimit     int64 // see forest.moveSubtree; 0 is none
 }
 
 type feederState struct {
@@ -80,6 +90,7 @@ type feederState struct {
 	assessment   int32
 	load         int64 // the total size of its segments
 	capacity     int64 // in VA; 0 until first used
+	sizeLimit    int64 // see forest.moveSubtree; 0 is none
 }
 
 // network is the switching state under consideration. It reads each part of
@@ -102,7 +113,9 @@ type network struct {
 	// trail lists the applied moves in order, and interrupted the live segments that they interrupt.
 	trail       []grid.SwitchIndex
 	interrupted []grid.SegmentIndex
-	work        int
+	// baseLength is the number of moves at the start of trail that belong to regions which are not active.
+	baseLength int
+	work       int
 }
 
 // reset starts a new generation for v.
@@ -115,7 +128,7 @@ func (n *network) reset(v View) {
 		n.generation, n.visitMark = 1, 0
 		n.sizePerKW, n.sizePerKVAR = chooseSizeFactors(n.model)
 	}
-	n.view, n.work = v, 0
+	n.view = v
 	n.edgeArena, n.outage, n.trail, n.interrupted = n.edgeArena[:0], n.outage[:0], n.trail[:0], n.interrupted[:0]
 }
 

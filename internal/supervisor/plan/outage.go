@@ -12,8 +12,11 @@ type region []grid.SegmentIndex
 
 // loadOutage starts a plan. It classifies the outage's segments, reduces their
 // closed switches to a forest of candidates, and returns the regions.
-func (n *network) loadOutage(v View, outage []grid.SegmentIndex) []region {
+func (n *network) loadOutage(v View, outage, forbidden []grid.SegmentIndex) []region {
 	n.reset(v)
+	for _, index := range forbidden {
+		n.getSegment(index).isForbidden = true
+	}
 	for _, index := range outage {
 		s := n.getSegment(index)
 		if !s.isDead || s.isInOutage {
@@ -22,7 +25,7 @@ func (n *network) loadOutage(v View, outage []grid.SegmentIndex) []region {
 		n.outage = append(n.outage, index)
 		s.isInOutage, s.canEnergize = true, v.CanEnergize(index)
 		s.weight = int64(math.Round(1000 * max(0, n.model.Segments[index].Weight)))
-		if s.canEnergize {
+		if s.canEnergize && !s.isForbidden {
 			s.class = candidateSegment
 		}
 	}

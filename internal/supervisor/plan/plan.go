@@ -3,11 +3,14 @@
 // In order, a plan maximizes the restored weight, minimizes the live customers
 // that it interrupts, and minimizes the switch operations. Among equal plans it
 // prefers fewer consecutive closes, then fewer ties, then the largest margin. The
-// search is exact until it reaches a deterministic work limit; docs/planner.md
-// describes it. A plan depends only on the arguments of Plan.
+// search is exact until it reaches a deterministic work limit. Given Conditions, it
+// then divides the restored segments among closes for the least expected time.
+// docs/planner.md describes both. A plan depends only on the arguments of Plan.
 package plan
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/limits"
 )
@@ -31,7 +34,7 @@ type View interface {
 	InterruptedScale(grid.SegmentIndex) float64
 }
 
-// DefaultWorkLimit bounds one call of Plan to a few milliseconds.
+// DefaultWorkLimit bounds the search for one outage to a few milliseconds.
 const DefaultWorkLimit = 200_000
 
 // Options controls one call of Plan.
@@ -40,11 +43,13 @@ type Options struct {
 	PeakScale float64
 	// MoveLiveLoad permits transfers of live segments that make room on a backup.
 	MoveLiveLoad bool
-	// WorkLimit bounds the search, in visits of segments and buses. 0 selects
-	// DefaultWorkLimit. A final greedy pickup is exempt from it.
+	// WorkLimit bounds the search for each independent outage, in visits of segments and
+	// buses. 0 selects DefaultWorkLimit. A final greedy pickup is exempt from it.
 	WorkLimit int
 	// IsClosing, if not nil, reports a switch that the View has as closed, and whose line test may still fail.
 	IsClosing func(grid.SwitchIndex) bool
+	// Conditions, if not nil, lets the plan spend operations on a shorter expected time, and restricts its closes.
+	Conditions *Conditions
 	// Explain fills Result.Unrestored.
 	Explain bool
 }
@@ -56,15 +61,20 @@ type Step struct {
 	// UnderLoad marks an open that interrupts live load. The next step is the
 	// close that supplies that load again.
 	UnderLoad bool
+	// Dead marks a close with both sides dead.
+	Dead bool
 }
 
 // Result is a plan. It shares no memory with the Planner.
 type Result struct {
-	// Steps moves each switch at most once, and every prefix is within limits:
-	// dead opens, then live transfers (each preceded by any close of dead
-	// segments through which it is supplied), then closes from the source outward.
-	// It has only the opens that a close needs.
+	// Steps is in an order in which every prefix is within limits: dead opens, then live transfers
+	// (each preceded by any close of dead segments through which it is supplied), then dead closes,
+	// then closes from the source outward. It has only the opens that a close needs. A switch moves
+	// at most once, except that with Options.Conditions a dead switch may open and then close.
 	Steps []Step
+	// Prerequisites holds, for each step, the ascending indexes of the earlier steps that must
+	// be done before it starts. Every order that respects them is within limits.
+	Prerequisites [][]int
 	// RestoredWeight, RestoredKW and RestoredCustomers cover the outage segments that the plan energizes.
 	RestoredWeight, RestoredKW float64
 	RestoredCustomers          int
@@ -81,11 +91,12 @@ type Result struct {
 }
 
 // Planner plans for one model and reuses its memory between calls. It is not
-// safe for concurrent use.
+// safe for concurrent use, but Planners share only the model, so each goroutine can have one.
 type Planner struct {
 	network
 	evaluator
 	searchState
+	forest    forest
 	options   Options
 	truncated bool
 }
@@ -104,11 +115,11 @@ func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
 	if o.WorkLimit <= 0 {
 		o.WorkLimit = DefaultWorkLimit
 	}
-	p.options, p.truncated = o, false
+	p.options, p.work = o, 0
 	p.resetEvaluator()
-	regions := p.loadOutage(v, outage)
-
-	result := Result{Steps: p.solveRegions(regions)}
+	steps := p.findSequence(v, outage)
+	result := Result{Steps: slices.Concat(steps.opens, steps.transfers, steps.pickups)}
+	result.Prerequisites = p.findPrerequisites(result.Steps)
 	result.Truncated = p.truncated
 	for _, index := range p.outage {
 		segment := &p.model.Segments[index]
@@ -127,4 +138,23 @@ func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
 	result.Work = p.work
 	p.view = nil
 	return result
+}
+
+// findSequence searches again, with more restrictions each time, until Options.Conditions permits every close.
+func (p *Planner) findSequence(v View, outage []grid.SegmentIndex) sequence {
+	var forbidden []grid.SegmentIndex
+	for {
+		steps := p.solveRegions(p.loadOutage(v, outage, forbidden))
+		if p.options.Conditions == nil {
+			return steps
+		}
+		switch added := p.chooseSections(&steps); {
+		case len(steps.transfers) > 0 && p.transfersThroughSuspect():
+			p.options.MoveLiveLoad = false
+		case len(added) == 0:
+			return steps
+		default:
+			forbidden = append(forbidden, added...)
+		}
+	}
 }

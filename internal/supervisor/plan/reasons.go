@@ -13,6 +13,9 @@ const (
 	// CauseInseparable means that switches which cannot be opened join the
 	// segment to one that must stay dead, or form a loop.
 	CauseInseparable = "inseparable"
+	// CauseUntestable means that the segment may hold a fault, and that each close which
+	// could supply it has no line test or would repeat a failed one.
+	CauseUntestable = "untestable"
 	// CauseNoPath means that no operable switches lead to a live segment.
 	CauseNoPath = "no_path"
 	// CauseLimit means that every path would break a rating or the voltage limit.
@@ -41,6 +44,8 @@ func (p *Planner) explainUnrestored() []Reason {
 			continue
 		case !s.canEnergize:
 			reason = Reason{Cause: CauseExcluded, Detail: "the segment must not be energized"}
+		case s.isForbidden:
+			reason = Reason{Cause: CauseUntestable, Detail: "the segment may hold a fault, and no new line test can reach it"}
 		case s.class != candidateSegment:
 			reason = Reason{Cause: CauseInseparable, Detail: "switches that cannot be opened join the segment to one that must stay dead, or form a loop"}
 		default:

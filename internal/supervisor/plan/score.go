@@ -50,7 +50,7 @@ func (p *Planner) computeScore() score {
 			result.closeDepth += p.countClosesAbove(index)
 		}
 	}
-	for _, index := range p.trail {
+	for _, index := range p.getOwnMoves() {
 		child := p.findChild(index)
 		if child == grid.None {
 			continue

@@ -8,7 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// maxTransferCount is the most opens under load in one plan.
+// maxTransferCount is the most opens under load for one group of regions.
 const maxTransferCount = 4
 
 // unlimitedCloses is the closeCount of the exact search.
@@ -81,7 +81,6 @@ func (p *Planner) findBestTransfers(best solution, deadline int) solution {
 	best = p.improveSolution(best, transferNeighborhoods, p.work+(deadline-p.work)*7/10)
 	for transferCount := 1; transferCount <= maxTransferCount; transferCount++ {
 		best = p.runSearch(best, neighborhood{unlimitedCloses, transferCount}, deadline)
-		p.truncated = p.truncated || p.wasStopped
 		if p.wasStopped || !p.needsMoreTransfers {
 			break
 		}
@@ -153,10 +152,10 @@ func (p *Planner) recordSolution() {
 	if !s.isBetter(&p.best.score) {
 		return
 	}
-	moves, isOrdered := slices.Clone(p.trail), true
+	moves, isOrdered := slices.Clone(p.getOwnMoves()), true
 	if len(p.interrupted) > 0 {
 		_, isOrdered = p.orderSteps()
-		p.undoMoves(0)
+		p.undoOwnMoves()
 		p.applyMoves(moves)
 	}
 	if isOrdered {

@@ -6,6 +6,16 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
+// sequence holds the steps of a plan, in the three phases in which they can run.
+type sequence struct {
+	// transfers includes the closes of dead segments through which moved load is supplied.
+	opens, transfers, pickups []Step
+}
+
+func (s *sequence) appendSequence(other sequence) {
+	s.opens, s.transfers, s.pickups = append(s.opens, other.opens...), append(s.transfers, other.transfers...), append(s.pickups, other.pickups...)
+}
+
 // sequencer orders the moves between the initial and the final state.
 type sequencer struct {
 	*Planner
@@ -20,23 +30,25 @@ type sequencer struct {
 // under consideration. It reports false if it finds no order in which each
 // transfer is one open and one close that leave the network within limits. It
 // replaces the trail with the ordered moves, which are incomplete after a failure.
-func (p *Planner) orderSteps() ([]Step, bool) {
+func (p *Planner) orderSteps() (sequence, bool) {
 	q := sequencer{Planner: p}
 	deadMoves := q.classifyMoves()
-	p.undoMoves(0)
+	p.undoOwnMoves()
 	p.applyMoves(deadMoves)
+	transferStart := len(q.steps)
 	isOrdered := q.addTransfers()
+	pickupStart := len(q.steps)
 	for isOrdered && slices.ContainsFunc(q.closes, q.isPending) {
 		isOrdered = slices.ContainsFunc(q.closes, q.addClose)
 	}
-	return q.steps, isOrdered
+	return sequence{slices.Clip(q.steps[:transferStart]), slices.Clip(q.steps[transferStart:pickupStart]), q.steps[pickupStart:]}, isOrdered
 }
 
 // classifyMoves sorts the differences between the View and the final state by
 // type, and emits the dead opens. It omits moves that affect no energized
 // segment. It returns the moves that give the state after the dead opens.
 func (q *sequencer) classifyMoves() (deadMoves []grid.SwitchIndex) {
-	switches := slices.Clone(q.trail)
+	switches := slices.Clone(q.getOwnMoves())
 	for _, index := range q.active {
 		if s := &q.segments[index]; s.isEnergized() {
 			for _, e := range s.edges {

@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// minPrior gives every segment of a failed test a share of its fault.
+const minPrior = 1e-6
+
+// suspectSet is a set of picked-up segments that a failed line test reached.
+type suspectSet []grid.SegmentIndex
+
+// loadRisks sets the probability and the untestedCost of each member, and suspectSets.
+func (f *forest) loadRisks() {
+	for _, index := range f.members {
+		s := &f.segments[index]
+		prior := callOptional(f.GetFaultProbability, index)
+		s.probability, s.untestedCost = priorWeight*prior, energizedFaultCost*prior
+		if callOptional(f.NeedsLineTest, index) {
+			s.untestedCost = forbiddenCost
+		}
+	}
+	var unprovedSets [][]grid.SegmentIndex
+	for _, test := range f.FailedTests {
+		f.addSuspectSet(test.Certain)
+		unproved := slices.DeleteFunc(slices.Concat(test.Certain, test.Possible), func(index grid.SegmentIndex) bool {
+			return !f.getSegment(index).isDead && f.getPendingTime(index) == 0
+		})
+		if slices.Sort(unproved); len(unproved) > 0 {
+			unprovedSets = append(unprovedSets, slices.Compact(unproved))
+		}
+	}
+	// The fault of a smaller set explains each set that contains it.
+	slices.SortStableFunc(unprovedSets, func(a, b []grid.SegmentIndex) int { return len(a) - len(b) })
+	for i, set := range unprovedSets {
+		if !slices.ContainsFunc(unprovedSets[:i], func(smaller []grid.SegmentIndex) bool { return isSortedSubset(smaller, set) }) {
+			f.unproved = append(f.unproved, set)
+			f.distributeFault(set)
+		}
+	}
+}
+
+func isSortedSubset(subset, set []grid.SegmentIndex) bool {
+	return !slices.ContainsFunc(subset, func(index grid.SegmentIndex) bool {
+		_, isFound := slices.BinarySearch(set, index)
+		return !isFound
+	})
+}
+
+// addSuspectSet ignores a set that the pickups do not energize entirely.
+func (f *forest) addSuspectSet(set suspectSet) {
+	if len(set) > 0 && !slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return !f.getSegment(index).isPickedUp }) {
+		f.suspectSets = append(f.suspectSets, set)
+	}
+}
+
+// distributeFault divides a probability of 1 among segments, in proportion to their prior probabilities.
+func (f *forest) distributeFault(segments []grid.SegmentIndex) {
+	total := 0.0
+	for _, index := range segments {
+		total += minPrior + callOptional(f.GetFaultProbability, index)
+	}
+	for _, index := range segments {
+		share := (minPrior + callOptional(f.GetFaultProbability, index)) / total
+		f.segments[index].probability += share
+		f.segments[index].untestedCost += provedFaultCost * share
+	}
+}
+
+// isEnergizedAtOnce reports whether one close energizes all of set, although it may not.
+func (f *forest) isEnergizedAtOnce(set suspectSet) bool {
+	first := f.nodes[f.segments[set[0]].node].section
+	return !slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return f.nodes[f.segments[index].node].section != first })
+}
+
+// listForbiddenSegments returns segments that must stay dead, because no change of the forest made their close permissible.
+func (f *forest) listForbiddenSegments() (forbidden []grid.SegmentIndex) {
+	for i, n := range f.nodes {
+		head := f.sections[n.section].head
+		if !f.canTest(f.nodes[head].entry) && (f.segments[n.segment].untestedCost >= forbiddenCost || int(head) != i && f.getBypassCost(n.entry) > 0) {
+			forbidden = append(forbidden, n.segment)
+		}
+	}
+	for _, set := range f.suspectSets {
+		if f.isEnergizedAtOnce(set) {
+			forbidden = append(forbidden, slices.MaxFunc(set, func(a, b grid.SegmentIndex) int { return int(f.segments[a].node - f.segments[b].node) }))
+		}
+	}
+	return forbidden
+}
