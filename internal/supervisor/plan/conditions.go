@@ -17,6 +17,11 @@ type Conditions struct {
 	SupplyDelay time.Duration
 	// FailedTests lists the failed line tests that no repair or located fault explains.
 	FailedTests []FailedTest
+	// EliminatesSuspects keeps the last unproved segment of a failed test dead, unless a line test reaches it, and
+	// spends closes in series on switches that can test. Where only breakers and reclosers can, that halves the faults
+	// energized. It is off by default because that segment is healthy if the fault was temporary and lay elsewhere.
+	// Set it where fault current matters more than that. See journal/expected-time.md.
+	EliminatesSuspects bool
 
 	// GetRemainingTime returns the expected time until the read-back of a move
 	// that the View counts as done, or 0 if there is no such move.

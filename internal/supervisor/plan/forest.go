@@ -8,21 +8,20 @@ import (
 )
 
 // The cost of a forest is in seconds of outage of one segment. journal/expected-time.md has the measurements behind these values.
-var (
+const (
 	// operationCost is the cost of one switch operation.
-	operationCost = getTuning("OP", 0.25)
+	operationCost = 0.25
 	// energizedFaultCost is the cost of a close that energizes a hidden fault.
-	energizedFaultCost = getTuning("MU", 1000)
+	energizedFaultCost = 200
 	// provedFaultCost replaces it for the fault of a failed test. A higher value would
 	// remove one segment for each test, which is too slow for a large set.
-	provedFaultCost = getTuning("MU2", 40)
+	provedFaultCost = 10
+	// uneliminatedShare scales both without Conditions.EliminatesSuspects, since a failed test then only defers such a close.
+	uneliminatedShare = 0.05
 	// roundsPerHalving is the number of further rounds of an open and a close for each halving of a failed section.
-	roundsPerHalving = getTuning("ROUNDS", 0.7)
-	conditional      = getTuning("COND", 0)
-	priorWeight      = getTuning("PRIOR", 0.5)
-	eliminates       = getTuning("ELIMINATE", 0)
-	convex           = getTuning("CONVEX", 0)
-	useTies          = getTuning("TIES", 1)
+	roundsPerHalving = 0.7
+	// priorWeight discounts the delay from a prior probability. Many segments of a section that fails cannot be restored at all.
+	priorWeight = 0.5
 )
 
 // forbiddenCost marks a close that Conditions forbids. It exceeds any sum of the other costs.
@@ -40,8 +39,9 @@ type forest struct {
 	sections []section
 	// suspectSets lists the sets that no single close may energize.
 	suspectSets []suspectSet
-	unproved    []suspectSet
-	cost        float64
+	// unprovedSets lists, for each failed test, the segments that no later close has proved healthy.
+	unprovedSets [][]grid.SegmentIndex
+	cost         float64
 }
 
 // node is one segment of a forest.
@@ -70,7 +70,6 @@ type section struct {
 	head int32 // its first node
 	// supplyTime is when its close could start but for its own opens, and endTime when it is expected to be live.
 	supplyTime, endTime float64
-	above               float64
 }
 
 func (f *forest) getOpenTime(index grid.SwitchIndex) float64 {
@@ -104,17 +103,15 @@ func (f *forest) getUntestedCost(entry grid.SwitchIndex, t *totals) float64 {
 
 // computeEndTime returns the expected time at which a section has supply. A hidden fault
 // costs one more close, and a search whose rounds grow with the logarithm of the section's size.
-func (f *forest) computeEndTime(entry grid.SwitchIndex, supplyTime float64, t *totals, above float64) float64 {
+func (f *forest) computeEndTime(entry grid.SwitchIndex, supplyTime float64, t *totals) float64 {
 	closeTime := f.getCloseTime(entry)
 	endTime := max(supplyTime, t.openTime+t.deadCloseTime) + closeTime
 	if t.probability > 0 {
 		searchTime := roundsPerHalving * math.Log(t.segmentCount) * math.Log2E * t.retryTime / t.segmentCount
-		endTime += t.probability / max(1-conditional*above, min(1, t.probability)) * (closeTime + f.RoundTrip.Seconds() + searchTime)
+		endTime += t.probability * (closeTime + f.RoundTrip.Seconds() + searchTime)
 	}
 	return endTime
 }
-
-func getTimeCost(t float64) float64 { return t + convex*t*t }
 
 // getSupplyTime returns when a close that an energized segment supplies could start.
 func (f *forest) getSupplyTime(index grid.SegmentIndex) float64 {
@@ -122,14 +119,6 @@ func (f *forest) getSupplyTime(index grid.SegmentIndex) float64 {
 		return f.sections[f.nodes[s.node].section].endTime + f.SupplyDelay.Seconds()
 	}
 	return max(0, f.getPendingTime(index)+(f.SupplyDelay-f.RoundTrip).Seconds())
-}
-
-func (f *forest) getAbove(index grid.SegmentIndex) float64 {
-	if s := &f.segments[index]; s.isPickedUp {
-		sec := f.sections[f.nodes[s.node].section]
-		return sec.above + f.nodes[sec.head].probability
-	}
-	return 0
 }
 
 // getPendingTime returns the time until the closes under way above an energized segment are read back.
@@ -153,9 +142,8 @@ func (f *forest) buildTrees() {
 		s := &f.sections[i]
 		head := &f.nodes[s.head]
 		s.supplyTime = f.getSupplyTime(f.getParentSegment(head.segment))
-		s.above = f.getAbove(f.getParentSegment(head.segment))
-		s.endTime = f.computeEndTime(head.entry, s.supplyTime, &head.totals, s.above)
-		f.cost += head.segmentCount*getTimeCost(s.endTime) + f.getUntestedCost(head.entry, &head.totals)
+		s.endTime = f.computeEndTime(head.entry, s.supplyTime, &head.totals)
+		f.cost += head.segmentCount*s.endTime + f.getUntestedCost(head.entry, &head.totals)
 	}
 	for _, set := range f.suspectSets {
 		if f.isEnergizedAtOnce(set) {

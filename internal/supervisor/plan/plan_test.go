@@ -45,9 +45,12 @@ func formatSteps(model *grid.Model, steps []plan.Step) string {
 	var words []string
 	for _, step := range steps {
 		verb := "open"
-		if step.Close {
+		switch {
+		case step.Dead:
+			verb = "dead"
+		case step.Close:
 			verb = "close"
-		} else if step.UnderLoad {
+		case step.UnderLoad:
 			verb = "drop"
 		}
 		words = append(words, verb+" "+model.Switches[step.Switch].ID)

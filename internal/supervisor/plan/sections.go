@@ -37,15 +37,8 @@ func (p *Planner) chooseSections(s *sequence) (forbidden []grid.SegmentIndex) {
 	if f.cost >= forbiddenCost {
 		return f.listForbiddenSegments()
 	}
-	for _, set := range f.unproved {
-		if eliminates == 0 || slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return !f.segments[index].isEnergized() }) {
-			continue
-		}
-		for _, n := range slices.Backward(f.nodes) {
-			if slices.Contains(set, n.segment) && !f.canTest(f.nodes[f.sections[n.section].head].entry) {
-				return []grid.SegmentIndex{n.segment}
-			}
-		}
+	if suspects := f.listLastSuspects(); len(suspects) > 0 {
+		return suspects
 	}
 	// The opens around the segments that a transfer passes through are still needed.
 	s.opens = slices.DeleteFunc(s.opens, func(step Step) bool {
@@ -171,7 +164,7 @@ func (f *forest) findBestSplit(unprofitable []split) split {
 		}
 		for _, e := range f.segments[n.segment].edges {
 			feeder := f.getSupplyFeeder(f.getSegment(e.across), e.index)
-			if useTies == 0 || f.switches[e.index].isClosed || feeder == grid.None {
+			if f.switches[e.index].isClosed || feeder == grid.None {
 				continue
 			}
 			sizeLimit := f.getSizeLimit(f.segments[n.segment].feeder, feeder, e.index)
@@ -192,7 +185,6 @@ func (f *forest) estimateGain(root int32, entry grid.SwitchIndex, supply grid.Se
 	s := &f.sections[n.section]
 	head := &f.nodes[s.head]
 	moved, movedCount, supplyTime := n.totals, float64(n.end-root), f.getSupplyTime(supply)
-	above := f.getAbove(supply)
 	gain := f.getUntestedCost(head.entry, &head.totals)
 	if root != s.head {
 		if f.switches[n.entry].wasClosed {
@@ -201,15 +193,14 @@ func (f *forest) estimateGain(root int32, entry grid.SwitchIndex, supply grid.Se
 		rest := head.totals
 		rest.addPart(&moved, -1)
 		rest.untestedCost -= f.getBypassCost(n.entry)
-		saving := s.endTime - f.computeEndTime(head.entry, s.supplyTime, &rest, s.above)
-		gain += (getTimeCost(s.endTime)-getTimeCost(s.endTime-saving))*(float64(head.end-s.head)-movedCount) - f.getUntestedCost(head.entry, &rest)
+		saving := s.endTime - f.computeEndTime(head.entry, s.supplyTime, &rest)
+		gain += saving*(float64(head.end-s.head)-movedCount) - f.getUntestedCost(head.entry, &rest)
 		if f.isInSubtree(supply, s.head) {
 			supplyTime -= saving
-			above -= moved.probability
 		}
 	}
 	f.work += 3
-	return gain + (getTimeCost(s.endTime)-getTimeCost(f.computeEndTime(entry, supplyTime, &moved, above)))*movedCount - f.getUntestedCost(entry, &moved)
+	return gain + (s.endTime-f.computeEndTime(entry, supplyTime, &moved))*movedCount - f.getUntestedCost(entry, &moved)
 }
 
 // joinSections tries to join each section to the one that supplies it, the deepest first. It reports whether that reduced the cost.

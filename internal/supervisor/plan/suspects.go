@@ -17,7 +17,7 @@ func (f *forest) loadRisks() {
 	for _, index := range f.members {
 		s := &f.segments[index]
 		prior := callOptional(f.GetFaultProbability, index)
-		s.probability, s.untestedCost = priorWeight*prior, energizedFaultCost*prior
+		s.probability, s.untestedCost = priorWeight*prior, f.scaleFaultCost(energizedFaultCost*prior)
 		if callOptional(f.NeedsLineTest, index) {
 			s.untestedCost = forbiddenCost
 		}
@@ -36,7 +36,7 @@ func (f *forest) loadRisks() {
 	slices.SortStableFunc(unprovedSets, func(a, b []grid.SegmentIndex) int { return len(a) - len(b) })
 	for i, set := range unprovedSets {
 		if !slices.ContainsFunc(unprovedSets[:i], func(smaller []grid.SegmentIndex) bool { return isSortedSubset(smaller, set) }) {
-			f.unproved = append(f.unproved, set)
+			f.unprovedSets = append(f.unprovedSets, set)
 			f.distributeFault(set)
 		}
 	}
@@ -65,7 +65,7 @@ func (f *forest) distributeFault(segments []grid.SegmentIndex) {
 	for _, index := range segments {
 		share := (minPrior + callOptional(f.GetFaultProbability, index)) / total
 		f.segments[index].probability += share
-		f.segments[index].untestedCost += provedFaultCost * share
+		f.segments[index].untestedCost += f.scaleFaultCost(provedFaultCost * share)
 	}
 }
 
@@ -89,4 +89,28 @@ func (f *forest) listForbiddenSegments() (forbidden []grid.SegmentIndex) {
 		}
 	}
 	return forbidden
+}
+
+func (f *forest) scaleFaultCost(cost float64) float64 {
+	if f.EliminatesSuspects {
+		return cost
+	}
+	return uneliminatedShare * cost
+}
+
+// listLastSuspects applies EliminatesSuspects. For each unproved set that the plan would
+// energize entirely, it returns the last segment that has no line test.
+func (f *forest) listLastSuspects() (suspects []grid.SegmentIndex) {
+	for _, set := range f.unprovedSets {
+		if !f.EliminatesSuspects || slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return !f.segments[index].isEnergized() }) {
+			continue
+		}
+		for _, n := range slices.Backward(f.nodes) {
+			if !f.canTest(f.nodes[f.sections[n.section].head].entry) && slices.Contains(set, n.segment) {
+				suspects = append(suspects, n.segment)
+				break
+			}
+		}
+	}
+	return suspects
 }
