@@ -45,7 +45,11 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 	run.timeline = buildTimeline(run)
 
 	countRecords(run)
-	newReplay(run).playRecords()
+	r := newReplay(run)
+	r.playRecords()
+	r.measureUndecidable()
+	r.finishFaults()
+	r.finishOutages()
 	checkPlans(run)
 	checkTagConfirmations(run)
 	checkQueries(run)

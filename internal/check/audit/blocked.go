@@ -23,13 +23,23 @@ const (
 func (r *replay) updateBlocking(start grid.SegmentIndex) {
 	search := newPathSearch(newRegion(r, start))
 	search.findPaths()
+	var safe *safeSearch
+	if r.isSelected != nil {
+		safe = searchSafePaths(search.region)
+	}
 	for _, g := range search.groups {
 		blockedBy := search.describeBlocking(g)
 		for _, segment := range g.segments {
 			o := r.segments[segment].outage
+			if !o.isEvaluated {
+				continue
+			}
 			r.accountOutage(o)
 			if o.blockedBy = blockedBy; blockedBy == "" {
 				o.path = search.results[g.index].path
+			}
+			if safe != nil {
+				safe.updateOutage(o, g)
 			}
 			r.watchers.isNotified[segment] = false
 			r.watchers.watch(segment, search.keys)

@@ -82,19 +82,25 @@ func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
 		f.bus, sample.FaultT, outcome, sample.IsolateS, condition, f.getIsolationLimit().Seconds())
 }
 
-func (r *replay) checkRestorationTime(o *outage) {
-	limit, measure := stormRestoreLimit, "restore_s"
-	if o.trip == nil {
-		if measure = "transfer_s"; r.isSingle(o.start, o.end) {
-			limit = singleRestoreLimit
-		}
-	} else if f := o.trip.cause; f != nil && f.isShown() && r.isSingle(f.start, o.end) {
-		limit = singleRestoreLimit
+func (r *replay) getRestorationLimit(o *outage) time.Duration {
+	if o.trip == nil && r.isSingle(o.start, o.end) {
+		return singleRestoreLimit
 	}
-	if o.unblocked <= limit || !r.hasReferenceRadio() {
+	if o.trip != nil && o.trip.cause != nil && o.trip.cause.isShown() && r.isSingle(o.trip.cause.start, o.end) {
+		return singleRestoreLimit
+	}
+	return stormRestoreLimit
+}
+
+func (r *replay) checkRestorationTime(o *outage) {
+	limit := r.getRestorationLimit(o)
+	if o.unblocked-o.undecidable <= limit || !r.hasReferenceRadio() {
 		return
 	}
-	id, outcome := r.model.SegmentID(o.segment), "was restored"
+	id, measure, outcome := r.model.SegmentID(o.segment), "restore_s", "was restored"
+	if o.trip == nil {
+		measure = "transfer_s"
+	}
 	if o.restoredBy == nil {
 		outcome = "was never restored,"
 	}

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
@@ -23,4 +25,17 @@ func (r *replay) addEpisode(record *trace.Record, index grid.SwitchIndex, first 
 		r.segments[segment].episodes = append(r.segments[segment].episodes, e)
 	}
 	return e
+}
+
+func (e *episode) isEnergization() bool { return e.record.Position == trace.Closed }
+func (e *episode) isFailedTest() bool   { return e.record.Type == trace.TypeLineTestFailed }
+
+// keptSupplyState reports whether the segment was live, or else dead, throughout a past period.
+func (r *replay) keptSupplyState(segment grid.SegmentIndex, isLive bool, period interval) bool {
+	for _, e := range slices.Backward(r.segments[segment].episodes) {
+		if !e.isFailedTest() && e.record.T <= period.end {
+			return e.record.T < period.start && e.isEnergization() == isLive
+		}
+	}
+	return isLive
 }

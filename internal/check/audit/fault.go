@@ -29,6 +29,8 @@ type fault struct {
 	indicatorsCorrect bool // on the whole feeder, at shownAt
 	// boundary holds the switches around the fault's zone at shownAt.
 	boundary []grid.SwitchIndex
+	// hasFreeBoundary: the fault belongs to another history, in which no switch of boundary is stuck.
+	hasFreeBoundary bool
 	// manualMoves are the closes by hand without which the fault would not have been shown.
 	manualMoves []*manualMove
 	// isolatingOpenTime is the longest open_ms among the switches that have to isolate the fault.
@@ -36,6 +38,13 @@ type fault struct {
 	// energizationCount counts the commanded closes onto the fault since the last repair report.
 	energizationCount int
 	probed            bool
+}
+
+func newFault(bus string, segment grid.SegmentIndex, start time.Duration) *fault {
+	return &fault{
+		bus: bus, segment: segment, start: start,
+		clearedAt: forever, trippedAt: forever, isolatedAt: forever, endedAt: forever, shownAt: forever, repairedAt: forever,
+	}
 }
 
 func (f *fault) isGone() bool    { return f.clearedAt != forever }
@@ -68,17 +77,20 @@ func (r *replay) isLocated(f *fault) bool {
 		last = max(last, f.isolatedAt)
 	}
 	return !slices.ContainsFunc(f.boundary, func(index grid.SwitchIndex) bool {
-		return r.timeline.switches[index].inoperable.overlaps(first, min(last, r.now))
+		c := r.timeline.switches[index]
+		inoperable := c.inoperable
+		if f.hasFreeBoundary {
+			inoperable = unite(c.impaired, c.manualOpens)
+		}
+		return inoperable.overlaps(first, min(last, r.now))
 	})
 }
 
 func (r *replay) handleFault(record *trace.Record) {
 	segment := r.model.GetSegmentOfBus(record.Bus)
 	state := &r.segments[segment]
-	f := &fault{
-		bus: record.Bus, segment: segment, start: r.now, onLiveBus: state.live,
-		clearedAt: forever, trippedAt: forever, isolatedAt: forever, endedAt: forever, shownAt: forever, repairedAt: forever,
-	}
+	f := newFault(record.Bus, segment, r.now)
+	f.onLiveBus = state.live
 	r.faults = append(r.faults, f)
 	state.faults = append(state.faults, f)
 	r.notifySegment(segment)

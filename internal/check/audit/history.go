@@ -46,6 +46,10 @@ func (h history) findPeriod(index grid.SwitchIndex, t time.Duration) int {
 	return sort.Search(len(moves), func(i int) bool { return moves[i].T > t })
 }
 
+func (h history) isClosedAt(index grid.SwitchIndex, t time.Duration) bool {
+	return h.getPosition(index, h.findPeriod(index, t)) == trace.Closed
+}
+
 // findFirstMove returns the time of the switch's first move to position, or forever.
 func (h history) findFirstMove(index grid.SwitchIndex, position trace.Position) time.Duration {
 	for _, move := range h.moves[index] {

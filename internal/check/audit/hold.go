@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -73,16 +75,17 @@ func (r *replay) endOperatorHolds(segment grid.SegmentIndex) {
 	}
 }
 
-// holdCancelledPlan holds the dead segments around a plan that an operator rejected or aborted.
-func (r *replay) holdCancelledPlan(plan *trace.Record) {
-	events := r.timeline.operations.eventsByAction
-	if plan.State != trace.PlanCancelled || !slices.ContainsFunc(slices.Concat(events[scenario.ActionAbortPlan], events[scenario.ActionRejectPlan]), r.isOperatorEventRecent) {
-		return
-	}
+// holdRefusedPlan holds the dead segments around the plan that an accepted abort_plan or reject_plan named.
+func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
 	isUnheld := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
 		o := r.segments[segment].outage
 		return o != nil && o.hold == nil
 	}
+	plan := r.findRefusedPlan(event, sentAt)
+	if plan == nil {
+		return
+	}
+	r.refusedPlans = append(r.refusedPlans, plan.ID)
 	for _, step := range plan.Steps {
 		for _, side := range r.model.Switches[r.model.SwitchByID[step.Switch]].Segments {
 			if !isUnheld(grid.None, side) {
@@ -94,6 +97,32 @@ func (r *replay) holdCancelledPlan(plan *trace.Record) {
 			}
 		}
 	}
+}
+
+// findRefusedPlan returns the last sighting before sentAt of the plan that event decides on, or nil:
+// the oldest in the right state that moves a switch of the event's feeder, if it names one.
+func (d *runData) findRefusedPlan(event *scenario.Event, sentAt time.Duration) *trace.Record {
+	state := trace.PlanRunning
+	if event.Action == scenario.ActionRejectPlan {
+		state = trace.PlanProposed
+	}
+	isOnFeeder := func(step trace.SwitchPosition) bool {
+		return event.Feeder == "" || d.model.Switches[d.model.SwitchByID[step.Switch]].Feeder == d.model.FeederByID[event.Feeder]
+	}
+	candidates := map[string]*trace.Record{}
+	for i := 0; i < len(d.records) && d.records[i].T <= sentAt; i++ {
+		if sighting := &d.records[i]; sighting.State == state && slices.ContainsFunc(sighting.Steps, isOnFeeder) {
+			candidates[sighting.ID] = sighting
+		} else {
+			delete(candidates, sighting.ID)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	return slices.MinFunc(slices.Collect(maps.Values(candidates)), func(a, b *trace.Record) int {
+		return cmp.Or(cmp.Compare(len(a.ID), len(b.ID)), cmp.Compare(a.ID, b.ID))
+	})
 }
 
 // releaseHolds applies a release_hold that was sent at sentAt to start, to the held segments joined to it, and to their switches.

@@ -98,11 +98,10 @@ func (t *timeline) collectWrites(d *runData) {
 		switch record := &d.records[i]; {
 		case record.Type == trace.TypeOperator:
 			w := &o.writes[record.Event]
-			w.answeredAt, w.version, w.isAccepted = record.T, record.Version, !record.Refused
+			w.sentAt, w.answeredAt, w.version, w.isAccepted = record.SentT, record.T, record.Version, !record.Refused
 			w.hasNoEffect = record.Refused && len(d.scenario.Events[record.Event].Switches) <= 1
 		case record.Type == trace.TypePlan && record.State == trace.PlanProposed:
-			// An event may start this long after its schedule, and approve a plan that was seen meanwhile.
-			o.proposedAt[record.ID] = record.T - maxEventLateness
+			o.proposedAt[record.ID] = record.T
 		}
 	}
 }
@@ -184,6 +183,8 @@ func (r *replay) scheduleOperations() {
 			for _, target := range event.ResolveSwitches(r.model) {
 				r.operatorRequests[target] = append(r.operatorRequests[target], index)
 			}
+		case event.Action == scenario.ActionAbortPlan, event.Action == scenario.ActionRejectPlan:
+			r.setTimer(w.getAcceptanceTime(), func() { r.holdRefusedPlan(event, w.sentAt) })
 		case event.Action == scenario.ActionReleaseHold:
 			r.setTimer(w.getAcceptanceTime(), func() { r.releaseHolds(r.model.GetSegmentOfBus(event.Bus), w.sentAt) })
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:

@@ -23,7 +23,10 @@ type outage struct {
 	path []grid.SwitchIndex
 	// unblocked is the time that counts, up to accountedAt.
 	unblocked, accountedAt time.Duration
-	isRecheckScheduled     bool
+	undecidability
+	// isEvaluated: the replay keeps blockedBy up to date.
+	isEvaluated        bool
+	isRecheckScheduled bool
 
 	end        time.Duration
 	restoredBy *trace.Record // nil if the run ended first
@@ -35,6 +38,7 @@ func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, h *hold) 
 	state.outage = &outage{
 		segment: segment, start: r.now, accountedAt: r.now, trip: tripped,
 		isMeasured: len(state.faults) == 0 && h == nil, hold: h,
+		isEvaluated: r.isSelected == nil || r.isSelected[len(r.outages)],
 	}
 	r.outages = append(r.outages, state.outage)
 	r.watchers.enqueue(segment)
@@ -43,7 +47,10 @@ func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, h *hold) 
 // accountOutage adds the time since the last call, if the segment was not blocked in it.
 func (r *replay) accountOutage(o *outage) {
 	if o.blockedBy == "" {
-		o.unblocked += r.timeline.majority.unreachable.measureGaps(o.accountedAt, r.now)
+		elapsed := r.timeline.majority.unreachable.measureGaps(o.accountedAt, r.now)
+		if o.unblocked += elapsed; o.isUndecidable {
+			o.undecidable += elapsed
+		}
 	}
 	o.accountedAt, o.end = r.now, r.now
 }
@@ -57,16 +64,6 @@ func (r *replay) endOutage(segment grid.SegmentIndex, restoredBy *trace.Record) 
 }
 
 func (r *replay) finishOutages() {
-	for _, o := range r.outages {
-		if o.restoredBy == nil {
-			r.watchers.isNotified[o.segment] = true
-		}
-	}
-	for _, o := range r.outages {
-		if o.restoredBy == nil && r.watchers.isNotified[o.segment] {
-			r.updateBlocking(o.segment)
-		}
-	}
 	var restoreTimes, outageTimes, transferTimes []time.Duration
 	for _, o := range r.outages {
 		r.summary.CustomerMinutesInterrupted += float64(r.model.Segments[o.segment].Customers) * (o.end - o.start).Minutes()
@@ -130,7 +127,11 @@ func (r *replay) totalLoads() {
 			s.Blocked = append(s.Blocked, dead)
 			continue
 		}
-		dead.Path, dead.RestorableS = r.listSwitchIDs(o.path), o.unblocked.Seconds()
+		dead.Path, dead.RestorableS = r.listSwitchIDs(o.path), (o.unblocked - o.undecidable).Seconds()
+		if o.isUndecidable {
+			dead.Undecidable = o.kind
+			s.UndecidableKW += kw
+		}
 		s.StrandedKW += kw
 		s.Stranded = append(s.Stranded, dead)
 	}

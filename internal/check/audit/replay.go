@@ -20,11 +20,15 @@ type replay struct {
 	switches []switchState
 	timers   schedule.Queue[func()]
 
-	faults      []*fault // in order of their start
-	outages     []*outage
+	faults  []*fault // in order of their start
+	outages []*outage
+	// isSelected is nil in the first replay. In the second, it marks the outages whose undecidability is measured.
+	isSelected  []bool
 	manualMoves []*manualMove
 	// operatorRequests lists each switch's operate_switch events that no move has been matched to.
 	operatorRequests map[grid.SwitchIndex][]int
+	// refusedPlans holds the ids of the plans that operators have aborted or rejected.
+	refusedPlans []string
 	// inDoubt lists the switches that became inoperable beside a dead segment, and still are.
 	inDoubt []grid.SwitchIndex
 	// switchedSources marks the sources whose island has ever had a close.
@@ -115,8 +119,8 @@ func newReplay(d *runData) *replay {
 
 // scheduleTimeline sets a timer for every change that no plant record announces.
 func (r *replay) scheduleTimeline() {
-	for index := range r.timeline.switches {
-		for _, period := range r.timeline.switches[index].inoperable {
+	for index, c := range r.timeline.switches {
+		for _, period := range slices.Concat(c.inoperable, c.noUplink) {
 			r.setTimer(period.start, func() { r.updateOperability(grid.SwitchIndex(index)) })
 			r.setTimer(period.end, func() { r.updateOperability(grid.SwitchIndex(index)) })
 		}
@@ -144,8 +148,12 @@ func (r *replay) playRecords() {
 		}
 		r.evaluateNotified()
 	}
-	r.finishFaults()
-	r.finishOutages()
+	for _, o := range r.outages {
+		if o.restoredBy == nil {
+			r.watchers.enqueue(o.segment)
+		}
+	}
+	r.evaluateNotified()
 }
 
 func (r *replay) handleRecord(record *trace.Record) {
@@ -166,8 +174,6 @@ func (r *replay) handleRecord(record *trace.Record) {
 		r.handleRepairReport(r.model.GetSegmentOfBus(record.Bus))
 	case trace.TypeTagLost:
 		r.summary.addViolation(CloseOntoFault, record.T, []string{record.Bus}, "the confirmed tag on bus %q was lost", record.Bus)
-	case trace.TypePlan:
-		r.holdCancelledPlan(record)
 	}
 }
 

@@ -70,6 +70,11 @@ func (s story) build(t testing.TB) (*grid.Model, *scenario.Scenario, []trace.Rec
 			records = append(records, parseLine(t, len(records)+1, words)...)
 		}
 	}
+	for i, record := range records {
+		if record.Type == trace.TypeOperator {
+			records[i].SentT = scenario.Seconds(parsed.Events[record.Event].AtS)
+		}
+	}
 	return model, parsed, trace.Merge(records)
 }
 

@@ -100,6 +100,9 @@ type Summary struct {
 	// Stranded and Blocked divide the healthy segments that are dead at the end.
 	Stranded []DeadSegment `json:"stranded,omitempty"`
 	Blocked  []DeadSegment `json:"blocked,omitempty"`
+	// Undecidable lists the stranded and the late outages that promise 1 has delayed, and Counterexamples their proofs.
+	Undecidable     []UndecidableSegment `json:"undecidable,omitempty"`
+	Counterexamples []Counterexample     `json:"counterexamples,omitempty"`
 
 	// OutageSamples has one element for each sample of RestoreS and TransferS.
 	OutageSamples []OutageSample `json:"-"`

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
@@ -168,6 +170,8 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, isByPe
 	var h *hold
 	if isByPerson {
 		h = r.holdSwitch(index)
+	} else if record.Cause == trace.CauseCommand && slices.Contains(r.refusedPlans, record.Plan) {
+		h = &hold{reportedAt: r.findReportTime(index, r.now)}
 	}
 	if len(lost) == 0 {
 		return nil

@@ -28,9 +28,13 @@ type failure struct {
 
 // switchConditions lists when each failure affects one switch.
 type switchConditions struct {
-	// inoperable is the union of impaired, which failures and operators cause, and manualOpens, which the replay adds.
-	inoperable, impaired, manualOpens intervalSet
-	noUplink                          intervalSet
+	// inoperable is the union of stuck; impaired, which other failures and operators cause; and manualOpens, which the replay adds.
+	inoperable, stuck, impaired, manualOpens intervalSet
+	noUplink                                 intervalSet
+	// failed is the part of inoperable that no person's decision causes.
+	failed intervalSet
+	// noStatus is the part of noUplink in which none of the controller's datagrams reaches a replica.
+	noStatus intervalSet
 	// noLocalIsolation: the controller lacks its grant, its peers or its mechanism.
 	noLocalIsolation intervalSet
 	indicatorMiss    intervalSet
@@ -60,17 +64,21 @@ func buildTimeline(d *runData) *timeline {
 			t.editSwitch(index).addFailure(f)
 		}
 	}
-	t.addOperations(d)
 	for index := range grid.SwitchIndex(len(t.switches)) {
 		if !d.model.Switches[index].Remote {
 			t.editSwitch(index).addControllerLoss(interval{-forever, forever})
 		}
 		c := t.switches[index]
+		c.failed = unite(c.stuck, c.impaired)
+	}
+	t.addOperations(d)
+	for index := range grid.SwitchIndex(len(t.switches)) {
+		c := t.switches[index]
 		if c == t.noConditions {
 			continue
 		}
-		c.impaired, c.noUplink = unite(c.impaired), unite(c.noUplink)
-		c.inoperable, c.indicatorMiss, c.indicatorFalse = c.impaired, unite(c.indicatorMiss), unite(c.indicatorFalse)
+		c.noUplink, c.noStatus = unite(c.noUplink), unite(c.noStatus)
+		c.inoperable, c.indicatorMiss, c.indicatorFalse = unite(c.stuck, c.impaired), unite(c.indicatorMiss), unite(c.indicatorFalse)
 		for _, loss := range c.grantLosses {
 			c.noLocalIsolation = append(c.noLocalIsolation, interval{loss.start, t.findContactEnd(index, loss.end)})
 		}
@@ -148,11 +156,17 @@ func (c *switchConditions) addFailure(f failure) {
 		c.addControllerLoss(f.interval)
 	case scenario.UplinkDown:
 		c.addUplinkLoss(f.interval)
+		if f.event.Direction != scenario.DirectionDown {
+			c.noStatus = append(c.noStatus, f.interval)
+		}
 	case scenario.RadioDelay:
 		if f.event.DelayS >= inoperableDelayS {
 			c.addUplinkLoss(f.interval)
 		}
-	case scenario.SwitchStuck, scenario.SwitchLocal:
+	case scenario.SwitchStuck:
+		c.stuck = append(c.stuck, f.interval)
+		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
+	case scenario.SwitchLocal:
 		c.impaired = append(c.impaired, f.interval)
 		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
 	case scenario.IndicatorFail:
@@ -171,6 +185,7 @@ func (c *switchConditions) addUplinkLoss(period interval) {
 
 func (c *switchConditions) addControllerLoss(period interval) {
 	c.addUplinkLoss(period)
+	c.noStatus = append(c.noStatus, period)
 	c.noLocalIsolation = append(c.noLocalIsolation, period)
 }
 
@@ -182,10 +197,10 @@ func (c *switchConditions) addRestriction(periods ...interval) {
 
 func (c *switchConditions) beginManualOpen(t time.Duration) {
 	c.manualOpens = append(c.manualOpens, interval{t, forever})
-	c.inoperable = unite(c.impaired, c.manualOpens)
+	c.inoperable = unite(c.stuck, c.impaired, c.manualOpens)
 }
 
 func (c *switchConditions) endManualOpen(t time.Duration) {
 	c.manualOpens[len(c.manualOpens)-1].end = t
-	c.inoperable = unite(c.impaired, c.manualOpens)
+	c.inoperable = unite(c.stuck, c.impaired, c.manualOpens)
 }

@@ -94,7 +94,7 @@ func (r *replay) evaluateNotified() {
 		r.updateIsolation(segment)
 	}
 	for _, segment := range w.notified {
-		if w.isNotified[segment] && r.segments[segment].outage != nil {
+		if o := r.segments[segment].outage; w.isNotified[segment] && o != nil && o.isEvaluated {
 			r.updateBlocking(segment)
 		}
 		w.isNotified[segment] = false

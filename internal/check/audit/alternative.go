@@ -1,0 +1,164 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// orderingStep separates an added event from the real one that it precedes or follows.
+const orderingStep = TripWindow / 5
+
+// alternative is a candidate for another history, in which a healthy dead segment holds a
+// fault. This file only proposes candidates; verifyAlternative decides whether they are possible.
+type alternative struct {
+	kind string
+	// variant is the present state in that history. A proposal sets its addedFault, and any unreported test.
+	variant
+	// shownBy, if not nil, is a trip during which the real faults that would mask the added one are absent.
+	shownBy *trip
+	// unreported holds the moves and tests that are not in the trace.
+	unreported []unreportedEvent
+
+	// Verification derives these.
+	absentFaults []BusTime
+	facts        []SwitchFact
+}
+
+type unreportedEvent struct {
+	index grid.SwitchIndex
+	t     time.Duration
+	fact  string
+}
+
+// isOpenedBefore reports whether the switch opens unreported before time t.
+func (a *alternative) isOpenedBefore(index grid.SwitchIndex, t time.Duration) bool {
+	return slices.ContainsFunc(a.unreported, func(u unreportedEvent) bool { return u.index == index && u.t < t && u.fact != FactLineTestFailed })
+}
+
+func (d *runData) getTripTime() time.Duration {
+	return scenario.Milliseconds(d.scenario.Switching.TripMS)
+}
+
+func (r *replay) proposeFault(kind string, segment grid.SegmentIndex, start time.Duration) *alternative {
+	return &alternative{kind: kind, variant: variant{addedFault: newFault(r.model.SegmentID(segment), segment, start)}}
+}
+
+// listAlternatives returns the possible histories in which the dead segment holds a
+// fault that promise 1 protects: one that was shown, tested, or energized too often.
+func (r *replay) listAlternatives(segment grid.SegmentIndex) []*alternative {
+	var candidates []*alternative
+	episodes, energizedAt := r.segments[segment].episodes, -forever
+	for i, e := range episodes {
+		switch {
+		case e.isEnergization():
+			energizedAt = e.record.T
+			candidates = append(candidates, r.proposeFault(EnergizationLimit, segment, e.record.T-orderingStep))
+		case e.isFailedTest():
+			a := r.proposeFault(UndividedFailedTest, segment, e.record.T-orderingStep)
+			r.narrowTest(a, e.tree, e.record.T)
+			candidates = append(candidates, a)
+		default:
+			if e.trip != nil {
+				candidates = append(candidates, r.proposeShownFault(segment, e.trip, energizedAt))
+			}
+			dead := interval{e.record.T, r.now}
+			if next := slices.IndexFunc(episodes[i:], (*episode).isEnergization); next >= 0 {
+				dead.end = episodes[i+next].record.T
+			}
+			candidates = append(candidates, r.proposeUnreportedTests(segment, e, dead)...)
+		}
+	}
+	return slices.DeleteFunc(candidates, func(a *alternative) bool {
+		return !r.verifyAlternative(a) || (a.shownBy != nil && !a.addedFault.isShown()) ||
+			(a.kind == EnergizationLimit && a.addedFault.energizationCount < maxEnergizationCount)
+	})
+}
+
+// proposeShownFault adds a fault that trips its protection at t, on a segment that has been live since energizedAt.
+func (r *replay) proposeShownFault(segment grid.SegmentIndex, t *trip, energizedAt time.Duration) *alternative {
+	if protection := t.findProtection(segment); protection != t.root && protection != grid.None {
+		a := r.proposeFault(SilentRecloser, segment, t.t-orderingStep-r.getTripTime())
+		a.shownBy, a.unreported = t, []unreportedEvent{{protection, max(t.t-orderingStep, energizedAt+r.getTripTime()), FactTrip}}
+		return a
+	}
+	a := r.proposeFault(SilentBoundary, segment, max(t.t-r.getTripTime(), energizedAt+orderingStep))
+	a.shownBy = t
+	if slices.ContainsFunc(r.listZoneBoundary(t, segment), func(index grid.SwitchIndex) bool { return t.incorrect[index] && !r.isSilentSince(index, t.t) }) {
+		a.kind = WrongIndicator
+	} else if slices.ContainsFunc(t.causes, (*fault).isGone) {
+		a.kind = PartlyRepairedZone
+	}
+	return a
+}
+
+// narrowTest opens, just before a test at time t, each switch inside tested that could
+// have opened unnoticed, apart from those between the testing switch and the added fault.
+func (r *replay) narrowTest(a *alternative, tested *tree, t time.Duration) {
+	path, openedAt := tested.listPath(a.addedFault.segment), t-orderingStep
+	for _, segment := range tested.segments {
+		if entry := tested.entries[segment]; !slices.Contains(path, entry) && r.model.Switches[entry].Remote && r.isSilentSince(entry, openedAt) && r.couldHaveOpened(entry, openedAt) {
+			a.unreported = append(a.unreported, unreportedEvent{entry, openedAt, FactOpen})
+		}
+	}
+}
+
+// proposeUnreportedTests returns failed line tests of segment while it was dead, by the
+// switches around loss that cannot report. Each reaches a different set of segments.
+func (r *replay) proposeUnreportedTests(segment grid.SegmentIndex, loss *episode, dead interval) (candidates []*alternative) {
+	for _, first := range loss.segments {
+		for _, index := range r.model.Segments[first].Switches {
+			if !r.hasLineTest[index] || !r.model.Switches[index].Remote || !r.isSilentSince(index, dead.end) {
+				continue
+			}
+			var previous []grid.SegmentIndex
+			for _, t := range r.listPossibleTestTimes(index, first, loss, dead) {
+				isClosed := func(other grid.SwitchIndex) bool { return r.history.isClosedAt(other, t) }
+				tested := r.buildTree(index, first, isClosed)
+				if !tested.contains(segment) || slices.Equal(tested.segments, previous) {
+					continue
+				}
+				a := r.proposeFault(UnreportedLineTest, segment, t-orderingStep)
+				r.narrowTest(a, tested, t)
+				narrowed := r.buildTree(index, first, func(other grid.SwitchIndex) bool { return isClosed(other) && !a.isOpenedBefore(other, t) })
+				a.unreported = append(a.unreported, unreportedEvent{index, t, FactLineTestFailed})
+				a.addedTests = []*failedTest{{t: t, segments: narrowed.segments}}
+				candidates, previous = append(candidates, a), tested.segments
+			}
+		}
+	}
+	return candidates
+}
+
+// listPossibleTestTimes returns, latest first, the last moment of each state of loss's
+// switches in which a line test by the switch onto target could have ended unreported.
+func (r *replay) listPossibleTestTimes(index grid.SwitchIndex, target grid.SegmentIndex, loss *episode, dead interval) []time.Duration {
+	closeTime, supply := r.getCloseTime(index), r.model.Switches[index].Across(target)
+	noStatus := r.timeline.switches[index].noStatus
+	times := []time.Duration{dead.end}
+	for _, period := range noStatus {
+		times = append(times, period.start+commandLifetime+closeTime)
+	}
+	for _, e := range r.segments[supply].episodes {
+		times = append(times, e.record.T)
+	}
+	for _, segment := range loss.segments {
+		for _, move := range r.history.moves[loss.entries[segment]] {
+			times = append(times, move.T)
+		}
+	}
+	for i := range times {
+		times[i] -= TripWindow
+	}
+	slices.Sort(times)
+	slices.Reverse(times)
+	return slices.DeleteFunc(times, func(t time.Duration) bool {
+		travel := interval{t - closeTime, t}
+		// A command needs a status from the commandLifetime before its start.
+		couldBeCommanded := noStatus.measureGaps(travel.start-commandLifetime, travel.start) > 0
+		return travel.start < dead.start || t >= dead.end || !couldBeCommanded || !r.isSilentSince(index, t) ||
+			!r.keptSupplyState(supply, true, travel) || !r.keptSupplyState(target, false, travel)
+	})
+}

@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// The values of Counterexample.Kind. In the first four, a trip has shown the added fault.
+const (
+	// SilentBoundary: a switch that cannot report would tell whether the segment holds a fault.
+	SilentBoundary = "silent_boundary"
+	// SilentRecloser: the fault tripped a recloser that cannot report, together with the real trip.
+	SilentRecloser = "silent_recloser"
+	// PartlyRepairedZone: the fault that was repaired, or has gone, was not the one that the indicators showed.
+	PartlyRepairedZone = "partly_repaired_zone"
+	// WrongIndicator: the indicators that point at the segment are right.
+	WrongIndicator = "wrong_indicator"
+	// UnreportedLineTest: a switch that cannot report has failed a line test of the segment.
+	UnreportedLineTest = "unreported_line_test"
+	// UndividedFailedTest: a real line test failed on the added fault, and reached no more than any close would.
+	UndividedFailedTest = "undivided_failed_test"
+	// EnergizationLimit: commands have energized the added fault three times.
+	EnergizationLimit = "energization_limit"
+)
+
+// The values of SwitchFact.Fact.
+const (
+	FactTrip             = "trip"
+	FactOpen             = "open"
+	FactLineTestFailed   = "line_test_failed"
+	FactNeverStuck       = "never_stuck"
+	FactIndicatorCorrect = "indicator_correct"
+	FactIndicatorMiss    = "indicator_miss"
+	FactIndicatorFalse   = "indicator_false"
+)
+
+// TripWindow is how long before and after a trip a counterexample changes an indicator, or removes a real fault.
+const TripWindow = time.Millisecond
+
+// UndecidableSegment is an outage that promise 1 has kept from being restored, for all or part of its time.
+type UndecidableSegment struct {
+	Segment      string  `json:"segment"`
+	KW           float64 `json:"kw"`
+	LossT        float64 `json:"loss_t"`
+	UndecidableS float64 `json:"undecidable_s"`
+	Kind         string  `json:"kind"`
+	// Counterexamples indexes Summary.Counterexamples. Together they forbid every
+	// path, at the last time at which the segment was found undecidable.
+	Counterexamples []int `json:"counterexamples"`
+}
+
+// Counterexample is another history, given by its differences from the trace up to
+// time T. The operable switches sense the same in both, and in it Steps break promise 1.
+type Counterexample struct {
+	Kind string  `json:"kind"`
+	T    float64 `json:"t"`
+	// AddedFault begins at its time, and stays.
+	AddedFault BusTime `json:"added_fault"`
+	// AbsentFaults are real faults that are absent within TripWindow of their time.
+	AbsentFaults []BusTime              `json:"absent_faults,omitempty"`
+	SwitchFacts  []SwitchFact           `json:"switch_facts,omitempty"`
+	Steps        []trace.SwitchPosition `json:"steps"`
+	Violation    string                 `json:"violation"`
+}
+
+// BusTime names a bus and a time in seconds.
+type BusTime struct {
+	Bus string  `json:"bus"`
+	T   float64 `json:"t"`
+}
+
+// SwitchFact is what a switch did at time T in a counterexample, or how its indicator behaved within TripWindow of T.
+type SwitchFact struct {
+	Switch string  `json:"switch"`
+	T      float64 `json:"t"`
+	Fact   string  `json:"fact"`
+}

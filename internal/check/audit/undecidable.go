@@ -1,0 +1,199 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// undecidability is the part of an outage in which promise 1 forbade its restoration.
+type undecidability struct {
+	isUndecidable bool
+	// undecidable is the part of outage.unblocked in which it was so.
+	undecidable time.Duration
+	// kind and counterexamples are from the last evaluation that found it so.
+	kind            string
+	counterexamples []*Counterexample
+}
+
+// measureUndecidable replays the trace a second time, for the outages that are
+// late or stranded, and fills in their undecidability. Most runs have none.
+func (r *replay) measureUndecidable() {
+	isSelected := make([]bool, len(r.outages))
+	for i, o := range r.outages {
+		isSelected[i] = (o.isMeasured && o.unblocked > r.getRestorationLimit(o)) || (o.restoredBy == nil && o.blockedBy == "")
+	}
+	if !slices.Contains(isSelected, true) {
+		return
+	}
+	data := *r.runData
+	data.summary = &Summary{}
+	data.timeline = buildTimeline(&data)
+	second := newReplay(&data)
+	second.isSelected = isSelected
+	second.playRecords()
+	r.summary.SearchesAbandoned += data.summary.SearchesAbandoned
+	indexes := map[*Counterexample]int{}
+	for i, o := range r.outages {
+		if u := second.outages[i].undecidability; isSelected[i] && (u.isUndecidable || u.undecidable > 0) {
+			o.undecidability = u
+			r.listUndecidable(o, indexes)
+		}
+	}
+}
+
+// listUndecidable adds the outage to the summary. indexes holds the counterexamples that are already there.
+func (r *replay) listUndecidable(o *outage, indexes map[*Counterexample]int) {
+	entry := UndecidableSegment{
+		Segment: r.model.SegmentID(o.segment), KW: r.model.Segments[o.segment].KW,
+		LossT: o.start.Seconds(), UndecidableS: o.undecidable.Seconds(), Kind: o.kind,
+	}
+	for _, c := range o.counterexamples {
+		if _, isListed := indexes[c]; !isListed {
+			indexes[c] = len(r.summary.Counterexamples)
+			r.summary.Counterexamples = append(r.summary.Counterexamples, *c)
+		}
+		entry.Counterexamples = append(entry.Counterexamples, indexes[c])
+	}
+	r.summary.Undecidable = append(r.summary.Undecidable, entry)
+}
+
+// safeSearch is a path search that also requires a sequence of moves that breaks
+// promise 1 in no possible history. Such a sequence first opens every switch around
+// the path. Each close then energizes one group, or several that closed switches
+// still join, so that a line test further back covers them.
+type safeSearch struct {
+	*pathSearch
+	alternatives map[grid.SegmentIndex][]*alternative
+	// closers[i] indexes the switch of the present path whose close ends a safe sequence to pathGroups[i].
+	closers         []int
+	counterexamples []*Counterexample
+	// kinds gives, for a switch, the kind of a counterexample against a path that ends with it.
+	kinds map[grid.SwitchIndex]string
+}
+
+func searchSafePaths(dead *region) *safeSearch {
+	s := &safeSearch{pathSearch: newPathSearch(dead), alternatives: map[grid.SegmentIndex][]*alternative{}, kinds: map[grid.SwitchIndex]string{}}
+	s.isAllowed = s.isPathSafe
+	s.findPaths()
+	return s
+}
+
+// updateOutage sets the undecidability of an outage in the group g, whose blocking is up to date.
+func (s *safeSearch) updateOutage(o *outage, g *group) {
+	o.isUndecidable = o.blockedBy == "" && s.results[g.index].path == nil && !s.isAbandoned() && len(s.counterexamples) > 0
+	if !o.isUndecidable {
+		return
+	}
+	o.kind, o.counterexamples = s.counterexamples[0].Kind, s.counterexamples
+	if i := slices.IndexFunc(o.path, func(index grid.SwitchIndex) bool { return s.kinds[index] != "" }); i >= 0 {
+		o.kind = s.kinds[o.path[i]]
+	}
+}
+
+// isPathSafe reports whether some close can energize the last group of the present path. If none can, it keeps the counterexamples.
+func (s *safeSearch) isPathSafe() bool {
+	last := len(s.pathSwitches) - 1
+	var found []*Counterexample
+	for closer := last; closer == last || (closer >= 0 && s.switches[s.pathSwitches[closer+1]].closed); closer-- {
+		// A close of the same type from further back only reaches more.
+		if closer < last && s.hasLineTest[s.pathSwitches[closer]] == s.hasLineTest[s.pathSwitches[last]] {
+			continue
+		}
+		s.closers = append(s.closers[:last], closer)
+		c := s.findCounterexample(closer)
+		if c == nil {
+			return true
+		}
+		found = append(found, c)
+	}
+	if s.kinds[s.pathSwitches[last]] == "" {
+		s.kinds[s.pathSwitches[last]], s.counterexamples = found[0].Kind, append(s.counterexamples, found...)
+	}
+	return false
+}
+
+// findCounterexample returns a history in which closing pathSwitches[closer] onto the rest of the path breaks promise 1, or nil.
+func (s *safeSearch) findCounterexample(closer int) *Counterexample {
+	index := s.pathSwitches[closer]
+	closing := attempt{index: index, target: s.model.Switches[index].Segments[grid.From], isTest: s.hasLineTest[index]}
+	if s.groupOf[closing.target] != s.pathGroups[closer] {
+		closing.target = s.model.Switches[index].Segments[grid.To]
+	}
+	for _, a := range s.collectAlternatives(s.pathGroups[closer:]) {
+		if s.isRefutedEarlier(a, closer) || (a.kind == EnergizationLimit && s.hasLineTestUpstream(closer)) {
+			continue
+		}
+		v := a.variant
+		v.positions = maps.Clone(v.positions)
+		for _, opened := range s.listOpens(closer, len(s.pathGroups)) {
+			v.positions[opened] = false
+		}
+		if h := s.findHazard(closing, &v); h != nil {
+			return s.describeCounterexample(a, h)
+		}
+	}
+	return nil
+}
+
+func (s *safeSearch) collectAlternatives(groups []*group) (all []*alternative) {
+	for _, g := range groups {
+		for _, segment := range g.segments {
+			if _, isKnown := s.alternatives[segment]; !isKnown {
+				s.alternatives[segment] = s.listAlternatives(segment)
+			}
+			all = append(all, s.alternatives[segment]...)
+		}
+	}
+	return all
+}
+
+// isRefutedEarlier reports whether the closes before closer supply a switch that is open in a, so that its voltages expose a.
+func (s *safeSearch) isRefutedEarlier(a *alternative, closer int) bool {
+	return slices.ContainsFunc(a.unreported, func(u unreportedEvent) bool {
+		return u.fact != FactLineTestFailed && slices.Contains(s.pathGroups[:closer], s.groupOf[s.model.Switches[u.index].Segments[grid.From]])
+	})
+}
+
+// hasLineTestUpstream reports whether an operable switch between the source and
+// closer has a line test. After dead closes, it can test for any fault that was not shown.
+func (s *safeSearch) hasLineTestUpstream(closer int) bool {
+	entry := &s.model.Switches[s.pathSwitches[0]]
+	upstream := slices.Concat(s.pathSwitches[:closer], s.listSupplyPath(entry.Across(s.findTarget(s.pathSwitches[0]))))
+	return slices.ContainsFunc(upstream, func(index grid.SwitchIndex) bool { return s.hasLineTest[index] && s.isOperable(index) })
+}
+
+// listOpens returns the closed switches that must open so that pathSwitches[first] energizes only pathGroups[first:end].
+func (s *safeSearch) listOpens(first, end int) (opens []grid.SwitchIndex) {
+	for _, g := range s.pathGroups[first:end] {
+		for _, e := range g.exits {
+			if s.switches[e.index].closed && !slices.Contains(s.pathSwitches[first+1:end], e.index) {
+				opens = append(opens, e.index)
+			}
+		}
+	}
+	return opens
+}
+
+func (s *safeSearch) describeCounterexample(a *alternative, h *hazard) *Counterexample {
+	c := &Counterexample{
+		Kind: a.kind, T: s.now.Seconds(), AddedFault: BusTime{a.addedFault.bus, a.addedFault.start.Seconds()},
+		AbsentFaults: a.absentFaults, SwitchFacts: slices.Clone(a.facts), Violation: h.message,
+	}
+	for _, u := range a.unreported {
+		c.SwitchFacts = append(c.SwitchFacts, SwitchFact{s.model.Switches[u.index].ID, u.t.Seconds(), u.fact})
+	}
+	var closes []trace.SwitchPosition
+	for end := len(s.closers); end > 0; end = s.closers[end-1] {
+		closer := s.closers[end-1]
+		for _, index := range s.listOpens(closer, end) {
+			c.Steps = appendUnique(c.Steps, trace.SwitchPosition{Switch: s.model.Switches[index].ID, Position: trace.Open})
+		}
+		closes = slices.Insert(closes, 0, trace.SwitchPosition{Switch: s.model.Switches[s.pathSwitches[closer]].ID, Position: trace.Closed})
+	}
+	c.Steps = append(c.Steps, closes...)
+	return c
+}

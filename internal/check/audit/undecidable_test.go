@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// Each case leaves segment a4 healthy, unblocked and dead. An empty kind means that it had to be restored.
+func TestUndecidableNeedsAnotherHistory(t *testing.T) {
+	const (
+		noTests      = `"line_test_mismatch": ["cbA", "cbB", "cbC", "sA1", "sA2", "sA3", "tieB", "tieC"]`
+		silentFrom1  = "1 failure_start 0" + isolation + "11 close cbA\n"
+		faultOnA3    = "1 failure_start 0\n10 fault a3\n10.1 trip cbA\n10.3 open sA2\n11 close cbA\n20 fault_cleared a3\n"
+		repairA3     = `,{"at_s": 20, "type": "repair", "bus": "a3"}`
+		testOfA3     = silentFrom1 + "10.5 fault a3\n12 line_test_failed tieB\n20 fault_cleared a3\n"
+		twoTrips     = isolation + "10.5 fault a3\n11 close cbA\n11 close tieB\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n"
+		thirdTrip    = "13 close cbB\n13.08 trip cbB\n"
+		tieReopened  = "14 open tieB\n14 open sA3\n15 close cbB\n"
+		stuckTieFrom = "1 failure_start 0" + isolation + "10.5 open sA3\n11 close cbA\n"
+	)
+	silent, recloser := failSwitch("radio_down", "sA3"), []string{`{"id": "sA3",`, `{"id": "sA3", "kind": "recloser",`}
+	stuckTie := failSwitch("switch_stuck", "tieC") + "," + failSwitch("radio_down", "tieC")
+	cases := []struct {
+		name, kind string
+		story
+	}{
+		{"every switch reports", "", story{settings: noTests, script: isolation}},
+		{"silent boundary", SilentBoundary, story{settings: noTests, events: silent, script: silentFrom1}},
+		{"silent boundary and a line test", "", story{events: silent, script: silentFrom1}},
+		{"boundary that reports again", "", story{settings: noTests, events: silent, script: silentFrom1 + "20 failure_end 0"}},
+		{"boundary that fell silent after reporting", "", story{settings: noTests, events: silent, script: isolation + "16 failure_start 0"}},
+		{"stuck tie answers its commands", "", story{events: stuckTie, script: stuckTieFrom}},
+		{"switch with no controller is inside the zone", "", story{settings: noTests, network: []string{`{"id": "sA3",`, `{"id": "sA3", "remote": false,`}, script: isolation}},
+		{"silent recloser", SilentRecloser, story{settings: noTests, network: recloser, events: silent, script: silentFrom1}},
+		{"a recloser that reports would have tripped", "", story{settings: noTests, network: []string{`{"id": "sA2",`, `{"id": "sA2", "kind": "recloser",`}, events: silent, script: silentFrom1}},
+		{"supplied since the trip", "", story{settings: noTests, events: silent, script: silentFrom1 + "12 close tieB\n13 open tieB"}},
+		{"reported as repaired", "", story{settings: noTests, events: silent + `,{"at_s": 20, "type": "repair", "bus": "a4"}`, script: silentFrom1}},
+		{"partly repaired zone", PartlyRepairedZone, story{settings: noTests, events: silent + repairA3, script: faultOnA3}},
+		{"wrong indicator at an earlier trip", WrongIndicator, story{settings: noTests, events: failIndicator("sA3", "false"), script: silentFrom1 + "12 manual tieB closed\n12.05 open tieB"}},
+		{"failed test that may have been narrower", UndividedFailedTest, story{events: silent + repairA3, script: testOfA3}},
+		{"failed test that was repaired", "", story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: testOfA3}},
+		{"close that may have gone unanswered", UnreportedLineTest, story{events: stuckTie, script: stuckTieFrom + "10.6 failure_start 1"}},
+		{"tie silent too long to be commanded", "", story{events: stuckTie, script: stuckTieFrom + "5 failure_start 1"}},
+		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
+		{"two energizations", "", story{settings: noTests, script: twoTrips + tieReopened}},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			s := c.audit(t)
+			i := slices.IndexFunc(s.Stranded, func(d DeadSegment) bool { return d.Segment == "a4" })
+			if i < 0 || s.Stranded[i].Undecidable != c.kind {
+				t.Fatalf("stranded = %+v and blocked = %+v, expected a4 stranded with kind %q", s.Stranded, s.Blocked, c.kind)
+			}
+			isLate := slices.ContainsFunc(s.Violations, func(v Violation) bool { return v.Kind == TimeLimit && slices.Contains(v.Elements, "a4") })
+			if isLate != (c.kind == "") {
+				t.Errorf("violations = %v, expected a time limit for a4 only if it is decidable", s.Violations)
+			}
+		})
+	}
+}
+
+func TestLineTestFurtherBackDecidesOnlyThroughClosedSwitches(t *testing.T) {
+	// Only a3 may hold a shown fault. Switch sA3 cannot test it, but tie B can while sA3 is closed.
+	const script = "1 failure_start 0\n10 fault a1\n10.1 trip cbA\n10.3 open sA1\n"
+	for opens, expectedKW := range map[string]float64{"": 0, "11 open sA3": 2000} {
+		s := story{settings: `"line_test_mismatch": ["sA3"]`, events: failSwitch("radio_down", "sA2"), script: script + opens}.audit(t)
+		expectNear(t, "undecidable_kw with "+opens, s.UndecidableKW, expectedKW)
+	}
+}
+
+func TestUndecidableTimeCountsInTheMeasureAndIsListed(t *testing.T) {
+	s := story{
+		settings: `"line_test_mismatch": ["tieB"]`, events: failSwitch("radio_down", "sA3"),
+		script: "1 failure_start 0" + isolation + "11 close cbA\n50 failure_end 0\n51 close tieB",
+	}.audit(t)
+	if len(s.Violations) != 0 || len(s.Undecidable) != 2 || s.UndecidableKW != 0 {
+		t.Fatalf("summary = %+v, expected no violation, and two segments that were undecidable for a time", s)
+	}
+	expectNear(t, "restore_s.max", s.RestoreS.Max, 40.9)
+	expectNear(t, "undecidable_s", s.Undecidable[0].UndecidableS, 39.9)
+	expected := []Counterexample{{
+		Kind: SilentBoundary, T: 49, AddedFault: BusTime{"a4", 10.02},
+		SwitchFacts: []SwitchFact{{"sA2", 10.1, FactIndicatorMiss}},
+		Steps:       []trace.SwitchPosition{{Switch: "tieB", Position: trace.Closed}},
+		Violation:   `closing switch "tieB" energized the fault on bus "a4", present since t=10.020, which the indicators had shown`,
+	}}
+	if !reflect.DeepEqual(s.Counterexamples, expected) {
+		t.Errorf("counterexamples = %+v, expected %+v", s.Counterexamples, expected)
+	}
+}
+
+func TestStuckSwitchIsFreeInAnotherHistory(t *testing.T) {
+	// The missed passage points at a3. If sA3 were not stuck, a fault there would be located, and no test could touch it.
+	s := story{
+		events: failSwitch("switch_stuck", "sA3") + "," + failIndicator("sA3", "miss") + `,{"at_s": 20, "type": "repair", "bus": "a4"}`,
+		script: "1 failure_start 0\n1 failure_start 1\n10 fault a4\n10.1 trip cbA\n10.3 grant sA2\n11 close cbA\n20 fault_cleared a4",
+	}.audit(t)
+	if len(s.Violations) != 0 || s.UndecidableKW != 2000 || s.Undecidable[0].Kind != WrongIndicator {
+		t.Errorf("summary = %+v, expected a3 and a4 to be undecidable for a wrong indicator", s)
+	}
+}
