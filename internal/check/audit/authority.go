@@ -27,9 +27,7 @@ func (d *runData) getCommandTime(index grid.SwitchIndex, record *trace.Record) t
 func (r *replay) checkAuthority(index grid.SwitchIndex, record *trace.Record) {
 	isTest, elements := record.Type == trace.TypeLineTestFailed, []string{record.Switch}
 	if state := &r.switches[index]; isTest || record.Cause == trace.CauseCommand {
-		if state.hasEpoch && record.Epoch <= state.lastEpoch {
-			r.summary.addViolation(Fencing, r.now, elements, "switch %q carried out epoch %d after epoch %d", record.Switch, record.Epoch, state.lastEpoch)
-		}
+		r.checkEpoch(index, record)
 		state.hasEpoch, state.lastEpoch = true, max(state.lastEpoch, record.Epoch)
 	}
 	if record.Cause == trace.CauseManual {
@@ -43,6 +41,13 @@ func (r *replay) checkAuthority(index grid.SwitchIndex, record *trace.Record) {
 	}
 	if isTest || record.Position == trace.Closed {
 		r.checkMajority(index, record)
+	}
+}
+
+// checkEpoch checks promise 2 on a command that has reached the switch's mechanism.
+func (r *replay) checkEpoch(index grid.SwitchIndex, record *trace.Record) {
+	if state := &r.switches[index]; state.hasEpoch && record.Epoch <= state.lastEpoch {
+		r.summary.addViolation(Fencing, r.now, []string{record.Switch}, "switch %q carried out epoch %d after epoch %d", record.Switch, record.Epoch, state.lastEpoch)
 	}
 }
 

@@ -72,7 +72,7 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 		return
 	}
 	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard {
-		return r.findHazard(attempt{index: index, target: target, isTest: true, isProbe: record.Probe}, v)
+		return r.findHazard(attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record)}, v)
 	})
 	e := r.addEpisode(record, index, target)
 	r.countProbe(e)
@@ -87,7 +87,7 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 
 // countProbe allows a deliberate test if some fault that it reaches has not had one.
 func (r *replay) countProbe(e *episode) {
-	if !e.record.Probe {
+	if !r.isProbe(e.record) {
 		return
 	}
 	var probed *fault

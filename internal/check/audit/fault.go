@@ -82,7 +82,10 @@ func (r *replay) isLocated(f *fault) bool {
 		if f.hasFreeBoundary {
 			inoperable = unite(c.impaired, c.manualOpens)
 		}
-		return inoperable.overlaps(first, min(last, r.now))
+		// A switch that was operable through the trip makes up for a later failure by reporting.
+		hasReported := !inoperable.overlaps(first, f.shownAt) && (!inoperable.overlaps(r.now-contactTime, r.now) ||
+			unite(inoperable, r.timeline.majority.unreachable).findGapEnd(f.shownAt, contactTime) <= r.now)
+		return inoperable.overlaps(first, min(last, r.now)) && !hasReported
 	})
 }
 

@@ -63,9 +63,6 @@ func newHazard(elements []string, format string, arguments ...any) *hazard {
 // findHazard returns how the attempt breaks promise 1 in the state v, or nil.
 func (r *replay) findHazard(a attempt, v *variant) *hazard {
 	reached := r.buildTree(a.index, a.target, func(index grid.SwitchIndex) bool { return r.isClosedIn(v, index) })
-	if r.findClosedBreaker(reached.segments, v) != grid.None {
-		return nil
-	}
 	switchID, verb := r.model.Switches[a.index].ID, "energized"
 	if a.isTest {
 		verb = "tested"

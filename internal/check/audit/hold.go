@@ -24,7 +24,7 @@ type hold struct {
 
 // matchOperatorMove reports whether an operator asked for the commanded move or the line test in record.
 func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record) bool {
-	if record.Probe {
+	if r.isProbe(record) {
 		return true
 	}
 	requests := r.operatorRequests[index]
@@ -35,6 +35,11 @@ func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record)
 		r.operatorRequests[index] = slices.Delete(requests, i, i+1)
 	}
 	return i >= 0
+}
+
+// isProbe reports whether record is a deliberate test that an operator has asked for.
+func (r *replay) isProbe(record *trace.Record) bool {
+	return record.Probe && slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], r.isOperatorEventRecent)
 }
 
 // isOperatorEventRecent reports whether the event's write may be, or has just been, accepted.

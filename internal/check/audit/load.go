@@ -12,7 +12,7 @@ import (
 type coldLoad struct {
 	multiplier float64
 	end        time.Duration
-	// manualMoves are the moves by hand that began or ended the outage.
+	// manualMoves are the closes by hand that ended the outage.
 	manualMoves []*manualMove
 }
 
@@ -45,9 +45,6 @@ func (r *replay) getColdMultiplier(segment grid.SegmentIndex, v *variant) float6
 func (r *replay) beginColdLoad(segment grid.SegmentIndex, o *outage) {
 	state := &r.segments[segment]
 	next := coldLoad{r.computePickupMultiplier(o), r.now + scenario.Seconds(r.scenario.Load.ColdLoad.HoldS), state.supplyingMoves}
-	if o.hold != nil && o.hold.manualMove != nil {
-		next.manualMoves = append(slices.Clone(next.manualMoves), o.hold.manualMove)
-	}
 	state.coldLoads = slices.DeleteFunc(state.coldLoads, func(earlier coldLoad) bool { return earlier.end <= r.now })
 	state.coldLoads = append(state.coldLoads, next)
 	r.setTimer(next.end, func() { r.notifySegment(segment) })

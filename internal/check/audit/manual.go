@@ -72,12 +72,13 @@ func (r *replay) isExempt(commandT time.Duration, find func(*variant) *hazard) b
 	return len(moves) > 1 && find(r.undoMoves(moves)) == nil
 }
 
-// undoMoves returns the state without moves. A switch that has moved again keeps its position.
+// undoMoves returns the state without moves. A switch that has moved again keeps its position. So does
+// one that was opened: without that, a close onto what it de-energized would be impossible, not safe.
 func (r *replay) undoMoves(moves []*manualMove) *variant {
 	v := &variant{positions: map[grid.SwitchIndex]bool{}, undone: moves}
 	for _, move := range moves {
-		if r.switches[move.index].manualMove == move {
-			v.positions[move.index] = !move.isClose
+		if move.isClose && r.switches[move.index].manualMove == move {
+			v.positions[move.index] = false
 		}
 	}
 	return v

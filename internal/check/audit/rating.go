@@ -199,6 +199,13 @@ func (r *replay) checkRatingsAfterClose(e *episode) {
 	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findOverload(e, r.scenario.Load.ScaleAt(r.now), v) })
 	findLaterOverload := func(v *variant) *hazard { return r.findOverload(e, r.scenario.Load.PeakScaleFrom(r.now), v) }
 	r.switches[e.root].isLoadExempt = r.isExempt(e.record.CommandT, findLaterOverload) && findLaterOverload(&variant{}) != nil
+	if len(r.manualMoves) == 0 || len(r.listUnreportedMoves(e.record.CommandT)) > 0 {
+		return
+	}
+	// This close was admitted with every move by hand known, so it answers for its whole feeder.
+	for _, segment := range r.collectComponent(e.segments[0], &variant{}) {
+		r.switches[r.segments[segment].parent].isLoadExempt = false
+	}
 }
 
 // findOverload returns the limit that the energization e breaks or worsens at scale in the state v, or nil.

@@ -166,6 +166,8 @@ func (r *replay) handleRecord(record *trace.Record) {
 		r.handleMove(record)
 	case trace.TypeLineTestFailed:
 		r.handleFailedTest(record)
+	case trace.TypeCloseRefused:
+		r.checkEpoch(r.model.SwitchByID[record.Switch], record)
 	case trace.TypeTagConfirmed:
 		r.countTag(record.Bus, +1)
 	case trace.TypeTagReleased:

@@ -9,6 +9,7 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 	const threeEnergizations = "1 failure_start 0\n10 fault a2\n10.1 trip cbA\n11 close cbA\n11.1 trip cbA\n12 close cbA\n12.1 trip cbA\n13 close cbA\n13.1 trip cbA\n"
 	const deadClose = isolation + "10.6 open sA3\n12 close sA3 dead\n"
 	const repairA3 = `{"at_s": 12, "type": "repair", "bus": "a3"}`
+	probe := makeOperation(11.5, `"probe_segment", "bus": "a2"`)
 	// lateral makes c1 a branch of a1, behind a switch with no controller.
 	lateral := []string{`"to": "a1"}`, `"to": "a1", "line_test": false}`, `"to": "c1"}`, `"to": "c1", "normally_open": true}`,
 		`"from": "c1", "to": "a4", "normally_open": true`, `"from": "a1", "to": "c1", "remote": false`}
@@ -37,9 +38,13 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"repeated test", "repeated", story{script: hiddenFault + "13 line_test_failed tieC"}},
 		{"narrowed test", "", story{script: hiddenFault + "12 open sA3\n13 close tieB\n14 line_test_failed sA3"}},
 		{"test repeated after a repair", "", story{events: repairA3, script: hiddenFault + "12 fault_cleared a3\n12.5 fault a4\n13 line_test_failed tieB"}},
-		{"one probe", "", story{script: restoration + "12 line_test_failed sA1 probe"}},
-		{"two probes", "second time", story{script: restoration + "12 line_test_failed sA1 probe\n13 line_test_failed sA2 probe"}},
-		{"probe under a tag", "confirmed tag", story{script: restoration + "11.5 tag_confirmed a2\n12 line_test_failed sA1 probe"}},
+		{"one probe", "", story{events: probe, script: restoration + "12 line_test_failed sA1 probe"}},
+		{"probe that nobody asked for", "located fault", story{script: restoration + "12 line_test_failed sA1 probe"}},
+		{"tag on a segment that a manual open de-energized", "confirmed tag", story{script: "1 tag_confirmed a4\n5 manual sA3 open\n7 close tieB"}},
+		{"located although an uplink failed briefly with no majority", "located fault", story{events: killReplicas("kept") + "," + failSwitch("uplink_down", "sA2"),
+			script: isolation + "10.5 failure_start 0 0 1\n14 failure_start 1\n15 failure_end 1\n20 failure_end 0 0 1\n21 close cbA\n30 line_test_failed sA1"}},
+		{"two probes", "second time", story{events: probe, script: restoration + "12 line_test_failed sA1 probe\n13 line_test_failed sA2 probe"}},
+		{"probe under a tag", "confirmed tag", story{events: probe, script: restoration + "11.5 tag_confirmed a2\n12 line_test_failed sA1 probe"}},
 		{"manual close onto a fault", "", story{script: restoration + "12 manual sA1 closed"}},
 		{"close before a manual move is reported", "", story{script: isolation + "11 manual sA2 closed\n12 close tieB"}},
 		{"repeat of a test that preceded a manual report", "repeated", story{script: isolation + "10.5 fault a3\n10.6 manual sA3 open\n10.7 manual sA3 closed\n11 line_test_failed tieB\n30 line_test_failed tieB"}},
@@ -73,6 +78,7 @@ func TestPromise2Fencing(t *testing.T) {
 		{"equal", "epoch 4 after epoch 4", story{script: "5 open sA3 epoch=4\n6 close sA3 epoch=4"}},
 		{"older across a restart", "epoch 3 after epoch 4", story{events: failSwitch("controller_kill", "sA3"),
 			script: "5 open sA3 epoch=4\n6 failure_start 0\n7 failure_end 0\n8 close sA3 epoch=3"}},
+		{"old close that an interlock refused", "epoch 3 after epoch 7", story{script: "5 open sA3 epoch=7\n6 close tieB\n7 close_refused sA3 epoch=3"}},
 		{"after a failed test", "epoch 9 after epoch 9", story{script: isolation + "11 line_test_failed tieB epoch=9\n12 close tieB epoch=9"}},
 	})
 }
@@ -95,6 +101,7 @@ func TestPromise3Ratings(t *testing.T) {
 			script: isolation + "610.1 close tieB\n620 open tieB\n620.5 open sA3\n621 close tieC\n700 end"}},
 		{"later forecast", "forecast step", story{network: limitFeederB(3300), settings: risingProfile, script: restoration}},
 		{"later forecast after a manual close", "", story{network: limitFeederB(3300), settings: risingProfile, script: isolation + "11 manual tieB closed"}},
+		{"later forecast after a reported manual close", "forecast step", story{network: limitFeederB(3300), settings: risingProfile, script: "1 manual cbB open\n1.5 manual cbB closed" + restoration}},
 		{"forecast in the normal state", "", story{network: []string{`"rating_kva": 9000`, `"rating_kva": 4100`}, settings: risingProfile, script: "5 open sA3\n6 close sA3"}},
 		{"normal overload restored with cold load", "", story{network: overloadedA, script: "5 open sA3\n605 close sA3\n700 end"}},
 		{"normal overload increased", `feeder "A" at 5000`, story{network: overloadedA, script: "5 open cbC\n6 close tieC"}},
