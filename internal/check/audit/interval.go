@@ -33,6 +33,16 @@ func unite(lists ...[]interval) intervalSet {
 	return set
 }
 
+func (s intervalSet) intersect(other intervalSet) intervalSet {
+	var parts []interval
+	for _, a := range s {
+		for _, b := range other.getSuffix(a.start) {
+			parts = append(parts, interval{max(a.start, b.start), min(a.end, b.end)})
+		}
+	}
+	return unite(parts)
+}
+
 // getSuffix returns the intervals that end after t.
 func (s intervalSet) getSuffix(t time.Duration) intervalSet {
 	return s[sort.Search(len(s), func(i int) bool { return s[i].end > t }):]

@@ -86,11 +86,18 @@ type majoritySweep struct {
 	counting, intact replicaSet
 	// countsAt is when a replica that lost data starts to count if nothing changes.
 	countsAt []time.Duration
+	// unwitnessed holds the restarted replicas that have reached neither a controller nor a
+	// majority of others. They cannot rule out an old disk, so they do not count for time limits.
+	unwitnessed  replicaSet
+	fieldSilence intervalSet
 }
 
-func computeMajority(replicaCount int, failures []failure) majority {
+func computeMajority(replicaCount int, failures []failure, fieldSilence intervalSet) majority {
 	all := replicaSet(1)<<replicaCount - 1
-	sweep := majoritySweep{replicaCount: replicaCount, counting: all, intact: all, countsAt: slices.Repeat([]time.Duration{forever}, replicaCount)}
+	sweep := majoritySweep{
+		replicaCount: replicaCount, fieldSilence: fieldSilence,
+		counting: all, intact: all, countsAt: slices.Repeat([]time.Duration{forever}, replicaCount),
+	}
 	for _, f := range failures {
 		if len(f.replicas) > 0 {
 			sweep.failures = append(sweep.failures, f)
@@ -124,6 +131,9 @@ func (s *majoritySweep) isMajority(set replicaSet) bool { return 2*set.count() >
 
 func (s *majoritySweep) findNextChange(now time.Duration) time.Duration {
 	next := slices.Min(s.countsAt)
+	if silence := s.fieldSilence.getSuffix(now); len(silence) > 0 {
+		next = min(next, silence[0].end)
+	}
 	for _, f := range s.failures {
 		if f.start > now {
 			next = min(next, f.start)
@@ -147,7 +157,10 @@ func (s *majoritySweep) advance(now time.Duration) (phase replicaPhase, members 
 		if group &= phase.writers; group&s.intact != 0 {
 			s.intact |= group
 		}
-		if timely := s.findTimelyMembers(&phase, group&s.counting&^phase.slowDisks); timely != 0 {
+		if !s.fieldSilence.contains(now) || 2*(group.count()-1) > s.replicaCount {
+			s.unwitnessed &^= group
+		}
+		if timely := s.findTimelyMembers(&phase, group&s.counting&^phase.slowDisks&^s.unwitnessed); timely != 0 {
 			members, catchingUp = timely, group&^s.counting
 		}
 	}
@@ -218,6 +231,9 @@ func (s *majoritySweep) applyFailures(now time.Duration) replicaPhase {
 			phase.delays = append(phase.delays, f)
 		case scenario.ReplicaFieldDown:
 			fieldFailures = append(fieldFailures, f)
+		}
+		if f.event.Type == scenario.ReplicaKill {
+			s.unwitnessed |= targets
 		}
 		if disk := f.event.Disk; disk == scenario.DiskEmpty || disk == scenario.DiskOld || disk == scenario.DiskCorrupt {
 			s.counting &^= targets

@@ -51,6 +51,8 @@ func repeatQuery(start float64, count int, arguments string) string {
 }
 
 func TestPromise7FreshOrRefused(t *testing.T) {
+	const silentRestart = "1 failure_start 2\n1 failure_start 3\n2 failure_start 0 0\n3 failure_end 0 0\n"
+	restarts := strings.Join([]string{killReplicas("kept"), killReplicas("kept"), makeEvent("radio_down", `"substation": "t1"`), makeEvent("radio_down", `"substation": "t2"`)}, ",")
 	answers := repeatQuery(50, 19, "sA1=closed")
 	runPromiseCases(t, FreshOrRefused, []promiseCase{
 		{"stale within 5 s", "", story{script: restoration + "15 query cbA=open sA1=closed version=1\n15.1 query sA1=open version=2"}},
@@ -65,6 +67,9 @@ func TestPromise7FreshOrRefused(t *testing.T) {
 		{"refused after a failure", "", story{events: killReplicas("kept"), script: answers + "55 failure_start 0 1\n" + repeatQuery(60, 9, "refused")}},
 		{"refused by a minority", "", story{events: killReplicas("kept"), script: answers + "5 failure_start 0 1\n" + repeatQuery(60, 9, "refused replica=1")}},
 		{"refused by a bare majority", "refused 9 of 28", story{events: killReplicas("kept"), script: answers + "5 failure_start 0 1\n" + repeatQuery(60, 9, "refused")}},
+		{"refused by a restarted bare majority with no witness", "", story{events: restarts, script: answers + silentRestart + "2 failure_start 1 1\n" + repeatQuery(60, 9, "refused")}},
+		{"refused by a restarted replica that two others witness", "refused 9 of 28", story{events: restarts, script: answers + silentRestart + repeatQuery(60, 9, "refused")}},
+		{"refused after a controller has returned", "refused 9 of 28", story{events: restarts, script: answers + silentRestart + "2 failure_start 1 1\n30 failure_end 2\n" + repeatQuery(60, 9, "refused")}},
 		{"too many unknown", "2 of 21 states", story{script: answers + repeatQuery(60, 2, "sA1=unknown")}},
 		{"unknown on a slow radio", "", story{settings: `"radio": {"loss": 0.3}`, script: answers + repeatQuery(60, 2, "sA1=unknown")}},
 		{"unknown while inoperable", "", story{events: failSwitch("uplink_down", "sA2"), script: answers + "5 failure_start 0\n" + repeatQuery(60, 9, "sA2=unknown")}},

@@ -58,7 +58,6 @@ type timeline struct {
 func buildTimeline(d *runData) *timeline {
 	t := &timeline{eventStarts: resolveEventStarts(d), failures: collectFailures(d), noConditions: &switchConditions{}}
 	t.switches = slices.Repeat([]*switchConditions{t.noConditions}, len(d.model.Switches))
-	t.majority = computeMajority(d.scenario.Replicas, t.failures)
 	for _, f := range t.failures {
 		for _, index := range f.event.ResolveSwitches(d.model) {
 			t.editSwitch(index).addFailure(f)
@@ -71,6 +70,7 @@ func buildTimeline(d *runData) *timeline {
 		c := t.switches[index]
 		c.failed = unite(c.stuck, c.impaired)
 	}
+	t.majority = computeMajority(d.scenario.Replicas, t.failures, t.findFieldSilence())
 	t.addOperations(d)
 	for index := range grid.SwitchIndex(len(t.switches)) {
 		c := t.switches[index]
@@ -85,6 +85,15 @@ func buildTimeline(d *runData) *timeline {
 		c.noLocalIsolation = unite(c.noLocalIsolation)
 	}
 	return t
+}
+
+// findFieldSilence returns when no controller has an uplink.
+func (t *timeline) findFieldSilence() intervalSet {
+	silence := intervalSet{{-forever, forever}}
+	for i := 0; i < len(t.switches) && len(silence) > 0; i++ {
+		silence = silence.intersect(t.switches[i].noUplink)
+	}
+	return silence
 }
 
 // editSwitch returns the switch's own conditions, for modification.
