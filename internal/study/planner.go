@@ -35,6 +35,8 @@ type Step struct {
 	Switch    string `json:"switch"`
 	Position  string `json:"position"`
 	UnderLoad bool   `json:"under_load,omitzero"`
+	// After holds the indexes of the steps that must be done first, the opens that isolate the faults aside.
+	After []int `json:"after,omitempty"`
 }
 
 // UnrestoredSegment is a plan.Reason for the segment that Bus names.
@@ -80,12 +82,18 @@ func (p *Planner) PlanFaults(faults []grid.SegmentIndex) (*Report, error) {
 	for _, index := range p.outage.Tripped {
 		report.Tripped = append(report.Tripped, p.model.Switches[index].ID)
 	}
-	for _, step := range append(steps, result.Steps...) {
+	for i, step := range append(steps, result.Steps...) {
+		var after []int
+		if i >= len(steps) {
+			for _, earlier := range result.Prerequisites[i-len(steps)] {
+				after = append(after, len(steps)+earlier)
+			}
+		}
 		position := "open"
 		if step.Close {
 			position = "closed"
 		}
-		report.Steps = append(report.Steps, Step{p.model.Switches[step.Switch].ID, position, step.UnderLoad})
+		report.Steps = append(report.Steps, Step{p.model.Switches[step.Switch].ID, position, step.UnderLoad, after})
 	}
 	for _, reason := range result.Unrestored {
 		if segment := &p.model.Segments[reason.Segment]; reason.Cause != plan.CauseExcluded {

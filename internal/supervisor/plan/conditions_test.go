@@ -254,3 +254,16 @@ func TestPlannersOfOneModelRunConcurrently(t *testing.T) {
 	}
 	workers.Wait()
 }
+
+func TestSmallerBackupWithLineTestIsUsed(t *testing.T) {
+	network := buildChains([]feederSpec{{"a", 0, []float64{100, 100}}, {"b", 250, []float64{100}}}, "a1-b1")
+	network.Switches[0].LineTest = new(false)
+	model := buildModel(t, network)
+	v, c := newTestView(model), newConditions()
+	v.closed[0], c.NeedsLineTest = false, func(grid.SegmentIndex) bool { return true }
+	v.collectOutage()
+	result := plan.NewPlanner(model).Plan(v, v.outage, plan.Options{PeakScale: 1, Conditions: c})
+	if actual := formatSteps(model, result.Steps); actual != "open a2, close a1-b1" {
+		t.Errorf("steps are %q, expected a pickup of a1 alone through the tie", actual)
+	}
+}

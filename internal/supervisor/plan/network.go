@@ -64,6 +64,8 @@ const (
 	permissionUnknown permission = iota
 	permissionGranted
 	permissionDenied
+	// permissionNeedsTest denies a close that the View permits, because the switch has no line test.
+	permissionNeedsTest
 )
 
 type switchState struct {

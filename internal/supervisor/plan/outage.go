@@ -12,9 +12,13 @@ type region []grid.SegmentIndex
 
 // loadOutage starts a plan. It classifies the outage's segments, reduces their
 // closed switches to a forest of candidates, and returns the regions.
-func (n *network) loadOutage(v View, outage, forbidden []grid.SegmentIndex) []region {
+func (n *network) loadOutage(v View, outage []grid.SegmentIndex, forbidden restrictions) []region {
 	n.reset(v)
-	for _, index := range forbidden {
+	for _, index := range forbidden.switches {
+		n.getSegment(n.model.Switches[index].Segments[grid.From])
+		n.switches[index].canMove = permissionNeedsTest
+	}
+	for _, index := range forbidden.segments {
 		n.getSegment(index).isForbidden = true
 	}
 	for _, index := range outage {

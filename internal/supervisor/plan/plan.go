@@ -142,7 +142,7 @@ func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {
 
 // findSequence searches again, with more restrictions each time, until Options.Conditions permits every close.
 func (p *Planner) findSequence(v View, outage []grid.SegmentIndex) sequence {
-	var forbidden []grid.SegmentIndex
+	var forbidden restrictions
 	for {
 		steps := p.solveRegions(p.loadOutage(v, outage, forbidden))
 		if p.options.Conditions == nil {
@@ -151,10 +151,10 @@ func (p *Planner) findSequence(v View, outage []grid.SegmentIndex) sequence {
 		switch added := p.chooseSections(&steps); {
 		case len(steps.transfers) > 0 && p.transfersThroughSuspect():
 			p.options.MoveLiveLoad = false
-		case len(added) == 0:
+		case added == nil:
 			return steps
 		default:
-			forbidden = append(forbidden, added...)
+			forbidden = restrictions{append(forbidden.segments, added.segments...), append(forbidden.switches, added.switches...)}
 		}
 	}
 }

@@ -22,6 +22,8 @@ const (
 	CauseLimit = "limit"
 )
 
+const untestableDetail = "the segment or its supply path may hold a fault, and no new line test can reach it"
+
 // Reason says why a segment stays dead.
 type Reason struct {
 	Segment grid.SegmentIndex
@@ -45,7 +47,7 @@ func (p *Planner) explainUnrestored() []Reason {
 		case !s.canEnergize:
 			reason = Reason{Cause: CauseExcluded, Detail: "the segment must not be energized"}
 		case s.isForbidden:
-			reason = Reason{Cause: CauseUntestable, Detail: "the segment may hold a fault, and no new line test can reach it"}
+			reason = Reason{Cause: CauseUntestable, Detail: untestableDetail}
 		case s.class != candidateSegment:
 			reason = Reason{Cause: CauseInseparable, Detail: "switches that cannot be opened join the segment to one that must stay dead, or form a loop"}
 		default:
@@ -80,6 +82,10 @@ func (p *Planner) explainComponent(start grid.SegmentIndex, shared map[grid.Segm
 				continue
 			case !across.isEnergized():
 				why = "its other side has no usable supply"
+			case p.switches[e.index].canMove == permissionNeedsTest:
+				if why = "it has no line test"; reason.Cause == CauseNoPath {
+					reason.Cause, reason.Detail = CauseUntestable, untestableDetail
+				}
 			case !isOperable:
 				why = "it cannot be closed"
 			default:

@@ -19,8 +19,8 @@ type split struct {
 }
 
 // chooseSections rearranges the pickups of s for the least cost, without changing which segments they energize.
-// If it returns segments, s is invalid, and the plan must be made again without them.
-func (p *Planner) chooseSections(s *sequence) (forbidden []grid.SegmentIndex) {
+// If it returns restrictions, s is invalid, and the plan must be made again with them.
+func (p *Planner) chooseSections(s *sequence) *restrictions {
 	f := &p.forest
 	*f = forest{Planner: p, Conditions: p.options.Conditions, members: f.members[:0], nodes: f.nodes, sections: f.sections}
 	for _, step := range s.pickups {
@@ -35,10 +35,10 @@ func (p *Planner) chooseSections(s *sequence) (forbidden []grid.SegmentIndex) {
 		f.splitSections(deadline)
 	}
 	if f.cost >= forbiddenCost {
-		return f.listForbiddenSegments()
+		return new(f.listRestrictions())
 	}
 	if suspects := f.listLastSuspects(); len(suspects) > 0 {
-		return suspects
+		return &restrictions{segments: suspects}
 	}
 	// The opens around the segments that a transfer passes through are still needed.
 	s.opens = slices.DeleteFunc(s.opens, func(step Step) bool {

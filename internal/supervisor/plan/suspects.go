@@ -75,20 +75,32 @@ func (f *forest) isEnergizedAtOnce(set suspectSet) bool {
 	return !slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return f.nodes[f.segments[index].node].section != first })
 }
 
-// listForbiddenSegments returns segments that must stay dead, because no change of the forest made their close permissible.
-func (f *forest) listForbiddenSegments() (forbidden []grid.SegmentIndex) {
+// restrictions holds what a search may not energize, and may not close, because Conditions permits no such close.
+type restrictions struct {
+	segments []grid.SegmentIndex
+	switches []grid.SwitchIndex
+}
+
+// listRestrictions returns what removes the forbidden closes that no change of the forest has removed.
+func (f *forest) listRestrictions() (r restrictions) {
 	for i, n := range f.nodes {
-		head := f.sections[n.section].head
-		if !f.canTest(f.nodes[head].entry) && (f.segments[n.segment].untestedCost >= forbiddenCost || int(head) != i && f.getBypassCost(n.entry) > 0) {
-			forbidden = append(forbidden, n.segment)
+		head := &f.nodes[f.sections[n.section].head]
+		isHead := head == &f.nodes[i]
+		switch {
+		case f.canTest(head.entry):
+		case f.segments[head.segment].untestedCost >= forbiddenCost && !f.switches[head.entry].wasClosed:
+			// Another switch may be able to test a part of the section.
+			r.switches = append(r.switches, head.entry)
+		case f.segments[n.segment].untestedCost >= forbiddenCost || !isHead && f.getBypassCost(n.entry) > 0:
+			r.segments = append(r.segments, n.segment)
 		}
 	}
 	for _, set := range f.suspectSets {
 		if f.isEnergizedAtOnce(set) {
-			forbidden = append(forbidden, slices.MaxFunc(set, func(a, b grid.SegmentIndex) int { return int(f.segments[a].node - f.segments[b].node) }))
+			r.segments = append(r.segments, slices.MaxFunc(set, func(a, b grid.SegmentIndex) int { return int(f.segments[a].node - f.segments[b].node) }))
 		}
 	}
-	return forbidden
+	return r
 }
 
 func (f *forest) scaleFaultCost(cost float64) float64 {
