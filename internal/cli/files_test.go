@@ -16,6 +16,7 @@ func TestFileCommandsGiveExitStatusAndMessage(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for name, text := range map[string]string{
 		"bad-network.json":  `{"format": "fenmark-network/1", "sources": [{"id": "t1", "bus": "b9", "kv": 11}], "buses": []}`,
+		"narrow.json":       `{"format": "fenmark-scenario/1", "duration_s": 1, "radio": {"collector_kbit_s": 1}, "events": []}`,
 		"bad-scenario.json": `{"format": "fenmark-scenario/1", "events": [{"at_s": 1, "type": "fault", "bus": "b9"}]}`,
 	} {
 		if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
@@ -31,6 +32,7 @@ func TestFileCommandsGiveExitStatusAndMessage(t *testing.T) {
 		{strings.Fields("generate storm --network n.json --faults 5 --duration 1m -o s.json"), 0, "5 faults"},
 		{strings.Fields("powerflow --network n.json --json"), 0, `"min_voltage_bus"`},
 		{strings.Fields("validate n.json s.json"), 0, "valid scenario"},
+		{strings.Fields("validate n.json narrow.json"), 0, "controllers, but a collector of 1 kbit/s carries"},
 		{[]string{"import", importSample, "--no-per-phase", "-o", "i.json"}, 0, "a breaker heads each feeder"},
 		{[]string{"import", importSample, "--remote", "s1,s2", "-o", "i.json"}, 2, `"s2", which is no switch`},
 		{strings.Fields("powerflow --network bad-network.json"), 2, `bad-network.json: source "t1": bus refers to unknown bus "b9"`},

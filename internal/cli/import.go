@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/importer"
 	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 func init() {
@@ -47,5 +48,6 @@ func (c *importCommand) Run(_ context.Context, console *Console) error {
 	if _, err := fmt.Fprintln(console.Out, strings.Join(result.Notes, "\n")); err != nil {
 		return err
 	}
+	console.warnOfOverloadedCollectors(result.Model, scenario.Default().Radio.CollectorKbitS)
 	return c.writeOutput(console, result.Network.Marshal(), describeNetwork(result.Network))
 }

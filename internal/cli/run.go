@@ -58,6 +58,7 @@ func (c *runCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	console.warnOfOverloadedCollectors(workload.Model, workload.Scenario.Radio.CollectorKbitS)
 	fmt.Fprintf(console.Err, "%d feeders, %d switches, %d events in %v, layout %s, seed %d\n", len(workload.Model.Feeders),
 		len(workload.Model.Switches), len(workload.Scenario.Events), workload.Scenario.Duration(), c.Layout, workload.Seed)
 	if err := launch.Run(ctx, workload, environment); err != nil {

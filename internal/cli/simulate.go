@@ -59,6 +59,7 @@ func (c *simulateCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
+	console.warnOfOverloadedCollectors(model, played.Radio.CollectorKbitS)
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return usageError("--out: %w", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -26,6 +27,13 @@ type validateCommand struct {
 	Scenario string   `placeholder:"FILE" help:"Scenario file, checked last."`
 
 	model *grid.Model
+	// collectors holds each valid network, with the collector of its last scenario or else the reference one.
+	collectors []collectorCheck
+}
+
+type collectorCheck struct {
+	model *grid.Model
+	kbitS float64
 }
 
 // scenarioPattern recognizes a scenario without decoding it, so that a file with
@@ -56,7 +64,15 @@ func (c *validateCommand) Run(_ context.Context, console *Console) error {
 		validateFile(path, c.checkAnyKind)
 	}
 	validateFile(c.Scenario, c.checkScenario)
+	for _, check := range c.collectors {
+		console.warnOfOverloadedCollectors(check.model, check.kbitS)
+	}
 	return errors.Join(problems...)
+}
+
+func (c *validateCommand) setCollector(model *grid.Model, kbitS float64) {
+	c.collectors = slices.DeleteFunc(c.collectors, func(check collectorCheck) bool { return check.model == model })
+	c.collectors = append(c.collectors, collectorCheck{model, kbitS})
 }
 
 func (c *validateCommand) checkAnyKind(path string, data []byte) (string, error) {
@@ -75,6 +91,7 @@ func (c *validateCommand) checkAnyKind(path string, data []byte) (string, error)
 		if err != nil {
 			return "", err
 		}
+		c.setCollector(result.Model, scenario.Default().Radio.CollectorKbitS)
 		return "valid for import: " + describeNetwork(result.Network), nil
 	case scenarioPattern.Match(text):
 		return c.checkScenario(path, text)
@@ -90,6 +107,7 @@ func (c *validateCommand) checkNetwork(path string, data []byte) (description st
 	if err != nil {
 		return "", input.Errorf(path, "%v", err)
 	}
+	c.setCollector(c.model, scenario.Default().Radio.CollectorKbitS)
 	description = "valid network: " + describeNetwork(c.model.Network())
 	if summary.MinVoltagePU < c.model.MinVoltagePU {
 		description += fmt.Sprintf("; bus %q starts at %.4f pu, below min_voltage_pu", summary.MinVoltageBus, summary.MinVoltagePU)
@@ -105,6 +123,8 @@ func (c *validateCommand) checkScenario(path string, data []byte) (string, error
 	description := fmt.Sprintf("valid scenario: %d events in %v", len(s.Events), s.Duration())
 	if c.model == nil {
 		description += "; ids not checked, since no valid network was given"
+	} else {
+		c.setCollector(c.model, s.Radio.CollectorKbitS)
 	}
 	return description, nil
 }

@@ -13,11 +13,11 @@ const maxVoltageErrorPU = 0.001
 
 // checkNetwork validates the result, and compares each bus voltage of its normal
 // state with the file's own solution. It notes a voltage below the limit.
-func (c *circuit) checkNetwork(network *grid.Network) {
+func (c *circuit) checkNetwork(network *grid.Network) *grid.Model {
 	model, err := network.Build()
 	if err != nil {
 		c.problems.Addf("the converted network is invalid:\n%v", err)
-		return
+		return nil
 	}
 	solver := powerflow.NewSolver(model)
 	for index, source := range model.Sources {
@@ -39,4 +39,5 @@ func (c *circuit) checkNetwork(network *grid.Network) {
 				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU))
 		}
 	}
+	return model
 }

@@ -57,6 +57,7 @@ type Options struct {
 // Result is a valid network, and one line for each thing dropped or assumed.
 type Result struct {
 	Network *grid.Network
+	Model   *grid.Model
 	Notes   []string
 }
 
@@ -79,13 +80,14 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 		c.readMatpower(string(text), options.PerPhase)
 	}
 	var network *grid.Network
+	var model *grid.Model
 	for _, runStage := range []func(){
 		c.findSources,
 		c.mergeParallelBranches,
 		func() { c.traceSupply(options.OpensLoops) },
 		c.solveCircuit,
 		func() { network = c.emitNetwork(options) },
-		func() { c.checkNetwork(network) },
+		func() { model = c.checkNetwork(network) },
 	} {
 		if c.problems.Err() == nil {
 			runStage()
@@ -95,7 +97,7 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 		return nil, err
 	}
 	network.Name = strings.TrimSuffix(filepath.Base(name), filepath.Ext(name))
-	return &Result{Network: network, Notes: c.formatNotes()}, nil
+	return &Result{Network: network, Model: model, Notes: c.formatNotes()}, nil
 }
 
 // note is one kind of loss or assumption, with the elements that it affects.
