@@ -159,7 +159,7 @@ func TestLeaderTimingsReachTheReport(t *testing.T) {
 	result.Metrics[metricStranded] = 1
 	var report strings.Builder
 	check(t, PrintReport(&report, &workload, []*Result{result}, PoolResults([]*Result{result})))
-	for _, fragment := range []string{"p99 if at floor", "0 MISSED"} {
+	for _, fragment := range []string{"p99 if at floor", "0 MISSED", "PASS", "Up to 1 kW"} {
 		if !strings.Contains(report.String(), fragment) {
 			t.Errorf("the report lacks %q:\n%s", fragment, &report)
 		}

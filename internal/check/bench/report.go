@@ -25,6 +25,7 @@ func PrintReport(output io.Writer, workload *Workload, results []*Result, pool *
 			fmt.Fprintf(w, "VIOLATION, seed %d: %v\n", result.Seed, violation)
 		}
 	}
+	printVerdict(w, workload, results, pool)
 	return w.Flush()
 }
 
