@@ -113,6 +113,22 @@ func (s surveyor) addRadioAlarms() {
 	}
 }
 
+// addLineTestAlarms raises one alarm for each direction of disagreement, since a wrong model concerns many switches.
+func (s surveyor) addLineTestAlarms() {
+	byModel := map[bool][]string{}
+	for _, sw := range s.links.mismatched {
+		device := &s.model.Switches[sw]
+		byModel[device.LineTest] = append(byModel[device.LineTest], device.ID)
+	}
+	formats := map[bool]string{true: "The model has a line test that the switch does not report: %s", false: "The switch reports a line test that the model lacks: %s"}
+	for isInModel, ids := range byModel {
+		s.addAlarm(grid.None, &fenmarkv1.Alarm{
+			Id: fmt.Sprint("line-test/", isInModel), Priority: medium, Kind: "line_test_mismatch", Text: fmt.Sprintf(formats[isInModel], wording.JoinNames(ids)),
+			NextAction: advice.Advise("Have an engineer correct the model or the switch. Until then, no close relies on that test."),
+		})
+	}
+}
+
 // reliefAlarmTime is how long the alarm of a relief plan lasts after the plan began.
 const reliefAlarmTime = 15 * time.Minute
 

@@ -34,6 +34,8 @@ type linkSurvey struct {
 	silent          []silentController     // ascending by switch
 	// isFieldUnreachable means that the silence is due to the replicas' links.
 	isFieldUnreachable bool
+	// mismatched holds the switches that disagree with the model on their line test.
+	mismatched []grid.SwitchIndex
 }
 
 func newLinkSurvey(model *grid.Model) *linkSurvey {
@@ -85,6 +87,9 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	l.controllerCount++
 	collector.ControllerCount++
 	collector.RoundTripMs = int32(sample.RoundTrip.Milliseconds())
+	if sample.HasLineTestMismatch {
+		l.mismatched = append(l.mismatched, sw)
+	}
 	if advice.IsSilent(sample.UplinkAge, sample.DownlinkAge) {
 		collector.SilentCount++
 		l.silent = append(l.silent, silentController{sw, max(sample.UplinkAge, sample.DownlinkAge)})

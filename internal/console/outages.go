@@ -13,7 +13,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// restorationTime is how long automation has before its outage needs a person.
+// restorationTime is how long automation has, from an outage or a new plan for it, before it needs a person.
 const restorationTime = 10 * time.Second
 
 // outageRow is the dead segments of one alarm. They share a feeder.
@@ -40,7 +40,8 @@ func (s surveyor) surveyOutages() {
 			s.overview.KwOut += s.model.Segments[segment].KW
 		}
 		var faultCount int32
-		if isRecent := s.takenAt.Sub(time.UnixMilli(alarm.SinceUnixMs)) < restorationTime; row.fault != nil {
+		startMS := max(alarm.SinceUnixMs, s.advisor.FindRestoringPlan(first).GetCreatedWallMs())
+		if isRecent := s.takenAt.Sub(time.UnixMilli(startMS)) < restorationTime; row.fault != nil {
 			s.describeFault(alarm, row, isRecent)
 			alarm.Repair, faultCount = repairs[alarm.Segment], 1
 		} else {
@@ -143,7 +144,9 @@ func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecen
 		alarm.Priority, alarm.Kind = low, "tagged"
 	case s.current.Segment(row.segments[0]).Held:
 		alarm.Priority, alarm.Kind = medium, "held"
-	case isRecent && (cause == "" || cause == "locating" || cause == advice.CauseRestoring):
+	case cause == plan.CauseNoPath && len(reason.Faults) > 0: // It waits for a repair on another feeder.
+		alarm.Priority, alarm.Kind = medium, "unrestored"
+	case isRecent && (cause == "" || cause == advice.CauseLocating || cause == advice.CauseRestoring):
 		alarm.Priority, alarm.Kind = low, "restoring"
 	default:
 		alarm.Priority, alarm.Kind = high, "unrestored"

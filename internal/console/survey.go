@@ -120,6 +120,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.countUnknownCustomers()
 	s.addDangerAlarms()
 	s.addRadioAlarms()
+	s.addLineTestAlarms()
 	s.addPlanAlarms()
 	s.addSystemAlarms()
 	s.rankAlarms()

@@ -118,6 +118,13 @@ func (u *utility) moveByHand(switchID, position string) {
 	u.injectEvent(fmt.Sprintf(`{"at_s": 0, "type": "manual_switch", "switches": [%q], "position": %q}`, switchID, position))
 }
 
+// setMode returns once every controller has the grant of the new mode.
+func (u *utility) setMode(feeder, mode string) {
+	u.Helper()
+	u.runCommand("mode", mode, "--feeder", feeder)
+	u.runCommand("status", "--wait", "ready")
+}
+
 // addToken returns a new token with that name and role.
 func (u *utility) addToken(name, role string) string {
 	u.Helper()

@@ -92,7 +92,7 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 	case "SetForecast":
 		var steps []string
 		for _, step := range arguments.Profile {
-			steps = append(steps, fmt.Sprintf("%g from %v", step.Scale, time.Duration(step.AtS*float64(time.Second))))
+			steps = append(steps, fmt.Sprintf("%g from %v", step.Scale, time.Duration(max(0, step.AtS))*time.Second))
 		}
 		return "set the forecast to " + cmp.Or(wording.JoinNames(steps), "a profile too long to list")
 	case "SetMode":

@@ -57,6 +57,8 @@ type LinkSample struct {
 	UplinkAge, DownlinkAge time.Duration
 	// RoundTrip is typical of its collector.
 	RoundTrip time.Duration
+	// HasLineTestMismatch means that the switch and the model disagree on whether it has a line test.
+	HasLineTestMismatch bool
 }
 
 // SampleLinks fills samples for the switches from index first on.
@@ -65,6 +67,6 @@ func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples
 	for i := range samples {
 		sw := first + grid.SwitchIndex(i)
 		link := links.Link(sw)
-		samples[i] = LinkSample{now - max(link.ReceivedAt, r.bootedAt), now - max(link.ContactAt, r.bootedAt), links.RoundTrip(sw)}
+		samples[i] = LinkSample{now - max(link.ReceivedAt, r.bootedAt), now - max(link.ContactAt, r.bootedAt), links.RoundTrip(sw), links.HasLineTestMismatch(sw)}
 	}
 }

@@ -24,6 +24,12 @@ const (
 	CauseRestoring = "restoring"
 )
 
+// The leader's causes while it waits for indications, and after admission has refused a close.
+const (
+	CauseLocating = "locating"
+	causeRefused  = "close_refused"
+)
+
 // ExplainSegment returns why a dead segment is dead. Cause is empty if the log
 // shows a usable path to a supply; only the leader then knows, and CompleteReason takes its answer.
 func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
@@ -36,7 +42,9 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 	case restoring.GetState() == statepb.PlanState_PLAN_STATE_PROPOSED:
 		return Reason{Cause: CauseApproval, Detail: fmt.Sprintf("plan %d waits for approval", restoring.Id), NextAction: AdviseApproval(restoring)}
 	case restoring != nil:
-		reason = Reason{Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is restoring supply", restoring.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring])}
+		reason = Reason{
+			Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is restoring supply", restoring.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring]), NeedsLeader: true,
+		}
 	case a.findJoinObstacle(segment) != nil:
 		return *a.findJoinObstacle(segment)
 	default:
@@ -51,13 +59,13 @@ func (a *Advisor) ExplainSegment(segment grid.SegmentIndex) Reason {
 // leaderAdvice holds the next action for the causes that only the leader knows.
 var leaderAdvice = map[string]string{
 	CauseRestoring:         "Wait a few seconds.",
-	"locating":             "Wait a few seconds, then check the radio.",
+	CauseLocating:          "Wait a few seconds, then check the radio.",
 	plan.CauseLimit:        "Repair the fault, or lower the forecast if load will stay below it.",
 	"failed_line_test":     "Have a crew patrol the tested segments, then report each one repaired.",
 	"unreported_line_test": "Restore the radio, or have a crew patrol the segment and report it repaired.",
 	"fault_zone":           "Have a crew patrol the zone, then report each of its segments repaired.",
 	"unproved":             "Restore the radio, or have a crew patrol the segment and report it repaired.",
-	"close_refused":        "Remove what the refusal names; the close is then tried again.",
+	causeRefused:           "Remove what the refusal names; the close is then tried again.",
 }
 
 // needsPatrol reports a cause that a crew's repair report ends.
@@ -65,12 +73,15 @@ func needsPatrol(cause string) bool {
 	return slices.Contains([]string{"failed_line_test", "unreported_line_test", "fault_zone", "unproved"}, cause)
 }
 
-// loggedCauses are those that ExplainSegment can return.
-var loggedCauses = []string{CauseFaulted, CauseTagged, CauseHeld, CauseMode, CauseStopped, CauseApproval, CauseRestoring, plan.CauseInseparable, plan.CauseNoPath}
+// weakCauses never replace a cause from the log: ExplainSegment derives them too, or they pass within seconds.
+var weakCauses = []string{
+	CauseFaulted, CauseTagged, CauseHeld, CauseMode, CauseStopped, CauseApproval, CauseRestoring, plan.CauseInseparable, plan.CauseNoPath, causeRefused, CauseLocating,
+}
 
 // CompleteReason returns the leader's answer if it adds to the Reason from the log.
 func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answer plan.Reason) Reason {
-	if logged.Cause != "" && slices.Contains(loggedCauses, answer.Cause) {
+	isPlanBlocked := logged.Cause == CauseRestoring && answer.Cause == causeRefused
+	if logged.Cause != "" && slices.Contains(weakCauses, answer.Cause) && !isPlanBlocked {
 		return logged
 	}
 	reason := Reason{Cause: answer.Cause, Detail: answer.Detail, RejectedTies: slices.Clone(logged.RejectedTies)}

@@ -2,7 +2,7 @@
 
 import { createNode as node } from "./dom.js";
 import { formatCount, formatDuration, formatRoute } from "./format.js";
-import { renderChip, renderNextAction, renderPriority } from "./widgets.js";
+import { keepIdsWhole, renderChip, renderNextAction, renderPriority } from "./widgets.js";
 
 /** The queue has the rest. */
 const maxDangerBars = 3;
@@ -26,7 +26,7 @@ export function renderAlarm(context, alarm) {
       node("b", null, alarm.feeder || alarm.substation || "System", alarm.incident !== "0" && node("small", null, ` incident ${alarm.incident}`)),
       node("small.extent", null, [alarm.customers > 0 && `${formatCount(alarm.customers)} out`,
         alarm.sinceUnixMs !== "0" && formatDuration(Number(context.overview.unixMs) - Number(alarm.sinceUnixMs))].filter(Boolean).join(", ")),
-      node("span.alarm-text", null, alarm.text, " ", alarm.repair && renderRepair(alarm.repair))),
+      node("span.alarm-text", null, keepIdsWhole(alarm.text), " ", alarm.repair && renderRepair(alarm.repair))),
     renderNextAction(context, alarm.nextAction));
 }
 

@@ -4,7 +4,7 @@ import { createNode as node } from "./dom.js";
 import { formatClock, formatCount, formatDuration, formatEnum, formatQuantity, formatRoute } from "./format.js";
 import { describeArea, renderChip, renderControl, renderFigures, renderModeSelector, renderPanel, renderTile } from "./widgets.js";
 
-const trendWidth = 720, trendHeight = 96;
+const trendWidth = 470, trendHeight = 96;
 /** The trend widens from this many intervals as data arrives. */
 const minIntervalCount = 30;
 
@@ -35,7 +35,8 @@ function renderSettings(context, { forecast, peakScale, systemMode, areaModes })
       label: "Set forecast", title: "Set the load forecast", method: "SetForecast", request: {},
       consequence: "This replaces the whole forecast with one scale, at which every later close is checked.",
       numberField: { label: "Highest expected load, as a multiple of nominal", value: peakScale, buildRequest: (scale) => ({ profile: [{ atS: 0, scale }] }) },
-    }), "Every close is checked at ", node("b", null, `${peakScale} × nominal load`), ", plus cold load. ", steps.length ? `Forecast: ${steps.join(", ")}.` : "No forecast is set."),
+    }), "Every close is checked at ", node("b", null, `${peakScale} × nominal load`), ", plus cold load. ",
+    steps.length > 1 ? `Forecast: ${steps.join(", ")}.` : steps.length === 0 && "No forecast is set."),
     renderPanel("Modes in force", null, node("div.modes", null, "The system is ", node("b", null, formatEnum(systemMode)), ". ",
       areaModes.length === 0 ? "No substation or feeder is restricted further." : areaModes.map((area) => node("a.chip.notice", {
         "data-key": nameArea(area), href: formatRoute({ view: area.feeder ? "feeder" : "substation", feeder: area.feeder, substation: area.substation }),
@@ -52,7 +53,7 @@ export const overviewView = {
     const summaries = new Map(overview.substations.map((summary) => [summary.id, summary]));
     return [
       node("div.title", null, node("h1", null, session.network || "Overview"),
-        node("span", null, `${formatQuantity(session.feederCount, "feeder")}, ${formatCount(session.switchCount)} switches, ${formatCount(session.customerCount)} customers`),
+        node("span", null, `${formatQuantity(session.feederCount, "feeder")}, ${formatCount(session.customerCount)} customers`),
         renderModeSelector(context, overview.mode, {})),
       node("div.columns.summary", null,
         renderPanel("Now", null, renderFigures([

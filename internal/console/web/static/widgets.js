@@ -23,6 +23,11 @@ export function renderFigures(figures) {
   return node("dl.figures", null, figures.map(([label, value]) => node("div", null, node("dt", null, label), node("dd", null, value))));
 }
 
+/** Keeps a line from breaking at the hyphen in an id such as f7-b65. @param {string} text */
+export function keepIdsWhole(text) {
+  return text.split(/(\b\w{1,12}-\w{0,11}\d\b)/).map((part, index) => index % 2 ? node("span.id", null, part) : part);
+}
+
 /** A labelled state. @param {string} tone A class of console.css, or "" for a normal state. @param {string} text */
 export function renderChip(tone, text) {
   return node("span.chip", { class: tone }, text);
@@ -50,7 +55,7 @@ export function renderControl(context, action, className) {
 
 /** Says what to do next, with the controls that do it. @param {Context} context @param {NextAction | undefined} next */
 export function renderNextAction(context, next) {
-  return next && node("div.next", null, node("span", null, next.text), convertNextAction(next, context.session).map((action) => renderControl(context, action)));
+  return next && node("div.next", null, node("span", null, keepIdsWhole(next.text)), convertNextAction(next, context.session).map((action) => renderControl(context, action)));
 }
 
 /** @param {Context} context @param {Mode} current @param {Area} area */

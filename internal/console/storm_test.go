@@ -1,0 +1,96 @@
+package console_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster/clustertest"
+	"fenmark.example/fenmark/internal/sim/generate"
+)
+
+// repairFault takes the selected segment's fault through the controls that the page offers for it.
+func (b *browser) repairFault(segment string) {
+	b.Helper()
+	row := fmt.Sprintf(`[aria-label="Dead segments"] tr[data-key=%q] button:enabled`, segment)
+	b.clickElement(row, "Place tag")
+	b.confirmDialog("crew 1")
+	b.clickElement("#simulator button", "Send crew to repair")
+	b.waitForElement("#simulator span", segment)
+	b.clickElement(row, "Repair and return")
+	b.confirmDialog("spliced")
+	b.clickElement(row, "Release tag")
+	b.waitForElement("#confirmation[open]", "LAST tag")
+	b.confirmDialog("crew 1 is clear")
+}
+
+// TestTutorial follows docs/tutorial.md.
+func TestTutorial(t *testing.T) {
+	b := startBrowser(t)
+	network, err := generate.Network(generate.NetworkOptions{FeederCount: 12, SwitchCount: 96, Seed: 1})
+	check(t, err)
+	u := startUtility(t, network)
+	b.openPage(u.url + "/#token=" + u.token)
+	b.searchFor("f1-b10")
+	b.clickElement("#simulator button", "Inject fault")
+	b.waitForElement(`[data-state="backfed"]`, "via")
+	b.repairFault("f1-b10")
+	b.waitForElement(`.diagram-frame:not(:has(.abnormal, .dead, .backfed))`, "")
+	expectMatch(t, u.profile, `/cluster/profiles/admin.json$`)
+	u.waitForOutput(`(?s)placed.*repaired.*released`, "history", "--audit")
+}
+
+func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
+	const stormFaultCount = 20
+	b := startBrowser(t)
+	network, err := generate.Network(generate.NetworkOptions{FeederCount: 24, SwitchCount: 192, Seed: 2})
+	check(t, err)
+	model, err := network.Build()
+	check(t, err)
+	u := startUtility(t, network)
+	b.openPage(u.url + "/#token=" + u.token)
+	advisory := &model.Feeders[0]
+	u.setMode(advisory.ID, "advisory")
+	u.injectFault(model.SegmentID(advisory.Segments[1]))
+	var segments []string
+	for _, feeder := range model.Feeders[1:] {
+		for _, segment := range feeder.Segments {
+			segments = append(segments, model.SegmentID(segment))
+		}
+	}
+	for _, index := range rand.New(rand.NewPCG(1, 0)).Perm(len(segments))[:stormFaultCount-1] {
+		time.Sleep(300 * time.Millisecond)
+		u.injectFault(segments[index])
+	}
+	b.waitForElement(`.queue:not(:has([data-kind="restoring"]))`, "Repair 15")
+	b.saveScreenshot("storm-overview")
+	b.clickElement(`.alarm[data-kind="approval"] a`, "")
+	b.waitForElement("#view button", "Approve")
+	b.saveScreenshot("storm-approval")
+	b.confirmControl("automatic", "the crews are briefed")
+
+	const nextFault = `.queue [data-key^="fault/"]`
+	for repairCount := 0; ; repairCount++ {
+		var key string
+		clustertest.WaitUntil(t, "the queue has a fault or is empty", func() bool {
+			key = evaluateScript[string](b, `document.querySelector(%q)?.dataset.key ?? ""`, nextFault)
+			return key != "" || b.hasElement("#alarms", "Nothing.")
+		})
+		if key == "" {
+			t.Logf("the queue is empty after %d repairs", repairCount)
+			break
+		}
+		if repairCount == 2*stormFaultCount {
+			t.Fatalf("the queue still has a fault after %d repairs", repairCount)
+		}
+		// The rows move as restorations end, so a click at a position could reach another one.
+		evaluateScript[bool](b, `document.querySelector('.queue [data-key=%q] a').click(); true`, key)
+		b.repairFault(key[len("fault/"):])
+		b.saveScreenshot(fmt.Sprint("storm-repair-", repairCount))
+	}
+	b.clickElement("nav a", "History")
+	b.waitForElement(`[aria-label="Events"]`, "released tag")
+	b.saveScreenshot("storm-history")
+	u.waitForOutput(`^0 customers out`, "alarms")
+}
