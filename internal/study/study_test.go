@@ -35,10 +35,10 @@ func TestPlanFaults(t *testing.T) {
 	model := loadModel(t)
 	planner := study.NewPlanner(model, study.Options{MoveLiveLoad: true})
 	for faults, expected := range map[string]string{
-		"a1":       "[cba] [{r open false} {s open false} {+tie closed false}] 400 500",
-		"a2":       "[r] [{s open false} {+tie closed false}] 400 300",
-		"a4":       "[r] [{s open false} {r closed false}] 500 0",
-		"a4 a1 a4": "[r cba] [{s open false}] 0 500",
+		"a1":       "[cba] [{r open false []} {s open false []} {+tie closed false [1]}] 400 500",
+		"a2":       "[r] [{s open false []} {+tie closed false []}] 400 300",
+		"a4":       "[r] [{s open false []} {r closed false []}] 500 0",
+		"a4 a1 a4": "[r cba] [{s open false []}] 0 500",
 		"sub":      `bus "sub" is joined to a source`,
 	} {
 		var segments []grid.SegmentIndex
@@ -82,5 +82,53 @@ func TestPlanEachFault(t *testing.T) {
 	}
 	if text := table.String(); !strings.Contains(text, detail) || !strings.Contains(text, "1 of 5 faults shown; 3 leave") {
 		t.Errorf("table lacks the worst fault or the totals:\n%s", text)
+	}
+}
+
+// planIndependentTransfers returns the plan for a fault on each of the first five of eight unconnected, equal networks.
+func planIndependentTransfers(t *testing.T, changeNetwork func(*grid.Network)) *study.Report {
+	t.Helper()
+	model, err := grid.Load("testdata/independent-transfers.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	network := model.Network()
+	changeNetwork(network)
+	if model, err = network.Build(); err != nil {
+		t.Fatal(err)
+	}
+	var faults []grid.SegmentIndex
+	for i := range 5 {
+		faults = append(faults, model.GetSegmentOfBus(fmt.Sprintf("ash%d-n1", i+1)))
+	}
+	report, err := study.NewPlanner(model, study.Options{MoveLiveLoad: true}).PlanFaults(faults)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestIndependentOutagesShareNoLimit(t *testing.T) {
+	if report := planIndependentTransfers(t, func(*grid.Network) {}); report.RestoredKW != 7250 || report.Truncated {
+		t.Errorf("restored_kw is %g and truncated is %t, expected 7250 and false", report.RestoredKW, report.Truncated)
+	}
+}
+
+func TestLoadBesideUnmonitoredRecloserMovesOnlyThroughLineTest(t *testing.T) {
+	for hasLineTests, expectedKW := range map[bool]float64{true: 7250, false: 5800} {
+		report := planIndependentTransfers(t, func(n *grid.Network) {
+			for _, bus := range n.Buses {
+				if strings.HasPrefix(bus.ID, "elm1-n") {
+					n.Buses = append(n.Buses, grid.BusRecord{ID: bus.ID + "-lateral"})
+					n.Switches = append(n.Switches, grid.SwitchRecord{ID: bus.ID + "-fuse", Kind: "recloser", From: bus.ID, To: bus.ID + "-lateral", Remote: new(false)})
+				}
+			}
+			for i := range n.Switches {
+				n.Switches[i].LineTest = &hasLineTests
+			}
+		})
+		if report.RestoredKW != expectedKW {
+			t.Errorf("line tests %t: restored_kw is %g, expected %g", hasLineTests, report.RestoredKW, expectedKW)
+		}
 	}
 }

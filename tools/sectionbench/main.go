@@ -28,6 +28,7 @@ var (
 	slowTravel     = flag.Duration("slow", 0, "open and close time of sectionalizers and ties; 0 keeps the network's")
 	supplyDelay    = flag.Duration("supply-delay", 20*time.Millisecond, "time from a close to the start of one that it supplies")
 	closesDead     = flag.Bool("dead", false, "permit dead closes")
+	eliminates     = flag.Bool("eliminate", false, "set Conditions.EliminatesSuspects")
 	alwaysReplans  = flag.Bool("replan", true, "plan again at every read-back, and not only after a failure")
 	printsMoves    = flag.Bool("moves", false, "print each move")
 	equalSections  = flag.Int("equal", 0, "plan without conditions, and cut each failed set into this many equal sections")

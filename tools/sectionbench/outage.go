@@ -196,7 +196,7 @@ func (o *outage) readMoves() (isPlanDue bool) {
 		if len(m.tested) == 1 {
 			o.locateFault(m.tested[0])
 		} else if m.tested != nil {
-			o.failedTests = append(o.failedTests, plan.FailedTest{Certain: m.tested})
+			o.failedTests = append(o.failedTests, plan.FailedTest{Certain: m.tested, Possible: m.tested})
 		}
 		isPlanDue = isPlanDue || m.hasFailed || *alwaysReplans
 		return true
@@ -240,7 +240,7 @@ func (o *outage) makePlan() {
 	} else {
 		options.Conditions = &plan.Conditions{
 			OpenTime: openTime, CloseTime: closeTime, RoundTrip: roundTrip, SupplyDelay: *supplyDelay,
-			FailedTests: o.failedTests, GetRemainingTime: o.getRemainingTime,
+			FailedTests: o.failedTests, EliminatesSuspects: *eliminates, GetRemainingTime: o.getRemainingTime,
 			GetFaultProbability: func(grid.SegmentIndex) float64 { return *assumedShare },
 			CanCloseDead:        func(grid.SwitchIndex) bool { return *closesDead },
 			IsDeadClosed:        func(index grid.SwitchIndex) bool { return o.isDeadClosed[index] },

@@ -17,10 +17,10 @@ type Conditions struct {
 	SupplyDelay time.Duration
 	// FailedTests lists the failed line tests that no repair or located fault explains.
 	FailedTests []FailedTest
-	// EliminatesSuspects keeps the last unproved segment of a failed test dead, unless a line test reaches it, and
-	// spends closes in series on switches that can test. Where only breakers and reclosers can, that halves the faults
-	// energized. It is off by default because that segment is healthy if the fault was temporary and lay elsewhere.
-	// Set it where fault current matters more than that. See journal/expected-time.md.
+	// EliminatesSuspects spends closes in series on switches that can test, and never energizes the last segment of a
+	// Possible set without a test. Where only breakers and reclosers can test, that halves the faults energized.
+	// It is off by default because it adds about 0.8 s to p99 there. Set it where fault current matters more.
+	// It has no effect where every switch can test. See journal/expected-time.md.
 	EliminatesSuspects bool
 
 	// GetRemainingTime returns the expected time until the read-back of a move
@@ -43,7 +43,8 @@ type Conditions struct {
 type FailedTest struct {
 	// Certain lists those that it provably reached. No close energizes all of them.
 	Certain []grid.SegmentIndex
-	// Possible lists those that it may have reached too. It may repeat those of Certain.
+	// Possible lists all that may hold the fault, or is empty if the fault may have gone.
+	// No close without a line test energizes all of those that are still dead.
 	Possible []grid.SegmentIndex
 }
 

@@ -57,6 +57,7 @@ func TestConditionsSelectCloses(t *testing.T) {
 			for id := range strings.FieldsSeq(test.failed) {
 				c.FailedTests[0].Certain = append(c.FailedTests[0].Certain, model.GetSegmentOfBus(id))
 			}
+			c.FailedTests[0].Possible = c.FailedTests[0].Certain
 			c.GetFaultProbability = func(grid.SegmentIndex) float64 { return test.prior }
 			c.NeedsLineTest = func(segment grid.SegmentIndex) bool { return isListed(test.needsTest, model.SegmentID(segment)) }
 			c.CanCloseDead = func(grid.SwitchIndex) bool { return test.closesDead }
@@ -120,7 +121,8 @@ func generateConditions(t *testing.T, random *rand.Rand) (*testView, *plan.Condi
 func restrictConditions(random *rand.Rand, v *testView, c *plan.Conditions) {
 	for range random.IntN(3) {
 		first := random.IntN(len(v.outage))
-		c.FailedTests = append(c.FailedTests, plan.FailedTest{Certain: v.outage[first:min(len(v.outage), first+1+random.IntN(4))]})
+		reached := v.outage[first:min(len(v.outage), first+1+random.IntN(4))]
+		c.FailedTests = append(c.FailedTests, plan.FailedTest{Certain: reached, Possible: reached[random.IntN(2):]})
 	}
 	c.EliminatesSuspects = random.IntN(2) == 0
 	c.NeedsLineTest = func(segment grid.SegmentIndex) bool { return segment%7 == 0 }
@@ -189,8 +191,11 @@ func checkStart(state *testView, supplied []bool, step plan.Step) error {
 }
 
 func checkEnergized(state *testView, c *plan.Conditions, isDeadClosed map[grid.SwitchIndex]bool, entry grid.SwitchIndex, energized []grid.SegmentIndex) error {
+	isEnergized := func(set []grid.SegmentIndex) bool {
+		return len(set) > 0 && !slices.ContainsFunc(set, func(segment grid.SegmentIndex) bool { return !slices.Contains(energized, segment) })
+	}
 	for _, test := range c.FailedTests {
-		if !slices.ContainsFunc(test.Certain, func(segment grid.SegmentIndex) bool { return !slices.Contains(energized, segment) }) {
+		if isEnergized(test.Certain) || isEnergized(test.Possible) && !state.model.Switches[entry].LineTest {
 			return fmt.Errorf("switch %d repeats the test of %v", entry, test.Certain)
 		}
 	}

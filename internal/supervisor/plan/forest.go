@@ -39,7 +39,7 @@ type forest struct {
 	sections []section
 	// suspectSets lists the sets that no single close may energize.
 	suspectSets []suspectSet
-	// unprovedSets lists, for each failed test, the segments that no later close has proved healthy.
+	// unprovedSets lists, for each Possible set, the segments that no later close has proved healthy.
 	unprovedSets [][]grid.SegmentIndex
 	cost         float64
 }

@@ -48,6 +48,8 @@ type Options struct {
 	WorkLimit int
 	// IsClosing, if not nil, reports a switch that the View has as closed, and whose line test may still fail.
 	IsClosing func(grid.SwitchIndex) bool
+	// CanResupply, if not nil, reports whether the close of a transfer may be that of this switch, if it supplies this segment.
+	CanResupply func(grid.SwitchIndex, grid.SegmentIndex) bool
 	// Conditions, if not nil, lets the plan spend operations on a shorter expected time, and restricts its closes.
 	Conditions *Conditions
 	// Explain fills Result.Unrestored.

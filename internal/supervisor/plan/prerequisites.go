@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -79,7 +80,9 @@ func (p *Planner) findPrerequisites(steps []Step) [][]int {
 }
 
 // sortUnique returns a new ascending list of the distinct values.
-func sortUnique(values []int) []int { return slices.Compact(slices.Sorted(slices.Values(values))) }
+func sortUnique[Value cmp.Ordered](values []Value) []Value {
+	return slices.Compact(slices.Sorted(slices.Values(values)))
+}
 
 func (d *dependencyFinder) takeFound() []int {
 	found := sortUnique(d.found)

@@ -148,8 +148,8 @@ func (f *forest) findBestSplit(unprofitable []split) split {
 	considerSplit := func(root int32, entry grid.SwitchIndex, supply grid.SegmentIndex) {
 		n, gain := &f.nodes[root], f.estimateGain(root, entry, supply)
 		for _, set := range undivided {
-			isFirstInside := f.isInSubtree(set[0], root)
-			if slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return f.isInSubtree(index, root) != isFirstInside }) {
+			isFirstInside := f.isInSubtree(set.segments[0], root)
+			if slices.ContainsFunc(set.segments, func(index grid.SegmentIndex) bool { return f.isInSubtree(index, root) != isFirstInside }) {
 				gain += forbiddenCost
 			}
 		}

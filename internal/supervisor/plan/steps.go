@@ -114,7 +114,7 @@ func (q *sequencer) addTransfers() bool {
 		q.applyMove(open)
 		q.steps = append(q.steps, Step{Switch: open, UnderLoad: true})
 		for _, index := range q.supplyCloses {
-			if q.addClose(index) && q.segments[child].isEnergized() && q.addTransfers() {
+			if q.addClose(index) && q.segments[child].isEnergized() && q.canResupply(index, q.findChild(index)) && q.addTransfers() {
 				return true
 			}
 			revertTo(1)
@@ -126,6 +126,14 @@ func (q *sequencer) addTransfers() bool {
 	}
 	revertTo(0)
 	return false
+}
+
+// canResupply applies Options.CanResupply to an energized segment and all that it supplies.
+func (q *sequencer) canResupply(entry grid.SwitchIndex, index grid.SegmentIndex) bool {
+	s := &q.segments[index]
+	return q.options.CanResupply == nil || q.options.CanResupply(entry, index) && !slices.ContainsFunc(s.edges, func(e edge) bool {
+		return e.index != s.parent && q.switches[e.index].isClosed && !q.canResupply(entry, e.across)
+	})
 }
 
 // addClose emits a close if it has one energized side and the result is within limits.

@@ -9,8 +9,12 @@ import (
 // minPrior gives every segment of a failed test a share of its fault.
 const minPrior = 1e-6
 
-// suspectSet is a set of picked-up segments that a failed line test reached.
-type suspectSet []grid.SegmentIndex
+// suspectSet is a set of picked-up segments that holds a fault.
+type suspectSet struct {
+	segments []grid.SegmentIndex
+	// canBeTested means that a line test of the whole set would not repeat a failed one.
+	canBeTested bool
+}
 
 // loadRisks sets the probability and the untestedCost of each member, and suspectSets.
 func (f *forest) loadRisks() {
@@ -24,22 +28,31 @@ func (f *forest) loadRisks() {
 	}
 	var unprovedSets [][]grid.SegmentIndex
 	for _, test := range f.FailedTests {
-		f.addSuspectSet(test.Certain)
-		unproved := slices.DeleteFunc(slices.Concat(test.Certain, test.Possible), func(index grid.SegmentIndex) bool {
-			return !f.getSegment(index).isDead && f.getPendingTime(index) == 0
-		})
-		if slices.Sort(unproved); len(unproved) > 0 {
-			unprovedSets = append(unprovedSets, slices.Compact(unproved))
+		f.addSuspectSet(suspectSet{segments: test.Certain})
+		unproved := f.selectUnproved(test.Certain)
+		if len(test.Possible) > 0 {
+			unproved = f.selectUnproved(test.Possible)
+			f.addSuspectSet(suspectSet{segments: unproved, canBeTested: true})
+			f.unprovedSets = append(f.unprovedSets, unproved)
+		}
+		if len(unproved) > 0 {
+			unprovedSets = append(unprovedSets, unproved)
 		}
 	}
 	// The fault of a smaller set explains each set that contains it.
 	slices.SortStableFunc(unprovedSets, func(a, b []grid.SegmentIndex) int { return len(a) - len(b) })
 	for i, set := range unprovedSets {
 		if !slices.ContainsFunc(unprovedSets[:i], func(smaller []grid.SegmentIndex) bool { return isSortedSubset(smaller, set) }) {
-			f.unprovedSets = append(f.unprovedSets, set)
 			f.distributeFault(set)
 		}
 	}
+}
+
+// selectUnproved returns, in ascending order, the segments that are dead or wait for a close under way.
+func (f *forest) selectUnproved(segments []grid.SegmentIndex) []grid.SegmentIndex {
+	return slices.DeleteFunc(sortUnique(segments), func(index grid.SegmentIndex) bool {
+		return !f.getSegment(index).isDead && f.getPendingTime(index) == 0
+	})
 }
 
 func isSortedSubset(subset, set []grid.SegmentIndex) bool {
@@ -51,7 +64,7 @@ func isSortedSubset(subset, set []grid.SegmentIndex) bool {
 
 // addSuspectSet ignores a set that the pickups do not energize entirely.
 func (f *forest) addSuspectSet(set suspectSet) {
-	if len(set) > 0 && !slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return !f.getSegment(index).isPickedUp }) {
+	if len(set.segments) > 0 && !slices.ContainsFunc(set.segments, func(index grid.SegmentIndex) bool { return !f.getSegment(index).isPickedUp }) {
 		f.suspectSets = append(f.suspectSets, set)
 	}
 }
@@ -71,8 +84,11 @@ func (f *forest) distributeFault(segments []grid.SegmentIndex) {
 
 // isEnergizedAtOnce reports whether one close energizes all of set, although it may not.
 func (f *forest) isEnergizedAtOnce(set suspectSet) bool {
-	first := f.nodes[f.segments[set[0]].node].section
-	return !slices.ContainsFunc(set, func(index grid.SegmentIndex) bool { return f.nodes[f.segments[index].node].section != first })
+	first := f.nodes[f.segments[set.segments[0]].node].section
+	if set.canBeTested && f.canTest(f.nodes[f.sections[first].head].entry) {
+		return false
+	}
+	return !slices.ContainsFunc(set.segments, func(index grid.SegmentIndex) bool { return f.nodes[f.segments[index].node].section != first })
 }
 
 // restrictions holds what a search may not energize, and may not close, because Conditions permits no such close.
@@ -97,7 +113,7 @@ func (f *forest) listRestrictions() (r restrictions) {
 	}
 	for _, set := range f.suspectSets {
 		if f.isEnergizedAtOnce(set) {
-			r.segments = append(r.segments, slices.MaxFunc(set, func(a, b grid.SegmentIndex) int { return int(f.segments[a].node - f.segments[b].node) }))
+			r.segments = append(r.segments, slices.MaxFunc(set.segments, func(a, b grid.SegmentIndex) int { return int(f.segments[a].node - f.segments[b].node) }))
 		}
 	}
 	return r
