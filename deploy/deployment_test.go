@@ -11,7 +11,6 @@ import (
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 )
 
 const page = "deployment.md"
@@ -201,7 +200,7 @@ func TestCommandIsObeyedDuringAFlood(t *testing.T) {
 		for sender := range 2 {
 			endpoint, err := fieldlink.NewControllerEndpoint(fieldlink.ControllerAddress(sender), key)
 			check(t, err)
-			datagrams = append(datagrams, endpoint.SealStatus(fieldlink.ReplicaAddress(replica), &fieldpb.Status{Boot: 1}).Data)
+			datagrams = append(datagrams, endpoint.SealReport(fieldlink.ReplicaAddress(replica), &fieldlink.Report{}).Data)
 		}
 		go func() {
 			for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {

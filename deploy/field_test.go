@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -36,7 +37,7 @@ func startField(t *testing.T) *field {
 	f.model, err = grid.Load(f.joinPath("network.json"))
 	check(t, err)
 	for _, s := range f.model.Switches {
-		f.readings = append(f.readings, switchio.Reading{Closed: !s.NormallyOpen, Terminals: [2]switchio.Terminal{{Live: true}, {Live: true}}})
+		f.readings = append(f.readings, switchio.Reading{Cabinet: 1, Event: switchio.Event{Closed: !s.NormallyOpen, Live: [2]bool{true, true}}})
 	}
 	directory, err := cluster.Open(f.joinPath("cluster"))
 	check(t, err)
@@ -97,7 +98,10 @@ func (f *field) handleFrame(frame switchio.ControllerFrame) switchio.SwitchFrame
 	case frame.Request.WritesInhibit:
 		reading.InhibitVersion = frame.Request.InhibitVersion
 	default:
-		reading.Closed, reading.Cause, reading.MoveNumber = frame.Request.Close, frame.Request.Cause, reading.Number
+		reading.Event = switchio.Event{
+			Sequence: reading.Event.Sequence + 1, Time: posix.ReadClock(), Live: reading.Event.Live,
+			Closed: frame.Request.Close, Cause: frame.Request.Cause, Epoch: frame.Request.Epoch,
+		}
 		reading.RequestID, reading.Outcome = frame.Request.ID, switchio.OutcomeDone
 	}
 	return switchio.SwitchFrame{Switch: frame.Switch, Attachment: frame.Attachment, Reading: *reading}

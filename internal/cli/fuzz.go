@@ -128,9 +128,6 @@ func (c *fuzzCommand) shrinkSeed(ctx context.Context, console *Console, seed uin
 	if shrunk.Options.Perturb {
 		replay += " --perturb"
 	}
-	if shrunk.Options.SectionSize != 0 {
-		replay += fmt.Sprintf(" --section-size %d", shrunk.Options.SectionSize)
-	}
 	message, _, _ := strings.Cut(outcome.Failure.Message, "\n")
 	fmt.Fprintf(console.Out, "  seed %d shrinks from %d events to %d: %s\n", seed, len(drawn.Scenario.Events), len(shrunk.Scenario.Events), message)
 	for _, event := range shrunk.Scenario.Events {

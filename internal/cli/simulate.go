@@ -32,20 +32,19 @@ func init() {
 }
 
 type simulateCommand struct {
-	Network     string            `required:"" placeholder:"FILE" help:"Network file."`
-	Scenario    string            `required:"" placeholder:"FILE" help:"Scenario file."`
-	Out         string            `required:"" placeholder:"DIR" help:"Output directory."`
-	Seed        uint64            `default:"1" help:"Random seed. One seed gives one trace, byte for byte."`
-	Perturb     bool              `help:"Also draw batching, replica link delays, snapshot intervals and forged datagrams from the seed."`
-	SectionSize uint16            `placeholder:"N" help:"Sectionalize feeders into sections of N segments at every fault. With 0, only a storm does so, at the default size."`
-	Log         string            `placeholder:"FILE" help:"Write every node's debug log, in virtual time; - for standard error."`
-	Datagrams   bool              `help:"Add the field datagrams, but for heartbeats, to the log."`
-	Pacing      map[string]string `placeholder:"NAME=VALUE" help:"Override a field of the controllers' transmission schedule, such as CopyGap=15ms (docs/field-link.md)."`
+	Network   string            `required:"" placeholder:"FILE" help:"Network file."`
+	Scenario  string            `required:"" placeholder:"FILE" help:"Scenario file."`
+	Out       string            `required:"" placeholder:"DIR" help:"Output directory."`
+	Seed      uint64            `default:"1" help:"Random seed. One seed gives one trace, byte for byte."`
+	Perturb   bool              `help:"Also draw batching, replica link delays, snapshot intervals and forged datagrams from the seed."`
+	Log       string            `placeholder:"FILE" help:"Write every node's debug log, in virtual time; - for standard error."`
+	Datagrams bool              `help:"Add the field datagrams, but for heartbeats, to the log."`
+	Pacing    map[string]string `placeholder:"NAME=VALUE" help:"Override a field of the controllers' transmission schedule, such as CopyGap=15ms (docs/field-link.md)."`
 }
 
 // Run implements the command.
 func (c *simulateCommand) Run(ctx context.Context, console *Console) error {
-	options := virtual.Options{Seed: c.Seed, Perturb: c.Perturb, SectionSize: int(c.SectionSize), LogDatagrams: c.Datagrams}
+	options := virtual.Options{Seed: c.Seed, Perturb: c.Perturb, LogDatagrams: c.Datagrams}
 	var err error
 	if options.Pacing, err = parsePacing(c.Pacing); err != nil {
 		return usageError("--pacing: %w", err)

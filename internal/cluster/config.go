@@ -42,10 +42,9 @@ type Settings struct {
 	PeakScale      float64  `json:"peak_scale"`
 	CollectorKbitS float64  `json:"collector_kbit_s"`
 	ColdLoad       ColdLoad `json:"cold_load"`
-	// SectionSize is the size of the sections into which a feeder opens at a fault, in a storm. 0 turns that off.
-	SectionSize int `json:"section_size"`
-	// StormFaultCount located faults within 30 s make a storm. With 0, there always is one.
-	StormFaultCount int `json:"storm_fault_count"`
+	// These two are ignored. Stored configurations may hold them.
+	SectionSize     int `json:"section_size,omitzero"`
+	StormFaultCount int `json:"storm_fault_count,omitzero"`
 }
 
 // ColdLoad describes the extra load of a bus that has been dead.
@@ -59,7 +58,6 @@ type ColdLoad struct {
 func DefaultSettings() Settings {
 	return Settings{
 		CloseMS: 400, SenseMS: 40, TripMS: 20, PeakScale: 1, CollectorKbitS: 256, ColdLoad: ColdLoad{Factor: 1.5, RampS: 1200, HoldS: 900},
-		SectionSize: 4, StormFaultCount: 4,
 	}
 }
 
@@ -150,8 +148,6 @@ func (s *Settings) check(problems *input.Error) {
 		{"cold_load.factor", s.ColdLoad.Factor, 1, 1000},
 		{"cold_load.ramp_s", s.ColdLoad.RampS, 0, 1e9},
 		{"cold_load.hold_s", s.ColdLoad.HoldS, 0, 1e9},
-		{"section_size", float64(s.SectionSize), 0, 1e6},
-		{"storm_fault_count", float64(s.StormFaultCount), 0, 1e6},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
 			problems.Addf("settings.%s is %g, expected %g to %g", field.name, field.value, field.minimum, field.maximum)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -12,7 +11,7 @@ import (
 // actuator gives the switch one request at a time.
 type actuator struct {
 	// result belongs to the command of the highest accepted epoch.
-	result fieldpb.Result
+	result fieldlink.Result
 	// queued is an accepted command that waits for the mechanism.
 	queued *switchio.Request
 	// active has gone to the switch and has no final outcome yet.
@@ -20,6 +19,8 @@ type actuator struct {
 	// mayBeRefused is set when the mechanism moved for another reason while
 	// active was unanswered. The switch does not record a refusal as busy.
 	mayBeRefused bool
+	// isCancelDue has the switch told to end the wait of active.
+	isCancelDue  bool
 	requestCount uint32
 }
 
@@ -37,7 +38,7 @@ func (a *actuator) getDeadline() time.Duration {
 }
 
 // handleCommand fences a command, persists its epoch and queues it.
-func (c *Controller) handleCommand(now time.Duration, command *fieldpb.Command) {
+func (c *Controller) handleCommand(now time.Duration, command *fieldlink.Command) {
 	switch {
 	case command.Boot != c.boot:
 		c.counters.add(commandsOfOtherBoot)
@@ -48,36 +49,44 @@ func (c *Controller) handleCommand(now time.Duration, command *fieldpb.Command) 
 		return
 	case command.Epoch == c.durable.epoch:
 		c.counters.add(commandsDuplicated)
+		if command.Cancel {
+			c.cancelCommand(now)
+		}
 		return
 	}
 	c.counters.add(commandsAccepted)
 	c.logger.Debug("command accepted", "epoch", command.Epoch, "close", command.Close, "plan", command.Plan)
-	c.durable.epoch, c.durable.commandReading = command.Epoch, c.sensor.Number
-	c.actuator.queued, c.actuator.result = nil, fieldpb.Result_RESULT_RUNNING
+	c.durable.epoch, c.durable.commandCabinet, c.durable.commandSequence = command.Epoch, c.sensor.Cabinet, c.sensor.Event.Sequence
+	c.actuator.queued, c.actuator.result = nil, fieldlink.ResultRunning
+	c.actuator.isCancelDue = true // A higher epoch replaces a close that waits for supply.
 
 	// An open proceeds on a failed disk: it is the safe direction, and the boot
 	// ID fences every older command after a restart.
 	if isSaved := c.saveState(now); !isSaved && command.Close {
-		c.endCommand(now, fieldpb.Result_RESULT_DISK_FAILED)
+		c.endCommand(now, fieldlink.ResultDiskFailed)
 		return
 	}
-	if command.TimeMs > toMilliseconds(now-c.bootTime) {
-		c.endCommand(now, fieldpb.Result_RESULT_EXPIRED) // no status carried this timestamp
+	if command.Time > now {
+		c.endCommand(now, fieldlink.ResultExpired) // The stamp is no lower bound on this clock.
 		return
 	}
-	stamp := c.bootTime + time.Duration(command.TimeMs)*time.Millisecond
-	deadline := stamp + fieldlink.CommandLifetime
+	deadline := command.Time + fieldlink.CommandLifetime
 	if planted.IsActive(planted.NoExpiry) {
 		deadline = now + time.Hour
 	}
 	c.actuator.queued = &switchio.Request{
-		Close:      command.Close,
-		OnlyIfDead: command.OnlyIfDead,
-		Deadline:   deadline,
-		Cause:      switchio.CauseCommand,
-		Epoch:      command.Epoch,
-		Plan:       command.Plan,
-		Probe:      command.Probe,
+		Close: command.Close, OnlyIfDead: command.OnlyIfDead, DeadClose: command.DeadClose, SupplySide: command.SupplySide, AwaitSupply: command.AwaitSupply,
+		Deadline: deadline, Cause: switchio.CauseCommand, Epoch: command.Epoch, Plan: command.Plan, Probe: command.Probe,
+	}
+	if command.Cancel {
+		c.cancelCommand(now)
+	}
+}
+
+// cancelCommand ends the current command if it is queued, and otherwise has the switch end its wait for supply.
+func (c *Controller) cancelCommand(now time.Duration) {
+	if c.actuator.isCancelDue = true; c.actuator.queued != nil {
+		c.endCommand(now, fieldlink.ResultCancelled)
 	}
 }
 
@@ -89,25 +98,29 @@ func (c *Controller) advanceCommand(now time.Duration) {
 		isCurrent := c.isCurrentCommand(a.active)
 		a.active, a.mayBeRefused = nil, false
 		if isCurrent {
-			c.endCommand(now, fieldpb.Result_RESULT_EXPIRED)
+			c.endCommand(now, fieldlink.ResultExpired)
 		}
 	}
+	if a.isCancelDue && a.active != nil && a.active.AwaitSupply {
+		c.output.Requests = append(c.output.Requests, switchio.Request{ID: a.active.ID, Cancel: true})
+	}
+	a.isCancelDue = false
 	request := a.queued
 	if request == nil {
 		return
 	}
 	isIdle := a.active == nil && !s.Moving
 	switch {
-	case isIdle && !request.Close && !s.Closed:
-		c.endCommand(now, fieldpb.Result_RESULT_DONE)
+	case isIdle && !request.Close && !s.Event.Closed:
+		c.endCommand(now, fieldlink.ResultDone)
 	case now > request.Deadline:
-		c.endCommand(now, fieldpb.Result_RESULT_EXPIRED)
+		c.endCommand(now, fieldlink.ResultExpired)
 	case !isIdle:
 	case s.Local:
-		c.endCommand(now, fieldpb.Result_RESULT_LOCAL)
-	case request.Close && !s.Closed && s.Terminals[fromSide].Live && s.Terminals[toSide].Live,
+		c.endCommand(now, fieldlink.ResultLocal)
+	case request.Close && !s.Event.Closed && s.Event.Live == [2]bool{true, true},
 		!request.Close && request.OnlyIfDead && !s.isDead():
-		c.endCommand(now, fieldpb.Result_RESULT_LIVE)
+		c.endCommand(now, fieldlink.ResultLive)
 	default:
 		a.queued = nil
 		c.actuate(request)
@@ -115,13 +128,13 @@ func (c *Controller) advanceCommand(now time.Duration) {
 }
 
 // endCommand ends the current command without moving the switch.
-func (c *Controller) endCommand(now time.Duration, result fieldpb.Result) {
+func (c *Controller) endCommand(now time.Duration, result fieldlink.Result) {
 	c.actuator.queued = nil
-	c.recordResult(result)
-	c.reportEvent(now, c.getReportCopies(c.pacing.UrgentCopies))
+	c.recordResult(now, result)
 }
 
-func (c *Controller) recordResult(result fieldpb.Result) {
+func (c *Controller) recordResult(now time.Duration, result fieldlink.Result) {
+	c.scheduleReport(now, true)
 	c.actuator.result = result
 	c.counters.results[result]++
 	c.logger.Debug("command finished", "epoch", c.durable.epoch, "result", result)
@@ -138,19 +151,20 @@ func (c *Controller) isCurrentCommand(request *switchio.Request) bool {
 	return request.Cause == switchio.CauseCommand && request.Epoch == c.durable.epoch
 }
 
-var resultByOutcome = map[switchio.Outcome]fieldpb.Result{
-	switchio.OutcomeDone:           fieldpb.Result_RESULT_DONE,
-	switchio.OutcomeExpired:        fieldpb.Result_RESULT_EXPIRED,
-	switchio.OutcomeLocal:          fieldpb.Result_RESULT_LOCAL,
-	switchio.OutcomeBusy:           fieldpb.Result_RESULT_EXPIRED,
-	switchio.OutcomeNoMotion:       fieldpb.Result_RESULT_NO_MOTION,
-	switchio.OutcomeLive:           fieldpb.Result_RESULT_LIVE,
-	switchio.OutcomeDead:           fieldpb.Result_RESULT_DEAD,
-	switchio.OutcomeLineTestFailed: fieldpb.Result_RESULT_LINE_TEST_FAILED,
+var resultByOutcome = map[switchio.Outcome]fieldlink.Result{
+	switchio.OutcomeDone:           fieldlink.ResultDone,
+	switchio.OutcomeExpired:        fieldlink.ResultExpired,
+	switchio.OutcomeLocal:          fieldlink.ResultLocal,
+	switchio.OutcomeBusy:           fieldlink.ResultExpired,
+	switchio.OutcomeNoMotion:       fieldlink.ResultNoMotion,
+	switchio.OutcomeLive:           fieldlink.ResultLive,
+	switchio.OutcomeCancelled:      fieldlink.ResultCancelled,
+	switchio.OutcomeDead:           fieldlink.ResultDead,
+	switchio.OutcomeLineTestFailed: fieldlink.ResultLineTestFailed,
 }
 
 // observeOutcome ends the active request if the latest reading answers it.
-func (c *Controller) observeOutcome() {
+func (c *Controller) observeOutcome(now time.Duration) {
 	a, s := &c.actuator, &c.sensor
 	if a.active == nil {
 		return
@@ -165,7 +179,7 @@ func (c *Controller) observeOutcome() {
 		return
 	}
 	if c.isCurrentCommand(a.active) {
-		c.recordResult(result)
+		c.recordResult(now, result)
 	}
 	a.active = nil
 }

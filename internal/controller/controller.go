@@ -1,7 +1,7 @@
 // Package controller is the field controller of one switch, as a pure state
 // machine. It reports the switch to the supervisor, carries out fenced and
 // expiring commands, and isolates an adjacent faulted segment with its peers
-// under a grant. In a storm it also sectionalizes, under a lease.
+// under a grant.
 //
 // The runtime calls Flush after each batch of inputs and at NextDeadline. It
 // must deliver every pending switch reading before a datagram or a Flush, since
@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -62,14 +61,11 @@ type Controller struct {
 	output       Output
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
-	// groupDeadline is nonzero while the readings of an event are incomplete. Nothing is sent or actuated meanwhile.
-	groupDeadline time.Duration
-	// observed is the last reading of the latest complete group.
-	observed switchio.Reading
 
 	sensor    sensor
 	uplink    uplink
-	echo      clockEcho
+	changes   changeReport
+	history   reportHistory
 	durable   durableState
 	storage   storage
 	actuator  actuator
@@ -123,35 +119,20 @@ func New(config Config, now time.Duration) (*Controller, error) {
 
 // HandleReading takes the switch's next reading.
 func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) {
-	isFirst := !c.sensor.isAttached
-	c.sensor.update(reading)
-	c.observeOutcome()
-	if isFirst {
-		if c.durable.grant != nil {
-			c.isolation.bootReading = reading.Number
-		}
+	s := &c.sensor
+	if s.retainEvent(reading.Event); reading.IsReplay {
+		return
+	}
+	previous := s.Reading
+	if s.Reading = reading; !s.isAttached {
+		s.isAttached, s.bootNumber = true, reading.Number
+		c.isolation.isGrantUnchecked = c.durable.grant != nil
 		c.resetIsolation(now)
-		c.observed = reading
-	}
-	// Only Flush ends an incomplete group, since the next reading may be pending already.
-	if c.groupDeadline = c.sensor.getGroupDeadline(); c.groupDeadline == 0 {
-		c.observeGroup(now)
-	}
-}
-
-// observeGroup reacts to the readings of the latest event, once they are complete.
-func (c *Controller) observeGroup(now time.Duration) {
-	if c.groupDeadline != 0 && now < c.groupDeadline {
 		return
 	}
-	c.groupDeadline = 0
-	if c.observed.Number == c.sensor.Number {
-		return
-	}
-	c.reportChange(now, &c.observed)
-	c.observeVoltage(now, &c.observed)
-	c.observeFaultedLoss(now, &c.observed)
-	c.observed = c.sensor.Reading
+	c.observeOutcome(now)
+	c.observeChange(now, &previous)
+	c.observeSegments(now, &previous.Event)
 }
 
 // HandleDatagram takes a datagram from the radio. It does not retain data.
@@ -163,15 +144,15 @@ func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 	switch {
 	case err != nil:
 	case !from.IsReplica():
-		var report fieldpb.PeerReport
-		if err = report.UnmarshalVT(payload); err == nil {
+		var report fieldlink.PeerReport
+		if err = report.Decode(payload); err == nil {
 			c.handlePeerReport(now, from, &report)
 		}
 	case from.Index() >= c.replicaCount:
 		err = fieldlink.ErrMisaddressed
 	default:
-		var downlink fieldpb.Downlink
-		if err = downlink.UnmarshalVT(payload); err == nil {
+		var downlink fieldlink.Downlink
+		if err = downlink.Decode(payload); err == nil {
 			c.handleDownlink(now, from.Index(), &downlink)
 		}
 	}
@@ -183,14 +164,13 @@ func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 // Flush runs the timers that are due, persists, and returns what to send and actuate.
 func (c *Controller) Flush(now time.Duration) *Output {
 	c.output.Datagrams, c.output.Requests = c.output.Datagrams[:0], c.output.Requests[:0]
-	if c.observeGroup(now); !c.sensor.isAttached || c.groupDeadline != 0 {
+	if !c.sensor.isAttached {
 		return &c.output
 	}
 	c.advanceCommand(now)
 	if c.inhibit.effectiveVersion != c.durable.grant.GetVersion() {
 		c.updateInhibit()
 	}
-	c.sectionalize(now)
 	c.isolateIfFaulted(now)
 	if now >= c.storage.saveAt {
 		c.saveState(now)
@@ -198,7 +178,7 @@ func (c *Controller) Flush(now time.Duration) *Output {
 	// Peer evidence is on the critical path of a restoration, and a report of a
 	// loss of voltage is not. A finished move is, and no evidence is due then.
 	c.sendPeerReports(now)
-	c.sendStatuses(now)
+	c.sendReport(now)
 	return &c.output
 }
 
@@ -207,16 +187,13 @@ func (c *Controller) NextDeadline() time.Duration {
 	if !c.sensor.isAttached {
 		return Never
 	}
-	if c.groupDeadline != 0 {
-		return c.groupDeadline
-	}
 	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
 }
 
-func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.Downlink) {
+func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink.Downlink) {
 	if m.WitnessTerm == 0 {
 		if m.Poll {
-			c.queueRecoveryReply(now, replica, m)
+			c.queueLeaderlessReply(now, replica, m)
 		}
 		return
 	}
@@ -225,22 +202,18 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 		return
 	}
 	c.observeWitness(now, m)
-	if c.echo.observeStamp(now, m.Clock, m.StampMs) {
-		c.uplink.followLeader(replica, m)
-		c.renewSectionalizing(now, m)
-	}
-	c.uplink.acknowledge(m.AcknowledgedReading)
+	isAnswer, hasCommand := c.followLeader(now, replica, m), m.Command.Epoch != 0
 	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)
-	if m.Command == nil && m.AcknowledgedReading >= c.isolation.bootReading {
-		c.isolation.bootReading = 0
+	if isAnswer && !hasCommand {
+		c.isolation.isGrantUnchecked = false
 	}
 	// The copies that follow a command at once need no reply of their own.
-	needsCommandReply := m.Command != nil && (m.Command.Epoch != c.durable.epoch || now >= c.uplink.commandReplyAfter)
+	needsCommandReply := hasCommand && (m.Command.Epoch != c.durable.epoch || now >= c.uplink.commandReplyAfter)
 	if needsCommandReply {
 		c.uplink.commandReplyAfter = now + c.pacing.CommandReplyGap
 	}
-	if m.Command != nil {
-		c.handleCommand(now, m.Command)
+	if hasCommand {
+		c.handleCommand(now, &m.Command)
 	}
 	if m.Poll || needsCommandReply || isNewGrant {
 		c.uplink.replyTo |= 1 << replica
@@ -248,8 +221,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldpb.D
 }
 
 func (c *Controller) transmit(now time.Duration, datagram fieldlink.Datagram) {
-	const ipAndUDPHeaderBytes = 28
-	bits := float64(8 * (len(datagram.Data) + ipAndUDPHeaderBytes))
+	bits := float64(8 * (len(datagram.Data) + fieldlink.TransportBytes))
 	c.linkIdleAt = max(c.linkIdleAt, now) + time.Duration(bits/c.pacing.RadioKbitS*float64(time.Millisecond))
 	c.output.Datagrams = append(c.output.Datagrams, datagram)
 }

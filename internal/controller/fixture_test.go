@@ -2,11 +2,11 @@ package controller
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -14,6 +14,7 @@ const (
 	testReplicaCount = 3
 	testClock        = 77
 	ms               = time.Millisecond
+	testSenseTime    = 40 * ms
 )
 
 var testKeys = fieldlink.NewKeyring([]byte("test secret"))
@@ -34,7 +35,7 @@ func (s *memoryStore) Save(record []byte) error {
 }
 
 type sentStatus struct {
-	*fieldpb.Status
+	*fieldlink.Report
 	at      time.Duration
 	replica int
 }
@@ -47,8 +48,11 @@ type fixture struct {
 	now     time.Duration
 	store   memoryStore
 	reading switchio.Reading
-	// senseTime applies from the next boot.
-	senseTime time.Duration
+
+	// stored is the newest status that the replicas hold.
+	stored fieldlink.Status
+	// retained holds the switch's events before reading.Event.
+	retained []switchio.Event
 
 	statuses    []sentStatus
 	peerReports []fieldlink.Datagram
@@ -58,7 +62,7 @@ type fixture struct {
 // createFixture boots the controller of a live, closed switch or of a live, open one.
 func createFixture(t testing.TB, index int, isClosed bool) *fixture {
 	f := &fixture{t: t, address: fieldlink.ControllerAddress(index), now: time.Hour}
-	f.reading = switchio.Reading{Closed: isClosed, LineTest: true, Terminals: [2]switchio.Terminal{{Live: true}, {Live: true}}}
+	f.reading = switchio.Reading{Cabinet: 5, Event: switchio.Event{Closed: isClosed, Live: [2]bool{true, true}}}
 	f.rebootController()
 	return f
 }
@@ -66,7 +70,7 @@ func createFixture(t testing.TB, index int, isClosed bool) *fixture {
 func (f *fixture) createController() (*Controller, error) {
 	return New(Config{
 		Address: f.address, Key: testKeys.ControllerKey(f.address), ReplicaCount: testReplicaCount,
-		Boot: uint32(f.reading.Number + 1), Store: &f.store, SenseTime: f.senseTime,
+		Boot: uint32(f.reading.Number + 1), Store: &f.store, SenseTime: testSenseTime,
 	}, f.now)
 }
 
@@ -74,6 +78,9 @@ func (f *fixture) rebootController() {
 	var err error
 	if f.Controller, err = f.createController(); err != nil {
 		f.t.Fatal(err)
+	}
+	for _, event := range f.retained {
+		f.HandleReading(f.now, switchio.Reading{Event: event, IsReplay: true})
 	}
 	f.changeReading(func(*switchio.Reading) {})
 }
@@ -92,11 +99,12 @@ func (f *fixture) collectOutput() {
 			f.peerReports = append(f.peerReports, datagram)
 			continue
 		}
-		status := &fieldpb.Status{}
+		status := &fieldlink.Report{}
 		_, payload, err := fieldlink.NewReplicaEndpoint(datagram.To, testKeys).Open(datagram.Data)
-		if err := errors.Join(err, status.UnmarshalVT(payload)); err != nil {
+		if err := errors.Join(err, status.Decode(payload, &f.stored)); err != nil {
 			f.t.Fatal(err)
 		}
+		f.stored = status.Status
 		f.statuses = append(f.statuses, sentStatus{status, f.now, datagram.To.Index()})
 	}
 	if f.NextDeadline() <= f.now {
@@ -120,32 +128,49 @@ func (f *fixture) changeReading(change func(*switchio.Reading)) {
 	f.collectOutput()
 }
 
-// loseVoltage makes those sides dead, with the given passage latched.
+// addEvent makes the reading's next event, which change completes.
+func (f *fixture) addEvent(change func(*switchio.Event)) {
+	previous := f.reading.Event
+	f.retained = append(f.retained, previous)
+	f.reading.Event = switchio.Event{
+		Sequence: previous.Sequence + 1, Time: f.now, Closed: previous.Closed, Cause: previous.Cause, Live: previous.Live, LossCounts: previous.LossCounts,
+	}
+	change(&f.reading.Event)
+}
+
+func (f *fixture) senseEvent(change func(*switchio.Event)) {
+	f.changeReading(func(*switchio.Reading) { f.addEvent(change) })
+}
+
+// loseVoltage senses the passage, if any, and then the loss of each side, in separate events.
 func (f *fixture) loseVoltage(passage switchio.Direction, sides ...int) {
-	f.changeReading(func(r *switchio.Reading) {
-		for _, side := range sides {
-			r.Terminals[side] = switchio.Terminal{LossNumber: r.Number, LossTime: f.now}
-		}
-		if passage != switchio.NoPassage {
-			r.Passage, r.PassageNumber = passage, r.Number
-		}
-	})
+	if passage != switchio.NoPassage {
+		f.senseEvent(func(e *switchio.Event) { e.Passage, e.HasSag = passage, true })
+	}
+	for _, side := range sides {
+		f.senseEvent(func(e *switchio.Event) { e.Live[side], e.LossCounts[side] = false, e.LossCounts[side]+1 })
+	}
 }
 
 func (f *fixture) restoreVoltage() {
-	f.changeReading(func(r *switchio.Reading) { r.Terminals[fromSide].Live, r.Terminals[toSide].Live = true, true })
+	f.senseEvent(func(e *switchio.Event) { e.Live = [2]bool{true, true} })
 }
 
-// answerRequest gives the latest request an outcome.
+func (f *fixture) senseOpen(cause switchio.Cause) {
+	f.senseEvent(func(e *switchio.Event) { e.Closed, e.Cause = false, cause })
+}
+
+// answerRequest gives the latest request for a move an outcome.
 func (f *fixture) answerRequest(outcome switchio.Outcome) {
-	request := f.requests[len(f.requests)-1]
+	moves := slices.DeleteFunc(slices.Clone(f.requests), func(r switchio.Request) bool { return r.Cancel })
+	request := moves[len(moves)-1]
 	f.changeReading(func(r *switchio.Reading) {
-		r.RequestID, r.Outcome, r.Moving = request.ID, outcome, outcome == switchio.OutcomeMoving
+		r.RequestID, r.Outcome, r.Moving = request.ID, outcome, outcome == switchio.OutcomeMoving || outcome == switchio.OutcomeWaiting
 		if outcome == switchio.OutcomeLineTestFailed {
-			r.FailedTestEpoch, r.FailedTestTime = request.Epoch, f.now
+			f.addEvent(func(e *switchio.Event) { e.TestFailed, e.Epoch = true, request.Epoch })
 		}
 		if outcome == switchio.OutcomeDone {
-			r.Closed, r.Cause, r.MoveNumber = request.Close, request.Cause, r.Number
+			f.addEvent(func(e *switchio.Event) { e.Closed, e.Cause, e.Epoch = request.Close, request.Cause, request.Epoch })
 		}
 	})
 }
@@ -155,35 +180,35 @@ func (f *fixture) deliverDatagram(data []byte) {
 	f.collectOutput()
 }
 
-func (f *fixture) sendRawDownlink(replica int, m *fieldpb.Downlink) {
+func (f *fixture) sendRawDownlink(replica int, m *fieldlink.Downlink) {
 	f.deliverDatagram(fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(replica), testKeys).Seal(f.address, m).Data)
 }
 
 // sendDownlink sends m from replica 1, as the leader of term 2 with the same clock as the test.
-func (f *fixture) sendDownlink(m *fieldpb.Downlink) {
-	m.Clock, m.StampMs, m.WitnessTerm = testClock, toMilliseconds(f.now), 2
+func (f *fixture) sendDownlink(m *fieldlink.Downlink) {
+	m.Clock, m.Stamp, m.WitnessTerm = testClock, f.now, 2
 	f.sendRawDownlink(1, m)
 }
 
-func (f *fixture) pollStatus() *fieldpb.Status {
+func (f *fixture) pollStatus() *fieldlink.Report {
 	f.advanceTime(f.pacing.ReplyGap)
 	count := len(f.statuses)
-	f.sendDownlink(&fieldpb.Downlink{Poll: true})
+	f.sendDownlink(&fieldlink.Downlink{Poll: true})
 	f.advanceTime(f.pacing.ReplyGap)
 	if len(f.statuses) == count {
 		f.t.Fatal("a poll got no reply")
 	}
-	return f.statuses[count].Status
+	return f.statuses[len(f.statuses)-1].Report
 }
 
 // buildCommand returns a command stamped with a fresh status.
-func (f *fixture) buildCommand(epoch uint64, isClose bool) *fieldpb.Command {
+func (f *fixture) buildCommand(epoch uint64, isClose bool) *fieldlink.Command {
 	status := f.pollStatus()
-	return &fieldpb.Command{Epoch: epoch, Boot: status.Boot, TimeMs: status.TimeMs, Close: isClose}
+	return &fieldlink.Command{Epoch: epoch, Boot: status.Boot, Time: status.Time, Close: isClose}
 }
 
-func (f *fixture) sendCommand(command *fieldpb.Command) {
-	f.sendDownlink(&fieldpb.Downlink{Command: command})
+func (f *fixture) sendCommand(command *fieldlink.Command) {
+	f.sendDownlink(&fieldlink.Downlink{Command: *command})
 }
 
 func (f *fixture) expectRequestCount(expected int) {
@@ -193,12 +218,16 @@ func (f *fixture) expectRequestCount(expected int) {
 	}
 }
 
-func (f *fixture) expectResult(epoch uint64, result fieldpb.Result, isMoving bool) {
+func (f *fixture) expectResult(epoch uint64, result fieldlink.Result, isMoving bool) {
 	f.t.Helper()
 	status := f.pollStatus()
-	if status.Epoch != epoch || status.Result != result || hasFlag(status, fieldpb.Flag_FLAG_MOVING) != isMoving {
-		f.t.Fatalf("status has epoch %d, %v and flags %b; expected epoch %d, %v and moving %t", status.Epoch, status.Result, status.Flags, epoch, result, isMoving)
+	if status.Epoch != epoch || status.Result != result || status.Moving != isMoving {
+		f.t.Fatalf("status has epoch %d, %v and moving %t; expected epoch %d, %v and moving %t", status.Epoch, status.Result, status.Moving, epoch, result, isMoving)
 	}
 }
 
-func hasFlag(status *fieldpb.Status, flag fieldpb.Flag) bool { return status.Flags&uint32(flag) != 0 }
+// buildAnswer acknowledges the stored status and its events.
+func (f *fixture) buildAnswer() *fieldlink.Downlink {
+	acknowledgement := fieldlink.Acknowledgement{TimeMS: uint32(f.stored.Time.Milliseconds()), Sequence: f.stored.Sequence}
+	return &fieldlink.Downlink{HasAcknowledgement: true, Acknowledgement: acknowledgement}
+}

@@ -14,7 +14,7 @@ const (
 	// A close by hand within earlyCloseWindow of a loss of voltage precedes any report of the fault, and
 	// any line test, so the grant still isolates. A later one is the crew's decision, and is left to the supervisor.
 	earlyCloseWindow = 500 * time.Millisecond
-	// maxSensingSkew bounds how far apart two switches sense one loss of voltage, beyond Config.SenseTime.
+	// maxSensingSkew is how much more than sense_ms apart two switches may date one loss of voltage.
 	maxSensingSkew    = 250 * time.Millisecond
 	grantOpenLifetime = time.Second
 	// A stored grant may have been revoked, so after a boot it waits for a leader's
@@ -34,11 +34,8 @@ type isolation struct {
 	// deadline is when the next peer report is due.
 	deadline time.Duration
 	sides    [2]segmentView
-	// bootReading is the first reading of this boot, until the stored grant has been checked; then 0.
-	bootReading uint64
-	// A loss of voltage before sectionalizeUntil sets isSectionalizeDue.
-	sectionalizeUntil time.Duration
-	isSectionalizeDue bool
+	// isGrantUnchecked holds from a boot with a stored grant until a leader answers, or grantCheckTimeout.
+	isGrantUnchecked bool
 }
 
 // segmentView is what the controller knows about the segment on one side.
@@ -49,7 +46,9 @@ type segmentView struct {
 	// than the segment's latest energization.
 	liveReading uint64
 	hasActed    bool
-	peers       []peer
+	// own is this switch's evidence about the present outage.
+	own   indication
+	peers []peer
 }
 
 // peer is another boundary controller of a segment.
@@ -66,7 +65,7 @@ type peer struct {
 
 // evidence is a peer's view of the segment's loss of voltage.
 type evidence struct {
-	isIn, isOut bool
+	indication
 	// lostBy is the latest local time at which the peer can have lost voltage.
 	lostBy time.Duration
 }
@@ -102,30 +101,31 @@ func (c *Controller) resetIsolation(now time.Duration) {
 
 func (c *Controller) forgetOutage(side int) {
 	view := &c.isolation.sides[side]
-	view.liveReading, view.hasActed = c.sensor.Number, false
+	view.liveReading, view.hasActed, view.own = c.sensor.Number, false, c.sensor.getIndication(side)
 	for i := range view.peers {
 		view.peers[i].isEchoing, view.peers[i].evidence = false, nil
 	}
 }
 
-// observeVoltage starts the peer exchange of each side whose voltage changed.
-func (c *Controller) observeVoltage(now time.Duration, previous *switchio.Reading) {
-	for side, terminal := range c.sensor.Terminals {
-		before := previous.Terminals[side]
-		if c.sensor.Closed && !previous.Closed {
-			c.isolation.sides[side].hasActed = false
+// observeSegments starts the peer exchange of each side whose voltage or evidence has changed since the previous event.
+func (c *Controller) observeSegments(now time.Duration, previous *switchio.Event) {
+	event := &c.sensor.Event
+	for side, isLive := range event.Live {
+		view, own := &c.isolation.sides[side], c.sensor.getIndication(side)
+		if event.Closed && !previous.Closed {
+			view.hasActed = false
 		}
-		if terminal.Live == before.Live && terminal.LossNumber == before.LossNumber {
+		if isLive == previous.Live[side] && own == view.own {
 			continue
 		}
-		if terminal.Live || !before.Live {
+		if view.own = own; isLive {
 			c.forgetOutage(side)
 		}
 		c.schedulePeerReports(now, side)
 	}
 }
 
-func (c *Controller) handlePeerReport(now time.Duration, from fieldlink.Address, report *fieldpb.PeerReport) {
+func (c *Controller) handlePeerReport(now time.Duration, from fieldlink.Address, report *fieldlink.PeerReport) {
 	for side := range c.isolation.sides {
 		view := &c.isolation.sides[side]
 		for i := range view.peers {
@@ -136,11 +136,11 @@ func (c *Controller) handlePeerReport(now time.Duration, from fieldlink.Address,
 	}
 }
 
-func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *fieldpb.PeerReport) {
+func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *fieldlink.PeerReport) {
 	// A reading that the peer sent while live is not echoed from a dead side: if
 	// this switch has yet to sense the return of voltage, the echo would vouch
 	// for evidence of the previous outage.
-	if (report.Dead || c.sensor.Terminals[side].Live) && (report.Boot != p.boot || report.Reading > p.reading) {
+	if (report.Dead || c.sensor.Event.Live[side]) && (report.Boot != p.boot || report.Reading > p.reading) {
 		p.boot, p.reading = report.Boot, report.Reading
 	}
 	isFresh := report.EchoBoot == c.boot && report.EchoReading >= c.isolation.sides[side].liveReading
@@ -150,8 +150,8 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 	case !isFresh:
 		c.counters.add(peerReportsStale)
 	default:
-		deadFor := time.Duration(min(report.DeadMs, toMilliseconds(2*authorityWindow))) * time.Millisecond
-		p.evidence = &evidence{isIn: report.PassageIn, isOut: report.PassageOut, lostBy: now - deadFor + computeDrift(deadFor)}
+		deadFor := min(report.DeadFor, 2*authorityWindow)
+		p.evidence = &evidence{indication{report.PassageIn, report.PassageOut}, now - deadFor + fieldlink.GetMaxDrift(deadFor)}
 		if !report.ReplyRequested {
 			p.schedule.copiesLeft = 0
 		}
@@ -162,7 +162,7 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 }
 
 func (c *Controller) getGrantCheckDeadline() time.Duration {
-	if c.isolation.bootReading == 0 {
+	if !c.isolation.isGrantUnchecked {
 		return Never
 	}
 	return c.bootTime + grantCheckTimeout
@@ -172,20 +172,27 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 // side's present loss of voltage. Any command or move since the loss ends it, except an early close by hand.
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
-	terminal := s.Terminals[side]
-	isUnmoved := terminal.LossNumber > s.MoveNumber || s.hasMovedWithLoss(side) || s.Cause == switchio.CauseManual && s.MoveTime-terminal.LossTime < earlyCloseWindow
-	return view.mayIsolate && !c.isInhibited() && !view.hasActed && s.Closed && s.isDead() &&
-		terminal.LossNumber > c.durable.commandReading && isUnmoved && now-terminal.LossTime <= authorityWindow
+	lossIndex, moveIndex := s.findLoss(side), s.findMove()
+	if lossIndex < 0 || !view.mayIsolate || c.isInhibited() || view.hasActed || !s.Event.Closed {
+		return false
+	}
+	loss := &s.events[lossIndex]
+	isUnmoved := moveIndex < lossIndex || s.Event.Cause == switchio.CauseManual && s.events[moveIndex].Time-loss.Time < earlyCloseWindow
+	isCommanded := c.durable.commandCabinet == s.Cabinet && c.durable.commandSequence >= loss.Sequence
+	return isUnmoved && !isCommanded && now-loss.Time <= authorityWindow
 }
 
+// hasEvidence reports whether the peer has reported the side's present outage.
 func (c *Controller) hasEvidence(side int, p *peer) bool {
-	return p.evidence != nil && p.evidence.lostBy >= c.sensor.Terminals[side].LossTime-c.sensor.senseTime-maxSensingSkew
+	s := &c.sensor
+	lossIndex := s.findLoss(side)
+	return p.evidence != nil && lossIndex >= 0 && p.evidence.lostBy >= s.events[lossIndex].Time-s.senseTime-maxSensingSkew
 }
 
 // sumEvidence combines this switch's passage with that of the peers heard so far.
 func (c *Controller) sumEvidence(side int) (isIn, isOut, isComplete bool) {
-	isIn, isOut = c.sensor.getPassage(side)
-	isComplete = true
+	own := c.isolation.sides[side].own
+	isIn, isOut, isComplete = own.isIn, own.isOut, true
 	peers := c.isolation.sides[side].peers
 	for i := range peers {
 		if p := &peers[i]; c.hasEvidence(side, p) {
@@ -203,29 +210,16 @@ func (c *Controller) isFaulted(side int) bool {
 	return isIn && !isOut && isComplete
 }
 
-// getPeerFlags tells the leader whether a peer that it cannot hear may have opened in the side's outage.
-func (c *Controller) getPeerFlags(now time.Duration, side int, openFlag, unheardFlag fieldpb.Flag) uint32 {
-	terminal := &c.sensor.Terminals[side]
-	if terminal.Live || now-terminal.LossTime < fieldlink.PeerExchangeTime {
-		return 0
-	}
-	if c.isolation.sides[side].liveReading >= terminal.LossNumber { // A reboot or a new grant has discarded the reports.
-		return uint32(openFlag | unheardFlag)
-	}
-	_, _, isComplete := c.sumEvidence(side)
-	return selectFlag(c.isFaulted(side), openFlag) | selectFlag(!isComplete, unheardFlag)
-}
-
 // canOpenAlone reports that the grant has been checked, and that the switch is dead and free to move.
 func (c *Controller) canOpenAlone() bool {
-	return c.isolation.bootReading == 0 && c.sensor.isDead() && !c.sensor.Local && !c.sensor.Moving && !c.actuator.isBusy()
+	return !c.isolation.isGrantUnchecked && c.sensor.isDead() && !c.sensor.Local && !c.sensor.Moving && !c.actuator.isBusy()
 }
 
 // isolateIfFaulted opens the switch once fault current is known to have entered
 // an adjacent segment and left it through no boundary switch.
 func (c *Controller) isolateIfFaulted(now time.Duration) {
 	if now >= c.getGrantCheckDeadline() {
-		c.isolation.bootReading = 0
+		c.isolation.isGrantUnchecked = false
 	}
 	if !c.canOpenAlone() {
 		return

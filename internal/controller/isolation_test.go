@@ -24,7 +24,7 @@ func grantSegment(boundary ...*fixture) {
 		if index == 0 {
 			grant = &fieldpb.Grant{Version: 1, To: side}
 		}
-		f.sendDownlink(&fieldpb.Downlink{Grant: grant})
+		f.sendDownlink(&fieldlink.Downlink{Grant: grant})
 	}
 }
 
@@ -107,28 +107,48 @@ func TestSilenceIsNotEvidenceAndLostReportsAreRequested(t *testing.T) {
 	}
 }
 
-func TestStatusTellsWhetherPeersMayOpen(t *testing.T) {
+func TestTripThatIsSensedAfterItsLossIsReportedToPeers(t *testing.T) {
+	a, b, c := createSegment(t)
+	a.loseVoltage(switchio.NoPassage, toSide)
+	tripFeeder(0, b, c)
+	exchangeReports(testSenseTime, a, b, c)
+	b.expectRequestCount(0)
+	a.senseOpen(switchio.CauseProtection)
+	exchangeReports(20*ms, a, b, c)
+	b.expectRequestCount(1)
+	c.expectRequestCount(1)
+}
+
+func TestIndications(t *testing.T) {
+	in, out := indication{isIn: true}, indication{isOut: true}
 	for name, test := range map[string]struct {
-		passageCount, hearingCount     int
-		isRebooted, mayOpen, isUnheard bool
+		isClosed bool
+		play     func(*fixture)
+		expected [2]indication
 	}{
-		"faulted":         {passageCount: 1, hearingCount: 3, mayOpen: true},
-		"healthy":         {passageCount: 2, hearingCount: 3},
-		"one peer silent": {passageCount: 1, hearingCount: 2, isUnheard: true},
-		"rebooted":        {passageCount: 2, hearingCount: 3, isRebooted: true, mayOpen: true, isUnheard: true},
+		"reverse":      {true, func(f *fixture) { f.loseVoltage(switchio.Reverse, fromSide, toSide) }, [2]indication{in, out}},
+		"opened later": {true, func(f *fixture) { tripFeeder(1, f); f.senseOpen(switchio.CauseGrant) }, [2]indication{out, in}},
+		"trip with missed indicator": {true, func(f *fixture) {
+			f.senseOpen(switchio.CauseProtection)
+			f.advanceTime(testSenseTime)
+			f.loseVoltage(switchio.NoPassage, toSide)
+		}, [2]indication{{}, in}},
+		"false flag at own open": {true, func(f *fixture) {
+			f.senseEvent(func(e *switchio.Event) { e.Passage = switchio.Forward })
+			f.loseVoltage(switchio.NoPassage, toSide)
+			f.senseOpen(switchio.CauseCommand)
+		}, [2]indication{}},
+		"false flag while open": {false, func(f *fixture) { f.loseVoltage(switchio.Forward, toSide) }, [2]indication{}},
+		"earlier outage":        {true, func(f *fixture) { tripFeeder(1, f); f.restoreVoltage(); tripFeeder(0, f) }, [2]indication{}},
 	} {
-		t.Run(name, func(t *testing.T) {
-			a, b, c := createSegment(t)
-			tripFeeder(test.passageCount, a, b, c)
-			exchangeReports(time.Second, []*fixture{a, b, c}[:test.hearingCount]...)
-			if test.isRebooted {
-				a.rebootController()
+		f := createFixture(t, 0, test.isClosed)
+		test.play(f)
+		for boot := range 2 {
+			if actual := [2]indication{f.isolation.sides[fromSide].own, f.isolation.sides[toSide].own}; actual != test.expected {
+				t.Errorf("%s, boot %d: the indications are %+v, expected %+v", name, boot, actual, test.expected)
 			}
-			status := a.pollStatus()
-			if mayOpen, isUnheard := hasFlag(status, fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), hasFlag(status, fieldpb.Flag_FLAG_TO_PEER_UNHEARD); mayOpen != test.mayOpen || isUnheard != test.isUnheard {
-				t.Errorf("the status has mayOpen %t and isUnheard %t, expected %t and %t", mayOpen, isUnheard, test.mayOpen, test.isUnheard)
-			}
-		})
+			f.rebootController()
+		}
 	}
 }
 
@@ -167,7 +187,10 @@ func TestLeaderAnswerSettlesStoredGrant(t *testing.T) {
 		b.peerReports = nil
 		b.rebootController()
 		exchangeReports(100*ms, a, b, c)
-		b.sendDownlink(&fieldpb.Downlink{AcknowledgedReading: b.reading.Number, Grant: grant})
+		b.pollStatus()
+		answer := b.buildAnswer()
+		answer.Grant = grant
+		b.sendDownlink(answer)
 		b.expectRequestCount(expectedCount)
 	}
 }
@@ -175,10 +198,10 @@ func TestLeaderAnswerSettlesStoredGrant(t *testing.T) {
 func TestRevocationIsReportedOnlyOnceTheSwitchHoldsIt(t *testing.T) {
 	f := createFixture(t, 0, true)
 	grantSegment(f)
-	f.sendDownlink(&fieldpb.Downlink{Grant: &fieldpb.Grant{Version: 2}})
+	f.sendDownlink(&fieldlink.Downlink{Grant: &fieldpb.Grant{Version: 2}})
 	for _, expected := range []uint64{1, 2} {
 		f.advanceTime(time.Second)
-		f.sendDownlink(&fieldpb.Downlink{Poll: true})
+		f.sendDownlink(&fieldlink.Downlink{Poll: true})
 		if actual := f.statuses[len(f.statuses)-1].GrantVersion; actual != expected || f.reading.InhibitVersion != 2 {
 			t.Fatalf("the status has grant version %d and the register %d, expected %d and 2", actual, f.reading.InhibitVersion, expected)
 		}
@@ -190,9 +213,9 @@ func TestAuthorityEnds(t *testing.T) {
 	for name, end := range map[string]func(*fixture){
 		"voltage return": (*fixture).restoreVoltage,
 		"timeout":        func(f *fixture) { f.advanceTime(authorityWindow + time.Second) },
-		"revocation":     func(f *fixture) { f.sendDownlink(&fieldpb.Downlink{Grant: &fieldpb.Grant{Version: 2}}) },
+		"revocation":     func(f *fixture) { f.sendDownlink(&fieldlink.Downlink{Grant: &fieldpb.Grant{Version: 2}}) },
 		"command and reboot": func(f *fixture) {
-			f.sendCommand(&fieldpb.Command{Epoch: 5, Boot: f.boot}) // expired, so it moves nothing
+			f.sendCommand(&fieldlink.Command{Epoch: 5, Boot: f.boot}) // expired, so it moves nothing
 			f.rebootController()
 		},
 		"manual close": func(f *fixture) {
@@ -211,9 +234,10 @@ func TestAuthorityEnds(t *testing.T) {
 }
 
 func (f *fixture) closeByHand() {
-	f.changeReading(func(r *switchio.Reading) {
-		r.Closed, r.Cause, r.MoveNumber, r.MoveTime = true, switchio.CauseManual, r.Number, f.now
-	})
+	if f.reading.Event.Closed {
+		f.senseOpen(switchio.CauseManual)
+	}
+	f.senseEvent(func(e *switchio.Event) { e.Closed, e.Cause = true, switchio.CauseManual })
 }
 
 func TestGrantUndoesOnlyAnEarlyCloseByHand(t *testing.T) {

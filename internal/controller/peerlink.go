@@ -3,7 +3,7 @@ package controller
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/fieldlink"
 )
 
 const (
@@ -31,12 +31,12 @@ func (c *Controller) schedulePeerReports(now time.Duration, side int) {
 	peers := c.isolation.sides[side].peers
 	for i := range peers {
 		schedule := peerSchedule{dueAt: now, copiesLeft: c.pacing.PeerCopies}
-		if c.sensor.Terminals[side].Live {
+		if c.sensor.Event.Live[side] {
 			schedule = peerSchedule{dueAt: now + c.drawDelay(greetingDelay, 2*greetingDelay)}
-		} else if _, isOut := c.sensor.getPassage(side); isOut {
+		} else if c.isolation.sides[side].own.isOut {
 			// This report only tells the peers to stop asking, so it can wait
 			// behind those about the other side.
-			schedule = peerSchedule{dueAt: now + c.pacing.CopyGap, copiesLeft: 1}
+			schedule = peerSchedule{dueAt: now + c.sensor.senseTime + time.Millisecond, copiesLeft: 1}
 		}
 		peers[i].schedule = schedule
 		c.isolation.deadline = min(c.isolation.deadline, schedule.dueAt)
@@ -51,7 +51,7 @@ func (c *Controller) schedulePeerReply(now time.Duration, p *peer) {
 
 // needsReply reports whether the controller lacks the peer's echo or evidence and has a use for it.
 func (c *Controller) needsReply(now time.Duration, side int, p *peer) bool {
-	if c.sensor.Terminals[side].Live {
+	if c.sensor.Event.Live[side] {
 		return !p.isEchoing
 	}
 	if !c.hasAuthority(now, side) || c.hasEvidence(side, p) {
@@ -90,12 +90,12 @@ func (c *Controller) findEarliestPeer() (side int, earliest *peer) {
 }
 
 func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
-	s, terminal := &p.schedule, c.sensor.Terminals[side]
-	report := &fieldpb.PeerReport{
+	s, lossIndex := &p.schedule, c.sensor.findLoss(side)
+	report := &fieldlink.PeerReport{
 		Boot:           c.boot,
 		Reading:        c.sensor.Number,
 		Segment:        c.isolation.sides[side].segment,
-		Dead:           !terminal.Live,
+		Dead:           lossIndex >= 0,
 		ReplyRequested: c.needsReply(now, side, p),
 		EchoBoot:       p.boot,
 		EchoReading:    p.reading,
@@ -104,10 +104,8 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	if s.copiesLeft == 0 && !report.ReplyRequested {
 		return
 	}
-	deadFor := now - terminal.LossTime
-	if report.Dead {
-		report.DeadMs = toMilliseconds(deadFor)
-		report.PassageIn, report.PassageOut = c.sensor.getPassage(side)
+	if own := c.isolation.sides[side].own; report.Dead {
+		report.DeadFor, report.PassageIn, report.PassageOut = now-c.sensor.events[lossIndex].Time, own.isIn, own.isOut
 	}
 	datagram, hasLink := c.endpoint.SealPeerReport(p.address, report)
 	if !hasLink {
@@ -115,16 +113,16 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 	}
 	c.transmit(now, datagram)
 	c.counters.add(peerReportsSent)
-	s.copiesLeft, s.sendAfter = max(s.copiesLeft-1, 0), now+c.pacing.CopyGap
+	s.copiesLeft, s.sendAfter = max(s.copiesLeft-1, 0), now+c.pacing.ReplyGap
 	s.sentCount++
 	switch {
 	case s.copiesLeft > 0:
-		s.dueAt = s.sendAfter
+		s.dueAt = now + c.pacing.CopyGap
 	case !report.ReplyRequested:
-	case report.Dead && deadFor < eagerRequestWindow:
-		s.dueAt = now + max(c.pacing.PeerRetry, deadFor/8)
+	case report.Dead && report.DeadFor < eagerRequestWindow:
+		s.dueAt = now + max(c.pacing.PeerRetry, report.DeadFor/8)
 	case report.Dead:
-		s.dueAt = now + deadFor/2
+		s.dueAt = now + report.DeadFor/2
 	case s.sentCount < maxGreetings:
 		s.dueAt = now + greetingDelay<<s.sentCount
 	}

@@ -19,11 +19,12 @@ type Store interface {
 	Save(record []byte) error
 }
 
-// The record is stateMagic, a version byte, five big-endian 64-bit fields (the
-// address, then those of durableState), the encoded grant, and a CRC-32 of all that.
+// The record is stateMagic, a version byte, five big-endian 64-bit fields (the cabinet and the address,
+// then the others of durableState), the encoded grant, and a CRC-32 of all that.
+// Version 1 has the same layout with cabinet 0, so its third field matches no event.
 const (
 	stateMagic       = "FMCS"
-	stateVersion     = 1
+	stateVersion     = 2
 	stateHeaderBytes = len(stateMagic) + 1 + 5*8
 
 	// lazySaveDelay bounds how long a witness or a failed write stays unsaved.
@@ -36,11 +37,12 @@ var errCorruptState = errors.New("state record is truncated or fails its checksu
 // one boot and the supervisor reissues grants.
 type durableState struct {
 	epoch uint64
-	// commandReading is the switch's reading number when that epoch was accepted.
-	commandReading uint64
-	witnessTerm    uint64
-	witnessIndex   uint64
-	grant          *fieldpb.Grant
+	// commandCabinet and commandSequence identify the switch's latest event when that epoch was accepted.
+	commandCabinet  uint32
+	commandSequence uint64
+	witnessTerm     uint64
+	witnessIndex    uint64
+	grant           *fieldpb.Grant
 }
 
 type storage struct {
@@ -58,7 +60,7 @@ func encodeState(address fieldlink.Address, state *durableState) ([]byte, error)
 	}
 	record := append(make([]byte, 0, stateHeaderBytes+len(grant)+crc32.Size), stateMagic...)
 	record = append(record, stateVersion)
-	for _, field := range []uint64{uint64(address), state.epoch, state.commandReading, state.witnessTerm, state.witnessIndex} {
+	for _, field := range []uint64{uint64(state.commandCabinet)<<32 | uint64(address), state.epoch, state.commandSequence, state.witnessTerm, state.witnessIndex} {
 		record = binary.BigEndian.AppendUint64(record, field)
 	}
 	record = append(record, grant...)
@@ -71,8 +73,8 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 		crc32.ChecksumIEEE(record[:end]) != binary.BigEndian.Uint32(record[end:]) {
 		return durableState{}, errCorruptState
 	}
-	if version := record[len(stateMagic)]; version != stateVersion {
-		return durableState{}, fmt.Errorf("state record has format version %d; this build reads version %d", version, stateVersion)
+	if version := record[len(stateMagic)]; version < 1 || version > stateVersion {
+		return durableState{}, fmt.Errorf("state record has format version %d; this build reads versions 1 to %d", version, stateVersion)
 	}
 	if end < stateHeaderBytes {
 		return durableState{}, errCorruptState
@@ -81,7 +83,7 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 	if owner := fieldlink.Address(getField(0)); owner != address {
 		return durableState{}, fmt.Errorf("state record belongs to %v", owner)
 	}
-	state := durableState{getField(1), getField(2), getField(3), getField(4), &fieldpb.Grant{}}
+	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4), &fieldpb.Grant{}}
 	if err := state.grant.UnmarshalVT(record[stateHeaderBytes:end]); err != nil {
 		return durableState{}, errCorruptState
 	}
@@ -129,7 +131,7 @@ func (c *Controller) saveState(now time.Duration) bool {
 
 // observeWitness records the leader's committed position. On request it is
 // durable before the reply, since a tag's confirmation may rest on that reply.
-func (c *Controller) observeWitness(now time.Duration, m *fieldpb.Downlink) {
+func (c *Controller) observeWitness(now time.Duration, m *fieldlink.Downlink) {
 	d := &c.durable
 	if m.WitnessTerm > d.witnessTerm || m.WitnessIndex > d.witnessIndex {
 		d.witnessTerm, d.witnessIndex = m.WitnessTerm, m.WitnessIndex

@@ -2,8 +2,8 @@
 // exchange with replicas and with each other.
 //
 // A datagram is a version byte; the key generation, the sender and the receiver
-// as unsigned varints; a protobuf payload; and an HMAC-SHA256 over all of those,
-// truncated to 12 bytes. The tag covers both addresses, so a datagram is valid
+// as unsigned varints; a payload; and an HMAC-SHA256 over all of those,
+// truncated to 8 bytes. The tag covers both addresses, so a datagram is valid
 // in one direction of one link only. Replays are rejected one layer up, by the
 // boot IDs, timestamps and epochs in the payloads.
 package fieldlink
@@ -20,19 +20,17 @@ const (
 	// CommandLifetime is the longest time from the controller timestamp in a
 	// command to the start of the mechanism. It is 2 s less a drift allowance.
 	CommandLifetime = 1950 * time.Millisecond
-	// PeerExchangeTime is how long after a loss of voltage the peers have usually heard each other.
-	PeerExchangeTime = 300 * time.Millisecond
-	// PriorPassageWindow is how long before a loss of voltage a passage of fault current is still flagged with it.
-	PriorPassageWindow = 5 * time.Second
 	// MaxDriftPPM bounds the rate difference between any two monotonic clocks.
 	MaxDriftPPM = 2000
 	// MaxDatagramBytes bounds a datagram, header and tag included.
 	MaxDatagramBytes = 1200
+	// TransportBytes is the size of the IP and UDP headers of a datagram.
+	TransportBytes = 28
 	// MaxReplicas is the number of replica addresses.
 	MaxReplicas = 32
 
-	formatVersion  = 1
-	tagBytes       = 12
+	formatVersion  = 2
+	tagBytes       = 8
 	maxHeaderBytes = 1 + 3*binary.MaxVarintLen32
 )
 
@@ -132,7 +130,3 @@ func splitDatagram(data []byte) (header, []byte, error) {
 	}
 	return header{fields[0], Address(fields[1]), Address(fields[2])}, rest, nil
 }
-
-// GetSectionalizingLease returns how long Downlink.sectionalize holds. It is short, since
-// a switch that opens out of contact keeps the load behind it dead.
-func GetSectionalizingLease(heartbeat time.Duration) time.Duration { return heartbeat * 5 / 2 }

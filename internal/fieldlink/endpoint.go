@@ -29,7 +29,7 @@ func (e *ReplicaEndpoint) SetKeys(keys *Keyring) {
 }
 
 // Open authenticates a datagram from a controller. The payload, an encoded
-// fieldpb.Status, aliases data.
+// Report, aliases data.
 func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err error) {
 	h, payload, err := splitDatagram(data)
 	if err != nil {
@@ -57,7 +57,7 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 
 // Seal returns the datagram for a controller. For a revoked controller Data is
 // nil, which every receiver and gateway drops as malformed.
-func (e *ReplicaEndpoint) Seal(to Address, m *fieldpb.Downlink) Datagram {
+func (e *ReplicaEndpoint) Seal(to Address, m *Downlink) Datagram {
 	key := e.getLinkKey(to)
 	if key.generation == 0 {
 		generation := e.keys.findOldestGeneration(to, to)
@@ -67,7 +67,7 @@ func (e *ReplicaEndpoint) Seal(to Address, m *fieldpb.Downlink) Datagram {
 		key = e.deriveLinkKey(to, generation)
 		e.setLinkKey(to, key)
 	}
-	return key.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
+	return key.seal(e.self, to, m.Append(make([]byte, 0, usualPayloadBytes)))
 }
 
 // PrefetchKey starts to load the key of a controller into the cache.
@@ -132,7 +132,7 @@ func (e *ControllerEndpoint) SetPeers(grant *fieldpb.Grant) error {
 }
 
 // Open authenticates a datagram. The payload aliases data. It is an encoded
-// fieldpb.Downlink if the sender is a replica, and otherwise a fieldpb.PeerReport.
+// Downlink if the sender is a replica, and otherwise a PeerReport.
 func (e *ControllerEndpoint) Open(data []byte) (from Address, payload []byte, err error) {
 	h, payload, err := splitDatagram(data)
 	if err != nil {
@@ -166,16 +166,16 @@ func (e *ControllerEndpoint) findKey(h header) linkKey {
 	return linkKey{}
 }
 
-// SealStatus returns the datagram for a replica.
-func (e *ControllerEndpoint) SealStatus(to Address, m *fieldpb.Status) Datagram {
-	return e.uplink.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT)
+// SealReport returns the datagram for a replica.
+func (e *ControllerEndpoint) SealReport(to Address, m *Report) Datagram {
+	return e.uplink.seal(e.self, to, m.Append(make([]byte, 0, usualPayloadBytes)))
 }
 
 // SealPeerReport returns the datagram for a peer, or false if there is no link to it.
-func (e *ControllerEndpoint) SealPeerReport(to Address, m *fieldpb.PeerReport) (Datagram, bool) {
+func (e *ControllerEndpoint) SealPeerReport(to Address, m *PeerReport) (Datagram, bool) {
 	key, isKnown := e.peers[to]
 	if !isKnown {
 		return Datagram{}, false
 	}
-	return key.seal(e.self, to, m.SizeVT(), m.MarshalToSizedBufferVT), true
+	return key.seal(e.self, to, m.Append(make([]byte, 0, usualPayloadBytes))), true
 }

@@ -20,7 +20,7 @@ var (
 	addressA   = ControllerAddress(7)
 	addressB   = ControllerAddress(11_000)
 	addressC   = ControllerAddress(119_999)
-	testStatus = &fieldpb.Status{Boot: 9, TimeMs: 1234, Reading: 5}
+	testStatus = &Report{Status: Status{Cabinet: 4, Boot: 9, Sequence: 5}, Flags: AllGroups}
 )
 
 func createKeyring() *Keyring { return NewKeyring(bytes.Repeat([]byte{1}, SecretBytes)) }
@@ -53,7 +53,7 @@ func expectOpen(t *testing.T, name string, receiver opener, data []byte, expecte
 }
 
 func sealEmpty(key linkKey, from, to Address) []byte {
-	return key.seal(from, to, 0, (&fieldpb.Status{}).MarshalToSizedBufferVT).Data
+	return key.seal(from, to, nil).Data
 }
 
 func TestHMACMatchesStandardLibrary(t *testing.T) {
@@ -75,14 +75,14 @@ func TestHMACMatchesStandardLibrary(t *testing.T) {
 
 func TestStatusRoundTrip(t *testing.T) {
 	keys := createKeyring()
-	data := createEndpoint(t, keys, addressB).SealStatus(replicaOne, testStatus).Data
+	data := createEndpoint(t, keys, addressB).SealReport(replicaOne, testStatus).Data
 	from, payload, err := NewReplicaEndpoint(replicaOne, keys).Open(data)
-	expected, _ := testStatus.MarshalVT()
+	expected := testStatus.Append(nil)
 	if err != nil || from != addressB || !bytes.Equal(payload, expected) {
 		t.Fatalf("Open returned %v, %x, %v; expected %v, %x", from, payload, err, addressB, expected)
 	}
-	if overhead := len(data) - len(payload); overhead != 17 {
-		t.Errorf("framing takes %d bytes, expected 17", overhead)
+	if overhead := len(data) - len(payload); overhead != 13 {
+		t.Errorf("framing takes %d bytes, expected 13", overhead)
 	}
 	if from, to, ok := ParseHeader(data); !ok || from.Index() != 11_000 || !to.IsReplica() || to.Index() != 1 {
 		t.Errorf("ParseHeader returned %v, %v, %t", from, to, ok)
@@ -92,7 +92,7 @@ func TestStatusRoundTrip(t *testing.T) {
 func TestEveryBitFlipAndTruncationIsRejected(t *testing.T) {
 	keys := createKeyring()
 	replica := NewReplicaEndpoint(replicaOne, keys)
-	data := createEndpoint(t, keys, addressA).SealStatus(replicaOne, testStatus).Data
+	data := createEndpoint(t, keys, addressA).SealReport(replicaOne, testStatus).Data
 	for bit := range 8 * len(data) {
 		damaged := slices.Clone(data)
 		damaged[bit/8] ^= 1 << (bit % 8)
@@ -106,20 +106,20 @@ func TestEveryBitFlipAndTruncationIsRejected(t *testing.T) {
 		t.Errorf("rejected datagrams added %d cached keys", len(replica.links))
 	}
 	expectOpen(t, "oversized", replica, append(data, make([]byte, MaxDatagramBytes)...), ErrOversized)
-	expectOpen(t, "version 2", replica, append([]byte{2}, data[1:]...), ErrVersion)
+	expectOpen(t, "version 1", replica, append([]byte{1}, data[1:]...), ErrVersion)
 }
 
 func TestKeyIsValidForOneLinkAndDirection(t *testing.T) {
 	keys := createKeyring()
 	replica := NewReplicaEndpoint(replicaOne, keys)
 	a, b := createEndpoint(t, keys, addressA, addressB, addressC), createEndpoint(t, keys, addressB, addressA, addressC)
-	report := &fieldpb.PeerReport{Dead: true}
+	report := &PeerReport{Dead: true}
 	aToB, _ := a.SealPeerReport(addressB, report)
 	expectOpen(t, "peer report", b, aToB.Data, nil)
-	expectOpen(t, "downlink", a, replica.Seal(addressA, &fieldpb.Downlink{Poll: true}).Data, nil)
+	expectOpen(t, "downlink", a, replica.Seal(addressA, &Downlink{Poll: true}).Data, nil)
 
 	expectOpen(t, "reflected", a, aToB.Data, ErrMisaddressed)
-	expectOpen(t, "other replica", replica, a.SealStatus(ReplicaAddress(2), testStatus).Data, ErrMisaddressed)
+	expectOpen(t, "other replica", replica, a.SealReport(ReplicaAddress(2), testStatus).Data, ErrMisaddressed)
 	expectOpen(t, "status as another", replica, sealEmpty(a.uplink, addressB, replicaOne), ErrForged)
 	expectOpen(t, "peer report as another", b, sealEmpty(a.peers[addressC], addressC, addressB), ErrForged)
 	expectOpen(t, "peer as replica", b, sealEmpty(a.peers[addressB], replicaOne, addressB), ErrForged)
@@ -135,17 +135,17 @@ func TestRotationKeepsBothGenerationsUntilRetired(t *testing.T) {
 	after := createEndpoint(t, keys, addressB)
 	replica := NewReplicaEndpoint(replicaOne, keys)
 	for address, controller := range map[Address]*ControllerEndpoint{addressA: before, addressB: after} {
-		expectOpen(t, "downlink before contact", controller, replica.Seal(address, &fieldpb.Downlink{}).Data, nil)
-		expectOpen(t, "status", replica, controller.SealStatus(replicaOne, testStatus).Data, nil)
-		expectOpen(t, "downlink", controller, replica.Seal(address, &fieldpb.Downlink{}).Data, nil)
+		expectOpen(t, "downlink before contact", controller, replica.Seal(address, &Downlink{}).Data, nil)
+		expectOpen(t, "status", replica, controller.SealReport(replicaOne, testStatus).Data, nil)
+		expectOpen(t, "downlink", controller, replica.Seal(address, &Downlink{}).Data, nil)
 	}
 	retired := &Keyring{Secrets: maps.Clone(keys.Secrets), RevokedThrough: maps.Clone(keys.RevokedThrough)}
 	if retired.RetireGeneration(2) == nil || retired.RetireGeneration(1) != nil {
 		t.Fatal("expected that only generation 1 can be retired")
 	}
 	replica.SetKeys(retired)
-	expectOpen(t, "retired generation", replica, before.SealStatus(replicaOne, testStatus).Data, ErrUnknownKey)
-	expectOpen(t, "new generation", replica, after.SealStatus(replicaOne, testStatus).Data, nil)
+	expectOpen(t, "retired generation", replica, before.SealReport(replicaOne, testStatus).Data, ErrUnknownKey)
+	expectOpen(t, "new generation", replica, after.SealReport(replicaOne, testStatus).Data, nil)
 }
 
 func TestRevocationCutsUplinkAndPeers(t *testing.T) {
@@ -153,14 +153,14 @@ func TestRevocationCutsUplinkAndPeers(t *testing.T) {
 	stolen := createEndpoint(t, keys, addressA, addressB)
 	keys.RevokeController(addressA)
 	replica := NewReplicaEndpoint(replicaOne, keys)
-	if replica.Seal(addressA, &fieldpb.Downlink{}).Data != nil || replica.WrapPeerKey(addressB, addressA) != nil {
+	if replica.Seal(addressA, &Downlink{}).Data != nil || replica.WrapPeerKey(addressB, addressA) != nil {
 		t.Error("a revoked controller still has a link")
 	}
 	keys.AddGeneration(bytes.Repeat([]byte{2}, SecretBytes))
 	replacement, neighbour := createEndpoint(t, keys, addressA, addressB), createEndpoint(t, keys, addressB, addressA)
 	for sender, expected := range map[*ControllerEndpoint]error{stolen: ErrUnknownKey, replacement: nil} {
-		expectOpen(t, "status", replica, sender.SealStatus(replicaOne, testStatus).Data, expected)
-		report, _ := sender.SealPeerReport(addressB, &fieldpb.PeerReport{})
+		expectOpen(t, "status", replica, sender.SealReport(replicaOne, testStatus).Data, expected)
+		report, _ := sender.SealPeerReport(addressB, &PeerReport{})
 		expectOpen(t, "peer report", neighbour, report.Data, expected)
 	}
 }
@@ -188,8 +188,8 @@ func TestKeyFilesRoundTrip(t *testing.T) {
 func FuzzOpen(f *testing.F) {
 	keys := createKeyring()
 	replica, controller := NewReplicaEndpoint(replicaOne, keys), createEndpoint(f, keys, addressA, addressB)
-	report, _ := createEndpoint(f, keys, addressB, addressA).SealPeerReport(addressA, &fieldpb.PeerReport{Dead: true})
-	sealed := [][]byte{controller.SealStatus(replicaOne, testStatus).Data, replica.Seal(addressA, &fieldpb.Downlink{Poll: true}).Data, report.Data}
+	report, _ := createEndpoint(f, keys, addressB, addressA).SealPeerReport(addressA, &PeerReport{Dead: true})
+	sealed := [][]byte{controller.SealReport(replicaOne, testStatus).Data, replica.Seal(addressA, &Downlink{Poll: true}).Data, report.Data}
 	for _, data := range sealed {
 		f.Add(data)
 	}
@@ -206,11 +206,8 @@ func FuzzOpen(f *testing.F) {
 func BenchmarkOpen(b *testing.B) {
 	keys := createKeyring()
 	replica := NewReplicaEndpoint(replicaOne, keys)
-	heartbeat := &fieldpb.Status{
-		Boot: 9, TimeMs: 3_000_000, Reading: 5, Flags: 7, Clock: 8, EchoMs: 3_000_000, ContactMs: 1900,
-		WitnessTerm: 3, WitnessIndex: 9000, GrantVersion: 2, CurrentA: 200,
-	}
-	data := createEndpoint(b, keys, addressB).SealStatus(replicaOne, heartbeat).Data
+	heartbeat := &Report{Status: Status{WitnessIndex: 90_000}, Flags: GroupWitness}
+	data := createEndpoint(b, keys, addressB).SealReport(replicaOne, heartbeat).Data
 	for b.Loop() {
 		if _, _, err := replica.Open(data); err != nil {
 			b.Fatal(err)

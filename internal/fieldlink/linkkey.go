@@ -1,10 +1,6 @@
 package fieldlink
 
-import (
-	"crypto/subtle"
-	"encoding/binary"
-	"fmt"
-)
+import "crypto/subtle"
 
 // linkKey is the key of one link. The zero value, of generation 0, is no key.
 type linkKey struct {
@@ -18,17 +14,11 @@ func (k *linkKey) verifyTag(data []byte) bool {
 	return subtle.ConstantTimeCompare(sum[:tagBytes], data[end:]) == 1
 }
 
-// seal frames the payload that marshal writes into a buffer of the given size.
-// It takes a function and not an interface, so the message stays on the stack.
-func (k *linkKey) seal(from, to Address, size int, marshal func([]byte) (int, error)) Datagram {
+// seal frames payload, which it does not retain.
+func (k *linkKey) seal(from, to Address, payload []byte) Datagram {
 	header := append(make([]byte, 0, maxHeaderBytes), formatVersion)
-	for _, field := range []uint32{k.generation, uint32(from), uint32(to)} {
-		header = binary.AppendUvarint(header, uint64(field))
-	}
-	data := make([]byte, len(header)+size, len(header)+size+tagBytes)
-	if _, err := marshal(data[copy(data, header):]); err != nil {
-		panic(fmt.Sprintf("fieldlink: marshal a payload for %v: %v", to, err)) // scalar fields always encode
-	}
+	header = appendUvarints(header, uint64(k.generation), uint64(from), uint64(to))
+	data := append(append(make([]byte, 0, len(header)+len(payload)+tagBytes), header...), payload...)
 	sum := k.mac.computeSum(data)
 	return Datagram{To: to, Data: append(data, sum[:tagBytes]...)}
 }

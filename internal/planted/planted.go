@@ -15,5 +15,8 @@ const (
 	ActBeforeCommit Bug = "act-before-commit"
 	NoFsync         Bug = "no-fsync"
 	VoteOnEmptyDisk Bug = "vote-on-empty-disk"
+	EventDropped    Bug = "event-dropped"
+	OrderGuessed    Bug = "order-guessed"
+	GapIgnored      Bug = "gap-ignored"
 	StaleRead       Bug = "stale-read"
 )

@@ -25,6 +25,6 @@ func (r *Replica) discardMisdatedState() {
 	r.node.StepDown()
 	r.stepDown()
 	clocks := r.supervisor.Links.Clocks
-	r.supervisor.Links = telemetry.NewTable(r.Model(), clocks.Local, r.config.Settings.SenseTime)
+	r.supervisor.Links = telemetry.NewTable(r.Model(), clocks.Local)
 	r.supervisor.Links.Clocks = clocks
 }

@@ -7,7 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // The switch indexes of the test network.
@@ -17,14 +17,19 @@ const (
 	manualTieIndex     = 3
 )
 
-const liveFlags = uint32(fieldpb.Flag_FLAG_FROM_LIVE | fieldpb.Flag_FLAG_TO_LIVE)
+// newLiveReport returns a full report of a switch that is live on both sides.
+func newLiveReport(boot uint32, sequence uint64, isClosed bool) *fieldlink.Report {
+	event := switchio.Event{Sequence: sequence, Time: time.Duration(sequence) * time.Millisecond, Closed: isClosed, Live: [2]bool{true, true}}
+	status := fieldlink.Status{Cabinet: 1, Boot: boot, Sequence: sequence, Time: event.Time, Closed: isClosed, Live: event.Live}
+	return &fieldlink.Report{Status: status, Flags: fieldlink.AllGroups, Events: []switchio.Event{event}}
+}
 
 // sealStatus returns a status in the name of sender, under the key that keyHolder has from secret.
-func (g *modelGroup) sealStatus(secret string, keyHolder, sender, receiver int, status *fieldpb.Status) []byte {
+func (g *modelGroup) sealStatus(secret string, keyHolder, sender, receiver int, status *fieldlink.Report) []byte {
 	key := fieldlink.NewKeyring([]byte(secret)).ControllerKey(fieldlink.ControllerAddress(keyHolder))
 	endpoint, err := fieldlink.NewControllerEndpoint(fieldlink.ControllerAddress(sender), key)
 	g.check(err)
-	return endpoint.SealStatus(fieldlink.ReplicaAddress(receiver), status).Data
+	return endpoint.SealReport(fieldlink.ReplicaAddress(receiver), status).Data
 }
 
 func (g *modelGroup) getLastKnownPosition(index int) fenmarkv1.Position {
@@ -37,12 +42,12 @@ func TestInvalidDatagramsAreDroppedAndCounted(t *testing.T) {
 	const sw = sectionalizerIndex
 	g := startModelGroup(t, 0)
 	leader := g.findLeader()
-	closed := g.sealStatus("secret", sw, sw, leader, &fieldpb.Status{Boot: 1, Reading: 5, Flags: liveFlags | uint32(fieldpb.Flag_FLAG_CLOSED)})
+	closed := g.sealStatus("secret", sw, sw, leader, newLiveReport(1, 5, true))
 	g.replicas[leader].HandleDatagram(g.now, closed)
 	g.advanceTime(20 * time.Millisecond)
 	before := g.encodeRecords()
 
-	status := &fieldpb.Status{Boot: 1, Reading: 6, Flags: liveFlags}
+	status := newLiveReport(1, 6, false)
 	opened := g.sealStatus("secret", sw, sw, leader, status)
 	damaged := slices.Clone(opened)
 	damaged[len(damaged)/2] ^= 1
@@ -59,9 +64,9 @@ func TestInvalidDatagramsAreDroppedAndCounted(t *testing.T) {
 		{"for another replica", "misaddressed", g.sealStatus("secret", sw, sw, (leader+1)%groupSize, status)},
 		{"unknown switch", "invalid_status", g.sealStatus("secret", 99, 99, leader, status)},
 		{"switch with no controller", "invalid_status", g.sealStatus("secret", manualTieIndex, manualTieIndex, leader, status)},
-		{"no boot id", "invalid_status", g.sealStatus("secret", sw, sw, leader, &fieldpb.Status{Reading: 6, Flags: liveFlags})},
+		{"no boot id", "invalid_status", g.sealStatus("secret", sw, sw, leader, newLiveReport(0, 6, false))},
 		{"duplicate", "replayed", closed},
-		{"earlier reading", "replayed", g.sealStatus("secret", sw, sw, leader, &fieldpb.Status{Boot: 1, Reading: 4, TimeMs: 9000, Flags: liveFlags})},
+		{"earlier status", "replayed", g.sealStatus("secret", sw, sw, leader, newLiveReport(1, 4, false))},
 	} {
 		counter := "datagram_" + c.counter
 		expected := g.replicas[leader].Counters()[counter] + 1
@@ -85,14 +90,14 @@ func TestStatusReplayedAfterEveryReplicaRestartsChangesNothing(t *testing.T) {
 	const sw = sectionalizerIndex
 	g := startModelGroup(t, 0)
 	follower := (g.findLeader() + 1) % groupSize // It relays the status to the leader.
-	g.replicas[follower].HandleDatagram(g.now, g.sealStatus("secret", sw, sw, follower, &fieldpb.Status{Boot: 1, Reading: 6, Flags: liveFlags}))
+	g.replicas[follower].HandleDatagram(g.now, g.sealStatus("secret", sw, sw, follower, newLiveReport(1, 6, false)))
 	g.advanceTime(time.Second)
 	for index := range groupSize {
 		g.check(g.startReplica(index, g.initial))
 		g.advanceTime(2 * time.Second)
 	}
 	for index, r := range g.replicas {
-		r.HandleDatagram(g.now, g.sealStatus("secret", sw, sw, index, &fieldpb.Status{Boot: 1, Reading: 5, Flags: liveFlags | uint32(fieldpb.Flag_FLAG_CLOSED)}))
+		r.HandleDatagram(g.now, g.sealStatus("secret", sw, sw, index, newLiveReport(1, 5, true)))
 	}
 	g.advanceTime(time.Second)
 	for index := range groupSize {

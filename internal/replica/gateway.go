@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // A recovering replica polls one controller of every substation at each interval,
@@ -31,37 +33,55 @@ func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
 		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
 		return
 	}
-	status, isNew := r.takeStatus(uint32(from.Index()), payload)
-	if status.Flags&uint32(fieldpb.Flag_FLAG_REPLY) != 0 {
+	flags, _, _ := fieldlink.PeekReport(payload)
+	if flags.Has(fieldlink.FlagReply) {
 		r.fieldCheck.observeReply(uint32(from.Index()))
 	}
-	if isNew {
-		r.relay.add(uint32(from.Index()), payload, status.Flags&uint32(fieldpb.Flag_FLAG_EVENT|fieldpb.Flag_FLAG_REPLY) != 0)
+	if r.takeStatus(uint32(from.Index()), payload) {
+		r.relay.add(uint32(from.Index()), payload, !flags.IsHeartbeat())
 	}
 }
 
-// takeStatus records an authenticated status, whether it came directly or through another replica.
-func (r *Replica) takeStatus(address uint32, payload []byte) (status fieldpb.Status, isNew bool) {
-	sw := r.Model().FindSwitchAt(int(address))
-	if sw == grid.None || !r.Model().Switches[sw].Remote || status.UnmarshalVT(payload) != nil || status.Boot == 0 {
-		r.supervisor.Counters["datagram_invalid_status"]++
-		return status, false
+// takeStatus records an authenticated report, whether it came directly or through
+// another replica. It reports whether the report may be new to the other replicas.
+func (r *Replica) takeStatus(address uint32, payload []byte) bool {
+	sw, err := r.Model().FindSwitchAt(int(address)), fieldlink.ErrMisaddressed
+	if sw != grid.None && r.Model().Switches[sw].Remote {
+		err = r.supervisor.Links.Record(r.now, sw, payload)
 	}
-	if !r.supervisor.Links.Record(r.now, sw, &status) {
+	switch {
+	case err == nil:
+		r.observeStatus(sw)
+	case errors.Is(err, telemetry.ErrStale):
 		r.supervisor.Counters["datagram_replayed"]++
-		return status, false
-	}
-	// Only a status provably sampled after this boot can vouch for what was committed before it.
-	if r.supervisor.Links.Link(sw).SampledAfter >= r.bootedAt {
-		r.node.ObserveWitness(r.now, status.WitnessTerm, status.WitnessIndex)
-	} else {
-		r.node.CheckWitness(status.WitnessTerm, status.WitnessIndex)
+		return false
+	case errors.Is(err, fieldlink.ErrNoBase):
+		r.supervisor.Counters["report_incomplete"]++
+		r.relay.requestFullStatus(address)
+	default:
+		r.supervisor.Counters["datagram_invalid_status"]++
+		return false
 	}
 	if leader := r.supervisor.Leader; leader != nil {
 		leader.HandleStatus(sw)
 		r.inputsPending = true
 	}
-	return status, true
+	return true
+}
+
+// observeStatus drops the committed events of a new status, and passes its witness to the replication layer.
+func (r *Replica) observeStatus(sw grid.SwitchIndex) {
+	link := r.supervisor.Links.Link(sw)
+	status := &link.Status
+	if record := r.supervisor.Committed.Switch(sw); len(link.Events) > 0 && record.Cabinet == status.Cabinet {
+		r.supervisor.Links.DiscardEvents(sw, record.Sequence)
+	}
+	// Only a status provably sampled after this boot can vouch for what was committed before it.
+	if link.SampledAfter >= r.bootedAt {
+		r.node.ObserveWitness(r.now, status.WitnessTerm, status.WitnessIndex)
+	} else {
+		r.node.CheckWitness(status.WitnessTerm, status.WitnessIndex)
+	}
 }
 
 // checkStoredWitnesses compares the statuses that arrived before this replica led with its log.
@@ -73,13 +93,13 @@ func (r *Replica) checkStoredWitnesses() {
 	r.status = r.node.Status()
 }
 
-// Send implements execute.Field.
-func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
-	message.Clock, message.StampMs = g.supervisor.Links.Clocks.Local, uint64(g.now.Milliseconds())
-	message.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
+// Send implements contact.Field.
+func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink) {
+	message.Clock, message.Stamp = g.supervisor.Links.Clocks.Local, g.now
+	message.Schedule.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
 		// A grant always carries a poll, and a new key or model sends one to every controller.
-		datagram.IsUrgent = message.Command != nil || message.Poll && message.Grant == nil
+		datagram.IsUrgent = message.Command.Epoch != 0 || message.Poll && message.Grant == nil
 		if datagram.IsUrgent {
 			g.fieldCheck.observeRequest()
 		}
@@ -87,7 +107,7 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldpb.Downlink) {
 	}
 }
 
-// GetPeer implements execute.Field.
+// GetPeer implements contact.Field.
 func (g *gateway) GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer {
 	address := g.getAddress(peer)
 	return &fieldpb.Peer{Address: uint32(address), WrappedKey: g.endpoint.WrapPeerKey(g.getAddress(holder), address)}
@@ -98,7 +118,9 @@ func (g *gateway) getAddress(sw grid.SwitchIndex) fieldlink.Address {
 }
 
 // sendLeaderlessPoll asks for a reply to this replica, and changes nothing at the controller.
-func (g *gateway) sendLeaderlessPoll(sw grid.SwitchIndex) { g.Send(sw, &fieldpb.Downlink{Poll: true}) }
+func (g *gateway) sendLeaderlessPoll(sw grid.SwitchIndex) {
+	g.Send(sw, &fieldlink.Downlink{Poll: true})
+}
 
 // pollWitnesses asks the controllers for the log positions that they have seen, while recovery needs them.
 func (g *gateway) pollWitnesses() {

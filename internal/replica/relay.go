@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica/relaypb"
 	"fenmark.example/fenmark/internal/replication"
@@ -70,8 +71,8 @@ func (r *relay) getDeadline() time.Duration {
 	return r.flushAt
 }
 
-// resendPending gives each new leader the stored statuses of the switches with an unresolved
-// command. The leader may have restarted since, and a controller that is now silent cannot repeat its result.
+// resendPending gives each new leader the stored statuses of the switches with unlogged events or an unresolved
+// command. The leader may have restarted since, and a controller that is now silent cannot repeat them.
 func (r *relay) resendPending() {
 	if r.resentTerm == r.status.AppliedTerm {
 		return
@@ -80,12 +81,28 @@ func (r *relay) resendPending() {
 	for i := range r.Model().Switches {
 		sw := grid.SwitchIndex(i)
 		link := r.supervisor.Links.Link(sw)
-		if r.status.Leading || !link.IsHeard() || r.supervisor.Committed.Switch(sw).Pending == nil {
-			continue
+		record := r.supervisor.Committed.Switch(sw)
+		if !r.status.Leading && (record.Pending != nil || link.Status.Sequence > record.Sequence) {
+			r.addStoredStatus(sw, true)
 		}
-		if payload, err := link.Status.MarshalVT(); err == nil {
-			r.add(uint32(r.Model().GetAddress(sw)), payload, true)
-		}
+	}
+}
+
+// addStoredStatus relays the stored status of sw, if there is one, as a full report.
+func (r *relay) addStoredStatus(sw grid.SwitchIndex, isUrgent bool) {
+	if link := r.supervisor.Links.Link(sw); link.IsHeard() {
+		report := link.BuildReport()
+		r.add(uint32(r.Model().GetAddress(sw)), report.Append(nil), isUrgent)
+	}
+}
+
+// requestFullStatus has a follower ask the leader for the base of a report. The leader asks the controller instead.
+func (r *relay) requestFullStatus(address uint32) {
+	if r.status.Leading {
+		return
+	}
+	if r.routine.Incomplete = append(r.routine.Incomplete, address); len(r.routine.Incomplete) == maxRelayBatch {
+		r.sendBatch(&r.routine, kindRoutineRelay)
 	}
 }
 
@@ -116,7 +133,7 @@ func (r *relay) sendBatch(batch *relaypb.Relay, kind byte) {
 			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
 		}
 	}
-	batch.Switches, batch.Statuses = batch.Switches[:0], batch.Statuses[:0]
+	batch.Switches, batch.Statuses, batch.Incomplete = batch.Switches[:0], batch.Statuses[:0], batch.Incomplete[:0]
 }
 
 func (r *relay) handleMessage(from int, data []byte) {
@@ -126,7 +143,7 @@ func (r *relay) handleMessage(from int, data []byte) {
 		return
 	}
 	r.receivedStatuses = message.Statuses
-	stamp, echo := telemetry.FromMilliseconds(message.StampMs), telemetry.FromMilliseconds(message.EchoMs)
+	stamp, echo := fieldlink.FromMilliseconds(message.StampMs), fieldlink.FromMilliseconds(message.EchoMs)
 	if message.Clock != r.peers[from].clock {
 		r.flushAt = r.now // The restarted replica can prove nothing until it has an echo.
 	}
@@ -139,6 +156,11 @@ func (r *relay) handleMessage(from int, data []byte) {
 	}
 	for i, index := range message.Switches {
 		r.takeStatus(index, message.Statuses[i])
+	}
+	for _, address := range message.Incomplete {
+		if sw := r.Model().FindSwitchAt(int(address)); sw != grid.None && r.status.Leading {
+			r.addStoredStatus(sw, false)
+		}
 	}
 }
 

@@ -108,9 +108,6 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	return r, r.failure
 }
 
-// maxPromptDelay separates an entry that is applied as it commits from one that is replayed.
-const maxPromptDelay = 500 * time.Millisecond
-
 // machine connects the supervisor to the log.
 type machine struct{ *Replica }
 
@@ -120,10 +117,6 @@ func (m machine) Apply(index, term uint64, data []byte) {
 	}
 	_, err := m.supervisor.Apply(m.now, index, data)
 	m.failure = cmp.Or(m.failure, err)
-	// The entry committed after the last proof. One of an earlier term may have been proposed long before.
-	if len(data) > 0 && term == m.status.Term && m.status.ProvedAt >= 0 && m.now-m.status.ProvedAt < maxPromptDelay {
-		m.supervisor.Committed.MarkEntryPrompt()
-	}
 	if m.failure == nil && m.config.Observer != nil {
 		m.config.Observer.ObserveEntry(m.Model(), index, data)
 	}

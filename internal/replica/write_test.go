@@ -57,7 +57,7 @@ func (g *modelGroup) encodeRecords() string {
 	}
 	snapshot, err := state.Decode(backup.Data)
 	g.check(err)
-	snapshot.LogTimeMs, snapshot.WallMs, snapshot.EventMs = 0, 0, 0
+	snapshot.LogTimeMs, snapshot.WallMs = 0, 0
 	data, err := snapshot.MarshalVT()
 	g.check(err)
 	return string(data)

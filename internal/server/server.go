@@ -150,7 +150,6 @@ func convertSettings(from cluster.Settings) supervisor.Settings {
 	settings.SenseTime = convertSeconds(from.SenseMS / 1000)
 	settings.PeakScale = from.PeakScale
 	settings.CollectorKbitS = from.CollectorKbitS
-	settings.SectionSize, settings.StormFaultCount = from.SectionSize, from.StormFaultCount
 	settings.ColdLoad.Factor = from.ColdLoad.Factor
 	settings.ColdLoad.Ramp = convertSeconds(from.ColdLoad.RampS)
 	settings.ColdLoad.Hold = convertSeconds(from.ColdLoad.HoldS)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/switchio"
+
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
@@ -92,7 +94,7 @@ func appendUnique[T comparable](values []T, value T) []T {
 
 // findSupplier returns the feeder that supplies segment now, or grid.None.
 func (s *Supervisor) findSupplier(segment grid.SegmentIndex) grid.FeederIndex {
-	if component := s.tools.Walker().WalkClosed(s.Committed.IsClosed, segment); component.IsSupplied() && !s.Committed.IsDead(segment) {
+	if component := s.tools.Walker.WalkClosed(s.Committed.IsClosed, segment); component.IsSupplied() && !s.Committed.IsDead(segment) {
 		return s.Committed.Model.Switches[component.Breakers[0]].Heads
 	}
 	return grid.None
@@ -130,14 +132,15 @@ func (s *Supervisor) describeSwitchDetail(now time.Duration, sw grid.SwitchIndex
 	if !link.IsHeard() {
 		return described
 	}
-	from, to := link.Terminal(grid.From), link.Terminal(grid.To)
 	described.StatusAgeMs = int32(min((now - link.ReceivedAt).Milliseconds(), math.MaxInt32))
-	described.FromLive, described.ToLive, described.CurrentA = from.Live, to.Live, int32(link.Status.CurrentA)
-	switch {
-	case to.PassageIn || from.PassageOut:
-		described.PassageToward = described.ToSegment
-	case from.PassageIn || to.PassageOut:
-		described.PassageToward = described.FromSegment
+	described.FromLive, described.ToLive, described.CurrentA = link.Status.Live[grid.From], link.Status.Live[grid.To], int32(link.Status.CurrentA)
+	for _, event := range slices.Backward(s.Committed.Observation(sw).Events) {
+		if event.Passage != switchio.NoPassage && link.Status.Live != [2]bool{true, true} {
+			described.PassageToward = map[switchio.Direction]string{switchio.Forward: described.ToSegment, switchio.Reverse: described.FromSegment}[event.Passage]
+		}
+		if described.PassageToward != "" || event.Live == [2]bool{true, true} && event.Closed {
+			break
+		}
 	}
 	return described
 }

@@ -9,7 +9,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/input"
-	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -128,12 +128,11 @@ func (s *Supervisor) replaceState(now time.Duration, index uint64, snapshot *sta
 		return err
 	}
 	if model != s.Committed.Model {
-		s.tools, s.Links = execute.NewTools(model, s.config.Settings), s.Links.Convert(model)
+		s.tools, s.Links = term.NewTools(model), s.Links.Convert(model)
 		s.Counters["model_changed"]++
 		s.config.Logger.Info("model changed", "index", index, "digest", migrate.FormatDigest(snapshot.ModelDigest))
 	}
 	restored := state.Restore(model, now, index, snapshot)
-	restored.InheritTimes(s.Committed)
 	s.Committed, s.Leader, s.proposedModel = restored, nil, migrate.Version{}
 	return nil
 }

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/state"
+
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/planted"
-	"fenmark.example/fenmark/internal/supervisor/advice"
-	"fenmark.example/fenmark/internal/supervisor/execute"
-	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -34,9 +35,9 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
 	// A switch that has moved and moved back agrees with a lagging log by chance, under a version that predates both moves.
-	isLogged := link.Has(fieldpb.Flag_FLAG_CLOSED) == record.Closed && (link.MovedReading <= record.Reading || now-link.MovedAt > maxPositionAge)
+	isLogged := link.Status.Closed == record.Closed && (link.MovedSequence <= record.Sequence || now-link.MovedAt > maxPositionAge)
 	// If this replica has missed the first move, the command of the second shows it.
-	isLogged = isLogged && link.Status.Epoch <= s.Committed.Version && (link.Status.Epoch != record.Pending.GetEpoch() || link.Status.Result != fieldpb.Result_RESULT_DONE)
+	isLogged = isLogged && link.Status.Epoch <= s.Committed.Version && (link.Status.Epoch != record.Pending.GetEpoch() || link.Status.Result != fieldlink.ResultDone)
 	if now-link.SampledAfter < maxPositionAge && isLogged || planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}
@@ -153,7 +154,7 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 				if link := s.Links.Link(sw); !advice.IsSilent(now-link.ReceivedAt, now-max(link.ContactAt, 0)) {
 					s.grants.heard++
 				}
-				if s.Links.Link(sw).Status.GrantVersion >= execute.GetGrantVersion(s.Committed, sw) {
+				if s.Links.Link(sw).Status.GrantVersion >= contact.GetGrantVersion(s.Committed, sw) {
 					s.grants.granted++
 				}
 			}

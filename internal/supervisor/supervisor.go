@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -26,8 +28,7 @@ type ColdLoad = execute.ColdLoad
 func DefaultSettings() Settings {
 	return Settings{
 		CloseTime: 400 * time.Millisecond, SenseTime: 40 * time.Millisecond, TripTime: 20 * time.Millisecond, PeakScale: 1, CollectorKbitS: 256,
-		ColdLoad:    ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
-		SectionSize: 4, StormFaultCount: 4,
+		ColdLoad: ColdLoad{Factor: 1.5, Ramp: 1200 * time.Second, Hold: 900 * time.Second},
 	}
 }
 
@@ -37,7 +38,7 @@ type Config struct {
 	Settings Settings
 	// Clock identifies this boot's monotonic clock; it is random and nonzero.
 	Clock  uint32
-	Field  execute.Field
+	Field  contact.Field
 	Logger *slog.Logger
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
@@ -46,7 +47,7 @@ type Config struct {
 // Supervisor holds one replica's state.
 type Supervisor struct {
 	config Config
-	tools  *execute.Tools
+	tools  *term.Tools
 	grants grantCount
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel migrate.Version
@@ -65,8 +66,8 @@ type Supervisor struct {
 func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
-		config: config, tools: execute.NewTools(config.Model, config.Settings), Counters: map[string]uint64{},
-		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock, config.Settings.SenseTime),
+		config: config, tools: term.NewTools(config.Model), Counters: map[string]uint64{},
+		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
 }
 
@@ -124,7 +125,7 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool) {
 	s.Leader = execute.NewLeader(execute.Config{
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Tools: s.tools, Field: s.config.Field,
-		Counters: s.Counters, Logger: s.config.Logger, Term: term, UnprovedElection: unprovedElection,
+		Counters: s.Counters, Logger: s.config.Logger, Number: term, UnprovedElection: unprovedElection,
 		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime,
 	}, now)
 }

@@ -4,7 +4,7 @@
 // A controller and its switch share one cabinet and read one monotonic clock.
 // The link is ordered and lossless while the controller is attached. Attaching
 // discards the unhandled requests of any earlier attachment, increments
-// Reading.Number, and delivers a Reading.
+// Reading.Number, and delivers one Reading for each retained event, oldest first.
 //
 // A Reading holds only what the switch has sensed, and its times are the times
 // of sensing. The contacts and each side's voltage are sensed separately, each
@@ -53,6 +53,8 @@ const (
 	OutcomeLive                   // a close had both sides live at its start or in its travel, or a DeadClose or an OnlyIfDead open found a live side
 	OutcomeLineTestFailed         // the line test found a fault, and the switch stayed open
 	OutcomeDead                   // a close had no supply at its start, or lost it in its travel, and the switch stayed open
+	OutcomeWaiting                // an AwaitSupply close waits for voltage
+	OutcomeCancelled              // a Cancel or an attachment ended that wait
 )
 
 // Terminal is the voltage sensing on one side of the switch.
@@ -69,7 +71,13 @@ type Terminal struct {
 // Reading is the state of the switch. All of it outlives the controller.
 type Reading struct {
 	// Number increases with every change to a field other than CurrentA and InhibitVersion.
-	Number    uint64
+	Number uint64
+	// Cabinet is nonzero, and changes whenever Number, the events or the cabinet clock restart.
+	Cabinet uint32
+	// Event is the latest event. Each event is delivered in a reading of its own.
+	Event Event
+	// IsReplay marks a reading that only delivers an earlier Event after an attachment.
+	IsReplay  bool
 	Closed    bool
 	Moving    bool
 	Local     bool
@@ -114,8 +122,15 @@ type Request struct {
 	Close bool
 	// DeadClose makes a close start only with both sides dead. It tests nothing,
 	// and completes whatever happens meanwhile. Any other close starts only with
-	// exactly one side live, and fails if either side changes during its travel.
+	// SupplySide live and the other side dead, and fails if either changes during its travel.
 	DeadClose bool
+	// SupplySide is 0 for `from` and 1 for `to`.
+	SupplySide uint8
+	// AwaitSupply makes a close wait until Deadline for voltage on SupplySide, and start
+	// as that is sensed. The switch reads as Moving meanwhile.
+	AwaitSupply bool
+	// Cancel ends the wait of the request with this ID instead, unless its mechanism has started.
+	Cancel bool
 	// OnlyIfDead aborts an open if either side is live when the contacts would part.
 	OnlyIfDead bool
 	// Deadline is the latest cabinet time at which the mechanism may start.

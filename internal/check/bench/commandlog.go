@@ -9,7 +9,9 @@ import (
 	"strconv"
 	"time"
 
-	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/contact"
+
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
 )
 
 // commandKey identifies a command.
@@ -35,10 +37,10 @@ func (c *CommandLog) addRecord(message string, key commandKey, t, planS float64,
 		c.commands = map[commandKey]commandTiming{}
 	}
 	switch timing := c.commands[key]; {
-	case message == execute.MessageCommandReleased:
+	case message == release.MessageCommandReleased:
 		timing.isReleased, timing.releasedT, timing.planS, timing.queueS = true, t, planS, float64(queueUS)/1e6
 		c.commands[key] = timing
-	case message == execute.MessageCommandSent && (!timing.isSent || t < timing.sentT):
+	case message == contact.MessageCommandSent && (!timing.isSent || t < timing.sentT):
 		timing.isSent, timing.sentT = true, t
 		c.commands[key] = timing
 	}

@@ -54,7 +54,7 @@ func removeRadioLoss(played *scenario.Scenario) *scenario.Scenario {
 
 // playStory fails t on any violation, and on any difference from the story's expectations.
 func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64, checksMoves bool) {
-	options := virtual.Options{Seed: seed, Perturb: seed%2 == 0, SectionSize: told.SectionSize}
+	options := virtual.Options{Seed: seed, Perturb: seed%2 == 0}
 	result, err := virtual.Run(t.Context(), told.model, played, options)
 	var problems []string
 	if err != nil {
@@ -95,8 +95,8 @@ func writeReplay(t *testing.T, model *grid.Model, played *scenario.Scenario, opt
 			t.Error(err)
 		}
 	}
-	return fmt.Sprintf("fenmark simulate --network %s --scenario %s --out %s --seed %d --perturb=%t --section-size %d --log -",
-		networkPath, scenarioPath, t.ArtifactDir(), options.Seed, options.Perturb, options.SectionSize)
+	return fmt.Sprintf("fenmark simulate --network %s --scenario %s --out %s --seed %d --perturb=%t --log -",
+		networkPath, scenarioPath, t.ArtifactDir(), options.Seed, options.Perturb)
 }
 
 func formatJSON(value any) string {

@@ -19,9 +19,11 @@ type Relay struct {
 	// A lower bound on the receiver's clock at stamp_ms.
 	EchoClock uint32 `protobuf:"fixed32,3,opt,name=echo_clock,json=echoClock,proto3" json:"echoClock,omitempty"`
 	EchoMs    uint64 `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echoMs,omitempty"`
-	// statuses[i] is an encoded Status of the controller of switch switches[i].
+	// statuses[i] is an encoded fieldlink.Report of the controller of switch switches[i].
 	Switches []uint32 `protobuf:"varint,5,rep,packed,name=switches,proto3" json:"switches,omitempty"`
 	Statuses [][]byte `protobuf:"bytes,6,rep,name=statuses,proto3" json:"statuses,omitempty"`
+	// The switches whose reports the sender cannot complete. The leader relays their full statuses.
+	Incomplete []uint32 `protobuf:"varint,20,rep,packed,name=incomplete,proto3" json:"incomplete,omitempty"`
 }
 
 func (x *Relay) Reset() {
@@ -72,6 +74,13 @@ func (x *Relay) GetStatuses() [][]byte {
 	return nil
 }
 
+func (x *Relay) GetIncomplete() []uint32 {
+	if x != nil {
+		return x.Incomplete
+	}
+	return nil
+}
+
 func (m *Relay) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -100,6 +109,13 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Incomplete) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Incomplete)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.Statuses) > 0 {
 		for iNdEx := len(m.Statuses) - 1; iNdEx >= 0; iNdEx-- {
@@ -148,6 +164,7 @@ func (m *Relay) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoMs)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Switches)
 	n += protobuf_go_lite.SizeBytesSlice(1, m.Statuses)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.Incomplete)
 	n += len(m.unknownFields)
 	return n
 }
@@ -252,6 +269,36 @@ func (m *Relay) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			m.Statuses = append(m.Statuses, v)
+		case 20:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Incomplete = append(m.Incomplete, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Incomplete) == 0 {
+					m.Incomplete = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Incomplete = append(m.Incomplete, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -12,18 +12,19 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 )
 
 var check = clustertest.Check
 
-const eventFlags = uint32(fieldpb.Flag_FLAG_EVENT)
+func newReport(timeMS uint64, flags fieldlink.Flags) *fieldlink.Report {
+	return &fieldlink.Report{Status: fieldlink.Status{Time: fieldlink.FromMilliseconds(timeMS)}, Flags: flags}
+}
 
-func sealStatus(t testing.TB, keys *fieldlink.Keyring, index int, status *fieldpb.Status) []byte {
+func sealStatus(t testing.TB, keys *fieldlink.Keyring, index int, status *fieldlink.Report) []byte {
 	address := fieldlink.ControllerAddress(index)
 	endpoint, err := fieldlink.NewControllerEndpoint(address, keys.ControllerKey(address))
 	check(t, err)
-	return endpoint.SealStatus(fieldlink.ReplicaAddress(0), status).Data
+	return endpoint.SealReport(fieldlink.ReplicaAddress(0), status).Data
 }
 
 // openSocket returns a socket that is not yet running, and its gateway's end of the link.
@@ -61,11 +62,11 @@ func readDatagram(t *testing.T, connection *net.UDPConn) string {
 func TestDatagramsAreSortedOrDroppedAndCounted(t *testing.T) {
 	socket, gateway, address := startSocket(t)
 	keys := socket.replica.Manifest().FieldKeys
-	heartbeat := sealStatus(t, keys, 1, &fieldpb.Status{Reading: 1})
-	event := sealStatus(t, keys, 2, &fieldpb.Status{Reading: 1, Flags: eventFlags})
+	heartbeat := sealStatus(t, keys, 1, newReport(1, 0))
+	event := sealStatus(t, keys, 2, newReport(1, fieldlink.GroupState))
 	for _, data := range [][]byte{
-		sealStatus(t, fieldlink.NewKeyring(make([]byte, fieldlink.SecretBytes)), 1, &fieldpb.Status{}),
-		sealStatus(t, keys, 1000, &fieldpb.Status{}),
+		sealStatus(t, fieldlink.NewKeyring(make([]byte, fieldlink.SecretBytes)), 1, newReport(0, 0)),
+		sealStatus(t, keys, 1000, newReport(0, 0)),
 		make([]byte, 5000), heartbeat[:3], heartbeat, event,
 	} {
 		_, err := gateway.WriteTo(data, address)
@@ -127,21 +128,21 @@ func TestFloodLimitsOnlyItsSource(t *testing.T) {
 	keys := fieldlink.NewKeyring(bytes.Repeat([]byte{1}, fieldlink.SecretBytes))
 	otherKeys := fieldlink.NewKeyring(bytes.Repeat([]byte{2}, fieldlink.SecretBytes))
 	f := newFilter(0, keys, 3)
-	replayed, admittedCount := sealStatus(t, keys, 1, &fieldpb.Status{Reading: 1}), 0
+	replayed, admittedCount := sealStatus(t, keys, 1, newReport(1, 0)), 0
 	for i := range uint64(1000) {
 		now := time.Duration(i) * time.Millisecond
-		if _, reason := f.classifyDatagram(now, sealStatus(t, keys, 0, &fieldpb.Status{TimeMs: i + 1})); reason == "" {
+		if _, reason := f.classifyDatagram(now, sealStatus(t, keys, 0, newReport(i+1, 0))); reason == "" {
 			admittedCount++
 		}
 		f.classifyDatagram(now, replayed)
-		f.classifyDatagram(now, sealStatus(t, otherKeys, 2, &fieldpb.Status{TimeMs: i + 1}))
+		f.classifyDatagram(now, sealStatus(t, otherKeys, 2, newReport(i+1, 0)))
 	}
 	if expected := burstSize + 49; admittedCount != expected {
 		t.Errorf("admitted %d datagrams of the flood, expected %d", admittedCount, expected)
 	}
 	for _, index := range []int{1, 2} {
-		for reading := range uint64(10) {
-			data := sealStatus(t, keys, index, &fieldpb.Status{Reading: 2 + reading, Flags: eventFlags})
+		for i := range uint64(10) {
+			data := sealStatus(t, keys, index, newReport(2+i, fieldlink.GroupState))
 			if urgent, reason := f.classifyDatagram(time.Second, data); !urgent {
 				t.Fatalf("controller %d: event was dropped as %q", index, reason)
 			}
@@ -158,7 +159,7 @@ func BenchmarkReceive(b *testing.B) {
 	defer sender.close()
 	messages := new(batch)
 	for i := range batchSize {
-		messages.setBuffer(i, sealStatus(b, socket.replica.Manifest().FieldKeys, i%32, &fieldpb.Status{Boot: 1, TimeMs: 1e6}))
+		messages.setBuffer(i, sealStatus(b, socket.replica.Manifest().FieldKeys, i%32, newReport(1e6, 0)))
 		messages.setDestination(i, newGateway(address.(*net.UDPAddr)))
 	}
 	socket.counters.Add("datagrams_received", 0)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 )
 
 // A controller may send burstSize datagrams at once and 50 a second after that.
@@ -32,7 +31,7 @@ func (b *bucket) takeToken(now time.Duration) bool {
 // senderState rate-limits one controller. Statuses that are not its newest have
 // their own bucket, so that replayed ones cannot crowd out new ones.
 type senderState struct {
-	reading, timeMS uint64
+	timeMS          uint32
 	newer, repeated bucket
 	// generation is the newest key generation used. Other goroutines read it.
 	generation atomic.Uint32
@@ -43,7 +42,6 @@ type senderState struct {
 type filter struct {
 	endpoint *fieldlink.ReplicaEndpoint
 	senders  atomic.Pointer[[]*senderState] // by address
-	status   fieldpb.Status
 }
 
 func newFilter(replicaIndex int, keys *fieldlink.Keyring, switchCount int) *filter {
@@ -73,25 +71,19 @@ func (f *filter) classifyDatagram(now time.Duration, data []byte) (urgent bool, 
 	if err != nil {
 		return false, fieldlink.NameError(err)
 	}
-	status := &f.status
-	status.Reset()
-	if status.UnmarshalVT(payload) != nil {
+	flags, timeMS, ok := fieldlink.PeekReport(payload)
+	if !ok {
 		return false, fieldlink.NameError(fieldlink.ErrMalformed)
 	}
 	sender := senders[from.Index()]
 	generation, _ := binary.Uvarint(data[1:]) // it follows the version byte
 	sender.generation.Store(max(sender.generation.Load(), uint32(generation)))
 	tokens := &sender.repeated
-	if status.Reading > sender.reading || status.Reading == sender.reading && status.TimeMs > sender.timeMS {
-		sender.reading, sender.timeMS, tokens = status.Reading, status.TimeMs, &sender.newer
+	if sender.newer == 0 || int32(timeMS-sender.timeMS) > 0 {
+		sender.timeMS, tokens = timeMS, &sender.newer
 	}
 	if !tokens.takeToken(now) {
 		return false, "rate_limited"
 	}
-	return isUrgent(fieldpb.Flag(status.Flags)), ""
-}
-
-func isUrgent(flags fieldpb.Flag) bool {
-	const liveSag = fieldpb.Flag_FLAG_SAG | fieldpb.Flag_FLAG_FROM_LIVE | fieldpb.Flag_FLAG_TO_LIVE
-	return flags&fieldpb.Flag_FLAG_REPLY != 0 || flags&fieldpb.Flag_FLAG_EVENT != 0 && flags&liveSag != liveSag
+	return !flags.IsHeartbeat(), ""
 }

@@ -8,7 +8,6 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -35,7 +34,7 @@ func TestNewSubstationUsesItsLoggedGateway(t *testing.T) {
 	check(t, gateway.SetReadDeadline(time.Now().Add(clustertest.Timeout)))
 	_, err = gateway.Read(make([]byte, 100))
 	check(t, err)
-	_, err = gateway.WriteTo(sealStatus(t, socket.replica.Manifest().FieldKeys, address, &fieldpb.Status{Reading: 1}), socketAddress)
+	_, err = gateway.WriteTo(sealStatus(t, socket.replica.Manifest().FieldKeys, address, newReport(1, 0)), socketAddress)
 	check(t, err)
 	clustertest.WaitUntil(t, "the new controller's heartbeat arrives", func() bool { return len(socket.Routine) == 1 })
 }

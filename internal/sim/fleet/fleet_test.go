@@ -9,11 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // Two substations: s1 -cb1- a1 -sw- a2 -tie- b1 -cb2- s2. The tie belongs to the second feeder.
@@ -42,27 +43,25 @@ func runInBothLayouts(t *testing.T, test func(*testing.T, Config)) {
 	}
 }
 
-func hasFlag(status *fieldpb.Status, flag fieldpb.Flag) bool { return status.Flags&uint32(flag) != 0 }
-
 func (b *testbed) injectFault() {
 	b.applyAction(driver.Action{Event: &scenario.Event{Type: scenario.Fault, Bus: "a1"}})
 	b.waitForRecord(trace.TypeSwitch, "cb1")
-	b.pollStatus(firstBreaker, "the trip is reported", func(s *fieldpb.Status) bool {
-		return hasFlag(s, fieldpb.Flag_FLAG_TRIPPED) && !hasFlag(s, fieldpb.Flag_FLAG_TO_LIVE)
+	b.pollStatus(firstBreaker, "the trip is reported", func(s *fieldlink.Status) bool {
+		return s.Cause == switchio.CauseProtection && !s.Live[grid.To]
 	})
 }
 
 // checkRestoration tests the tie's line against a fault in the other feeder, isolates it, and picks up the rest.
 func checkRestoration(b *testbed) {
 	b.injectFault()
-	if result := b.runCommand(tie, true).Result; result != fieldpb.Result_RESULT_LINE_TEST_FAILED {
+	if result := b.runCommand(tie, true).Result; result != fieldlink.ResultLineTestFailed {
 		b.t.Fatalf("the close toward the fault has result %v, expected a failed line test", result)
 	}
 	b.waitForRecord(trace.TypeLineTestFailed, "tie")
 	b.runCommand(sectionalizer, false)
 	b.runCommand(tie, true)
-	b.pollStatus(tie, "the tie senses a live `to` side and 46 A", func(s *fieldpb.Status) bool {
-		return hasFlag(s, fieldpb.Flag_FLAG_TO_LIVE) && s.CurrentA == 46
+	b.pollStatus(tie, "the tie senses a live `to` side and 46 A", func(s *fieldlink.Status) bool {
+		return s.Live[grid.To] && s.CurrentA == 46
 	})
 	opened, closed := b.waitForRecord(trace.TypeSwitch, "sw"), b.waitForRecord(trace.TypeSwitch, "tie")
 	if closed.Plan != "7" || closed.CommandT <= opened.T || closed.T-closed.CommandT < 50*time.Millisecond {
@@ -113,8 +112,8 @@ func TestControllerRestartsWithEachDisk(t *testing.T) {
 			b.applyAction(action)
 			action.End, action.Disks = true, []string{disk}
 			b.applyAction(action)
-			after := b.pollStatus(sectionalizer, "the controller reboots", func(s *fieldpb.Status) bool { return s.Boot != before.Boot })
-			if (after.Epoch == before.Epoch) != keepsEpoch || after.Reading <= before.Reading || hasFlag(after, fieldpb.Flag_FLAG_CLOSED) {
+			after := b.pollStatus(sectionalizer, "the controller reboots", func(s *fieldlink.Status) bool { return s.Boot != before.Boot })
+			if (after.Epoch == before.Epoch) != keepsEpoch || after.BootNumber <= before.BootNumber || after.Closed {
 				t.Errorf("disk %s: status is %v after %v, expected an open switch, a higher reading, and keepsEpoch %v", disk, after, before, keepsEpoch)
 			}
 		}
@@ -128,14 +127,14 @@ func TestPausedControllerReportsNothingStale(t *testing.T) {
 		b.applyAction(action)
 		b.injectFault()
 		before := b.getStatus(sectionalizer)
-		if !hasFlag(before, fieldpb.Flag_FLAG_FROM_LIVE) {
+		if !before.Live[grid.From] {
 			t.Fatalf("the paused controller reported the outage: %v", before)
 		}
-		b.sendDownlink(b.endpoint, sectionalizer, &fieldpb.Downlink{Poll: true})
+		b.sendDownlink(b.endpoint, sectionalizer, &fieldlink.Downlink{Poll: true})
 		action.End = true
 		b.applyAction(action)
-		after := b.pollStatus(sectionalizer, "the controller resumes", func(s *fieldpb.Status) bool { return s.TimeMs != before.TimeMs })
-		if hasFlag(after, fieldpb.Flag_FLAG_FROM_LIVE) || after.Boot != before.Boot {
+		after := b.pollStatus(sectionalizer, "the controller resumes", func(s *fieldlink.Status) bool { return s.Time != before.Time })
+		if after.Live[grid.From] || after.Boot != before.Boot {
 			t.Fatalf("status after the pause is %v, expected a dead switch and boot %d", after, before.Boot)
 		}
 	})
@@ -150,10 +149,10 @@ func TestPersistentFleetResumes(t *testing.T) {
 	must(first.fleets[0].Stop())
 
 	second := startTestbed(t, config)
-	if after := second.getStatus(firstBreaker); after.Reading <= before.Reading || after.ToLoss != before.ToLoss || !hasFlag(after, fieldpb.Flag_FLAG_TO_IN) {
-		t.Fatalf("status is %v after %v, expected a higher reading with the same loss and passage", after, before)
+	if after := second.getStatus(firstBreaker); after.Cabinet == before.Cabinet || after.Closed || after.Cause != switchio.CauseProtection {
+		t.Fatalf("status is %v after %v, expected a new cabinet id and a tripped switch", after, before)
 	}
-	if result := second.runCommand(firstBreaker, true).Result; result != fieldpb.Result_RESULT_LINE_TEST_FAILED {
+	if result := second.runCommand(firstBreaker, true).Result; result != fieldlink.ResultLineTestFailed {
 		t.Fatalf("the close has result %v, expected the saved fault to fail its line test", result)
 	}
 }

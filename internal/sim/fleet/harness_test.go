@@ -57,7 +57,7 @@ func generateModel(feederCount, switchCount int) *grid.Model {
 	return must(must(generate.Network(generate.NetworkOptions{FeederCount: feederCount, SwitchCount: switchCount, Seed: 1})).Build())
 }
 
-// mockReplica acknowledges every status, grants nothing but a version, and
+// mockReplica answers every status with a request for full ones, grants nothing but a version, and
 // keeps each controller's newest status.
 type mockReplica struct {
 	socket   *net.UDPConn
@@ -67,7 +67,7 @@ type mockReplica struct {
 
 	mutex       sync.Mutex
 	endpoint    *fieldlink.ReplicaEndpoint
-	statuses    map[grid.SwitchIndex]*fieldpb.Status
+	statuses    map[grid.SwitchIndex]*fieldlink.Status
 	statusCount int
 }
 
@@ -80,33 +80,33 @@ func (r *mockReplica) serveStatuses() {
 			return
 		}
 		from, payload, err := endpoint.Open(buffer[:size])
-		status := new(fieldpb.Status)
-		if err != nil || status.UnmarshalVT(payload) != nil {
+		var report fieldlink.Report
+		if err != nil || report.Decode(payload, &fieldlink.Status{}) != nil {
 			continue
 		}
-		index := grid.SwitchIndex(from.Index())
+		index, status := grid.SwitchIndex(from.Index()), &report.Status
 		r.mutex.Lock()
 		r.statusCount++
-		if status.Reading >= r.statuses[index].GetReading() {
+		if r.statuses[index] == nil || status.IsAfter(r.statuses[index]) {
 			r.statuses[index] = status
 		}
 		r.mutex.Unlock()
-		downlink := &fieldpb.Downlink{AcknowledgedReading: status.Reading}
+		downlink := &fieldlink.Downlink{}
 		if status.GrantVersion == 0 {
-			downlink.Grant = &fieldpb.Grant{Version: 1, HeartbeatMs: 2000}
+			downlink.Grant = &fieldpb.Grant{Version: 1}
 		}
 		r.sendDownlink(endpoint, index, downlink)
 	}
 }
 
-func (r *mockReplica) sendDownlink(endpoint *fieldlink.ReplicaEndpoint, index grid.SwitchIndex, downlink *fieldpb.Downlink) {
-	downlink.Clock, downlink.StampMs = 1, uint64(time.Since(r.started).Milliseconds())+1
-	downlink.WitnessTerm, downlink.WitnessIndex, downlink.ReachableReplicas = 1, downlink.StampMs, 1
+func (r *mockReplica) sendDownlink(endpoint *fieldlink.ReplicaEndpoint, index grid.SwitchIndex, downlink *fieldlink.Downlink) {
+	downlink.Clock, downlink.Stamp = 1, time.Since(r.started)
+	downlink.WitnessTerm, downlink.WitnessIndex = 1, fieldlink.ToMilliseconds(downlink.Stamp)
 	data := endpoint.Seal(fieldlink.ControllerAddress(int(index)), downlink).Data
 	_, _ = r.socket.WriteToUDPAddrPort(data, r.gateways[r.model.Switches[index].Substation])
 }
 
-func (r *mockReplica) getStatus(index grid.SwitchIndex) *fieldpb.Status {
+func (r *mockReplica) getStatus(index grid.SwitchIndex) *fieldlink.Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.statuses[index]
@@ -133,7 +133,7 @@ func startTestbed(t testing.TB, configs ...Config) *testbed {
 	t.Cleanup(func() { _ = socket.Close() })
 	b := &testbed{t: t, mockReplica: &mockReplica{
 		socket: socket, model: configs[0].Model, started: time.Now(),
-		endpoint: fieldlink.NewReplicaEndpoint(0, testKeys), statuses: map[grid.SwitchIndex]*fieldpb.Status{},
+		endpoint: fieldlink.NewReplicaEndpoint(0, testKeys), statuses: map[grid.SwitchIndex]*fieldlink.Status{},
 	}}
 	for _, config := range configs {
 		config.OnRecord = func(record trace.Record) {
@@ -153,7 +153,7 @@ func startTestbed(t testing.TB, configs ...Config) *testbed {
 	}
 	granted := grid.SwitchIndex(0)
 	b.waitUntil("every controller holds its grant", func() bool {
-		for int(granted) < len(b.model.Switches) && b.getStatus(granted).GetGrantVersion() > 0 {
+		for int(granted) < len(b.model.Switches) && b.getStatus(granted) != nil && b.getStatus(granted).GrantVersion > 0 {
 			granted++
 		}
 		return int(granted) == len(b.model.Switches)
@@ -210,26 +210,26 @@ func (b *testbed) waitForRecord(recordType trace.Type, switchID string) (found t
 }
 
 // pollStatus polls a controller until its status meets the condition.
-func (b *testbed) pollStatus(index grid.SwitchIndex, description string, condition func(*fieldpb.Status) bool) *fieldpb.Status {
+func (b *testbed) pollStatus(index grid.SwitchIndex, description string, condition func(*fieldlink.Status) bool) *fieldlink.Status {
 	b.t.Helper()
 	b.waitUntil(description, func() bool {
-		b.sendDownlink(b.endpoint, index, &fieldpb.Downlink{Poll: true})
+		b.sendDownlink(b.endpoint, index, &fieldlink.Downlink{Poll: true})
 		return condition(b.getStatus(index))
 	})
 	return b.getStatus(index)
 }
 
 // runCommand sends a command, with a new epoch whenever it has expired, and returns its final status.
-func (b *testbed) runCommand(index grid.SwitchIndex, closed bool) *fieldpb.Status {
+func (b *testbed) runCommand(index grid.SwitchIndex, closed bool) *fieldlink.Status {
 	b.t.Helper()
 	for {
 		last := b.getStatus(index)
-		command := &fieldpb.Command{Epoch: last.Epoch + 1, Boot: last.Boot, TimeMs: last.TimeMs, Close: closed, Plan: 7}
-		status := b.pollStatus(index, "the command ends", func(s *fieldpb.Status) bool {
-			b.sendDownlink(b.endpoint, index, &fieldpb.Downlink{Command: command})
-			return s.Epoch == command.Epoch && s.Result != fieldpb.Result_RESULT_RUNNING
+		command := fieldlink.Command{Epoch: last.Epoch + 1, Boot: last.Boot, Time: last.Time, Close: closed, Plan: 7}
+		status := b.pollStatus(index, "the command ends", func(s *fieldlink.Status) bool {
+			b.sendDownlink(b.endpoint, index, &fieldlink.Downlink{Command: command})
+			return s.Epoch == command.Epoch && s.Result != fieldlink.ResultRunning
 		})
-		if status.Result != fieldpb.Result_RESULT_EXPIRED {
+		if status.Result != fieldlink.ResultExpired {
 			return status
 		}
 	}

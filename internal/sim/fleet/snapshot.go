@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,6 +66,7 @@ func (s *snapshot) listFaults(model *grid.Model, translator *plant.Translator) m
 func (s *snapshot) restoreReading(id string, reading *switchio.Reading) {
 	saved := s.Switches[id]
 	reading.Number += s.HighestReading
+	reading.Cabinet = max(1, rand.Uint32()) // The events are not saved, and the clock may have restarted.
 	reading.Cause, reading.MoveNumber, reading.SagCount = saved.Cause, saved.MoveNumber, saved.SagCount
 	reading.Passage, reading.PassageNumber = saved.Passage, saved.PassageNumber
 	if !saved.Moving {

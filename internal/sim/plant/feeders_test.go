@@ -224,7 +224,7 @@ func drawOperation(random *rand.Rand, index *Index) Operation {
 	case choice < 10:
 		move.Request = switchio.Request{OnlyIfDead: true, Cause: switchio.CauseGrant}
 	default:
-		move.Request = switchio.Request{Close: choice > 11, Cause: switchio.CauseCommand}
+		move.Request = switchio.Request{Close: choice > 11, SupplySide: uint8(choice % 2), Cause: switchio.CauseCommand}
 	}
 	return move
 }

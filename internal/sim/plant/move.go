@@ -26,7 +26,7 @@ func (t *transaction) startClose(s *regionSwitch) {
 		t.endTravel(s, switchio.OutcomeDone, t.time)
 	case s.Live == [2]bool{true, true}, isDeadClose && !isDead:
 		t.endTravel(s, switchio.OutcomeLive, t.time)
-	case isDead && !isDeadClose:
+	case !isDeadClose && !s.Live[getSupplySide(&t.operation.Request)]:
 		t.endTravel(s, switchio.OutcomeDead, t.time)
 	default:
 		state := s.feeder.State

@@ -79,13 +79,20 @@ func (p *Plant) NextDeadline() time.Duration {
 
 // Flush must follow each batch of inputs. The caller owns the result.
 func (p *Plant) Flush(now time.Duration) Output {
-	travelled := p.switches.Flush(now)
-	for _, operation := range travelled.Operations {
-		p.feeders.Submit(now, operation)
+	switched := p.switches.Flush(now)
+	output := Output{Readings: switched.Readings}
+	for {
+		for _, operation := range switched.Operations {
+			p.feeders.Submit(now, operation)
+		}
+		decided := p.feeders.Flush(now)
+		for _, sense := range decided.Senses {
+			p.switches.HandleSense(now, sense)
+		}
+		switched = p.switches.Flush(now) // A sensed voltage can start a close that waited for it.
+		output.Readings, output.Records = append(output.Readings, switched.Readings...), append(output.Records, decided.Records...)
+		if len(switched.Operations) == 0 {
+			return output
+		}
 	}
-	decided := p.feeders.Flush(now)
-	for _, sense := range decided.Senses {
-		p.switches.HandleSense(now, sense)
-	}
-	return Output{Readings: append(travelled.Readings, p.switches.Flush(now).Readings...), Records: decided.Records}
 }

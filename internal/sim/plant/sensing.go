@@ -122,6 +122,7 @@ func (s *Switches) senseChanges(now time.Duration) {
 		r, before := &c.hosted.Reading, c.hosted.Reading
 		if c.updateReading(at, r.Number+1); *r != before {
 			r.Number++
+			s.recordEvent(at, c)
 		}
 		if c.quantities[quantityCurrent] {
 			r.CurrentA = c.sense.State.CurrentA
@@ -129,6 +130,7 @@ func (s *Switches) senseChanges(now time.Duration) {
 		if *r != before {
 			s.emitReading(c.hosted)
 		}
+		s.resumeWait(now, c.hosted)
 	}
 }
 

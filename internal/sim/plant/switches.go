@@ -54,6 +54,7 @@ type Switches struct {
 	settings Settings
 	hosted   map[grid.SwitchIndex]*hostedSwitch
 	travels  schedule.Queue[travel]
+	expiries schedule.Queue[*hostedSwitch] // of closes that wait for supply
 	changes  schedule.Queue[change]
 	output   SwitchOutput
 }
@@ -67,6 +68,8 @@ type hostedSwitch struct {
 	actual SwitchState
 	// sensedAt holds, for each quantity, when its latest change is sensed.
 	sensedAt [quantityCount]time.Duration
+	// events holds the retained events, once there is one after the initial state.
+	events []switchio.Event
 
 	// The latest travel.
 	travelNumber uint64
@@ -88,6 +91,7 @@ func NewSwitches(settings Settings, setups []SwitchSetup) *Switches {
 	s := &Switches{settings: settings, hosted: make(map[grid.SwitchIndex]*hostedSwitch, len(setups))}
 	for _, setup := range setups {
 		r := &setup.Reading
+		startEventLog(r, settings.Seed, setup.Index)
 		actual := SwitchState{Closed: r.Closed, Live: [2]bool{r.Terminals[grid.From].Live, r.Terminals[grid.To].Live}}
 		s.hosted[setup.Index] = &hostedSwitch{SwitchSetup: setup, actual: actual, random: *rand.NewPCG(settings.Seed, 0x7365_6e73<<32|uint64(setup.Index))}
 	}
@@ -106,9 +110,6 @@ func (s *Switches) advanceReading(h *hostedSwitch) {
 	s.emitReading(h)
 }
 
-// Attach connects a controller that has just booted.
-func (s *Switches) Attach(index grid.SwitchIndex) { s.advanceReading(s.hosted[index]) }
-
 // HandleRequest takes a request from the switch's controller.
 func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, request switchio.Request) {
 	s.senseChanges(now)
@@ -117,11 +118,21 @@ func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, requ
 	if request.WritesInhibit {
 		r.InhibitVersion = request.InhibitVersion
 	}
-	if request.WritesInhibit || r.Moving {
+	if request.Cancel && request.ID == r.RequestID && h.isWaiting() {
+		s.endWait(h, switchio.OutcomeCancelled)
+		return
+	}
+	if request.WritesInhibit || request.Cancel || r.Moving {
 		s.emitReading(h)
 		return
 	}
-	r.RequestID = request.ID
+	s.startRequest(now, h, request)
+}
+
+// startRequest applies the switch's own checks to request, and starts its travel or its wait for supply.
+func (s *Switches) startRequest(now time.Duration, h *hostedSwitch, request switchio.Request) {
+	r := &h.Reading
+	r.RequestID, r.Moving = request.ID, false
 	switch {
 	case r.Local:
 		r.Outcome = switchio.OutcomeLocal
@@ -129,6 +140,9 @@ func (s *Switches) HandleRequest(now time.Duration, index grid.SwitchIndex, requ
 		r.Outcome = switchio.OutcomeExpired
 	case r.Closed == request.Close:
 		r.Outcome = switchio.OutcomeDone
+	case request.Close && request.AwaitSupply && !request.DeadClose && !r.Event.Live[getSupplySide(&request)]:
+		r.Outcome, r.Moving, h.request = switchio.OutcomeWaiting, true, request
+		s.expiries.Push(request.Deadline, h)
 	default:
 		r.Outcome, r.Moving = switchio.OutcomeMoving, true
 		s.startTravel(now, h, request)
@@ -182,13 +196,14 @@ func (s *Switches) ChangeCondition(change ConditionChange) {
 
 // NextDeadline returns the time at which the next travel ends or the next change is sensed.
 func (s *Switches) NextDeadline() time.Duration {
-	return min(s.travels.NextDeadline(), s.changes.NextDeadline())
+	return min(s.travels.NextDeadline(), s.expiries.NextDeadline(), s.changes.NextDeadline())
 }
 
 // Flush senses the changes and ends the travels that are due. A switch stays
 // Moving until it senses how its feeder has decided the move.
 func (s *Switches) Flush(now time.Duration) SwitchOutput {
 	s.senseChanges(now)
+	s.expireWaits(now)
 	for due, ok := s.travels.PopDue(now); ok; due, ok = s.travels.PopDue(now) {
 		switch h := due.hosted; {
 		case !h.isTravelling(due.number):

@@ -83,11 +83,11 @@ type Radio struct {
 }
 
 type controller struct {
-	transmitter     transmitter
-	uplinks         [2]link    // by direction
-	peerLinks       []peerLink // from this controller
-	failures        []Effect
-	reportedReading uint64
+	transmitter      transmitter
+	uplinks          [2]link    // by direction
+	peerLinks        []peerLink // from this controller
+	failures         []Effect
+	reportedSequence uint64
 }
 
 const controllersPerPage = 64

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/schedule"
@@ -27,7 +26,7 @@ func newRadio(settings scenario.Radio) *Radio {
 
 // newDatagram returns 100 bytes, which take 16 ms to leave a controller and 4 ms to pass a collector.
 func newDatagram(from, to fieldlink.Address) []byte {
-	return append([]byte{1, 1, byte(from), byte(to)}, make([]byte, 96)...)
+	return append([]byte{2, 1, byte(from), byte(to)}, make([]byte, 96)...)
 }
 
 // listArrivals empties the radio, and returns the arrival times relative to start.
@@ -156,15 +155,15 @@ func TestUnknownLinksAreDropped(t *testing.T) {
 	}
 }
 
-func TestReportsCountOncePerReading(t *testing.T) {
+func TestReportsCountOncePerEvent(t *testing.T) {
 	endpoint, err := fieldlink.NewControllerEndpoint(first, fieldlink.NewKeyring(make([]byte, 32)).ControllerKey(first))
 	if err != nil {
 		t.Fatal(err)
 	}
 	r := newRadio(idealRadio)
-	event, sag := uint32(fieldpb.Flag_FLAG_EVENT), uint32(fieldpb.Flag_FLAG_SAG)
-	for _, status := range []*fieldpb.Status{{Reading: 1}, {Reading: 2, Flags: event}, {Reading: 2, Flags: event}, {Reading: 3, Flags: sag}} {
-		r.Send(0, endpoint.SealStatus(replica, status).Data)
+	event := &fieldlink.Report{Status: fieldlink.Status{Cabinet: 1, Boot: 1, Sequence: 2}, Flags: fieldlink.GroupState}
+	for _, status := range []*fieldlink.Report{{}, event, event, {Status: event.Status, Flags: fieldlink.FlagSag}} {
+		r.Send(0, endpoint.SealReport(replica, status).Data)
 	}
 	if r.ReportCount() != 2 {
 		t.Fatalf("report count is %d, expected 2", r.ReportCount())

@@ -16,11 +16,16 @@ type clock struct {
 	drift               float64 // the rate, less 1
 	isStopped           bool
 	skews               []*scenario.Event
+	// earlier applies before anchor, so that a replayed event keeps its time.
+	earlier *clock
 }
 
 func (c *clock) convertToLocal(t time.Duration) time.Duration {
 	if c.isStopped {
 		return c.anchorLocal
+	}
+	if t < c.anchor && c.earlier != nil {
+		return c.earlier.convertToLocal(t)
 	}
 	elapsed := t - c.anchor
 	return c.anchorLocal + elapsed + time.Duration(float64(elapsed)*c.drift)
@@ -46,7 +51,8 @@ func (c *clock) setStopped(now time.Duration, isStopped bool) {
 
 // applySkew starts or ends a clock_skew event. Of overlapping drifts, the largest applies.
 func (c *clock) applySkew(now time.Duration, action driver.Action) {
-	c.anchor, c.anchorLocal = now, c.convertToLocal(now)
+	earlier := *c
+	c.anchor, c.anchorLocal, c.earlier = now, c.convertToLocal(now), &earlier
 	if action.End {
 		c.skews = slices.DeleteFunc(c.skews, func(e *scenario.Event) bool { return e == action.Event })
 	} else {

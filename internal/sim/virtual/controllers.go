@@ -21,6 +21,7 @@ type controllerNode struct {
 	// timerAt is the earliest entry for this node in controllerTimers, at or before deadline.
 	timerAt, deadline time.Duration
 	isPaused          bool
+	cabinet           uint32
 	clock             clock
 	disk              controllerDisk
 	// Input that arrives during a pause.
@@ -110,11 +111,7 @@ func (s *simulation) deliverReading(index grid.SwitchIndex, reading switchio.Rea
 	case node.isPaused:
 		node.readings = append(node.readings, reading)
 	default:
-		for side := range reading.Terminals {
-			reading.Terminals[side].LossTime = node.clock.convertToLocal(reading.Terminals[side].LossTime)
-		}
-		reading.PassageTime, reading.SagTime = node.clock.convertToLocal(reading.PassageTime), node.clock.convertToLocal(reading.SagTime)
-		reading.MoveTime, reading.FailedTestTime = node.clock.convertToLocal(reading.MoveTime), node.clock.convertToLocal(reading.FailedTestTime)
+		node.cabinet, reading.Event.Time = reading.Cabinet, node.clock.convertToLocal(reading.Event.Time)
 		node.core.HandleReading(node.clock.convertToLocal(s.now), reading)
 	}
 }

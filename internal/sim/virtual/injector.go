@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 const (
@@ -64,9 +64,10 @@ func (j *injector) impersonateController(sender, replica fieldlink.Address) {
 	if err != nil || other == sender {
 		return
 	}
-	flags := fieldpb.Flag_FLAG_FROM_LIVE | fieldpb.Flag_FLAG_TO_IN | fieldpb.Flag_FLAG_TRIPPED | fieldpb.Flag_FLAG_EVENT
-	status := &fieldpb.Status{Boot: 1, Reading: 1 << 30, ToLoss: 1 << 30, Flags: uint32(flags)}
-	j.inject("impersonating", replica, endpoint.SealStatus(replica, status).Data)
+	status := &fieldlink.Report{Flags: fieldlink.AllGroups, Status: fieldlink.Status{
+		Cabinet: max(1, j.controllers[other.Index()].cabinet), Boot: 1, BootNumber: 1 << 30, Sequence: 1 << 30, Cause: switchio.CauseProtection, Live: [2]bool{true, false},
+	}}
+	j.inject("impersonating", replica, endpoint.SealReport(replica, status).Data)
 }
 
 func (j *injector) inject(kind string, to fieldlink.Address, data []byte) {

@@ -1,11 +1,12 @@
 package virtual
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 func (s *simulation) createLogger() *slog.Logger {
@@ -49,23 +50,22 @@ func (s *simulation) nameNode(address fieldlink.Address) string {
 // describePayload returns no text for a heartbeat or a bare acknowledgement.
 func describePayload(from, to fieldlink.Address, payload []byte) (kind, text string) {
 	var (
-		status   fieldpb.Status
-		downlink fieldpb.Downlink
-		report   fieldpb.PeerReport
+		status   fieldlink.Report
+		downlink fieldlink.Downlink
+		report   fieldlink.PeerReport
 	)
 	switch {
 	case to.IsReplica():
-		if status.UnmarshalVT(payload) == nil && status.Flags&uint32(fieldpb.Flag_FLAG_EVENT|fieldpb.Flag_FLAG_REPLY) != 0 {
-			return "status", fmt.Sprintf("%v reading=%d time_ms=%d epoch=%d %v", listFlags(status.Flags), status.Reading, status.TimeMs, status.Epoch, status.Result)
+		if !errors.Is(status.Decode(payload, &fieldlink.Status{}), fieldlink.ErrMalformed) && !status.Flags.IsHeartbeat() {
+			return "status", describeReport(&status)
 		}
 	case !from.IsReplica():
-		if report.UnmarshalVT(payload) == nil && report.Dead {
+		if report.Decode(payload) == nil && report.Dead {
 			return "peer report", fmt.Sprintf("segment=%d in=%t out=%t reply_requested=%t", report.Segment, report.PassageIn, report.PassageOut, report.ReplyRequested)
 		}
-	case downlink.UnmarshalVT(payload) != nil:
-	case downlink.Command != nil:
-		c := downlink.Command
-		return "command", fmt.Sprintf("epoch=%d close=%t only_if_dead=%t time_ms=%d plan=%d", c.Epoch, c.Close, c.OnlyIfDead, c.TimeMs, c.Plan)
+	case downlink.Decode(payload) != nil:
+	case downlink.Command.Epoch != 0:
+		return "command", fmt.Sprintf("%+v", downlink.Command)
 	case downlink.Grant != nil:
 		return "grant", fmt.Sprintf("version=%d", downlink.Grant.Version)
 	case downlink.Poll:
@@ -74,10 +74,19 @@ func describePayload(from, to fieldlink.Address, payload []byte) (kind, text str
 	return "", ""
 }
 
-func listFlags(flags uint32) []string {
-	var names []string
-	for rest := flags; rest != 0; rest &= rest - 1 {
-		names = append(names, fieldpb.Flag(rest&-rest).String())
+// describeReport lists the fields that the report carries on the wire.
+func describeReport(r *fieldlink.Report) string {
+	text := fmt.Sprintf("time_ms=%d reply=%t urgent=%t", uint32(r.Time.Milliseconds()), r.Flags.Has(fieldlink.FlagReply), r.Flags.Has(fieldlink.FlagUrgent))
+	if r.Flags.Has(fieldlink.GroupState) {
+		text += fmt.Sprintf(" sequence=%d events=%d closed=%t live=%v moving=%t", r.Sequence, len(r.Events), r.Closed, r.Live, r.Moving)
 	}
-	return names
+	for _, event := range r.Events {
+		if event.Passage != switchio.NoPassage {
+			text += fmt.Sprintf(" passage=%d", event.Passage)
+		}
+	}
+	if r.Flags.Has(fieldlink.GroupCommand) {
+		text += fmt.Sprintf(" epoch=%d %v", r.Epoch, r.Result)
+	}
+	return text
 }

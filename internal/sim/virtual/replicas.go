@@ -52,9 +52,6 @@ func (s *simulation) createSettings() supervisor.Settings {
 	settings.SenseTime = scenario.Milliseconds(s.scenario.Switching.SenseMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS
-	if s.SectionSize != 0 {
-		settings.SectionSize, settings.StormFaultCount = s.SectionSize, 0
-	}
 	settings.ColdLoad.Factor = coldLoad.Factor
 	settings.ColdLoad.Ramp = scenario.Seconds(coldLoad.RampS)
 	settings.ColdLoad.Hold = scenario.Seconds(coldLoad.HoldS)

@@ -29,7 +29,7 @@ func (change *Change) Convert(current *state.State, index uint64) Outcome {
 	snapshot := current.Snapshot()
 	c := &conversion{Change: change, base: change.Base.Model, next: change.Next.Model, current: current, index: index}
 	c.Entry = &statepb.Entry{
-		Format: state.Format, LogTimeMs: snapshot.LogTimeMs, WallMs: snapshot.WallMs, EventMs: snapshot.EventMs, LastId: snapshot.LastId,
+		Format: state.Format, LogTimeMs: snapshot.LogTimeMs, WallMs: snapshot.WallMs, LastId: snapshot.LastId,
 		PrunedVersion: snapshot.PrunedVersion, Receipts: slices.Clone(snapshot.Receipts), TimeAnchor: snapshot.TimeAnchor,
 		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest,
 	}
@@ -40,7 +40,6 @@ func (change *Change) Convert(current *state.State, index uint64) Outcome {
 	for i := range c.next.Segments {
 		c.Entry.Segments = append(c.Entry.Segments, c.mergeSegments(grid.SegmentIndex(i)))
 	}
-	c.distrustNewIndicators()
 	c.convertModes()
 	for _, plan := range snapshot.Plans {
 		c.convertPlan(plan)
@@ -72,11 +71,7 @@ func (c *conversion) convertSwitches() {
 			if record.Pending != nil {
 				record.Pending.Energizes = c.listSuccessors(record.Pending.Energizes)
 			}
-			if c.isSwitchAffected(int32(earlier)) || c.isAnyAffected(record.UnreportedClose.GetEnergizes()) {
-				record.UnreportedClose = nil
-			} else if record.UnreportedClose != nil {
-				record.UnreportedClose.Energizes = c.listSuccessors(record.UnreportedClose.Energizes)
-			}
+			c.convertEvents(earlier, grid.SwitchIndex(i), record)
 		default:
 			// If it turns out to be open against its normal position, a crew left it so.
 			record.Unverified, record.Held = true, !device.NormallyOpen
@@ -87,18 +82,16 @@ func (c *conversion) convertSwitches() {
 	}
 }
 
-// distrustNewIndicators ignores the indicator of a switch that was installed during an
-// outage. It would report no passage for a fault that it was not there to see.
-func (c *conversion) distrustNewIndicators() {
-	for i := range c.next.Switches {
-		device := &c.next.Switches[i]
-		if earlier, exists := c.base.SwitchByID[device.ID]; !device.Remote || exists && c.base.Switches[earlier].Remote {
-			continue
+// convertEvents keeps the events of a switch unless a segment beside it is reshaped, whose outages are then numbered anew.
+func (c *conversion) convertEvents(earlier, sw grid.SwitchIndex, record *statepb.Switch) {
+	before, after := c.base.Switches[earlier].Segments, c.next.Switches[sw].Segments
+	for side, segment := range after {
+		if c.isReshaped[segment] || !slices.Contains(c.predecessors[segment], before[side]) {
+			record.Cabinet, record.Sequence = 0, 0
 		}
-		if slices.ContainsFunc(device.Segments[:], func(segment grid.SegmentIndex) bool { return c.Entry.Segments[segment].Dead }) {
-			c.Entry.Switches[i].IndicatorBad = true
-			c.addNote("switch %q borders an outage, so its indicator is marked bad; mark it good once supply is back", device.ID)
-		}
+	}
+	if record.Cabinet != 0 {
+		c.Entry.Observations = append(c.Entry.Observations, state.EncodeObservation(sw, c.current.Observation(earlier), true))
 	}
 }
 
@@ -170,16 +163,20 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 	}
 }
 
+// convertFailedTest keeps a test on the successors of its segments. If the events that would
+// narrow it are lost, or its switch is, it counts as having reached them all.
 func (c *conversion) convertFailedTest(test *statepb.FailedTest) {
 	test = test.CloneVT()
 	test.Segments, test.Certain = c.listSuccessors(test.Segments), c.listSuccessors(test.Certain)
-	for i, sw := range test.Joins {
-		test.Joins[i] = int32(c.switches[sw])
+	if test.Switch = int32(c.switches[test.Switch]); slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](test.Segments), c.losesEvents) {
+		test.Certain, test.CabinetMs = test.Segments, 0
 	}
-	if slices.Contains(test.Joins, grid.None) || slices.ContainsFunc(test.Segments, func(segment int32) bool { return c.isReshaped[segment] }) {
-		test.Joins = nil // They no longer tell which segments the test reached, so it is never narrowed.
-	}
-	// Only an assumed failure reads the switch, and the removal of that one is an obstacle.
-	test.Switch = int32(max(0, c.switches[test.Switch]))
 	c.Entry.FailedTests = append(c.Entry.FailedTests, test)
+}
+
+// losesEvents reports that segment, or one beside it, is reshaped.
+func (c *conversion) losesEvents(segment grid.SegmentIndex) bool {
+	return c.isReshaped[segment] || slices.ContainsFunc(c.next.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return c.isReshaped[c.next.Switches[sw].Across(segment)]
+	})
 }

@@ -107,21 +107,22 @@ func getSegment(s *state.State, busID string) grid.SegmentIndex {
 func buildBusyRecords() *statepb.Entry {
 	return &statepb.Entry{
 		Switches: []*statepb.Switch{
-			{Index: switchS1, Reading: 7, Stuck: true, UnreportedClose: &statepb.Command{Epoch: 8, Close: true, Energizes: []int32{segmentB}}},
+			{Index: switchS1, Cabinet: 1, Sequence: 7, Stuck: true},
 			{Index: switchTie, Pending: &statepb.Command{Epoch: 9, Close: true, Plan: 3, Energizes: []int32{segmentC}}},
 		},
 		Segments: []*statepb.Segment{
 			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_SUSPECT, Incident: 2, DeadSinceWallMs: 5},
 			{Index: segmentC, Dead: true, Held: true, Incident: 2},
 		},
-		Feeders: []*statepb.Feeder{{Index: 0, Mode: int32(state.Advisory), ReturnRequested: true}},
-		Policy:  &statepb.Policy{SubstationModes: []int32{0, int32(state.Disabled)}, ClosingStopped: true},
+		Observations: []*statepb.Observation{{Switch: switchS1, Events: []*statepb.Event{{Sequence: 7}}}},
+		Feeders:      []*statepb.Feeder{{Index: 0, Mode: int32(state.Advisory), ReturnRequested: true}},
+		Policy:       &statepb.Policy{SubstationModes: []int32{0, int32(state.Disabled)}, ClosingStopped: true},
 		Plans: []*statepb.Plan{
 			{Id: 1, State: statepb.PlanState_PLAN_STATE_APPLIED, Steps: []*statepb.Step{{Switch: switchS1}}},
 			{Id: 3, State: statepb.PlanState_PLAN_STATE_RUNNING, Segments: []int32{segmentC}, Steps: []*statepb.Step{{Switch: switchTie, Close: true}}},
 		},
 		Tags:        []*statepb.Tag{{Id: 4, Bus: busB1, Switch: grid.None, Confirmed: true}, {Id: 5, Bus: grid.None, Switch: switchS1}},
-		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}, Certain: []int32{segmentB}, Joins: []int32{switchS2}, Switch: switchS1}},
+		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}, Certain: []int32{segmentB}, Switch: switchS1}},
 		Receipts:    []*statepb.Receipt{{Caller: "ana", IdempotencyKey: "key"}},
 	}
 }
@@ -136,10 +137,10 @@ func TestReorderKeepsEveryRecordByID(t *testing.T) {
 	expectEqual(t, "the switch at the tie's address", model.FindSwitchAt(switchTie), tie)
 	expectEqual(t, "s1 is stuck and tagged", reversed.Switch(model.SwitchByID["s1"]).Stuck && reversed.IsSwitchTagged(model.SwitchByID["s1"]), true)
 	expectEqual(t, "the pending close's segments", reversed.Switch(tie).Pending.Energizes, []int32{int32(c)})
-	expectEqual(t, "the unreported close's segments", reversed.Switch(model.SwitchByID["s1"]).UnreportedClose.Energizes, []int32{int32(b)})
+	expectEqual(t, "the last event of s1", reversed.Observation(model.SwitchByID["s1"]).Events[0].Sequence, uint64(7))
 	expectEqual(t, "the plan is reserving the tie", reversed.IsReserved(tie), true)
 	expectEqual(t, "b is tagged", reversed.IsSegmentTagged(b), true)
-	expectEqual(t, "the failed test's joins", reversed.FailedTestsOf(c)[0].Joins, []int32{int32(model.SwitchByID["s2"])})
+	expectEqual(t, "the failed test's switch", reversed.FailedTestsOf(c)[0].Switch, int32(model.SwitchByID["s1"]))
 	for id, mode := range map[string]state.Mode{"f1": state.Advisory, "f2": state.Disabled, "f3": state.Automatic} {
 		expectEqual(t, "the mode of "+id, reversed.FeederMode(model.FeederByID[id]), mode)
 	}
@@ -159,12 +160,12 @@ func TestSplitCarriesRestrictionsToEverySuccessor(t *testing.T) {
 	next, _ := convert(t, buildState(t, &statepb.Entry{
 		Segments:    []*statepb.Segment{{Index: segmentB, Dead: true, Held: true, Condition: statepb.Condition_CONDITION_SUSPECT}},
 		Tags:        []*statepb.Tag{{Id: 4, Bus: busB1, Switch: grid.None, Holder: "ana", Confirmed: true}},
-		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}, Joins: []int32{switchS2}}},
+		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}}},
 	}), splitSegmentB, addLateral, reverseOrder)
 	for _, busID := range []string{"b1", "b2", "x1", "y1"} {
 		segment := getSegment(next, busID)
 		record := next.Segment(segment)
-		if !record.Dead || !record.Held || record.Condition != statepb.Condition_CONDITION_FAULTED || !next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
+		if !record.Dead || !record.Held || record.Carried != statepb.Condition_CONDITION_SUSPECT || !next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
 			t.Errorf("the segment of %s has %+v, expected it dead, held, faulted, tagged and in the failed test", busID, record)
 		}
 	}
@@ -173,7 +174,7 @@ func TestSplitCarriesRestrictionsToEverySuccessor(t *testing.T) {
 		expectEqual(t, fmt.Sprint("the holder and confirmation of tag ", tag.Id), []any{tag.Holder, tag.Confirmed}, []any{"ana", tag.Id == 4})
 	}
 	added, manual := next.Model.SwitchByID["new"], next.Model.SwitchByID["sy"]
-	expectEqual(t, "the new switch is in doubt and distrusted", next.IsInDoubt(added) && next.Switch(added).IndicatorBad, true)
+	expectEqual(t, "the new switch is in doubt and has no events", next.IsInDoubt(added) && len(next.Observation(added).Events) == 0, true)
 	expectEqual(t, "the manual switch is closed", next.IsClosed(manual) && !next.IsInDoubt(manual), true)
 }
 
@@ -189,7 +190,7 @@ func TestRenamedSegmentKeepsItsFault(t *testing.T) {
 func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	next, _ := convert(t, buildState(t, &statepb.Entry{
 		Segments: []*statepb.Segment{
-			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedWallMs: 9, DeadSinceWallMs: 8, Incident: 2, Generation: 4,
+			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8, Incident: 2,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.2, UntilMs: 50}, {Factor: 1.1, UntilMs: 90}}},
 			{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, MeasuredFactor: 1.3,
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}}},
@@ -199,7 +200,7 @@ func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	}), replaceWithLine("s2"))
 	merged := getSegment(next, "b1")
 	expectEqual(t, "the merged segment", next.Segment(merged), &statepb.Segment{
-		Index: int32(merged), Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, Generation: 5,
+		Index: int32(merged), Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, Carried: statepb.Condition_CONDITION_DOUBTFUL,
 		MeasuredFactor: 1.3, ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}, {Factor: 1.1, UntilMs: 90}},
 	})
 	expectEqual(t, "it is tagged", next.IsSegmentTagged(merged), true)
@@ -270,8 +271,8 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 18, &statepb.Switch{}: 17, &statepb.Command{}: 14, &statepb.Segment{}: 21, &statepb.Feeder{}: 4,
-		&statepb.Plan{}: 8, &statepb.Step{}: 8, &statepb.Tag{}: 8, &statepb.FailedTest{}: 12, &statepb.Policy{}: 11,
+		&statepb.Entry{}: 18, &statepb.Switch{}: 18, &statepb.Command{}: 14, &statepb.Segment{}: 12, &statepb.Feeder{}: 4,
+		&statepb.Plan{}: 9, &statepb.Step{}: 8, &statepb.Tag{}: 8, &statepb.FailedTest{}: 10, &statepb.Policy{}: 10,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)

@@ -34,30 +34,14 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 			merged.DeadSinceWallMs, merged.Incident = other.DeadSinceWallMs, other.Incident
 		}
 		merged.Held, merged.Probed = merged.Held || other.Held, merged.Probed || other.Probed
-		merged.Generation, merged.TripCount = max(merged.Generation, other.Generation), max(merged.TripCount, other.TripCount)
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
-		merged.AdmittedColdFactor = max(merged.AdmittedColdFactor, other.AdmittedColdFactor)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
-		merged.RepairedMs, merged.RepairedWallMs = min(merged.RepairedMs, other.RepairedMs), min(merged.RepairedWallMs, other.RepairedWallMs)
-		merged.TestedEventMs, merged.PassedTests = min(merged.TestedEventMs, other.TestedEventMs), nil
-		merged.RepairedVersion = min(merged.RepairedVersion, other.RepairedVersion)
+		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 	}
-	if !c.isReshaped[segment] {
+	if !c.losesEvents(segment) {
 		return merged
 	}
-	// A generation above 0 voids the statuses sampled before the change as evidence.
-	merged.Generation++
-	merged.SuspectLosses = nil
-	// The controllers of one predecessor did not measure the outages of the others.
-	merged.Losses, merged.RepairClocks = nil, nil
-	for i, cold := range merged.ColdLoads {
-		merged.ColdLoads[i] = &statepb.ColdLoad{Factor: cold.Factor, UntilMs: cold.UntilMs}
-	}
-	if merged.Condition == statepb.Condition_CONDITION_SUSPECT {
-		// Indications can withdraw a suspicion, but those of the new boundary are not about this fault.
-		merged.Condition = statepb.Condition_CONDITION_FAULTED
-	}
-	if merged.Condition == statepb.Condition_CONDITION_FAULTED {
+	if merged.Carried = merged.Condition; getSeverity(merged.Carried) >= getSeverity(statepb.Condition_CONDITION_SUSPECT) && c.isReshaped[segment] {
 		c.addNote("segment %q counts as faulted until its repair is reported", c.next.SegmentID(segment))
 	}
 	return merged

@@ -11,7 +11,7 @@ import (
 )
 
 // Format is the version of the entry and snapshot encoding.
-const Format = 1
+const Format = 2
 
 // Decode parses a log entry or a snapshot.
 func Decode(data []byte) (*statepb.Entry, error) {
@@ -19,8 +19,11 @@ func Decode(data []byte) (*statepb.Entry, error) {
 	if err := entry.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("decode supervisor state: %w", err)
 	}
+	if entry.Format == 1 {
+		upgradeEntry(entry)
+	}
 	if entry.Format != Format {
-		return nil, fmt.Errorf("supervisor state has format %d; this release reads format %d", entry.Format, Format)
+		return nil, fmt.Errorf("supervisor state has format %d; this release reads formats 1 to %d", entry.Format, Format)
 	}
 	return entry, nil
 }
@@ -29,14 +32,16 @@ func Decode(data []byte) (*statepb.Entry, error) {
 func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	s.logTime, s.logTimeAt = time.Duration(entry.LogTimeMs)*time.Millisecond, now
 	s.wallMS, s.lastID = entry.WallMs, entry.LastId
-	s.eventMS, s.timeAnchor = entry.EventMs, cmp.Or(entry.TimeAnchor, s.timeAnchor)
-	s.events.observeEntry(now, s.getEventMS())
+	s.timeAnchor = cmp.Or(entry.TimeAnchor, s.timeAnchor)
 	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
 	for _, record := range entry.Switches {
-		s.putSwitch(now, record)
+		s.switches[record.Index] = *record
+	}
+	for _, record := range entry.Observations {
+		s.putObservation(record)
 	}
 	for _, record := range entry.Segments {
-		s.putSegment(now, record)
+		s.putSegment(record)
 	}
 	for _, record := range entry.Feeders {
 		s.feeders[record.Index] = *record
@@ -65,7 +70,7 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 // records with the State, so encode it before the next Apply.
 func (s *State) Snapshot() *statepb.Entry {
 	entry := &statepb.Entry{
-		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, EventMs: s.eventMS, LastId: s.lastID,
+		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, LastId: s.lastID,
 		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
 		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts,
 		Model: s.modelRecord, ModelDigest: s.ModelDigest(), TimeAnchor: s.timeAnchor,
@@ -74,6 +79,9 @@ func (s *State) Snapshot() *statepb.Entry {
 		initial := statepb.Switch{Index: int32(i), Closed: s.switches[i].Closed}
 		if record := &s.switches[i]; record.Closed == s.Model.Switches[i].NormallyOpen || record.SizeVT() != initial.SizeVT() {
 			entry.Switches = append(entry.Switches, record)
+		}
+		if observation := s.observations[i]; len(observation.Events) > 0 {
+			entry.Observations = append(entry.Observations, EncodeObservation(grid.SwitchIndex(i), observation, true))
 		}
 	}
 	for i := range s.segments {
@@ -94,68 +102,15 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 	s := New(model, now)
 	s.Version, s.modelRecord = version, snapshot.Model
 	s.Apply(now, snapshot)
-	for _, record := range snapshot.Switches {
-		if record.Reading != 0 {
-			// A tie may have closed and opened again within the snapshot.
-			s.switchTimes[record.Index].OpenedBefore = now
-		}
-	}
 	return s
 }
 
-// InheritTimes keeps the local time bounds of earlier, which may have another model, for
-// the records that have not changed since. Restore alone can only bound them by its own time.
-func (s *State) InheritTimes(earlier *State) {
-	events := earlier.events
-	events.observeEntry(s.events.updatedAt, s.getEventMS())
-	s.events = events
-	for i := range s.switches {
-		sw, isKnown := earlier.Model.SwitchByID[s.Model.Switches[i].ID]
-		if !isKnown {
-			continue
-		}
-		if record, previous := &s.switches[i], earlier.Switch(sw); record.Reading == previous.Reading && record.Closed == previous.Closed &&
-			record.OpenEpoch == previous.OpenEpoch && record.Pending.GetEpoch() == previous.Pending.GetEpoch() && !record.Unverified && !record.InferredClosed {
-			s.switchTimes[i] = earlier.switchTimes[sw]
-		}
-	}
-	for i := range s.segments {
-		bus, isKnown := earlier.Model.BusByID[s.Model.SegmentID(grid.SegmentIndex(i))]
-		if !isKnown {
-			continue
-		}
-		segment := earlier.Model.Buses[bus].Segment
-		if record, previous := &s.segments[i], earlier.Segment(segment); record.Generation == previous.Generation && record.Dead == previous.Dead {
-			s.segmentTimes[i] = earlier.segmentTimes[segment]
-		}
-	}
-}
-
-func (s *State) putSwitch(now time.Duration, record *statepb.Switch) {
-	previous, times := &s.switches[record.Index], &s.switchTimes[record.Index]
-	if !record.Closed && (previous.Closed || record.OpenEpoch != previous.OpenEpoch) {
-		times.OpenedBefore = now
-	}
-	if record.Pending.GetEpoch() > previous.Pending.GetEpoch() || record.Unverified || record.InferredClosed && !previous.InferredClosed {
-		times.DoubtedBefore = now
-	}
-	*previous = *record
-}
-
-func (s *State) putSegment(now time.Duration, record *statepb.Segment) {
-	previous, times := &s.segments[record.Index], &s.segmentTimes[record.Index]
-	if record.Generation != previous.Generation {
-		times.EnergizedBefore = now
-	}
-	if record.Dead && (!previous.Dead || record.Generation != previous.Generation) {
-		times.DiedBefore = now
-	}
-	if record.Dead {
+func (s *State) putSegment(record *statepb.Segment) {
+	if s.segments[record.Index] = *record; record.Dead {
 		s.deadSegments[grid.SegmentIndex(record.Index)] = struct{}{}
 	} else {
 		delete(s.deadSegments, grid.SegmentIndex(record.Index))
 	}
-	*previous = *record
 }
 
 func (s *State) putPlan(plan *statepb.Plan) {

@@ -24,9 +24,7 @@ func NewDraft(committed *State) *Draft {
 
 // Begin sets the clocks and the log index for the changes that follow.
 func (d *Draft) Begin(now time.Duration, wall time.Time, index uint64) {
-	d.events.resume(now, d.getEventMS()+wall.UnixMilli()-d.wallMS)
 	d.now, d.wallMS, d.Version = now, wall.UnixMilli(), index
-	d.eventMS = d.ToEventMS(now)
 }
 
 // WallMS returns the wall time given to Begin, in Unix milliseconds.
@@ -52,7 +50,7 @@ func (d *Draft) HasChanges() bool { return d.entry.SizeVT() > 0 }
 // stay in the next entry.
 func (d *Draft) Propose(propose func(data []byte) error) error {
 	entry := *d.entry
-	entry.Format, entry.WallMs, entry.EventMs, entry.LastId = Format, d.wallMS, d.eventMS, d.lastID
+	entry.Format, entry.WallMs, entry.LastId = Format, d.wallMS, d.lastID
 	entry.ModelDigest = d.ModelDigest()
 	entry.LogTimeMs = uint64(d.LogTime(d.now).Milliseconds())
 	data, err := entry.MarshalVT()
@@ -76,7 +74,13 @@ func (d *Draft) AllocateID() uint64 {
 func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) {
 	record := d.switches[sw]
 	update(&record)
-	d.putSwitch(d.now, &record)
+	d.switches[sw] = record
+	// History lists every move and command, so only other changes are merged.
+	if count := len(d.entry.Switches); count > 0 {
+		if last := d.entry.Switches[count-1]; last.Index == record.Index && last.Closed == record.Closed && last.Pending == record.Pending {
+			d.entry.Switches = d.entry.Switches[:count-1]
+		}
+	}
 	d.entry.Switches = append(d.entry.Switches, &record)
 }
 
@@ -84,7 +88,7 @@ func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) 
 func (d *Draft) UpdateSegment(segment grid.SegmentIndex, update func(*statepb.Segment)) {
 	record := d.segments[segment]
 	update(&record)
-	d.putSegment(d.now, &record)
+	d.putSegment(&record)
 	d.entry.Segments = append(d.entry.Segments, &record)
 }
 

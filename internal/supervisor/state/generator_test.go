@@ -4,6 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/switchio"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -36,7 +40,7 @@ func (g *generator) drawSegments() []int32 {
 
 func (g *generator) makeChange() {
 	changes := []func(){
-		g.changeSwitch, g.changeSegment, g.changeFeeder, g.changePolicy, g.changePlan, g.changePlan, g.changeTag, g.changeFailedTest, g.addReceipt,
+		g.changeSwitch, g.addEvents, g.changeSegment, g.changeFeeder, g.changePolicy, g.changePlan, g.changePlan, g.changeTag, g.changeFailedTest, g.addReceipt,
 	}
 	changes[g.IntN(len(changes))]()
 }
@@ -44,16 +48,24 @@ func (g *generator) makeChange() {
 // changeSwitch, changeSegment and changeFeeder often return a record to its initial value, which a snapshot omits.
 func (g *generator) changeSwitch() {
 	g.draft.UpdateSwitch(g.drawSwitch(), func(record *statepb.Switch) {
-		record.Closed, record.Unverified, record.Reading, record.Pending = g.drawBool(), g.IntN(4) == 0, g.Uint64N(2), nil
+		record.Closed, record.Unverified, record.Sequence, record.Pending = g.drawBool(), g.IntN(4) == 0, g.Uint64N(2), nil
 		if g.IntN(4) == 0 {
 			record.Pending = &statepb.Command{Epoch: g.Uint64N(100), Close: g.drawBool(), Energizes: g.drawSegments()}
 		}
 	})
 }
 
+func (g *generator) addEvents() {
+	at := time.Duration(g.Int64N(int64(time.Hour)))
+	g.draft.PutObservation(g.drawSwitch(), estimate.Observation{
+		Events:  []switchio.Event{{Sequence: g.Uint64N(9), Time: at, Closed: g.drawBool(), Live: [2]bool{g.drawBool(), true}, Passage: switchio.Reverse}},
+		Anchors: []estimate.Anchor{{LogTime: at / 2, CabinetTime: at, IsArrival: g.drawBool()}}, CompleteUntil: at,
+	}, g.IntN(4) == 0)
+}
+
 func (g *generator) changeSegment() {
 	g.draft.UpdateSegment(grid.SegmentIndex(g.drawSegments()[0]), func(record *statepb.Segment) {
-		record.Dead, record.Generation, record.Condition = g.drawBool(), g.Uint64N(2), statepb.Condition(g.IntN(2))
+		record.Dead, record.OutageCount, record.Condition = g.drawBool(), g.Uint32N(2), statepb.Condition(g.IntN(2))
 	})
 }
 

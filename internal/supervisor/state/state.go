@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -24,21 +25,6 @@ const (
 	maxFinishedPlans = 10_000
 	maxReceipts      = 10_000
 )
-
-// SwitchTimes holds upper bounds, on this replica's clock, for a switch's logged
-// changes: a change happened before this replica applied its record.
-type SwitchTimes struct {
-	OpenedBefore time.Duration
-	// DoubtedBefore bounds the stamp of the pending command, and the moment at
-	// which the switch became unverified or was inferred to be closed.
-	DoubtedBefore time.Duration
-}
-
-// SegmentTimes is the counterpart of SwitchTimes for a segment.
-type SegmentTimes struct {
-	EnergizedBefore time.Duration
-	DiedBefore      time.Duration
-}
 
 type receiptKey struct{ caller, key string }
 
@@ -54,14 +40,11 @@ type State struct {
 	logTimeAt  time.Duration // the local time at which logTime was recorded
 	timeAnchor *statepb.TimeAnchor
 	wallMS     int64
-	eventMS    int64
-	events     eventClock
 	lastID     uint64
 
 	switches     []statepb.Switch
-	switchTimes  []SwitchTimes
+	observations []*estimate.Observation
 	segments     []statepb.Segment
-	segmentTimes []SegmentTimes
 	feeders      []statepb.Feeder
 	policy       *statepb.Policy
 
@@ -87,11 +70,9 @@ func New(model *grid.Model, now time.Duration) *State {
 	s := &State{
 		Model:          model,
 		logTimeAt:      now,
-		events:         eventClock{updatedAt: now, offset: Never},
 		switches:       make([]statepb.Switch, len(model.Switches)),
-		switchTimes:    make([]SwitchTimes, len(model.Switches)),
+		observations:   slices.Repeat([]*estimate.Observation{{}}, len(model.Switches)),
 		segments:       make([]statepb.Segment, len(model.Segments)),
-		segmentTimes:   make([]SegmentTimes, len(model.Segments)),
 		feeders:        make([]statepb.Feeder, len(model.Feeders)),
 		policy:         &statepb.Policy{},
 		activePlans:    map[uint64]*statepb.Plan{},
@@ -107,11 +88,9 @@ func New(model *grid.Model, now time.Duration) *State {
 	}
 	for i := range s.switches {
 		s.switches[i] = statepb.Switch{Index: int32(i), Closed: !model.Switches[i].NormallyOpen}
-		s.switchTimes[i] = SwitchTimes{Never, Never}
 	}
 	for i := range s.segments {
 		s.segments[i].Index = int32(i)
-		s.segmentTimes[i] = SegmentTimes{Never, Never}
 	}
 	for i := range s.feeders {
 		s.feeders[i].Index = int32(i)
@@ -122,8 +101,8 @@ func New(model *grid.Model, now time.Duration) *State {
 // clone copies the containers. Records behind pointers are never mutated, so they are shared.
 func (s *State) clone() *State {
 	c := *s
-	c.switches, c.switchTimes = slices.Clone(s.switches), slices.Clone(s.switchTimes)
-	c.segments, c.segmentTimes = slices.Clone(s.segments), slices.Clone(s.segmentTimes)
+	c.switches, c.observations = slices.Clone(s.switches), slices.Clone(s.observations)
+	c.segments = slices.Clone(s.segments)
 	c.feeders = slices.Clone(s.feeders)
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
@@ -143,14 +122,8 @@ func (s *State) TimeAnchor() *statepb.TimeAnchor { return s.timeAnchor }
 // Switch returns the record of sw.
 func (s *State) Switch(sw grid.SwitchIndex) *statepb.Switch { return &s.switches[sw] }
 
-// SwitchTimes returns the local time bounds of sw.
-func (s *State) SwitchTimes(sw grid.SwitchIndex) SwitchTimes { return s.switchTimes[sw] }
-
 // Segment returns the record of segment.
 func (s *State) Segment(segment grid.SegmentIndex) *statepb.Segment { return &s.segments[segment] }
-
-// SegmentTimes returns the local time bounds of segment.
-func (s *State) SegmentTimes(segment grid.SegmentIndex) SegmentTimes { return s.segmentTimes[segment] }
 
 // Feeder returns the record of feeder.
 func (s *State) Feeder(feeder grid.FeederIndex) *statepb.Feeder { return &s.feeders[feeder] }
@@ -171,6 +144,12 @@ func (s *State) MayBeClosed(sw grid.SwitchIndex) bool { return s.IsClosed(sw) ||
 
 // IsDead reports whether segment is logged as without supply.
 func (s *State) IsDead(segment grid.SegmentIndex) bool { return s.segments[segment].Dead }
+
+// HoldsKnownFault reports that segment is logged as holding a fault, or as lying in the zone of one.
+func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
+	condition := s.segments[segment].Condition
+	return condition == statepb.Condition_CONDITION_SUSPECT || condition == statepb.Condition_CONDITION_FAULTED
+}
 
 // DeadSegments returns the dead segments in ascending order.
 func (s *State) DeadSegments() []grid.SegmentIndex { return slices.Sorted(maps.Keys(s.deadSegments)) }

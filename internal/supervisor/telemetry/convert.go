@@ -4,7 +4,7 @@ import "fenmark.example/fenmark/internal/grid"
 
 // Convert returns the table for another model. Controllers are matched by address.
 func (t *Table) Convert(model *grid.Model) *Table {
-	converted := NewTable(model, t.Clocks.Local, t.senseTime)
+	converted := NewTable(model, t.Clocks.Local)
 	converted.Clocks = t.Clocks
 	for i := range model.Switches {
 		sw := grid.SwitchIndex(i)
@@ -15,7 +15,6 @@ func (t *Table) Convert(model *grid.Model) *Table {
 		converted.links[sw] = t.links[earlier]
 		converted.heardCount++
 		converted.roundTrips[model.Switches[sw].Substation] = t.roundTrips[t.model.Switches[earlier].Substation]
-		converted.recordLosses(sw, &converted.links[sw])
 	}
 	return converted
 }

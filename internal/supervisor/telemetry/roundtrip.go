@@ -4,9 +4,9 @@ import "time"
 
 // Round trips are tracked as a running median that starts at the reference radio's value.
 const (
-	initialRoundTrip = 100 * time.Millisecond
+	initialRoundTrip = 140 * time.Millisecond
 	minRoundTrip     = 40 * time.Millisecond
-	maxRoundTrip     = time.Second
+	maxRoundTrip     = 3 * time.Second
 	medianStepShare  = 32
 	// The usual round trip takes ever smaller steps, down to this share, so that a burst of reports hardly moves it.
 	usualStepShare = 1024

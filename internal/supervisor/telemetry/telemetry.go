@@ -1,197 +1,111 @@
-// Package telemetry holds the newest status of every controller, with proved
-// bounds on when it was sampled. It is soft state: every replica keeps its own,
-// and none of it is logged.
+// Package telemetry holds the newest status and the unlogged events of every controller,
+// with proved bounds on when they were sampled. It is soft state: every replica keeps its own.
 package telemetry
 
 import (
+	"errors"
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
-// Outages that begin within outageSeriesWindow of the first form a series.
-const outageSeriesWindow = time.Minute
+const (
+	// maxStoredEvents bounds the events of one link. The oldest are dropped, which leaves a gap.
+	maxStoredEvents = 4 * switchio.RetainedEventCount
+	// Within reorderWindow of a stored status, an older report that does not match it is taken as reordered.
+	reorderWindow = 5 * time.Second
+)
 
-// maxEstimateRoundTrips is the most by which the bounds on a sampling time may differ for an estimate.
-const maxEstimateRoundTrips = 6
+// ErrStale means that a report is a duplicate, a replay, or older than the stored status.
+var ErrStale = errors.New("report is not newer than the stored status")
 
 // Link is what is known about one controller.
 type Link struct {
-	Status fieldpb.Status
-	// The status shows every change in the plant before SampledAfter, which allows for the sensing delay,
-	// and none after ReceivedAt, on the local clock. Each is state.Never without a status or without a proof.
+	Status fieldlink.Status
+	// The status was sampled between SampledAfter and ReceivedAt, on the local
+	// clock. Each is state.Never without a status or without a proof.
 	SampledAfter, ReceivedAt time.Duration
-	// IsTimed means that the status echoed a known clock. Otherwise SampledAfter is that of an older one.
-	IsTimed bool
-	// LostBefore is, for each dead side, an upper bound on when it lost voltage.
-	LostBefore [2]time.Duration
-	// Supplies holds, for each side, the supply that preceded its latest series of outages.
-	Supplies [2]Supply
-	// ContactAt is when the newest message that the controller has received was sent.
-	ContactAt time.Duration
-	// The status with reading number MovedReading, received at MovedAt, was the last to show a new position.
-	MovedReading uint64
-	MovedAt      time.Duration
-	// fastest is the status of this boot that best bounds the controller's clock from above.
-	fastest arrival
+	// A message sent at or after local time ContactAt had reached the controller by cabinet time ContactTime.
+	ContactAt, ContactTime time.Duration
+	// clockBound is a lower bound on the cabinet clock at ReceivedAt.
+	clockBound time.Duration
+	// ChangeCount counts the statuses that brought events, or changed more than the times, the witness and the current of a switch that is no breaker.
+	ChangeCount uint32
+	// Flags are those of the report that brought Status.
+	Flags fieldlink.Flags
+	// NeedsFull means that a later report could not be completed from Status, or came unproved from another cabinet.
+	NeedsFull bool
+	// Events ascends, may have holes, and may hold events that are already logged. It is valid until the next call of Record.
+	Events []switchio.Event
+	// FirstRetained is the lowest sequence that the switch can still send.
+	FirstRetained uint64
+	// The status with sequence MovedSequence, received at MovedAt, was the last to show a new position.
+	MovedSequence uint64
+	MovedAt       time.Duration
 }
 
-// arrival states that a status with the timestamp timeMs had arrived at a local time.
-type arrival struct {
-	timeMs uint64
-	at     time.Duration
-}
-
-// getSampledBefore is ReceivedAt, or less if an earlier status shows that this one was delayed.
-func (l *Link) getSampledBefore() time.Duration {
-	return min(l.ReceivedAt, l.fastest.at+Lengthen(FromMilliseconds(l.Status.TimeMs+1-l.fastest.timeMs)))
-}
-
-// Supply states that every outage with a loss number above LossNumber began after LiveAt.
-type Supply struct {
-	LossNumber uint64
-	LiveAt     time.Duration
-}
+var unheardLink = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never}
 
 // IsHeard reports whether any status has arrived.
 func (l *Link) IsHeard() bool { return l.ReceivedAt != state.Never }
 
-// Has reports whether the status carries flag.
-func (l *Link) Has(flag fieldpb.Flag) bool { return l.Status.Flags&uint32(flag) != 0 }
-
-// HasLostBothSides reports that the latest losses of voltage of the two sides belong to one event.
-func (l *Link) HasLostBothSides() bool {
-	return l.Status.FromLoss == l.Status.ToLoss || l.Has(fieldpb.Flag_FLAG_LOST_BOTH_SIDES)
+// GetClockBound returns a lower bound on the cabinet clock at local time now. The link must be heard.
+func (l *Link) GetClockBound(now time.Duration) time.Duration {
+	return l.clockBound + Shorten(now-l.ReceivedAt)
 }
 
-// ExtrapolateClockMS returns a lower bound on the controller's clock at a local time after ReceivedAt.
-func (l *Link) ExtrapolateClockMS(at time.Duration) uint64 {
-	return l.Status.TimeMs + uint64(max(0, Shorten(at-l.ReceivedAt)).Milliseconds())
-}
-
-// BoundLocalTime returns a lower bound on the local time at which the controller's clock showed timeMs, or state.Never.
-func (l *Link) BoundLocalTime(boot uint32, timeMs uint64) time.Duration {
-	if l.SampledAfter == state.Never || l.Status.Boot != boot {
-		return state.Never
+// BuildReport returns the full report that gives another replica this status and its latest run of events.
+func (l *Link) BuildReport() fieldlink.Report {
+	count := 0
+	for count < min(len(l.Events), switchio.RetainedEventCount) && l.Events[len(l.Events)-1-count].Sequence == l.Status.Sequence-uint64(count) {
+		count++
 	}
-	elapsed := FromMilliseconds(l.Status.TimeMs+1) - FromMilliseconds(timeMs)
-	if elapsed < 0 {
-		return l.SampledAfter + Shorten(-elapsed)
+	return fieldlink.Report{Status: l.Status, Flags: fieldlink.AllGroups, Events: l.Events[len(l.Events)-count:]}
+}
+
+// addEvents merges a gap-free run that ends with the newest event, and reports whether any was missing.
+func (l *Link) addEvents(run []switchio.Event) bool {
+	count, keptCount := len(l.Events), len(l.Events)
+	for keptCount > 0 && l.Events[keptCount-1].Sequence >= run[0].Sequence {
+		keptCount--
 	}
-	return l.SampledAfter - Lengthen(elapsed)
-}
-
-// Terminal is a status's view of one side of the switch.
-type Terminal struct {
-	Live bool
-	// PassageIn and PassageOut tell that fault current entered or left that side's segment.
-	PassageIn, PassageOut bool
-	// LossNumber and DeadFor describe the latest outage, which on a live side has ended.
-	LossNumber uint64
-	DeadFor    time.Duration
-}
-
-// Terminal returns the status of one side.
-func (l *Link) Terminal(side grid.Side) Terminal {
-	if side == grid.From {
-		return Terminal{l.Has(fieldpb.Flag_FLAG_FROM_LIVE), l.Has(fieldpb.Flag_FLAG_FROM_IN), l.Has(fieldpb.Flag_FLAG_FROM_OUT),
-			l.Status.FromLoss, FromMilliseconds(l.Status.FromDeadMs)}
-	}
-	return Terminal{l.Has(fieldpb.Flag_FLAG_TO_LIVE), l.Has(fieldpb.Flag_FLAG_TO_IN), l.Has(fieldpb.Flag_FLAG_TO_OUT),
-		l.Status.ToLoss, FromMilliseconds(l.Status.ToDeadMs)}
-}
-
-// EarlierOutage is an outage of one side shortly before the present one. Its passage is given only if the supply was brief.
-type EarlierOutage struct {
-	PassageIn, PassageOut bool
-	// SuppliedFor is how long the supply lasted, or 0 if the controller has observed no such outage.
-	SuppliedFor time.Duration
-}
-
-// EarlierOutage returns what the status says about one side's earlier outage.
-func (l *Link) EarlierOutage(side grid.Side) EarlierOutage {
-	if side == grid.From {
-		return EarlierOutage{l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_FROM_OUT), FromMilliseconds(uint64(l.Status.FromSupplyMs))}
-	}
-	return EarlierOutage{l.Has(fieldpb.Flag_FLAG_EARLIER_TO_IN), l.Has(fieldpb.Flag_FLAG_EARLIER_TO_OUT), FromMilliseconds(uint64(l.Status.ToSupplyMs))}
-}
-
-// PeerActions is what a controller has heard from its peers on one side in the present outage.
-type PeerActions struct{ MayHaveOpened, IsAnyUnheard bool }
-
-// HasMissedLoss reports that the controller has rebooted, or received a new grant, since the outage began.
-func (p PeerActions) HasMissedLoss() bool { return p.MayHaveOpened && p.IsAnyUnheard }
-
-// PeerActions returns what the status says about the peers on one side.
-func (l *Link) PeerActions(side grid.Side) PeerActions {
-	if side == grid.From {
-		return PeerActions{l.Has(fieldpb.Flag_FLAG_FROM_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_FROM_PEER_UNHEARD)}
-	}
-	return PeerActions{l.Has(fieldpb.Flag_FLAG_TO_PEERS_MAY_OPEN), l.Has(fieldpb.Flag_FLAG_TO_PEER_UNHEARD)}
-}
-
-// FromMilliseconds converts a wire time. It saturates at about 35 years, so sums cannot overflow.
-func FromMilliseconds(milliseconds uint64) time.Duration {
-	return time.Duration(min(milliseconds, 1<<40)) * time.Millisecond
+	l.Events = append(l.Events[:keptCount], run...)
+	l.Events = l.Events[max(0, len(l.Events)-maxStoredEvents):]
+	return keptCount+len(run) > count
 }
 
 // Table holds the links of all controllers.
 type Table struct {
-	Clocks    Clocks
-	model     *grid.Model
-	senseTime time.Duration
-	links     []Link
-	lostAfter []time.Duration // by segment
-	// untimedLosses bounds from above, by segment, the latest loss that a status without an echo has shown.
-	untimedLosses []time.Duration
-	roundTrips    []roundTrip // by substation
-	heardCount    int
+	Clocks     Clocks
+	model      *grid.Model
+	links      []Link
+	roundTrips []roundTrip // by substation
+	heardCount int
+	// report is reused, so that Record does not allocate.
+	report fieldlink.Report
 }
 
 // NewTable returns an empty table for a replica whose clock has the id localClock.
-// senseTime is the longest delay with which a switch senses a change.
-func NewTable(model *grid.Model, localClock uint32, senseTime time.Duration) *Table {
-	t := &Table{
+func NewTable(model *grid.Model, localClock uint32) *Table {
+	return &Table{
 		Clocks:     Clocks{Local: localClock},
 		model:      model,
-		senseTime:  senseTime,
-		links:      make([]Link, len(model.Switches)),
-		lostAfter:  make([]time.Duration, len(model.Segments)),
-		roundTrips: make([]roundTrip, len(model.Substations)),
+		links:      slices.Repeat([]Link{unheardLink}, len(model.Switches)),
+		roundTrips: slices.Repeat([]roundTrip{{initialRoundTrip, initialRoundTrip, medianStepShare / 4}}, len(model.Substations)),
 	}
-	for i := range t.links {
-		t.links[i] = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never, Supplies: [2]Supply{{LiveAt: state.Never}, {LiveAt: state.Never}}}
-	}
-	for i := range t.lostAfter {
-		t.lostAfter[i] = state.Never
-	}
-	t.untimedLosses = slices.Clone(t.lostAfter)
-	for i := range t.roundTrips {
-		t.roundTrips[i] = roundTrip{initialRoundTrip, initialRoundTrip, medianStepShare / 4}
-	}
-	return t
 }
 
 // Link returns the link of the controller of sw.
 func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[sw] }
 
-// HasLineTest reports that the model gives sw a line test, and that its controller does not deny it.
-func (t *Table) HasLineTest(sw grid.SwitchIndex) bool {
-	return t.model.Switches[sw].LineTest && !t.links[sw].Has(fieldpb.Flag_FLAG_NO_LINE_TEST)
-}
-
-// HasLineTestMismatch reports that sw and the model disagree about its line test.
-func (t *Table) HasLineTestMismatch(sw grid.SwitchIndex) bool {
-	return t.links[sw].IsHeard() && t.model.Switches[sw].LineTest == t.links[sw].Has(fieldpb.Flag_FLAG_NO_LINE_TEST)
-}
-
 // HeardCount returns how many controllers have sent a status.
 func (t *Table) HeardCount() int { return t.heardCount }
 
-// RoundTrip returns the typical round trip to the controller of sw.
+// RoundTrip returns the median of the recent round trips through the collector of sw.
 func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
 	return t.roundTrips[t.model.Switches[sw].Substation].recent
 }
@@ -201,98 +115,102 @@ func (t *Table) UsualRoundTrip(sw grid.SwitchIndex) time.Duration {
 	return t.roundTrips[t.model.Switches[sw].Substation].usual
 }
 
-// LostAfter returns a lower bound on the time of the segment's latest reported loss of voltage.
-func (t *Table) LostAfter(segment grid.SegmentIndex) time.Duration { return t.lostAfter[segment] }
-
-// MayHaveLostBefore returns an upper bound on the segment's latest loss of voltage that LostAfter may not reflect.
-func (t *Table) MayHaveLostBefore(segment grid.SegmentIndex) time.Duration {
-	return t.untimedLosses[segment]
+// DiscardEvents drops the events of sw up to throughSequence.
+func (t *Table) DiscardEvents(sw grid.SwitchIndex, throughSequence uint64) {
+	link := &t.links[sw]
+	for len(link.Events) > 0 && link.Events[0].Sequence <= throughSequence {
+		link.Events = link.Events[1:]
+	}
+	if len(link.Events) == 0 {
+		link.Events = nil
+	}
 }
 
-// Record stores status if it is newer than the stored one, in the switch's own
-// order. It returns false for a duplicate, a replay or a reordered status.
-func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, status *fieldpb.Status) bool {
-	link := &t.links[sw]
-	if !link.IsHeard() {
+// DiscardLink returns sw to the state before its first status.
+func (t *Table) DiscardLink(sw grid.SwitchIndex) {
+	if t.links[sw].IsHeard() {
+		t.heardCount--
+	}
+	t.links[sw] = unheardLink
+	t.links[sw].NeedsFull = true
+}
+
+// Record decodes the report in payload, and stores it if it is newer than the stored status, in the switch's
+// own order. It returns ErrStale, fieldlink.ErrMalformed, or fieldlink.ErrNoBase if it has set Link.NeedsFull.
+func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) error {
+	link, report := &t.links[sw], &t.report
+	switch err := report.Decode(payload, &link.Status); {
+	case err == nil:
+	case !errors.Is(err, fieldlink.ErrNoBase):
+		return err
+	case report.Time <= link.Status.Time && now-link.ReceivedAt < reorderWindow:
+		return ErrStale
+	default:
+		link.NeedsFull = true
+		return err
+	}
+	contactAt, sampledAfter := t.dateStatus(now, &report.Status)
+	switch {
+	case report.Cabinet == link.Status.Cabinet:
+		if !report.IsAfter(&link.Status) {
+			return ErrStale
+		}
+		// The earlier bound, advanced on the cabinet clock, keeps the benefit of the fastest stamp.
+		if advanced := link.SampledAfter + Shorten(report.Time-link.Status.Time); link.SampledAfter != state.Never && advanced <= now {
+			sampledAfter = max(sampledAfter, advanced)
+		}
+		link.clockBound = max(link.GetClockBound(now), report.Time)
+	case link.IsHeard() && sampledAfter <= link.ReceivedAt: // It may be a replay from replaced electronics.
+		link.NeedsFull = true
+		return fieldlink.ErrNoBase
+	default:
+		t.DiscardLink(sw)
 		t.heardCount++
-	} else if previous := &link.Status; status.Reading < previous.Reading ||
-		status.Reading == previous.Reading && (status.Boot != previous.Boot || status.TimeMs <= previous.TimeMs) {
-		return false
+		link.clockBound = report.Time
 	}
-	if link.IsHeard() && (link.Status.Flags^status.Flags)&uint32(fieldpb.Flag_FLAG_CLOSED) != 0 {
-		link.MovedReading, link.MovedAt = status.Reading, now
+	if contactAt > link.ContactAt {
+		link.ContactAt, link.ContactTime = contactAt, report.ContactTime
 	}
-	previous := *link
-	link.Status, link.ReceivedAt = *status, now
-	if !previous.IsHeard() || previous.Status.Boot != status.Boot || link.getSampledBefore() == now {
-		link.fastest = arrival{status.TimeMs, now}
+	if contactAt != state.Never {
+		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - contactAt - (report.Time - report.ContactTime))
 	}
-	// A bound for an older status holds for this one too. An echo from the future proves nothing.
-	echo, ok := t.Clocks.Translate(status.Clock, FromMilliseconds(status.EchoMs))
-	if link.IsTimed = ok && echo <= now; link.IsTimed {
-		link.SampledAfter = max(link.SampledAfter, echo-t.senseTime)
-		link.ContactAt = max(link.ContactAt, echo-FromMilliseconds(uint64(status.ContactMs)))
-		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - echo)
-	}
-	t.recordLosses(sw, &previous)
-	return true
+	t.storeReport(now, sw, report)
+	link.SampledAfter = sampledAfter
+	return nil
 }
 
-func (t *Table) recordLosses(sw grid.SwitchIndex, previous *Link) {
+// dateStatus returns lower bounds on the local times at which the echoed stamp was sent, and at which the
+// cabinet clock read status.Time. Both are state.Never for a stamp of an unknown clock or from the future.
+func (t *Table) dateStatus(now time.Duration, status *fieldlink.Status) (contactAt, sampledAfter time.Duration) {
+	contactAt, isKnown := t.Clocks.Translate(status.Clock, status.Stamp)
+	if sampledAfter = contactAt + Shorten(status.Time-status.ContactTime); !isKnown || sampledAfter > now {
+		return state.Never, state.Never
+	}
+	return contactAt, sampledAfter
+}
+
+func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fieldlink.Report) {
 	link := &t.links[sw]
-	for side, segment := range t.model.Switches[sw].Segments {
-		terminal := link.Terminal(grid.Side(side))
-		earlier := previous.Terminal(grid.Side(side))
-		if earlier.Live && earlier.LossNumber != terminal.LossNumber && previous.SampledAfter > link.Supplies[side].LiveAt+outageSeriesWindow {
-			link.Supplies[side] = Supply{earlier.LossNumber, previous.SampledAfter}
-		}
-		if terminal.Live {
-			continue
-		}
-		after, before := link.SampledAfter-Lengthen(terminal.DeadFor)-time.Millisecond, link.ReceivedAt-Shorten(terminal.DeadFor)
-		if previous.IsHeard() && !earlier.Live && earlier.LossNumber == terminal.LossNumber {
-			before = min(before, previous.LostBefore[side])
-		} else {
-			after = max(after, previous.SampledAfter)
-			if !link.IsTimed {
-				t.untimedLosses[segment] = max(t.untimedLosses[segment], before)
-			}
-		}
-		t.lostAfter[segment], link.LostBefore[side] = max(t.lostAfter[segment], after), before
+	changes := report.FindChanges(&link.Status) &^ (fieldlink.GroupWitness | fieldlink.GroupLeader)
+	if changes == fieldlink.GroupCurrent && t.model.Switches[sw].Heads == grid.None {
+		changes = 0
 	}
-}
-
-// EstimateTime returns the likeliest local time of an event that preceded the status of sw
-// by ageMs, or false if the status was delayed too long for that. It is no bound.
-func (t *Table) EstimateTime(sw grid.SwitchIndex, ageMs uint64) (time.Duration, bool) {
-	after, before := t.boundSampleTime(sw)
-	roundTrip, width := t.RoundTrip(sw), before-after
-	// An echo is late only by the fastest downlink, so it is a better guide than the arrival.
-	return after + min(width/2, roundTrip/4) - FromMilliseconds(ageMs), width < maxEstimateRoundTrips*roundTrip
-}
-
-// boundSampleTime bounds when the status of sw was sampled, if it shows the latest loss on each dead side.
-// All switches around a segment sensed its loss of voltage within senseTime, so the fastest of their statuses dates the others.
-func (t *Table) boundSampleTime(sw grid.SwitchIndex) (after, before time.Duration) {
-	link := &t.links[sw]
-	after, before = link.SampledAfter+t.senseTime, link.getSampledBefore()
-	for _, segment := range t.model.Switches[sw].Segments {
-		if !t.ShowsLatestLoss(sw, segment) {
-			continue
-		}
-		deadFor := link.Terminal(t.model.Switches[sw].SideOf(segment)).DeadFor
-		after = max(after, t.lostAfter[segment]+Shorten(deadFor))
-		for _, other := range t.model.Segments[segment].Switches {
-			if t.ShowsLatestLoss(other, segment) {
-				before = min(before, t.links[other].LostBefore[t.model.Switches[other].SideOf(segment)]+t.senseTime+Lengthen(deadFor))
-			}
+	if len(report.Events) > 0 && link.addEvents(report.Events) || changes != 0 {
+		link.ChangeCount++
+		link.FirstRetained = max(report.Sequence, switchio.RetainedEventCount) - switchio.RetainedEventCount + 1
+		if link.IsHeard() && report.Closed != link.Status.Closed {
+			link.MovedSequence, link.MovedAt = report.Sequence, now
 		}
 	}
-	return after, before
+	link.Status, link.Flags, link.NeedsFull, link.ReceivedAt = report.Status, report.Flags, false, now
 }
 
-// ShowsLatestLoss reports that the status of sw shows segment dead, and that no status proves a later loss.
-func (t *Table) ShowsLatestLoss(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	link, side := &t.links[sw], t.model.Switches[sw].SideOf(segment)
-	return link.IsHeard() && !link.Terminal(side).Live && link.LostBefore[side] >= t.lostAfter[segment]
+// HasLineTest reports that the model gives sw a line test, and that the switch does not deny it.
+func (t *Table) HasLineTest(sw grid.SwitchIndex) bool {
+	return t.model.Switches[sw].LineTest && !t.HasLineTestMismatch(sw)
+}
+
+// HasLineTestMismatch reports that sw and the model disagree about its line test.
+func (t *Table) HasLineTestMismatch(sw grid.SwitchIndex) bool {
+	return t.links[sw].IsHeard() && t.model.Switches[sw].LineTest != t.links[sw].Status.HasLineTest
 }

@@ -1,15 +1,16 @@
 package telemetry
 
 import (
-	"math"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 const localClock, remoteClock = 1, 2
@@ -20,7 +21,7 @@ func newTestTable(t *testing.T) *Table {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return NewTable(model, localClock, 0)
+	return NewTable(model, localClock)
 }
 
 // drawClockPair returns the local clock's reading at each millisecond of a remote
@@ -45,9 +46,9 @@ func TestTranslateIsALowerBoundUnderDrift(t *testing.T) {
 		for range 50 {
 			related := random.IntN(lengthMS)
 			delay := max(0, time.Duration(random.Int64N(int64(2*maxDelay)))-maxDelay)
-			clocks.Relate(remoteClock, FromMilliseconds(uint64(related)), truth[related]-delay)
+			clocks.Relate(remoteClock, fieldlink.FromMilliseconds(uint64(related)), truth[related]-delay)
 			for _, stamp := range []int{0, related, random.IntN(lengthMS), lengthMS - 1} {
-				bound, ok := clocks.Translate(remoteClock, FromMilliseconds(uint64(stamp)))
+				bound, ok := clocks.Translate(remoteClock, fieldlink.FromMilliseconds(uint64(stamp)))
 				maxSlack := maxDelay + 2*fieldlink.MaxDriftPPM*lengthMS*2
 				if slack := truth[stamp] - bound; !ok || slack < 0 || slack > maxSlack {
 					t.Fatalf("seed %d: the bound for %d ms is %v (ok %t), expected at most %v below %v", seed, stamp, bound, ok, maxSlack, truth[stamp])
@@ -72,68 +73,111 @@ func TestRelateKeepsTheBetterAnchorAndForgetsTheOldestClock(t *testing.T) {
 	}
 }
 
-func TestRecordOrdersByReadingAndNotByArrival(t *testing.T) {
-	for _, c := range []struct {
-		name     string
-		status   fieldpb.Status
-		expected bool
+func recordFull(table *Table, now time.Duration, status fieldlink.Status, events ...switchio.Event) error {
+	report := fieldlink.Report{Status: status, Flags: fieldlink.AllGroups, Events: events}
+	return table.Record(now, 0, report.Append(nil))
+}
+
+func TestRecordOrdersByTheCabinetAndNotByArrival(t *testing.T) {
+	for name, c := range map[string]struct {
+		boot     uint32
+		time     time.Duration
+		expected error
 	}{
-		{"later heartbeat", fieldpb.Status{Boot: 7, Reading: 5, TimeMs: 1001}, true},
-		{"higher reading after a reboot", fieldpb.Status{Boot: 8, Reading: 6, TimeMs: 1}, true},
-		{"duplicate", fieldpb.Status{Boot: 7, Reading: 5, TimeMs: 1000}, false},
-		{"earlier heartbeat", fieldpb.Status{Boot: 7, Reading: 5, TimeMs: 999}, false},
-		{"lower reading from an earlier boot", fieldpb.Status{Boot: 6, Reading: 4, TimeMs: 9000}, false},
-		{"equal reading from another boot", fieldpb.Status{Boot: 6, Reading: 5, TimeMs: 9000}, false},
+		"later heartbeat":                  {7, 1001 * time.Millisecond, nil},
+		"later boot":                       {8, 2 * time.Second, nil},
+		"duplicate":                        {7, time.Second, ErrStale},
+		"earlier heartbeat":                {7, 999 * time.Millisecond, ErrStale},
+		"detached controller, still alive": {6, 9 * time.Second, ErrStale},
 	} {
 		table := newTestTable(t)
-		table.Record(time.Second, 0, &fieldpb.Status{Boot: 7, Reading: 5, TimeMs: 1000})
-		isNew := table.Record(2*time.Second, 0, &c.status)
-		if isStored := table.Link(0).ReceivedAt == 2*time.Second; isNew != c.expected || isStored != c.expected || table.HeardCount() != 1 {
-			t.Errorf("%s: new %t, stored %t, %d heard; expected %t and 1 heard", c.name, isNew, isStored, table.HeardCount(), c.expected)
+		firstErr := recordFull(table, time.Second, fieldlink.Status{Cabinet: 1, Boot: 7, BootNumber: 7, Time: time.Second})
+		err := recordFull(table, 2*time.Second, fieldlink.Status{Cabinet: 1, Boot: c.boot, BootNumber: uint64(c.boot), Time: c.time})
+		if isStored := table.Link(0).ReceivedAt == 2*time.Second; firstErr != nil || !errors.Is(err, c.expected) || isStored != (err == nil) || table.HeardCount() != 1 {
+			t.Errorf("%s: error %v, stored %t, %d heard; expected error %v and 1 heard", name, err, isStored, table.HeardCount(), c.expected)
+		}
+	}
+}
+
+func TestReplacedCabinetWinsOnlyWithAProof(t *testing.T) {
+	table := newTestTable(t)
+	sample := func(cabinet uint32, cabinetTime, stamp time.Duration) fieldlink.Status {
+		return fieldlink.Status{Cabinet: cabinet, Boot: cabinet, Time: cabinetTime, Clock: localClock, Stamp: stamp, ContactTime: cabinetTime}
+	}
+	for index, step := range []struct {
+		name     string
+		status   fieldlink.Status
+		expected uint32
+	}{
+		{"first status", sample(1, time.Hour, 9*time.Second), 1},
+		{"replacement with no fresh stamp", sample(2, time.Second, 9*time.Second), 1},
+		{"replacement with a fresh stamp", sample(2, 2*time.Second, 11*time.Second), 2},
+		{"replay of the old cabinet's last status", sample(1, time.Hour+time.Second, 10*time.Second), 2},
+	} {
+		err := recordFull(table, time.Duration(10+index)*time.Second, step.status)
+		if link := table.Link(0); link.Status.Cabinet != step.expected || link.NeedsFull != (err != nil) || table.HeardCount() != 1 {
+			t.Errorf("%s: error %v and link %+v, expected cabinet %d", step.name, err, link, step.expected)
 		}
 	}
 }
 
 func TestOnlyAValidEchoProvesFreshness(t *testing.T) {
-	for _, c := range []struct {
-		name     string
-		clock    uint32
-		echoMS   uint64
-		expected time.Duration
+	for name, c := range map[string]struct {
+		clock           uint32
+		stamp, expected time.Duration
 	}{
-		{"delayed by 9 s", localClock, 1000, time.Second},
-		{"related clock", remoteClock, 500, 4 * time.Second},
-		{"no downlink yet", 0, 9900, state.Never},
-		{"unknown clock", 3, 9900, state.Never},
-		{"from the future", localClock, 10_001, state.Never},
-		{"overflowing", localClock, math.MaxUint64, state.Never},
+		"delayed by 9 s":  {localClock, time.Second, time.Second},
+		"related clock":   {remoteClock, 500 * time.Millisecond, 4 * time.Second},
+		"no downlink yet": {0, 9 * time.Second, state.Never},
+		"unknown clock":   {3, 9 * time.Second, state.Never},
+		"from the future": {localClock, 10_001 * time.Millisecond, state.Never},
 	} {
 		table := newTestTable(t)
 		table.Clocks.Relate(remoteClock, 500*time.Millisecond, 4*time.Second)
-		table.Record(10*time.Second, 0, &fieldpb.Status{Boot: 7, Clock: c.clock, EchoMs: c.echoMS})
-		if actual := table.Link(0).SampledAfter; actual != c.expected {
-			t.Errorf("%s: SampledAfter is %v, expected %v", c.name, actual, c.expected)
+		err := recordFull(table, 10*time.Second, fieldlink.Status{Cabinet: 1, Boot: 7, Clock: c.clock, Stamp: c.stamp})
+		if actual := table.Link(0).SampledAfter; err != nil || actual != c.expected {
+			t.Errorf("%s: SampledAfter is %v with error %v, expected %v", name, actual, err, c.expected)
 		}
 	}
 }
 
-func TestLostAfterIsALowerBoundUnderDrift(t *testing.T) {
-	const lengthMS = 60_000
+func TestTimeBoundsHoldAndStayTightUnderDrift(t *testing.T) {
+	const lengthMS, maxDelayMS, maxFinalSlack = 60_000, 400, 120 * time.Millisecond
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		truth, table := drawClockPair(random, lengthMS), newTestTable(t)
-		live, dead := table.model.Switches[0].Segments[grid.From], table.model.Switches[0].Segments[grid.To]
-		lostAt := random.IntN(lengthMS / 2)
-		for sampledAt := lostAt; sampledAt < lengthMS; sampledAt += 1 + random.IntN(4000) {
-			table.Record(truth[sampledAt]+time.Duration(random.Int64N(int64(time.Second))), 0, &fieldpb.Status{
-				Boot: 7, TimeMs: uint64(sampledAt), Flags: uint32(fieldpb.Flag_FLAG_FROM_LIVE),
-				Clock: localClock, EchoMs: uint64(truth[sampledAt].Milliseconds()), ToDeadMs: uint64(sampledAt - lostAt),
+		var sampleSlack, clockSlack time.Duration
+		for sentAt := 0; sentAt < lengthMS-3*maxDelayMS; sentAt += 2 * maxDelayMS {
+			contactAt := sentAt + random.IntN(maxDelayMS)
+			sampledAt := contactAt + random.IntN(maxDelayMS)
+			receivedAt := sampledAt + random.IntN(maxDelayMS)
+			err := recordFull(table, truth[receivedAt], fieldlink.Status{
+				Cabinet: 1, Boot: 7, Time: time.Duration(sampledAt) * time.Millisecond,
+				Clock: localClock, Stamp: truth[sentAt], ContactTime: time.Duration(contactAt) * time.Millisecond,
 			})
-			if slack := truth[lostAt] - table.LostAfter(dead); slack < 0 || slack > 2*time.Millisecond || table.LostAfter(live) != state.Never {
-				t.Fatalf("seed %d: LostAfter is %v for the dead side and %v for the live one; the loss was at %v",
-					seed, table.LostAfter(dead), table.LostAfter(live), truth[lostAt])
+			sampleSlack, clockSlack = truth[sampledAt]-table.Link(0).SampledAfter, time.Duration(receivedAt)*time.Millisecond-table.Link(0).GetClockBound(truth[receivedAt])
+			if err != nil || min(sampleSlack, clockSlack) < -time.Millisecond/10 {
+				t.Fatalf("seed %d: error %v; SampledAfter is %v and GetClockBound %v below the truth", seed, err, sampleSlack, clockSlack)
 			}
 		}
+		if max(sampleSlack, clockSlack) > maxFinalSlack {
+			t.Errorf("seed %d: SampledAfter is %v and GetClockBound %v below the truth, expected at most %v", seed, sampleSlack, clockSlack, maxFinalSlack)
+		}
+	}
+}
+
+func TestEventsMergeUntilDiscarded(t *testing.T) {
+	table := newTestTable(t)
+	for index, run := range [][]switchio.Event{{{Sequence: 1}, {Sequence: 2}}, {{Sequence: 2}, {Sequence: 3}}, {{Sequence: 3}}, {{Sequence: 40}}} {
+		status := fieldlink.Status{Cabinet: 1, Boot: 1, Time: time.Duration(index) * time.Second, Sequence: run[len(run)-1].Sequence}
+		if err := recordFull(table, status.Time, status, run...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	table.DiscardEvents(0, 1)
+	link, expected := table.Link(0), []switchio.Event{{Sequence: 2}, {Sequence: 3}, {Sequence: 40}}
+	if !slices.Equal(link.Events, expected) || link.FirstRetained != 9 || link.ChangeCount != 3 || len(link.BuildReport().Events) != 1 {
+		t.Errorf("the link is %+v, expected events %v, FirstRetained 9, 3 changes, and 1 event to relay", link, expected)
 	}
 }
 
@@ -141,8 +185,11 @@ func TestRoundTripFollowsTheMedianOfItsSubstation(t *testing.T) {
 	table := newTestTable(t)
 	samples := []time.Duration{250 * time.Millisecond, 300 * time.Millisecond, 20 * time.Second}
 	for index := range 300 {
-		echo := time.Duration(index) * time.Minute
-		table.Record(echo+samples[index%len(samples)], 0, &fieldpb.Status{Boot: 7, Reading: uint64(index), Clock: localClock, EchoMs: uint64(echo.Milliseconds())})
+		stamp := time.Duration(index) * time.Minute
+		status := fieldlink.Status{Cabinet: 1, Boot: 7, Time: stamp + time.Second, Clock: localClock, Stamp: stamp, ContactTime: stamp}
+		if err := recordFull(table, status.Time+samples[index%len(samples)], status); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if actual := table.RoundTrip(0); (actual - samples[1]).Abs() > 30*time.Millisecond {
 		t.Errorf("the round trip is %v, expected about %v", actual, samples[1])

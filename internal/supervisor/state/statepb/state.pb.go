@@ -14,19 +14,19 @@ import (
 )
 
 // The replicated log and snapshot format. An entry is a list of whole records
-// that replace earlier ones, so applying it needs no logic. A snapshot is an
+// that replace earlier ones, and of events to append, so applying it needs no logic. A snapshot is an
 // entry that holds every record.
 
+// Condition tells the operators, and history, what is known about a dead segment.
 type Condition int32
 
 const (
-	// Judge the segment by the indications.
 	Condition_CONDITION_NONE Condition = 0
-	// The indications place a fault here.
+	// The indications place a fault here, or in a zone that includes it.
 	Condition_CONDITION_SUSPECT Condition = 1
-	// They do, but they contradict each other, so a line test decides.
+	// Contradictory indications, or a failed line test of several segments, point here.
 	Condition_CONDITION_DOUBTFUL Condition = 2
-	// A line test of this segment alone failed, or it was located in an outage whose indications a second trip has replaced.
+	// A line test of this segment alone failed.
 	Condition_CONDITION_FAULTED Condition = 3
 	// An operator reported it free of faults during this outage.
 	Condition_CONDITION_REPAIRED Condition = 4
@@ -209,19 +209,17 @@ type Entry struct {
 	TimeAnchor *TimeAnchor `protobuf:"bytes,22,opt,name=time_anchor,json=timeAnchor,proto3" json:"timeAnchor,omitempty"`
 	// The leader's wall clock.
 	WallMs int64 `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wallMs,omitempty"`
-	// The event clock, which orders repairs, line tests and closes by hand. It starts at the wall
-	// clock, and neither stops nor follows a jump. If absent, it equals wall_ms.
-	EventMs int64 `protobuf:"varint,15,opt,name=event_ms,json=eventMs,proto3" json:"eventMs,omitempty"`
 	// The last id given to an incident, plan, tag or failed test.
-	LastId      uint64        `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"lastId,omitempty"`
-	Switches    []*Switch     `protobuf:"bytes,5,rep,name=switches,proto3" json:"switches,omitempty"`
-	Segments    []*Segment    `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
-	Feeders     []*Feeder     `protobuf:"bytes,7,rep,name=feeders,proto3" json:"feeders,omitempty"`
-	Plans       []*Plan       `protobuf:"bytes,8,rep,name=plans,proto3" json:"plans,omitempty"`
-	Tags        []*Tag        `protobuf:"bytes,9,rep,name=tags,proto3" json:"tags,omitempty"`
-	FailedTests []*FailedTest `protobuf:"bytes,10,rep,name=failed_tests,json=failedTests,proto3" json:"failedTests,omitempty"`
-	Policy      *Policy       `protobuf:"bytes,11,opt,name=policy,proto3" json:"policy,omitempty"`
-	Receipts    []*Receipt    `protobuf:"bytes,12,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	LastId       uint64         `protobuf:"varint,4,opt,name=last_id,json=lastId,proto3" json:"lastId,omitempty"`
+	Switches     []*Switch      `protobuf:"bytes,5,rep,name=switches,proto3" json:"switches,omitempty"`
+	Observations []*Observation `protobuf:"bytes,23,rep,name=observations,proto3" json:"observations,omitempty"`
+	Segments     []*Segment     `protobuf:"bytes,6,rep,name=segments,proto3" json:"segments,omitempty"`
+	Feeders      []*Feeder      `protobuf:"bytes,7,rep,name=feeders,proto3" json:"feeders,omitempty"`
+	Plans        []*Plan        `protobuf:"bytes,8,rep,name=plans,proto3" json:"plans,omitempty"`
+	Tags         []*Tag         `protobuf:"bytes,9,rep,name=tags,proto3" json:"tags,omitempty"`
+	FailedTests  []*FailedTest  `protobuf:"bytes,10,rep,name=failed_tests,json=failedTests,proto3" json:"failedTests,omitempty"`
+	Policy       *Policy        `protobuf:"bytes,11,opt,name=policy,proto3" json:"policy,omitempty"`
+	Receipts     []*Receipt     `protobuf:"bytes,12,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Tags and failed tests to delete.
 	RemovedIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removedIds,omitempty"`
 	// In a snapshot: the highest version among pruned plans.
@@ -267,13 +265,6 @@ func (x *Entry) GetWallMs() int64 {
 	return 0
 }
 
-func (x *Entry) GetEventMs() int64 {
-	if x != nil {
-		return x.EventMs
-	}
-	return 0
-}
-
 func (x *Entry) GetLastId() uint64 {
 	if x != nil {
 		return x.LastId
@@ -284,6 +275,13 @@ func (x *Entry) GetLastId() uint64 {
 func (x *Entry) GetSwitches() []*Switch {
 	if x != nil {
 		return x.Switches
+	}
+	return nil
+}
+
+func (x *Entry) GetObservations() []*Observation {
+	if x != nil {
+		return x.Observations
 	}
 	return nil
 }
@@ -430,32 +428,31 @@ func (x *Model) GetGateways() map[string]string {
 type Switch struct {
 	unknownFields []byte
 	Index         int32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Closed        bool  `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
-	// The reading number of the status that last changed this record.
-	Reading uint64 `protobuf:"varint,3,opt,name=reading,proto3" json:"reading,omitempty"`
-	Local   bool   `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
+	// The position at the end of the switch's events, or by `inferred`.
+	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Local  bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
 	// The mechanism did not move at the last attempt.
 	Stuck        bool `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	IndicatorBad bool `protobuf:"varint,6,opt,name=indicator_bad,json=indicatorBad,proto3" json:"indicatorBad,omitempty"`
 	// The unresolved command. With a close, the switch is in doubt.
 	Pending *Command `protobuf:"bytes,7,opt,name=pending,proto3" json:"pending,omitempty"`
-	// Logged open, but a lost log entry may have closed it.
-	Unverified bool `protobuf:"varint,8,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	// Logged open, but a lost log entry may close it until the log time unverified_until_ms.
+	Unverified        bool   `protobuf:"varint,8,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	UnverifiedUntilMs uint64 `protobuf:"varint,21,opt,name=unverified_until_ms,json=unverifiedUntilMs,proto3" json:"unverifiedUntilMs,omitempty"`
 	// Opened by a person, so no automatic plan closes it.
 	Held bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
 	// With held: an operator's command opened it, so the hold ends once a person has supplied its load again.
 	HeldByOperator bool `protobuf:"varint,15,opt,name=held_by_operator,json=heldByOperator,proto3" json:"heldByOperator,omitempty"`
 	// The last move was a protection trip.
 	Tripped bool `protobuf:"varint,10,opt,name=tripped,proto3" json:"tripped,omitempty"`
-	// The epoch of the command that was pending when the switch last opened, or 0.
-	// It also changes when a close may have been carried out and undone unseen.
-	OpenEpoch uint64 `protobuf:"varint,11,opt,name=open_epoch,json=openEpoch,proto3" json:"openEpoch,omitempty"`
-	// Neighbours proved it closed, so a delayed status from before the close must not reopen it.
-	InferredClosed bool `protobuf:"varint,12,opt,name=inferred_closed,json=inferredClosed,proto3" json:"inferredClosed,omitempty"`
-	// The last close by hand of the dead switch.
-	HandClose *HandClose `protobuf:"bytes,13,opt,name=hand_close,json=handClose,proto3" json:"handClose,omitempty"`
-	// A close that never reported and does not count as a failed test, unless its controller comes to report one.
-	UnreportedClose *Command `protobuf:"bytes,14,opt,name=unreported_close,json=unreportedClose,proto3" json:"unreportedClose,omitempty"`
+	// The electronics whose events are logged, or 0, and the sequence number of the last of them.
+	Cabinet  uint32 `protobuf:"fixed32,16,opt,name=cabinet,proto3" json:"cabinet,omitempty"`
+	Sequence uint64 `protobuf:"varint,17,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Added to the cabinet's loss counts, modulo 2^32, these give the outage numbers of the two segments.
+	FromLossOffset uint32 `protobuf:"fixed32,18,opt,name=from_loss_offset,json=fromLossOffset,proto3" json:"fromLossOffset,omitempty"`
+	ToLossOffset   uint32 `protobuf:"fixed32,19,opt,name=to_loss_offset,json=toLossOffset,proto3" json:"toLossOffset,omitempty"`
+	// Present while `closed` rests on something later than the switch's own events.
+	Inferred *Sighting `protobuf:"bytes,20,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	// The controller's latest boot.
 	Boot uint32 `protobuf:"fixed32,30,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
@@ -481,13 +478,6 @@ func (x *Switch) GetClosed() bool {
 		return x.Closed
 	}
 	return false
-}
-
-func (x *Switch) GetReading() uint64 {
-	if x != nil {
-		return x.Reading
-	}
-	return 0
 }
 
 func (x *Switch) GetLocal() bool {
@@ -525,6 +515,13 @@ func (x *Switch) GetUnverified() bool {
 	return false
 }
 
+func (x *Switch) GetUnverifiedUntilMs() uint64 {
+	if x != nil {
+		return x.UnverifiedUntilMs
+	}
+	return 0
+}
+
 func (x *Switch) GetHeld() bool {
 	if x != nil {
 		return x.Held
@@ -546,30 +543,37 @@ func (x *Switch) GetTripped() bool {
 	return false
 }
 
-func (x *Switch) GetOpenEpoch() uint64 {
+func (x *Switch) GetCabinet() uint32 {
 	if x != nil {
-		return x.OpenEpoch
+		return x.Cabinet
 	}
 	return 0
 }
 
-func (x *Switch) GetInferredClosed() bool {
+func (x *Switch) GetSequence() uint64 {
 	if x != nil {
-		return x.InferredClosed
+		return x.Sequence
 	}
-	return false
+	return 0
 }
 
-func (x *Switch) GetHandClose() *HandClose {
+func (x *Switch) GetFromLossOffset() uint32 {
 	if x != nil {
-		return x.HandClose
+		return x.FromLossOffset
 	}
-	return nil
+	return 0
 }
 
-func (x *Switch) GetUnreportedClose() *Command {
+func (x *Switch) GetToLossOffset() uint32 {
 	if x != nil {
-		return x.UnreportedClose
+		return x.ToLossOffset
+	}
+	return 0
+}
+
+func (x *Switch) GetInferred() *Sighting {
+	if x != nil {
+		return x.Inferred
 	}
 	return nil
 }
@@ -588,64 +592,249 @@ func (x *Switch) GetWitnessInDoubt() bool {
 	return false
 }
 
-// HandClose estimates when a crew kept a switch closed.
-type HandClose struct {
+// Sighting dates a position that the neighbours' voltages proved, or that a person reported.
+type Sighting struct {
 	unknownFields []byte
-	FromEventMs   int64 `protobuf:"varint,1,opt,name=from_event_ms,json=fromEventMs,proto3" json:"fromEventMs,omitempty"`
-	// 0 while the switch is closed.
-	UntilEventMs int64 `protobuf:"varint,2,opt,name=until_event_ms,json=untilEventMs,proto3" json:"untilEventMs,omitempty"`
-	// The index of the entry that logged the close.
-	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	LogTimeMs     uint64 `protobuf:"varint,1,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
+	ByPerson      bool   `protobuf:"varint,2,opt,name=by_person,json=byPerson,proto3" json:"byPerson,omitempty"`
 }
 
-func (x *HandClose) Reset() {
-	*x = HandClose{}
+func (x *Sighting) Reset() {
+	*x = Sighting{}
 }
 
-func (*HandClose) ProtoMessage() {}
+func (*Sighting) ProtoMessage() {}
 
-func (x *HandClose) GetFromEventMs() int64 {
+func (x *Sighting) GetLogTimeMs() uint64 {
 	if x != nil {
-		return x.FromEventMs
+		return x.LogTimeMs
 	}
 	return 0
 }
 
-func (x *HandClose) GetUntilEventMs() int64 {
+func (x *Sighting) GetByPerson() bool {
 	if x != nil {
-		return x.UntilEventMs
+		return x.ByPerson
+	}
+	return false
+}
+
+// Observation extends, or replaces, the record of one switch's events.
+type Observation struct {
+	unknownFields []byte
+	Switch        int32     `protobuf:"varint,1,opt,name=switch,proto3" json:"switch,omitempty"`
+	Replaces      bool      `protobuf:"varint,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Events        []*Event  `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
+	Anchors       []*Anchor `protobuf:"bytes,4,rep,name=anchors,proto3" json:"anchors,omitempty"`
+	// The cabinet time up to which no later event exists; 0 leaves it unchanged.
+	CompleteUntilMs uint64 `protobuf:"varint,5,opt,name=complete_until_ms,json=completeUntilMs,proto3" json:"completeUntilMs,omitempty"`
+}
+
+func (x *Observation) Reset() {
+	*x = Observation{}
+}
+
+func (*Observation) ProtoMessage() {}
+
+func (x *Observation) GetSwitch() int32 {
+	if x != nil {
+		return x.Switch
 	}
 	return 0
 }
 
-func (x *HandClose) GetVersion() uint64 {
+func (x *Observation) GetReplaces() bool {
 	if x != nil {
-		return x.Version
+		return x.Replaces
+	}
+	return false
+}
+
+func (x *Observation) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *Observation) GetAnchors() []*Anchor {
+	if x != nil {
+		return x.Anchors
+	}
+	return nil
+}
+
+func (x *Observation) GetCompleteUntilMs() uint64 {
+	if x != nil {
+		return x.CompleteUntilMs
 	}
 	return 0
+}
+
+// Event is a switchio.Event whose loss counts are the outage numbers of the two segments.
+type Event struct {
+	unknownFields []byte
+	Sequence      uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	TimeMs        uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FromOutage    uint32 `protobuf:"varint,4,opt,name=from_outage,json=fromOutage,proto3" json:"fromOutage,omitempty"`
+	ToOutage      uint32 `protobuf:"varint,5,opt,name=to_outage,json=toOutage,proto3" json:"toOutage,omitempty"`
+	Closed        bool   `protobuf:"varint,6,opt,name=closed,proto3" json:"closed,omitempty"`
+	Cause         uint32 `protobuf:"varint,7,opt,name=cause,proto3" json:"cause,omitempty"`
+	FromLive      bool   `protobuf:"varint,8,opt,name=from_live,json=fromLive,proto3" json:"fromLive,omitempty"`
+	ToLive        bool   `protobuf:"varint,9,opt,name=to_live,json=toLive,proto3" json:"toLive,omitempty"`
+	Passage       uint32 `protobuf:"varint,10,opt,name=passage,proto3" json:"passage,omitempty"`
+	HasSag        bool   `protobuf:"varint,11,opt,name=has_sag,json=hasSag,proto3" json:"hasSag,omitempty"`
+	TestFailed    bool   `protobuf:"varint,12,opt,name=test_failed,json=testFailed,proto3" json:"testFailed,omitempty"`
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Event) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Event) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Event) GetFromOutage() uint32 {
+	if x != nil {
+		return x.FromOutage
+	}
+	return 0
+}
+
+func (x *Event) GetToOutage() uint32 {
+	if x != nil {
+		return x.ToOutage
+	}
+	return 0
+}
+
+func (x *Event) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Event) GetCause() uint32 {
+	if x != nil {
+		return x.Cause
+	}
+	return 0
+}
+
+func (x *Event) GetFromLive() bool {
+	if x != nil {
+		return x.FromLive
+	}
+	return false
+}
+
+func (x *Event) GetToLive() bool {
+	if x != nil {
+		return x.ToLive
+	}
+	return false
+}
+
+func (x *Event) GetPassage() uint32 {
+	if x != nil {
+		return x.Passage
+	}
+	return 0
+}
+
+func (x *Event) GetHasSag() bool {
+	if x != nil {
+		return x.HasSag
+	}
+	return false
+}
+
+func (x *Event) GetTestFailed() bool {
+	if x != nil {
+		return x.TestFailed
+	}
+	return false
+}
+
+// Anchor orders a reading of a cabinet clock and a log time.
+type Anchor struct {
+	unknownFields []byte
+	LogTimeMs     uint64 `protobuf:"varint,1,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
+	CabinetTimeMs uint64 `protobuf:"varint,2,opt,name=cabinet_time_ms,json=cabinetTimeMs,proto3" json:"cabinetTimeMs,omitempty"`
+	// The cabinet's reading came first. Otherwise the log time did.
+	Arrival bool `protobuf:"varint,3,opt,name=arrival,proto3" json:"arrival,omitempty"`
+}
+
+func (x *Anchor) Reset() {
+	*x = Anchor{}
+}
+
+func (*Anchor) ProtoMessage() {}
+
+func (x *Anchor) GetLogTimeMs() uint64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
+}
+
+func (x *Anchor) GetCabinetTimeMs() uint64 {
+	if x != nil {
+		return x.CabinetTimeMs
+	}
+	return 0
+}
+
+func (x *Anchor) GetArrival() bool {
+	if x != nil {
+		return x.Arrival
+	}
+	return false
 }
 
 type Command struct {
 	unknownFields []byte
 	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The boot, time and reading number of the status that the command is tied to.
+	// The cabinet and the boot that the command is tied to, and the cabinet time from which it expires.
+	Cabinet    uint32 `protobuf:"fixed32,15,opt,name=cabinet,proto3" json:"cabinet,omitempty"`
 	Boot       uint32 `protobuf:"fixed32,2,opt,name=boot,proto3" json:"boot,omitempty"`
 	TimeMs     uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
-	Reading    uint64 `protobuf:"varint,4,opt,name=reading,proto3" json:"reading,omitempty"`
 	Close      bool   `protobuf:"varint,5,opt,name=close,proto3" json:"close,omitempty"`
 	OnlyIfDead bool   `protobuf:"varint,6,opt,name=only_if_dead,json=onlyIfDead,proto3" json:"onlyIfDead,omitempty"`
 	Plan       uint64 `protobuf:"varint,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	Probe      bool   `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
-	// For a close: the segments under test, starting with the adjacent one.
+	// For a close: the segments that it may energize, starting with the adjacent one.
 	Energizes []int32 `protobuf:"varint,9,rep,packed,name=energizes,proto3" json:"energizes,omitempty"`
-	// No longer written or read. Logs of overlapping closes hold them.
-	DelayMs          uint32 `protobuf:"varint,10,opt,name=delay_ms,json=delayMs,proto3" json:"delayMs,omitempty"`
-	StartAfterLossMs uint64 `protobuf:"varint,11,opt,name=start_after_loss_ms,json=startAfterLossMs,proto3" json:"startAfterLossMs,omitempty"`
-	// For a close: the event time of its release, and the generation of the adjacent segment then.
-	ReleasedEventMs int64  `protobuf:"varint,12,opt,name=released_event_ms,json=releasedEventMs,proto3" json:"releasedEventMs,omitempty"`
-	Generation      uint64 `protobuf:"varint,13,opt,name=generation,proto3" json:"generation,omitempty"`
-	// For a close: the log time after which it can no longer test the line; 0 if that is not known.
-	EndedMs uint64 `protobuf:"varint,14,opt,name=ended_ms,json=endedMs,proto3" json:"endedMs,omitempty"`
+	// For a close: the side that must be live, 0 for `from` and 1 for `to`, and whether to wait for that.
+	SupplySide   int32 `protobuf:"varint,16,opt,name=supply_side,json=supplySide,proto3" json:"supplySide,omitempty"`
+	AwaitsSupply bool  `protobuf:"varint,17,opt,name=awaits_supply,json=awaitsSupply,proto3" json:"awaitsSupply,omitempty"`
+	// The close needs both sides dead, and tests nothing.
+	Dead bool `protobuf:"varint,18,opt,name=dead,proto3" json:"dead,omitempty"`
+	// The contacts can move only between these log times.
+	ReleasedMs uint64 `protobuf:"varint,19,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
+	SettledMs  uint64 `protobuf:"varint,20,opt,name=settled_ms,json=settledMs,proto3" json:"settledMs,omitempty"`
 }
 
 func (x *Command) Reset() {
@@ -661,6 +850,13 @@ func (x *Command) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *Command) GetCabinet() uint32 {
+	if x != nil {
+		return x.Cabinet
+	}
+	return 0
+}
+
 func (x *Command) GetBoot() uint32 {
 	if x != nil {
 		return x.Boot
@@ -671,13 +867,6 @@ func (x *Command) GetBoot() uint32 {
 func (x *Command) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
-	}
-	return 0
-}
-
-func (x *Command) GetReading() uint64 {
-	if x != nil {
-		return x.Reading
 	}
 	return 0
 }
@@ -717,37 +906,37 @@ func (x *Command) GetEnergizes() []int32 {
 	return nil
 }
 
-func (x *Command) GetDelayMs() uint32 {
+func (x *Command) GetSupplySide() int32 {
 	if x != nil {
-		return x.DelayMs
+		return x.SupplySide
 	}
 	return 0
 }
 
-func (x *Command) GetStartAfterLossMs() uint64 {
+func (x *Command) GetAwaitsSupply() bool {
 	if x != nil {
-		return x.StartAfterLossMs
+		return x.AwaitsSupply
+	}
+	return false
+}
+
+func (x *Command) GetDead() bool {
+	if x != nil {
+		return x.Dead
+	}
+	return false
+}
+
+func (x *Command) GetReleasedMs() uint64 {
+	if x != nil {
+		return x.ReleasedMs
 	}
 	return 0
 }
 
-func (x *Command) GetReleasedEventMs() int64 {
+func (x *Command) GetSettledMs() uint64 {
 	if x != nil {
-		return x.ReleasedEventMs
-	}
-	return 0
-}
-
-func (x *Command) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *Command) GetEndedMs() uint64 {
-	if x != nil {
-		return x.EndedMs
+		return x.SettledMs
 	}
 	return 0
 }
@@ -757,10 +946,8 @@ type ColdLoad struct {
 	unknownFields []byte
 	Factor        float64 `protobuf:"fixed64,1,opt,name=factor,proto3" json:"factor,omitempty"`
 	UntilMs       uint64  `protobuf:"varint,2,opt,name=until_ms,json=untilMs,proto3" json:"untilMs,omitempty"`
-	// The outage that caused it. Only the last record of a segment has them.
-	Losses []*Loss `protobuf:"bytes,3,rep,name=losses,proto3" json:"losses,omitempty"`
-	// A close was admitted during that outage.
-	Admitted bool `protobuf:"varint,4,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	// No switch of the segment has measured the outage yet, so the factor is an upper bound.
+	Estimated bool `protobuf:"varint,5,opt,name=estimated,proto3" json:"estimated,omitempty"`
 }
 
 func (x *ColdLoad) Reset() {
@@ -783,54 +970,18 @@ func (x *ColdLoad) GetUntilMs() uint64 {
 	return 0
 }
 
-func (x *ColdLoad) GetLosses() []*Loss {
+func (x *ColdLoad) GetEstimated() bool {
 	if x != nil {
-		return x.Losses
-	}
-	return nil
-}
-
-func (x *ColdLoad) GetAdmitted() bool {
-	if x != nil {
-		return x.Admitted
+		return x.Estimated
 	}
 	return false
 }
 
-// Loss identifies an outage of a segment in the statuses of one boundary controller.
-type Loss struct {
-	unknownFields []byte
-	// The controller's address, which outlives a model change.
-	Address uint32 `protobuf:"varint,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The reading number of the loss of voltage.
-	Reading uint64 `protobuf:"varint,2,opt,name=reading,proto3" json:"reading,omitempty"`
-}
-
-func (x *Loss) Reset() {
-	*x = Loss{}
-}
-
-func (*Loss) ProtoMessage() {}
-
-func (x *Loss) GetAddress() uint32 {
-	if x != nil {
-		return x.Address
-	}
-	return 0
-}
-
-func (x *Loss) GetReading() uint64 {
-	if x != nil {
-		return x.Reading
-	}
-	return 0
-}
-
-// ClockReading is a time on one controller's clock.
+// ClockReading is a time on one cabinet's clock.
 type ClockReading struct {
 	unknownFields []byte
 	Address       uint32 `protobuf:"varint,1,opt,name=address,proto3" json:"address,omitempty"`
-	Boot          uint32 `protobuf:"fixed32,2,opt,name=boot,proto3" json:"boot,omitempty"`
+	Cabinet       uint32 `protobuf:"fixed32,2,opt,name=cabinet,proto3" json:"cabinet,omitempty"`
 	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"timeMs,omitempty"`
 }
 
@@ -847,9 +998,9 @@ func (x *ClockReading) GetAddress() uint32 {
 	return 0
 }
 
-func (x *ClockReading) GetBoot() uint32 {
+func (x *ClockReading) GetCabinet() uint32 {
 	if x != nil {
-		return x.Boot
+		return x.Cabinet
 	}
 	return 0
 }
@@ -899,44 +1050,28 @@ func (x *TimeAnchor) GetClocks() []*ClockReading {
 
 type Segment struct {
 	unknownFields []byte
-	Index         int32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Dead          bool      `protobuf:"varint,2,opt,name=dead,proto3" json:"dead,omitempty"`
-	Condition     Condition `protobuf:"varint,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	Index         int32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// These two are derived from the events, and the estimator never reads them.
+	Dead      bool      `protobuf:"varint,2,opt,name=dead,proto3" json:"dead,omitempty"`
+	Condition Condition `protobuf:"varint,3,opt,name=condition,proto3" json:"condition,omitempty"`
+	// The condition at the time when the events of the present outage were lost: in
+	// an upgrade from format 1, a change of the model, or the replacement of a cabinet.
+	Carried Condition `protobuf:"varint,23,opt,name=carried,proto3" json:"carried,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// Groups the segments that lost supply together; 0 while live.
 	Incident uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The wall time at which the segment was last found dead.
 	DeadSinceWallMs int64 `protobuf:"varint,6,opt,name=dead_since_wall_ms,json=deadSinceWallMs,proto3" json:"deadSinceWallMs,omitempty"`
-	// Counts energizations.
-	Generation uint64 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Ascending by until_ms.
-	ColdLoads []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
-	// The highest cold-load factor that a close released in this outage can cause.
-	AdmittedColdFactor float64 `protobuf:"fixed64,9,opt,name=admitted_cold_factor,json=admittedColdFactor,proto3" json:"admittedColdFactor,omitempty"`
-	// This outage, as the boundary controllers have reported it.
-	Losses []*Loss `protobuf:"bytes,20,rep,name=losses,proto3" json:"losses,omitempty"`
+	// The number of the last outage whose cold load has been logged.
+	OutageCount uint32      `protobuf:"varint,24,opt,name=outage_count,json=outageCount,proto3" json:"outageCount,omitempty"`
+	ColdLoads   []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over forecast load, when above 1; otherwise 0.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
-	// The last repair report, in log time and on the event clock. repaired_wall_ms is 0 once the segment has been seen live after it.
-	RepairedMs     uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
-	RepairedWallMs int64  `protobuf:"varint,12,opt,name=repaired_wall_ms,json=repairedWallMs,proto3" json:"repairedWallMs,omitempty"`
-	// Lower bounds on some controllers' clocks at that report. They outlast a restart of the replicas.
-	RepairClocks []*ClockReading `protobuf:"bytes,21,rep,name=repair_clocks,json=repairClocks,proto3" json:"repairClocks,omitempty"`
-	// The commanded closes that may have energized the segment into a trip, since its last repair report or lasting supply.
-	TripCount uint32 `protobuf:"varint,22,opt,name=trip_count,json=tripCount,proto3" json:"tripCount,omitempty"`
+	// The log time of the last repair report, or 0.
+	RepairedMs uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
-	// The index of the entry that logged the last repair report.
-	RepairedVersion uint64 `protobuf:"varint,14,opt,name=repaired_version,json=repairedVersion,proto3" json:"repairedVersion,omitempty"`
-	// With CONDITION_FAULTED: the event time of the line test that failed.
-	TestedEventMs int64 `protobuf:"varint,15,opt,name=tested_event_ms,json=testedEventMs,proto3" json:"testedEventMs,omitempty"`
-	// The failed tests that the segment left when it was last energized.
-	PassedTests []uint64 `protobuf:"varint,16,rep,packed,name=passed_tests,json=passedTests,proto3" json:"passedTests,omitempty"`
-	// For a fault that indications placed here: the losses of voltage at which they did.
-	SuspectLosses []*Loss `protobuf:"bytes,17,rep,name=suspect_losses,json=suspectLosses,proto3" json:"suspectLosses,omitempty"`
-	// The event time of that loss.
-	SuspectEventMs int64 `protobuf:"varint,18,opt,name=suspect_event_ms,json=suspectEventMs,proto3" json:"suspectEventMs,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -966,6 +1101,13 @@ func (x *Segment) GetCondition() Condition {
 	return Condition_CONDITION_NONE
 }
 
+func (x *Segment) GetCarried() Condition {
+	if x != nil {
+		return x.Carried
+	}
+	return Condition_CONDITION_NONE
+}
+
 func (x *Segment) GetHeld() bool {
 	if x != nil {
 		return x.Held
@@ -987,9 +1129,9 @@ func (x *Segment) GetDeadSinceWallMs() int64 {
 	return 0
 }
 
-func (x *Segment) GetGeneration() uint64 {
+func (x *Segment) GetOutageCount() uint32 {
 	if x != nil {
-		return x.Generation
+		return x.OutageCount
 	}
 	return 0
 }
@@ -997,20 +1139,6 @@ func (x *Segment) GetGeneration() uint64 {
 func (x *Segment) GetColdLoads() []*ColdLoad {
 	if x != nil {
 		return x.ColdLoads
-	}
-	return nil
-}
-
-func (x *Segment) GetAdmittedColdFactor() float64 {
-	if x != nil {
-		return x.AdmittedColdFactor
-	}
-	return 0
-}
-
-func (x *Segment) GetLosses() []*Loss {
-	if x != nil {
-		return x.Losses
 	}
 	return nil
 }
@@ -1029,67 +1157,11 @@ func (x *Segment) GetRepairedMs() uint64 {
 	return 0
 }
 
-func (x *Segment) GetRepairedWallMs() int64 {
-	if x != nil {
-		return x.RepairedWallMs
-	}
-	return 0
-}
-
-func (x *Segment) GetRepairClocks() []*ClockReading {
-	if x != nil {
-		return x.RepairClocks
-	}
-	return nil
-}
-
-func (x *Segment) GetTripCount() uint32 {
-	if x != nil {
-		return x.TripCount
-	}
-	return 0
-}
-
 func (x *Segment) GetProbed() bool {
 	if x != nil {
 		return x.Probed
 	}
 	return false
-}
-
-func (x *Segment) GetRepairedVersion() uint64 {
-	if x != nil {
-		return x.RepairedVersion
-	}
-	return 0
-}
-
-func (x *Segment) GetTestedEventMs() int64 {
-	if x != nil {
-		return x.TestedEventMs
-	}
-	return 0
-}
-
-func (x *Segment) GetPassedTests() []uint64 {
-	if x != nil {
-		return x.PassedTests
-	}
-	return nil
-}
-
-func (x *Segment) GetSuspectLosses() []*Loss {
-	if x != nil {
-		return x.SuspectLosses
-	}
-	return nil
-}
-
-func (x *Segment) GetSuspectEventMs() int64 {
-	if x != nil {
-		return x.SuspectEventMs
-	}
-	return 0
 }
 
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
@@ -1223,6 +1295,8 @@ type Plan struct {
 	Segments []int32 `protobuf:"varint,7,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// An operator rejected or aborted it, or it could not proceed.
 	Cancelled bool `protobuf:"varint,8,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Each step touches or energizes a feeder in advisory mode.
+	NeedsApproval bool `protobuf:"varint,9,opt,name=needs_approval,json=needsApproval,proto3" json:"needsApproval,omitempty"`
 }
 
 func (x *Plan) Reset() {
@@ -1283,6 +1357,13 @@ func (x *Plan) GetSegments() []int32 {
 func (x *Plan) GetCancelled() bool {
 	if x != nil {
 		return x.Cancelled
+	}
+	return false
+}
+
+func (x *Plan) GetNeedsApproval() bool {
+	if x != nil {
+		return x.NeedsApproval
 	}
 	return false
 }
@@ -1363,33 +1444,24 @@ func (x *Tag) GetConfirmed() bool {
 	return false
 }
 
-// FailedTest lists dead segments of which at least one holds a hidden fault.
+// FailedTest is a close that failed its line test, or that may have.
 type FailedTest struct {
 	unknownFields []byte
-	Id            uint64  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Segments      []int32 `protobuf:"varint,2,rep,packed,name=segments,proto3" json:"segments,omitempty"`
-	// Those that the test certainly reached; a switch between them and the others
-	// may have been open. No close may energize all of them again. The list is
-	// emptied when one of them passes.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The segments for which the close was admitted, starting with the adjacent one.
+	Segments []int32 `protobuf:"varint,2,rep,packed,name=segments,proto3" json:"segments,omitempty"`
+	// Those that it was known to have reached when the events that showed this were lost.
 	Certain []int32 `protobuf:"varint,3,rep,packed,name=certain,proto3" json:"certain,omitempty"`
-	// The controller has not reported the outcome of the close.
-	Assumed bool `protobuf:"varint,4,opt,name=assumed,proto3" json:"assumed,omitempty"`
-	// The switch that closed.
-	Switch int32 `protobuf:"varint,5,opt,name=switch,proto3" json:"switch,omitempty"`
-	// The switches, logged as closed, that joined the segments during the test.
-	Joins []int32 `protobuf:"varint,6,rep,packed,name=joins,proto3" json:"joins,omitempty"`
-	// The epoch of the close.
-	Epoch uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The event time of the test; while it is assumed, the likeliest.
-	TestedEventMs int64 `protobuf:"varint,8,opt,name=tested_event_ms,json=testedEventMs,proto3" json:"testedEventMs,omitempty"`
-	// A tested segment held an earlier fault of this outage, for which a silent switch may have opened.
-	FollowsFault bool `protobuf:"varint,9,opt,name=follows_fault,json=followsFault,proto3" json:"followsFault,omitempty"`
-	// The index of the entry that logged the test.
-	Version uint64 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`
-	// While the test is assumed: the close whose outcome is awaited.
+	// The controller has not reported the outcome of `command`.
+	Assumed bool     `protobuf:"varint,4,opt,name=assumed,proto3" json:"assumed,omitempty"`
 	Command *Command `protobuf:"bytes,11,opt,name=command,proto3" json:"command,omitempty"`
-	// Command.ended_ms of the close.
-	EndedMs uint64 `protobuf:"varint,12,opt,name=ended_ms,json=endedMs,proto3" json:"endedMs,omitempty"`
+	Switch  int32    `protobuf:"varint,5,opt,name=switch,proto3" json:"switch,omitempty"`
+	Epoch   uint64   `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The test happened between these log times.
+	ReleasedMs uint64 `protobuf:"varint,13,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
+	SettledMs  uint64 `protobuf:"varint,14,opt,name=settled_ms,json=settledMs,proto3" json:"settledMs,omitempty"`
+	// The time of its event, or 0.
+	CabinetMs uint64 `protobuf:"varint,15,opt,name=cabinet_ms,json=cabinetMs,proto3" json:"cabinetMs,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -1426,18 +1498,18 @@ func (x *FailedTest) GetAssumed() bool {
 	return false
 }
 
+func (x *FailedTest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 func (x *FailedTest) GetSwitch() int32 {
 	if x != nil {
 		return x.Switch
 	}
 	return 0
-}
-
-func (x *FailedTest) GetJoins() []int32 {
-	if x != nil {
-		return x.Joins
-	}
-	return nil
 }
 
 func (x *FailedTest) GetEpoch() uint64 {
@@ -1447,37 +1519,23 @@ func (x *FailedTest) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *FailedTest) GetTestedEventMs() int64 {
+func (x *FailedTest) GetReleasedMs() uint64 {
 	if x != nil {
-		return x.TestedEventMs
+		return x.ReleasedMs
 	}
 	return 0
 }
 
-func (x *FailedTest) GetFollowsFault() bool {
+func (x *FailedTest) GetSettledMs() uint64 {
 	if x != nil {
-		return x.FollowsFault
-	}
-	return false
-}
-
-func (x *FailedTest) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
+		return x.SettledMs
 	}
 	return 0
 }
 
-func (x *FailedTest) GetCommand() *Command {
+func (x *FailedTest) GetCabinetMs() uint64 {
 	if x != nil {
-		return x.Command
-	}
-	return nil
-}
-
-func (x *FailedTest) GetEndedMs() uint64 {
-	if x != nil {
-		return x.EndedMs
+		return x.CabinetMs
 	}
 	return 0
 }
@@ -1526,8 +1584,6 @@ type Policy struct {
 	// The lowest index of an entry that may have been lost and may have closed a switch
 	// that is now unverified; 0 if that is not known, or a switch is unverified for another reason.
 	UnprovedFrom uint64 `protobuf:"varint,20,opt,name=unproved_from,json=unprovedFrom,proto3" json:"unprovedFrom,omitempty"`
-	// The log time until which a leader may send sectionalizing leases; 0 if there has been no storm.
-	StormUntilMs uint64 `protobuf:"varint,21,opt,name=storm_until_ms,json=stormUntilMs,proto3" json:"stormUntilMs,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -1602,13 +1658,6 @@ func (x *Policy) GetUnprovedVersion() uint64 {
 func (x *Policy) GetUnprovedFrom() uint64 {
 	if x != nil {
 		return x.UnprovedFrom
-	}
-	return 0
-}
-
-func (x *Policy) GetStormUntilMs() uint64 {
-	if x != nil {
-		return x.StormUntilMs
 	}
 	return 0
 }
@@ -1715,12 +1764,12 @@ func (m *Entry) CloneVT() *Entry {
 	r.Format = m.Format
 	r.LogTimeMs = m.LogTimeMs
 	r.WallMs = m.WallMs
-	r.EventMs = m.EventMs
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
 	r.ModelDigest = m.ModelDigest
 	r.TimeAnchor = protobuf_go_lite.CloneVTValue(m.TimeAnchor)
 	r.Switches = protobuf_go_lite.CloneVTSlice(m.Switches)
+	r.Observations = protobuf_go_lite.CloneVTSlice(m.Observations)
 	r.Segments = protobuf_go_lite.CloneVTSlice(m.Segments)
 	r.Feeders = protobuf_go_lite.CloneVTSlice(m.Feeders)
 	r.Plans = protobuf_go_lite.CloneVTSlice(m.Plans)
@@ -1768,21 +1817,22 @@ func (m *Switch) CloneVT() *Switch {
 	r := new(Switch)
 	r.Index = m.Index
 	r.Closed = m.Closed
-	r.Reading = m.Reading
 	r.Local = m.Local
 	r.Stuck = m.Stuck
 	r.IndicatorBad = m.IndicatorBad
 	r.Unverified = m.Unverified
+	r.UnverifiedUntilMs = m.UnverifiedUntilMs
 	r.Held = m.Held
 	r.HeldByOperator = m.HeldByOperator
 	r.Tripped = m.Tripped
-	r.OpenEpoch = m.OpenEpoch
-	r.InferredClosed = m.InferredClosed
+	r.Cabinet = m.Cabinet
+	r.Sequence = m.Sequence
+	r.FromLossOffset = m.FromLossOffset
+	r.ToLossOffset = m.ToLossOffset
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
-	r.HandClose = protobuf_go_lite.CloneVTValue(m.HandClose)
-	r.UnreportedClose = protobuf_go_lite.CloneVTValue(m.UnreportedClose)
+	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1793,21 +1843,85 @@ func (m *Switch) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
-func (m *HandClose) CloneVT() *HandClose {
+func (m *Sighting) CloneVT() *Sighting {
 	if m == nil {
-		return (*HandClose)(nil)
+		return (*Sighting)(nil)
 	}
-	r := new(HandClose)
-	r.FromEventMs = m.FromEventMs
-	r.UntilEventMs = m.UntilEventMs
-	r.Version = m.Version
+	r := new(Sighting)
+	r.LogTimeMs = m.LogTimeMs
+	r.ByPerson = m.ByPerson
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
 	return r
 }
 
-func (m *HandClose) CloneMessageVT() protobuf_go_lite.CloneMessage {
+func (m *Sighting) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Observation) CloneVT() *Observation {
+	if m == nil {
+		return (*Observation)(nil)
+	}
+	r := new(Observation)
+	r.Switch = m.Switch
+	r.Replaces = m.Replaces
+	r.CompleteUntilMs = m.CompleteUntilMs
+	r.Events = protobuf_go_lite.CloneVTSlice(m.Events)
+	r.Anchors = protobuf_go_lite.CloneVTSlice(m.Anchors)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Observation) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Event) CloneVT() *Event {
+	if m == nil {
+		return (*Event)(nil)
+	}
+	r := new(Event)
+	r.Sequence = m.Sequence
+	r.TimeMs = m.TimeMs
+	r.Epoch = m.Epoch
+	r.FromOutage = m.FromOutage
+	r.ToOutage = m.ToOutage
+	r.Closed = m.Closed
+	r.Cause = m.Cause
+	r.FromLive = m.FromLive
+	r.ToLive = m.ToLive
+	r.Passage = m.Passage
+	r.HasSag = m.HasSag
+	r.TestFailed = m.TestFailed
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Event) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Anchor) CloneVT() *Anchor {
+	if m == nil {
+		return (*Anchor)(nil)
+	}
+	r := new(Anchor)
+	r.LogTimeMs = m.LogTimeMs
+	r.CabinetTimeMs = m.CabinetTimeMs
+	r.Arrival = m.Arrival
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Anchor) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -1817,18 +1931,18 @@ func (m *Command) CloneVT() *Command {
 	}
 	r := new(Command)
 	r.Epoch = m.Epoch
+	r.Cabinet = m.Cabinet
 	r.Boot = m.Boot
 	r.TimeMs = m.TimeMs
-	r.Reading = m.Reading
 	r.Close = m.Close
 	r.OnlyIfDead = m.OnlyIfDead
 	r.Plan = m.Plan
 	r.Probe = m.Probe
-	r.DelayMs = m.DelayMs
-	r.StartAfterLossMs = m.StartAfterLossMs
-	r.ReleasedEventMs = m.ReleasedEventMs
-	r.Generation = m.Generation
-	r.EndedMs = m.EndedMs
+	r.SupplySide = m.SupplySide
+	r.AwaitsSupply = m.AwaitsSupply
+	r.Dead = m.Dead
+	r.ReleasedMs = m.ReleasedMs
+	r.SettledMs = m.SettledMs
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1847,8 +1961,7 @@ func (m *ColdLoad) CloneVT() *ColdLoad {
 	r := new(ColdLoad)
 	r.Factor = m.Factor
 	r.UntilMs = m.UntilMs
-	r.Admitted = m.Admitted
-	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
+	r.Estimated = m.Estimated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -1859,30 +1972,13 @@ func (m *ColdLoad) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
-func (m *Loss) CloneVT() *Loss {
-	if m == nil {
-		return (*Loss)(nil)
-	}
-	r := new(Loss)
-	r.Address = m.Address
-	r.Reading = m.Reading
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = slices.Clone(m.unknownFields)
-	}
-	return r
-}
-
-func (m *Loss) CloneMessageVT() protobuf_go_lite.CloneMessage {
-	return m.CloneVT()
-}
-
 func (m *ClockReading) CloneVT() *ClockReading {
 	if m == nil {
 		return (*ClockReading)(nil)
 	}
 	r := new(ClockReading)
 	r.Address = m.Address
-	r.Boot = m.Boot
+	r.Cabinet = m.Cabinet
 	r.TimeMs = m.TimeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -1920,24 +2016,15 @@ func (m *Segment) CloneVT() *Segment {
 	r.Index = m.Index
 	r.Dead = m.Dead
 	r.Condition = m.Condition
+	r.Carried = m.Carried
 	r.Held = m.Held
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
-	r.Generation = m.Generation
-	r.AdmittedColdFactor = m.AdmittedColdFactor
+	r.OutageCount = m.OutageCount
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
-	r.RepairedWallMs = m.RepairedWallMs
-	r.TripCount = m.TripCount
 	r.Probed = m.Probed
-	r.RepairedVersion = m.RepairedVersion
-	r.TestedEventMs = m.TestedEventMs
-	r.SuspectEventMs = m.SuspectEventMs
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
-	r.Losses = protobuf_go_lite.CloneVTSlice(m.Losses)
-	r.RepairClocks = protobuf_go_lite.CloneVTSlice(m.RepairClocks)
-	r.PassedTests = protobuf_go_lite.CloneSlice(m.PassedTests)
-	r.SuspectLosses = protobuf_go_lite.CloneVTSlice(m.SuspectLosses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2001,6 +2088,7 @@ func (m *Plan) CloneVT() *Plan {
 	r.Version = m.Version
 	r.CreatedWallMs = m.CreatedWallMs
 	r.Cancelled = m.Cancelled
+	r.NeedsApproval = m.NeedsApproval
 	r.Steps = protobuf_go_lite.CloneVTSlice(m.Steps)
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	if len(m.unknownFields) > 0 {
@@ -2045,13 +2133,11 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Assumed = m.Assumed
 	r.Switch = m.Switch
 	r.Epoch = m.Epoch
-	r.TestedEventMs = m.TestedEventMs
-	r.FollowsFault = m.FollowsFault
-	r.Version = m.Version
-	r.EndedMs = m.EndedMs
+	r.ReleasedMs = m.ReleasedMs
+	r.SettledMs = m.SettledMs
+	r.CabinetMs = m.CabinetMs
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
-	r.Joins = protobuf_go_lite.CloneSlice(m.Joins)
 	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2093,7 +2179,6 @@ func (m *Policy) CloneVT() *Policy {
 	r.EntriesLost = m.EntriesLost
 	r.UnprovedVersion = m.UnprovedVersion
 	r.UnprovedFrom = m.UnprovedFrom
-	r.StormUntilMs = m.StormUntilMs
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	if len(m.unknownFields) > 0 {
@@ -2157,6 +2242,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Observations) > 0 {
+		for iNdEx := len(m.Observations) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Observations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.TimeAnchor != nil {
 		size, err := m.TimeAnchor.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2187,11 +2286,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa1
-	}
-	if m.EventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EventMs))
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.PrunedVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PrunedVersion))
@@ -2435,40 +2529,57 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf5
 	}
+	if m.UnverifiedUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnverifiedUntilMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Inferred != nil {
+		size, err := m.Inferred.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
+	if m.ToLossOffset != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.ToLossOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9d
+	}
+	if m.FromLossOffset != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.FromLossOffset))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x95
+	}
+	if m.Sequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Cabinet != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Cabinet))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x85
+	}
 	if m.HeldByOperator {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOperator)
 		i--
 		dAtA[i] = 0x78
-	}
-	if m.UnreportedClose != nil {
-		size, err := m.UnreportedClose.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x72
-	}
-	if m.HandClose != nil {
-		size, err := m.HandClose.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x6a
-	}
-	if m.InferredClosed {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.InferredClosed)
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.OpenEpoch != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OpenEpoch))
-		i--
-		dAtA[i] = 0x58
 	}
 	if m.Tripped {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Tripped)
@@ -2510,11 +2621,6 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Reading != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reading))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Closed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Closed)
 		i--
@@ -2528,7 +2634,7 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *HandClose) MarshalVT() (dAtA []byte, err error) {
+func (m *Sighting) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2541,12 +2647,12 @@ func (m *HandClose) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *HandClose) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Sighting) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *HandClose) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2557,18 +2663,223 @@ func (m *HandClose) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.Version != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.UntilEventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UntilEventMs))
+	if m.ByPerson {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ByPerson)
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.FromEventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FromEventMs))
+	if m.LogTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Observation) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Observation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Observation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.CompleteUntilMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CompleteUntilMs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.Anchors) > 0 {
+		for iNdEx := len(m.Anchors) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Anchors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
+	if len(m.Events) > 0 {
+		for iNdEx := len(m.Events) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Events[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.Replaces {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Replaces)
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Switch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Switch))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Event) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Event) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.TestFailed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.TestFailed)
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.HasSag {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasSag)
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Passage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Passage))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ToLive {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ToLive)
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.FromLive {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.FromLive)
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.Cause != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Cause))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Closed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Closed)
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ToOutage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ToOutage))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.FromOutage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FromOutage))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Epoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.TimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Sequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Anchor) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Anchor) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Anchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Arrival {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Arrival)
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.CabinetTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CabinetTimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.LogTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2604,30 +2915,45 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.EndedMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndedMs))
+	if m.SettledMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SettledMs))
 		i--
-		dAtA[i] = 0x70
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
-	if m.Generation != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Generation))
+	if m.ReleasedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReleasedMs))
 		i--
-		dAtA[i] = 0x68
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
-	if m.ReleasedEventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReleasedEventMs))
+	if m.Dead {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Dead)
 		i--
-		dAtA[i] = 0x60
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
 	}
-	if m.StartAfterLossMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartAfterLossMs))
+	if m.AwaitsSupply {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AwaitsSupply)
 		i--
-		dAtA[i] = 0x58
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
-	if m.DelayMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DelayMs))
+	if m.SupplySide != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SupplySide))
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.Cabinet != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Cabinet))
+		i--
+		dAtA[i] = 0x7d
 	}
 	if len(m.Energizes) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Energizes)
@@ -2653,11 +2979,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Close)
 		i--
 		dAtA[i] = 0x28
-	}
-	if m.Reading != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reading))
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.TimeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TimeMs))
@@ -2706,22 +3027,10 @@ func (m *ColdLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.Admitted {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Admitted)
+	if m.Estimated {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Estimated)
 		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.Losses) > 0 {
-		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
-		}
+		dAtA[i] = 0x28
 	}
 	if m.UntilMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UntilMs))
@@ -2732,48 +3041,6 @@ func (m *ColdLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.Factor))))
 		i--
 		dAtA[i] = 0x9
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Loss) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Loss) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if m.Reading != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reading))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Address != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Address))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -2812,8 +3079,8 @@ func (m *ClockReading) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Boot != 0 {
-		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Boot))
+	if m.Cabinet != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Cabinet))
 		i--
 		dAtA[i] = 0x15
 	}
@@ -2908,88 +3175,24 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.TripCount != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TripCount))
+	if m.OutageCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OutageCount))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xb0
+		dAtA[i] = 0xc0
 	}
-	if len(m.RepairClocks) > 0 {
-		for iNdEx := len(m.RepairClocks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.RepairClocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xaa
-		}
-	}
-	if len(m.Losses) > 0 {
-		for iNdEx := len(m.Losses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Losses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0xa2
-		}
-	}
-	if m.SuspectEventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SuspectEventMs))
+	if m.Carried != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Carried))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0x90
-	}
-	if len(m.SuspectLosses) > 0 {
-		for iNdEx := len(m.SuspectLosses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.SuspectLosses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1
-			i--
-			dAtA[i] = 0x8a
-		}
-	}
-	if len(m.PassedTests) > 0 {
-		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.PassedTests)
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x82
-	}
-	if m.TestedEventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedEventMs))
-		i--
-		dAtA[i] = 0x78
-	}
-	if m.RepairedVersion != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedVersion))
-		i--
-		dAtA[i] = 0x70
+		dAtA[i] = 0xb8
 	}
 	if m.Probed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Probed)
 		i--
 		dAtA[i] = 0x68
-	}
-	if m.RepairedWallMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedWallMs))
-		i--
-		dAtA[i] = 0x60
 	}
 	if m.RepairedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RepairedMs))
@@ -3000,11 +3203,6 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.MeasuredFactor))))
 		i--
 		dAtA[i] = 0x51
-	}
-	if m.AdmittedColdFactor != 0 {
-		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.AdmittedColdFactor))))
-		i--
-		dAtA[i] = 0x49
 	}
 	if len(m.ColdLoads) > 0 {
 		for iNdEx := len(m.ColdLoads) - 1; iNdEx >= 0; iNdEx-- {
@@ -3017,11 +3215,6 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x42
 		}
-	}
-	if m.Generation != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Generation))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.DeadSinceWallMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DeadSinceWallMs))
@@ -3209,6 +3402,11 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.NeedsApproval {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.NeedsApproval)
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Cancelled {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Cancelled)
 		i--
@@ -3360,10 +3558,20 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.EndedMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndedMs))
+	if m.CabinetMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CabinetMs))
 		i--
-		dAtA[i] = 0x60
+		dAtA[i] = 0x78
+	}
+	if m.SettledMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SettledMs))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.ReleasedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ReleasedMs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Command != nil {
 		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
@@ -3375,30 +3583,10 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if m.Version != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.FollowsFault {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.FollowsFault)
-		i--
-		dAtA[i] = 0x48
-	}
-	if m.TestedEventMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TestedEventMs))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Epoch != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
 		dAtA[i] = 0x38
-	}
-	if len(m.Joins) > 0 {
-		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Joins)
-		i--
-		dAtA[i] = 0x32
 	}
 	if m.Switch != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Switch))
@@ -3498,13 +3686,6 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if m.StormUntilMs != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StormUntilMs))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa8
 	}
 	if m.UnprovedFrom != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedFrom))
@@ -3679,7 +3860,6 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintPacked(1, m.RemovedIds)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PrunedVersion)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.EventMs)
 	n += protobuf_go_lite.SizeFixed64NonZero(2, m.ModelDigest)
 	if m.Model != nil {
 		l = m.Model.SizeVT()
@@ -3687,6 +3867,10 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.TimeAnchor != nil {
 		l = m.TimeAnchor.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	for _, e := range m.Observations {
+		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
@@ -3722,7 +3906,6 @@ func (m *Switch) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Closed)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reading)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Local)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Stuck)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.IndicatorBad)
@@ -3733,32 +3916,86 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Unverified)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Held)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Tripped)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.OpenEpoch)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.InferredClosed)
-	if m.HandClose != nil {
-		l = m.HandClose.SizeVT()
-		n += protobuf_go_lite.SizeMessage(1, l)
-	}
-	if m.UnreportedClose != nil {
-		l = m.UnreportedClose.SizeVT()
-		n += protobuf_go_lite.SizeMessage(1, l)
-	}
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HeldByOperator)
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Cabinet)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Sequence)
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.FromLossOffset)
+	n += protobuf_go_lite.SizeFixed32NonZero(2, m.ToLossOffset)
+	if m.Inferred != nil {
+		l = m.Inferred.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnverifiedUntilMs)
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *HandClose) SizeVT() (n int) {
+func (m *Sighting) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.FromEventMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.UntilEventMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ByPerson)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Observation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Replaces)
+	for _, e := range m.Events {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	for _, e := range m.Anchors {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CompleteUntilMs)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Event) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Sequence)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FromOutage)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ToOutage)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Closed)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Cause)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.FromLive)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ToLive)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Passage)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasSag)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.TestFailed)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Anchor) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CabinetTimeMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Arrival)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3772,17 +4009,17 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Boot)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reading)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Close)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.OnlyIfDead)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Plan)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probe)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Energizes)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.DelayMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartAfterLossMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedEventMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedMs)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Cabinet)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SupplySide)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.AwaitsSupply)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Dead)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReleasedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SettledMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3795,23 +4032,7 @@ func (m *ColdLoad) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Factor)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UntilMs)
-	for _, e := range m.Losses {
-		l = e.SizeVT()
-		n += protobuf_go_lite.SizeMessage(1, l)
-	}
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.Admitted)
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Loss) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reading)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Estimated)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3823,7 +4044,7 @@ func (m *ClockReading) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
-	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Boot)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Cabinet)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.TimeMs)
 	n += len(m.unknownFields)
 	return n
@@ -3857,33 +4078,15 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Held)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DeadSinceWallMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Generation)
 	for _, e := range m.ColdLoads {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeFixed64NonZero(1, m.AdmittedColdFactor)
 	n += protobuf_go_lite.SizeFixed64NonZero(1, m.MeasuredFactor)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedMs)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedWallMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.RepairedVersion)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedEventMs)
-	n += protobuf_go_lite.SizeVarintPacked(2, m.PassedTests)
-	for _, e := range m.SuspectLosses {
-		l = e.SizeVT()
-		n += protobuf_go_lite.SizeMessage(2, l)
-	}
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.SuspectEventMs)
-	for _, e := range m.Losses {
-		l = e.SizeVT()
-		n += protobuf_go_lite.SizeMessage(2, l)
-	}
-	for _, e := range m.RepairClocks {
-		l = e.SizeVT()
-		n += protobuf_go_lite.SizeMessage(2, l)
-	}
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.TripCount)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Carried)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.OutageCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3937,6 +4140,7 @@ func (m *Plan) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CreatedWallMs)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Segments)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Cancelled)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.NeedsApproval)
 	n += len(m.unknownFields)
 	return n
 }
@@ -3970,16 +4174,14 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Certain)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Assumed)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Switch)
-	n += protobuf_go_lite.SizeVarintPacked(1, m.Joins)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Epoch)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.TestedEventMs)
-	n += protobuf_go_lite.SizeBoolNonZero(1, m.FollowsFault)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	if m.Command != nil {
 		l = m.Command.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SettledMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CabinetMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4015,7 +4217,6 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnprovedFrom)
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.StormUntilMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4238,15 +4439,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EventMs", wireType)
-			}
-			m.EventMs = 0
-			m.EventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		case 20:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ModelDigest", wireType)
@@ -4285,6 +4477,19 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				m.TimeAnchor = &TimeAnchor{}
 			}
 			if err := m.TimeAnchor.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Observations", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Observations = append(m.Observations, &Observation{})
+			if err := m.Observations[len(m.Observations)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4502,15 +4707,6 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Closed = bool(v)
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
-			}
-			m.Reading = 0
-			m.Reading, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Local", wireType)
@@ -4586,55 +4782,6 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Tripped = bool(v)
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OpenEpoch", wireType)
-			}
-			m.OpenEpoch = 0
-			m.OpenEpoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InferredClosed", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.InferredClosed = bool(v)
-		case 13:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandClose", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			if m.HandClose == nil {
-				m.HandClose = &HandClose{}
-			}
-			if err := m.HandClose.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 14:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedClose", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			if m.UnreportedClose == nil {
-				m.UnreportedClose = &Command{}
-			}
-			if err := m.UnreportedClose.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldByOperator", wireType)
@@ -4645,6 +4792,72 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HeldByOperator = bool(v)
+		case 16:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cabinet", wireType)
+			}
+			m.Cabinet = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Cabinet = uint32(_v32)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			m.Sequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 18:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromLossOffset", wireType)
+			}
+			m.FromLossOffset = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FromLossOffset = uint32(_v32)
+		case 19:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToLossOffset", wireType)
+			}
+			m.ToLossOffset = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ToLossOffset = uint32(_v32)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Inferred", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Inferred == nil {
+				m.Inferred = &Sighting{}
+			}
+			if err := m.Inferred.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedUntilMs", wireType)
+			}
+			m.UnverifiedUntilMs = 0
+			m.UnverifiedUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 30:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
@@ -4688,7 +4901,7 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *HandClose) UnmarshalVT(dAtA []byte) error {
+func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	var err error
@@ -4702,39 +4915,352 @@ func (m *HandClose) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: HandClose: wiretype end group for non-group")
+			return fmt.Errorf("proto: Sighting: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: HandClose: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Sighting: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FromEventMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
 			}
-			m.FromEventMs = 0
-			m.FromEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			m.LogTimeMs = 0
+			m.LogTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UntilEventMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ByPerson", wireType)
 			}
-			m.UntilEventMs = 0
-			m.UntilEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ByPerson = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Observation) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Observation: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Observation: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Switch", wireType)
+			}
+			m.Switch = 0
+			m.Switch, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Replaces = bool(v)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Events", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Events = append(m.Events, &Event{})
+			if err := m.Events[len(m.Events)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Anchors", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Anchors = append(m.Anchors, &Anchor{})
+			if err := m.Anchors[len(m.Anchors)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteUntilMs", wireType)
+			}
+			m.CompleteUntilMs = 0
+			m.CompleteUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Event) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Event: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Event: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			m.Sequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
+			}
+			m.TimeMs = 0
+			m.TimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
 			}
-			m.Version = 0
-			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Epoch = 0
+			m.Epoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromOutage", wireType)
+			}
+			m.FromOutage = 0
+			m.FromOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToOutage", wireType)
+			}
+			m.ToOutage = 0
+			m.ToOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Closed = bool(v)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cause", wireType)
+			}
+			m.Cause = 0
+			m.Cause, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromLive", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FromLive = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToLive", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ToLive = bool(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Passage", wireType)
+			}
+			m.Passage = 0
+			m.Passage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSag", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasSag = bool(v)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TestFailed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.TestFailed = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Anchor) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Anchor: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Anchor: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
+			}
+			m.LogTimeMs = 0
+			m.LogTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CabinetTimeMs", wireType)
+			}
+			m.CabinetTimeMs = 0
+			m.CabinetTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Arrival", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Arrival = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -4803,15 +5329,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TimeMs = 0
 			m.TimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
-			}
-			m.Reading = 0
-			m.Reading, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -4884,48 +5401,61 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Energizes", wireType)
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayMs", wireType)
+		case 15:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cabinet", wireType)
 			}
-			m.DelayMs = 0
-			m.DelayMs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			m.Cabinet = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-		case 11:
+			m.Cabinet = uint32(_v32)
+		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartAfterLossMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SupplySide", wireType)
 			}
-			m.StartAfterLossMs = 0
-			m.StartAfterLossMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.SupplySide = 0
+			m.SupplySide, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-		case 12:
+		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedEventMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsSupply", wireType)
 			}
-			m.ReleasedEventMs = 0
-			m.ReleasedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-		case 13:
+			m.AwaitsSupply = bool(v)
+		case 18:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Dead", wireType)
 			}
-			m.Generation = 0
-			m.Generation, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-		case 14:
+			m.Dead = bool(v)
+		case 19:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
 			}
-			m.EndedMs = 0
-			m.EndedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.ReleasedMs = 0
+			m.ReleasedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledMs", wireType)
+			}
+			m.SettledMs = 0
+			m.SettledMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -4992,89 +5522,16 @@ func (m *ColdLoad) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Losses = append(m.Losses, &Loss{})
-			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
+		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Admitted", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Estimated", wireType)
 			}
 			var v bool
 			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.Admitted = bool(v)
-		default:
-			iNdEx = preIndex
-			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protobuf_go_lite.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Loss) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	var err error
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-		if err != nil {
-			return err
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Loss: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Loss: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
-			}
-			m.Address = 0
-			m.Address, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reading", wireType)
-			}
-			m.Reading = 0
-			m.Reading, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
+			m.Estimated = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5128,15 +5585,15 @@ func (m *ClockReading) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Cabinet", wireType)
 			}
-			m.Boot = 0
+			m.Cabinet = 0
 			var _v32 uint32
 			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.Boot = uint32(_v32)
+			m.Cabinet = uint32(_v32)
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TimeMs", wireType)
@@ -5319,15 +5776,6 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Generation", wireType)
-			}
-			m.Generation = 0
-			m.Generation, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ColdLoads", wireType)
@@ -5341,18 +5789,6 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AdmittedColdFactor", wireType)
-			}
-			var v uint64
-			var _v64 uint64
-			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			v = uint64(_v64)
-			m.AdmittedColdFactor = float64(math.Float64frombits(v))
 		case 10:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredFactor", wireType)
@@ -5374,15 +5810,6 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepairedWallMs", wireType)
-			}
-			m.RepairedWallMs = 0
-			m.RepairedWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		case 13:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Probed", wireType)
@@ -5393,108 +5820,23 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Probed = bool(v)
-		case 14:
+		case 23:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepairedVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Carried", wireType)
 			}
-			m.RepairedVersion = 0
-			m.RepairedVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Carried = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Carried = Condition(_v)
 			if err != nil {
 				return err
 			}
-		case 15:
+		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TestedEventMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageCount", wireType)
 			}
-			m.TestedEventMs = 0
-			m.TestedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 16:
-			if wireType == 0 {
-				var v uint64
-				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				m.PassedTests = append(m.PassedTests, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
-				if elementCount != 0 && len(m.PassedTests) == 0 {
-					m.PassedTests = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					m.PassedTests = append(m.PassedTests, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedTests", wireType)
-			}
-		case 17:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SuspectLosses", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.SuspectLosses = append(m.SuspectLosses, &Loss{})
-			if err := m.SuspectLosses[len(m.SuspectLosses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SuspectEventMs", wireType)
-			}
-			m.SuspectEventMs = 0
-			m.SuspectEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Losses = append(m.Losses, &Loss{})
-			if err := m.Losses[len(m.Losses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 21:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RepairClocks", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.RepairClocks = append(m.RepairClocks, &ClockReading{})
-			if err := m.RepairClocks[len(m.RepairClocks)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TripCount", wireType)
-			}
-			m.TripCount = 0
-			m.TripCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			m.OutageCount = 0
+			m.OutageCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -5842,6 +6184,16 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Cancelled = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsApproval", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.NeedsApproval = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6089,70 +6441,12 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 6:
-			if wireType == 0 {
-				var v int32
-				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				m.Joins = append(m.Joins, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
-				if elementCount != 0 && len(m.Joins) == 0 {
-					m.Joins = make([]int32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int32
-					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					m.Joins = append(m.Joins, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Joins", wireType)
-			}
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
 			}
 			m.Epoch = 0
 			m.Epoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TestedEventMs", wireType)
-			}
-			m.TestedEventMs = 0
-			m.TestedEventMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FollowsFault", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.FollowsFault = bool(v)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
-			}
-			m.Version = 0
-			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -6171,12 +6465,30 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 12:
+		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndedMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
 			}
-			m.EndedMs = 0
-			m.EndedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.ReleasedMs = 0
+			m.ReleasedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettledMs", wireType)
+			}
+			m.SettledMs = 0
+			m.SettledMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CabinetMs", wireType)
+			}
+			m.CabinetMs = 0
+			m.CabinetMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
@@ -6400,15 +6712,6 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnprovedFrom = 0
 			m.UnprovedFrom, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 21:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StormUntilMs", wireType)
-			}
-			m.StormUntilMs = 0
-			m.StormUntilMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -1,0 +1,127 @@
+package fieldlink
+
+import (
+	"fmt"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+)
+
+// Command moves a switch.
+type Command struct {
+	// Epoch is the index of the log entry that released the command.
+	Epoch uint64
+	Plan  uint64
+	// The mechanism must start in the boot Boot, within CommandLifetime of the cabinet time Time.
+	Time time.Duration
+	Boot uint32
+	// The following fields are those of switchio.Request.
+	Close, OnlyIfDead, DeadClose, AwaitSupply, Probe bool
+	SupplySide                                       uint8
+	// Cancel consumes the epoch with ResultCancelled, unless the mechanism has started.
+	Cancel bool
+}
+
+// Acknowledgement tells a controller what its reports may omit. A wrong one costs
+// only time, since a digest guards each report and the switch retains its events.
+type Acknowledgement struct {
+	// TimeMS holds the low bits of Status.Time of the leader's stored status, in milliseconds.
+	TimeMS uint32
+	// Sequence is the last committed event.
+	Sequence uint64
+}
+
+// Schedule is the leader's view of a controller's link, from which the controller times its reports.
+type Schedule struct {
+	// Heartbeat is the period of the heartbeats, a multiple of HeartbeatUnit.
+	Heartbeat time.Duration
+	// RoundTrip is the typical time from a report to its acknowledgement.
+	RoundTrip time.Duration
+	// AirTime is how long one report occupies the collector.
+	AirTime time.Duration
+	// ReachableReplicas has bit i set if the leader is in contact with replica i.
+	ReachableReplicas uint32
+}
+
+// The resolutions of the fields of a Schedule.
+const (
+	HeartbeatUnit = 100 * time.Millisecond
+	roundTripUnit = 10 * time.Millisecond
+	airTimeUnit   = 250 * time.Microsecond
+)
+
+// Downlink is a replica's message to a controller.
+type Downlink struct {
+	// Clock identifies the sender's boot, and Stamp is its monotonic time.
+	Clock uint32
+	Stamp time.Duration
+	// WitnessTerm and WitnessIndex are the leader's last committed entry. With WitnessTerm 0 the
+	// message is a poll that any replica may send: it gets a full reply, and changes nothing.
+	WitnessTerm, WitnessIndex uint64
+	// Poll asks for a report at once. With SaveWitness, the controller first saves its witness.
+	Poll, SaveWitness bool
+	// Without HasAcknowledgement, the controller's next reports are full.
+	HasAcknowledgement bool
+	Acknowledgement    Acknowledgement
+	// Schedule is absent if its Heartbeat is 0, and Command if its Epoch is 0.
+	Schedule Schedule
+	Command  Command
+	Grant    *fieldpb.Grant
+}
+
+// Append appends the encoded message to data.
+func (m *Downlink) Append(data []byte) []byte {
+	s, c := &m.Schedule, &m.Command
+	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil)))
+	data = appendUvarints(appendUint32s(data, m.Clock), ToMilliseconds(m.Stamp), m.WitnessTerm, m.WitnessIndex)
+	if m.HasAcknowledgement {
+		data = appendUvarints(appendUint32s(data, m.Acknowledgement.TimeMS), m.Acknowledgement.Sequence)
+	}
+	if s.Heartbeat != 0 {
+		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/roundTripUnit), uint64(s.AirTime/airTimeUnit), uint64(s.ReachableReplicas))
+	}
+	if c.Epoch != 0 {
+		data = appendUvarints(appendUint32s(data, c.Boot), c.Epoch, c.Plan, ToMilliseconds(c.Time),
+			packBits(c.Close, c.OnlyIfDead, c.DeadClose, c.AwaitSupply, c.Probe, c.Cancel, c.SupplySide != 0))
+	}
+	if m.Grant != nil {
+		grant, err := m.Grant.MarshalVT()
+		if err != nil {
+			panic(fmt.Sprintf("fieldlink: marshal grant %d: %v", m.Grant.Version, err)) // scalar fields always encode
+		}
+		data = append(data, grant...)
+	}
+	return data
+}
+
+// Decode replaces m with the message in payload.
+func (m *Downlink) Decode(payload []byte) error {
+	const maxUnitCount = 1 << 20
+	d := decoder{data: payload}
+	readMultiple := func(unit time.Duration) time.Duration {
+		return time.Duration(min(d.readUvarint(), maxUnitCount)) * unit
+	}
+	var hasSchedule, hasCommand, hasGrant bool
+	*m = Downlink{}
+	unpackBits(uint64(d.readFixed(1)), &m.Poll, &m.SaveWitness, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant)
+	m.Clock, m.Stamp, m.WitnessTerm, m.WitnessIndex = d.readFixed(4), d.readDuration(), d.readUvarint(), d.readUvarint()
+	if m.HasAcknowledgement {
+		m.Acknowledgement = Acknowledgement{d.readFixed(4), d.readUvarint()}
+	}
+	if hasSchedule {
+		m.Schedule = Schedule{readMultiple(HeartbeatUnit), readMultiple(roundTripUnit), readMultiple(airTimeUnit), uint32(d.readUvarint())}
+	}
+	if c := &m.Command; hasCommand {
+		c.Boot, c.Epoch, c.Plan, c.Time = d.readFixed(4), d.readUvarint(), d.readUvarint(), d.readDuration()
+		c.SupplySide = uint8(d.checkLimit(unpackBits(d.readUvarint(), &c.Close, &c.OnlyIfDead, &c.DeadClose, &c.AwaitSupply, &c.Probe, &c.Cancel), 1))
+		d.checkLimit(c.Epoch, 1<<(64-resultBits)-1)
+	}
+	if hasGrant {
+		m.Grant = &fieldpb.Grant{}
+		if m.Grant.UnmarshalVT(d.data) != nil {
+			return ErrMalformed
+		}
+		d.data = nil
+	}
+	return d.finish()
+}

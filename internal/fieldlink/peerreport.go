@@ -1,0 +1,37 @@
+package fieldlink
+
+import "time"
+
+// PeerReport is a controller's evidence about one segment, sent to that segment's other boundary controllers.
+type PeerReport struct {
+	// Boot is the sender's, and Reading is its switch's reading number.
+	Boot    uint32
+	Reading uint64
+	Segment uint32
+	// With Dead, the segment has had no voltage for DeadFor.
+	Dead    bool
+	DeadFor time.Duration
+	// PassageIn and PassageOut tell that fault current entered or left the segment through the sender's switch.
+	PassageIn, PassageOut bool
+	// ReplyRequested means that the sender lacks the receiver's evidence or, while live, its echo.
+	ReplyRequested bool
+	// EchoBoot and EchoReading are the newest that the sender holds from the receiver.
+	// They prove that the report was sampled after the receiver sent that reading.
+	EchoBoot    uint32
+	EchoReading uint64
+}
+
+// Append appends the encoded report to data.
+func (r *PeerReport) Append(data []byte) []byte {
+	return appendUvarints(appendUint32s(data, r.Boot, r.EchoBoot), r.Reading, r.EchoReading, uint64(r.Segment), ToMilliseconds(r.DeadFor),
+		packBits(r.Dead, r.PassageIn, r.PassageOut, r.ReplyRequested))
+}
+
+// Decode replaces r with the report in payload.
+func (r *PeerReport) Decode(payload []byte) error {
+	d := decoder{data: payload}
+	r.Boot, r.EchoBoot, r.Reading, r.EchoReading = d.readFixed(4), d.readFixed(4), d.readUvarint(), d.readUvarint()
+	r.Segment, r.DeadFor = uint32(d.readUvarint()), d.readDuration()
+	unpackBits(d.readUvarint(), &r.Dead, &r.PassageIn, &r.PassageOut, &r.ReplyRequested)
+	return d.finish()
+}

@@ -1,0 +1,146 @@
+package contact
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// A collector is a plain FIFO. The leader therefore holds messages in its own queues, by
+// priority, and passes them on only as fast as the collector transmits them.
+
+// priority orders the messages of one collector.
+type priority uint8
+
+// The priorities, lowest first.
+const (
+	priorityNone priority = iota
+	prioritySilentPoll
+	priorityOverduePoll
+	priorityAnswer
+	priorityPoll
+	priorityUrgentAnswer
+	priorityUrgentPoll // also the repeat of a command
+	priorityCommand
+	priorityCount
+)
+
+const (
+	// Typical sizes on the air.
+	heartbeatBytes = 58
+	reportBytes    = 68
+	// Heartbeats use at most heartbeatShare of a collector.
+	heartbeatShare = 0.5
+	minHeartbeat   = 2 * time.Second
+	// maxBacklog is the transmission time that the leader lets a collector's queue hold ahead of a message.
+	maxBacklog = 5 * time.Millisecond
+	// The replies to polls that are not urgent use at most pollShare of a collector, in bursts of up to pollBurst of that rate.
+	pollShare = 0.35
+	pollBurst = 200 * time.Millisecond
+	// The polls of all silent controllers together are at least silentPollGap apart on average, in bursts of up to silentPollBurst.
+	silentPollGap   = 200 * time.Microsecond
+	silentPollBurst = time.Second
+)
+
+// tokenBucket limits a rate. Its tokens are measured in time.
+type tokenBucket struct{ fullAt time.Duration }
+
+func (b *tokenBucket) spendTokens(now, cost time.Duration) { b.fullAt = max(b.fullAt, now) + cost }
+
+// collector is the leader's model of one substation's radio collector.
+type collector struct {
+	// byteTime is the air time of one byte.
+	byteTime  time.Duration
+	heartbeat time.Duration
+	// Every heartbeat is answered until activeUntil.
+	activeUntil time.Duration
+	// answeredAt is when one of its controllers last answered a poll or a command.
+	answeredAt                   time.Duration
+	controllerCount, silentCount int
+	downlink, polls              tokenBucket
+	isBusy                       bool
+	queues                       [priorityCount][]grid.SwitchIndex
+}
+
+func newCollectors(model *grid.Model, settings Settings, now time.Duration) []collector {
+	collectors := make([]collector, len(model.Substations))
+	for i := range model.Switches {
+		if device := &model.Switches[i]; device.Remote {
+			collectors[device.Substation].controllerCount++
+		}
+	}
+	for i := range collectors {
+		c := &collectors[i]
+		c.byteTime, c.answeredAt = time.Duration(8*float64(time.Millisecond)/settings.CollectorKbitS), now
+		period := time.Duration(float64(c.controllerCount*heartbeatBytes) * float64(c.byteTime) / heartbeatShare)
+		c.heartbeat = max(minHeartbeat, (period + fieldlink.HeartbeatUnit - 1).Truncate(fieldlink.HeartbeatUnit))
+	}
+	return collectors
+}
+
+func (m *Manager) getCollector(sw grid.SwitchIndex) *collector {
+	return &m.collectors[m.Model.Switches[sw].Substation]
+}
+
+// queueMessage queues one message to sw, or raises the priority of the queued one. Its content is decided when it leaves.
+func (m *Manager) queueMessage(sw grid.SwitchIndex, p priority) {
+	c, collector := &m.contacts[sw], m.getCollector(sw)
+	if p <= c.priority {
+		return
+	}
+	c.priority, collector.queues[p], m.drainAt = p, append(collector.queues[p], sw), m.now
+	if !collector.isBusy {
+		collector.isBusy, m.busyCollectors = true, append(m.busyCollectors, collector)
+	}
+}
+
+func (m *Manager) drainCollectors() {
+	m.drainAt = noDeadline
+	busy := m.busyCollectors[:0]
+	for _, collector := range m.busyCollectors {
+		dueAt := m.drainCollector(collector)
+		if collector.isBusy = dueAt != noDeadline; collector.isBusy {
+			busy, m.drainAt = append(busy, collector), min(m.drainAt, dueAt)
+		}
+	}
+	m.busyCollectors = busy
+}
+
+// drainCollector sends the queued messages for which there is bandwidth. It returns when the next can leave, or noDeadline.
+func (m *Manager) drainCollector(collector *collector) time.Duration {
+	dueAt := noDeadline
+	for p := priorityCommand; p > priorityNone; p-- {
+		queue := collector.queues[p]
+		for ; len(queue) > 0; queue = queue[1:] {
+			if m.contacts[queue[0]].priority != p {
+				continue
+			}
+			if allowedAt := m.getAllowedTime(collector, p); allowedAt > m.now {
+				dueAt = min(dueAt, allowedAt)
+				break
+			}
+			m.contacts[queue[0]].priority = priorityNone
+			m.sendMessage(queue[0])
+		}
+		if len(queue) == 0 {
+			queue = collector.queues[p][:0]
+		}
+		collector.queues[p] = queue
+	}
+	return dueAt
+}
+
+// getAllowedTime returns the earliest time at which a message of priority p may leave.
+func (m *Manager) getAllowedTime(collector *collector, p priority) time.Duration {
+	allowedAt := collector.downlink.fullAt - maxBacklog
+	switch p {
+	case priorityCommand:
+		return m.now
+	case priorityPoll, priorityOverduePoll:
+		return max(allowedAt, collector.polls.fullAt-pollBurst)
+	case prioritySilentPoll: // Half of the burst is kept for controllers that are likely to answer.
+		return max(allowedAt, collector.polls.fullAt-pollBurst/2, m.silentPolls.fullAt-silentPollBurst)
+	}
+	return allowedAt
+}

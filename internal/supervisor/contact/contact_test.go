@@ -1,0 +1,153 @@
+package contact
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+func removeDelayTail(r *scenario.Radio) { r.UplinkMS.P99 = 100 }
+
+func dropToSectionalizer(_, to fieldlink.Address) bool {
+	return to == fieldlink.ControllerAddress(int(sectionalizer))
+}
+
+func TestUnchangedHeartbeatsAreNoNewsAndSeldomAnswered(t *testing.T) {
+	f := startFixture(t, removeDelayTail)
+	f.advanceTime(time.Minute)
+	heartbeatCount := 3 * int(time.Minute/f.getCollector(breaker).heartbeat)
+	if f.newsCount != 0 || len(f.sent) == 0 || len(f.sent) > heartbeatCount/2 {
+		t.Errorf("%d heartbeats gave %d news and %d messages, expected no news and at most half as many messages", heartbeatCount, f.newsCount, len(f.sent))
+	}
+	if f.expectSilence(manualTie, true); !f.IsReady(breaker, 0) {
+		t.Error("the breaker is not ready")
+	}
+}
+
+func TestPollsKeepStatusesFreshUnderLoss(t *testing.T) {
+	f, staleCount := startFixture(t, func(r *scenario.Radio) { r.Loss = 0.2 }), 0
+	const sampleCount = 1000
+	for range sampleCount {
+		if f.advanceTime(300 * time.Millisecond); f.clock-f.Links.Link(breaker).SampledAfter > 4900*time.Millisecond {
+			staleCount++
+		}
+	}
+	if staleCount > sampleCount/200 {
+		t.Errorf("%d of %d samples were stale, expected at most 0.5%%", staleCount, sampleCount)
+	}
+}
+
+func TestEventsAreAcknowledgedOnlyOnceCommitted(t *testing.T) {
+	f := startFixture(t, nil)
+	acknowledgesEvent := func(m fieldlink.Downlink) bool { return m.Acknowledgement.Sequence > 0 }
+	f.isLogStalled = true
+	if f.injectFault(); f.Draft.Switch(breaker).Sequence != 3 || slices.ContainsFunc(f.sent, acknowledgesEvent) {
+		t.Fatalf("the draft has %d events after the messages %+v, expected 3 and no acknowledgement", f.Draft.Switch(breaker).Sequence, f.sent)
+	}
+	f.commitSwitch(breaker)
+	if f.advanceTime(time.Second); !slices.ContainsFunc(f.sent, acknowledgesEvent) {
+		t.Error("the committed events were not acknowledged")
+	}
+}
+
+func TestNewLeaderRecoversTheEventsOfLostEntries(t *testing.T) {
+	f := startFixture(t, nil)
+	f.injectFault()
+	f.Draft.Switch(breaker).Sequence, f.Committed.Switch(breaker).Sequence = 0, 0
+	config := f.Config
+	config.Term, config.Links = 2, telemetry.NewTable(f.Model, localClock)
+	f.Manager = NewManager(config, f.clock)
+	if f.advanceTime(f.GetHeartbeatTimeout(breaker)); f.Committed.Switch(breaker).Sequence != 3 {
+		t.Errorf("the log has %d events, expected 3", f.Committed.Switch(breaker).Sequence)
+	}
+}
+
+func TestNewLeaderDiscardsAnUnprovedStatusOfAnotherCabinet(t *testing.T) {
+	f := startFixture(t, nil)
+	cabinet := f.Links.Link(breaker).Status.Cabinet
+	f.Draft.Switch(breaker).Cabinet++
+	if f.Manager = NewManager(f.Config, f.clock); f.Links.Link(breaker).IsHeard() {
+		t.Fatal("a status from before the term overrides the logged cabinet")
+	}
+	if f.advanceTime(f.GetHeartbeatTimeout(breaker)); f.Draft.Switch(breaker).Cabinet != cabinet {
+		t.Error("a fresh status does not override the logged cabinet")
+	}
+}
+
+func TestCommandLeavesOnlyAfterItsCommit(t *testing.T) {
+	f := startFixture(t, nil)
+	f.isLogStalled = true
+	f.releaseCommand(sectionalizer, &statepb.Command{})
+	f.advanceTime(time.Second)
+	f.expectResult(sectionalizer, fieldlink.ResultUnknown)
+	f.expectSilence(sectionalizer, false)
+	f.commitSwitch(sectionalizer)
+	f.advanceTime(time.Second)
+	f.expectResult(sectionalizer, fieldlink.ResultDone)
+}
+
+func TestWaitingCloseStartsWithItsSupplyUnlessCancelled(t *testing.T) {
+	for _, expected := range []fieldlink.Result{fieldlink.ResultDone, fieldlink.ResultCancelled} {
+		f := startFixture(t, removeDelayTail)
+		f.runCommand(sectionalizer, &statepb.Command{}, fieldlink.ResultDone)
+		f.runCommand(breaker, &statepb.Command{}, fieldlink.ResultDone)
+		f.runCommand(sectionalizer, &statepb.Command{Close: true, AwaitsSupply: true}, fieldlink.ResultRunning)
+		if expected == fieldlink.ResultCancelled {
+			f.CancelCommand(sectionalizer)
+		}
+		f.runCommand(breaker, &statepb.Command{Close: true}, fieldlink.ResultDone)
+		f.advanceTime(time.Second)
+		f.expectResult(sectionalizer, expected)
+	}
+}
+
+func TestFailedDownlinkIsSilenceUntilItWorksAgain(t *testing.T) {
+	f := startFixture(t, nil)
+	f.isDropped = dropToSectionalizer
+	f.RequestStatus(sectionalizer, 0, true)
+	f.advanceTime(time.Second)
+	f.expectSilence(sectionalizer, true)
+	f.advanceTime(10 * time.Second)
+	f.expectSilence(sectionalizer, true)
+	f.isDropped, f.newsCount = nil, 0
+	f.advanceTime(f.GetHeartbeatTimeout(sectionalizer))
+	if f.expectSilence(sectionalizer, false); f.newsCount == 0 {
+		t.Error("the end of the silence was no news")
+	}
+}
+
+func TestOwnDelaysAreNotSilence(t *testing.T) {
+	for name, delay := range map[string]func(*fixture){
+		"pause": func(f *fixture) { f.clock += 2 * time.Second; f.advanceTime(100 * time.Millisecond) },
+		"queue": func(f *fixture) { f.SetDelays(0, 2*time.Second); f.advanceTime(2 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, nil)
+			f.isDropped = dropToSectionalizer
+			f.RequestStatus(sectionalizer, 0, true)
+			f.advanceTime(100 * time.Millisecond)
+			delay(f)
+			f.expectSilence(sectionalizer, false)
+			f.advanceTime(time.Second)
+			f.expectSilence(sectionalizer, true)
+		})
+	}
+}
+
+func TestWitnessIsSavedOnRequest(t *testing.T) {
+	f := startFixture(t, nil)
+	f.commitSwitch(breaker)
+	switches := f.Model.Segments[f.Model.Switches[sectionalizer].Segments[1]].Switches
+	for _, expected := range []bool{false, true} {
+		if actual := f.IsWitnessed(switches, 1000); actual != expected {
+			t.Fatalf("IsWitnessed is %t, expected %t", actual, expected)
+		}
+		f.Committed.Version = 1000
+		f.advanceTime(time.Second)
+	}
+}

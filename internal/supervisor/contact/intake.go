@@ -1,0 +1,113 @@
+package contact
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// activityHold is how long after an event every heartbeat of its collector is answered, so that a failed downlink is found early.
+const activityHold = time.Minute
+
+// discardUnprovedCabinet drops a status from other electronics than the logged ones, unless it was sampled in
+// this term. It could be a replay, or date from before a replacement that an earlier leader has logged.
+func (m *Manager) discardUnprovedCabinet(sw grid.SwitchIndex) {
+	link, logged := m.Links.Link(sw), m.Draft.Switch(sw).Cabinet
+	if link.IsHeard() && logged != 0 && link.Status.Cabinet != logged && link.SampledAfter < m.since {
+		m.Links.DiscardLink(sw)
+	}
+}
+
+// takeStatus updates the contact of sw for its newest status.
+func (m *Manager) takeStatus(sw grid.SwitchIndex) {
+	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
+	flags, hasChanged := c.flags, link.ChangeCount != c.changeCount
+	if c.flags, c.isReceived = 0, false; !link.IsHeard() {
+		return
+	}
+	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getHeartbeatGap(sw)
+	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil || record.Unverified || record.Inferred != nil {
+		m.addNews(sw)
+	}
+	if link.Flags.Has(fieldlink.FlagWitnessSaved) {
+		c.savedWitness = link.Status.WitnessIndex
+	}
+	if len(link.Events) > 0 || flags.Has(fieldlink.FlagSag) {
+		m.getCollector(sw).activeUntil = m.now + activityHold
+	}
+	m.checkAnswer(sw)
+	m.observeAcceptance(sw)
+	if hasChanged || link.Status.Sequence != record.Sequence {
+		m.markDue(sw)
+	}
+	m.answerStatus(sw, flags)
+}
+
+// hasReceived reports whether the controller has received a message sent at or after sentAt. Stamps are truncated to milliseconds.
+func (m *Manager) hasReceived(sw grid.SwitchIndex, sentAt time.Duration) bool {
+	return m.Links.Link(sw).ContactAt > sentAt-time.Millisecond
+}
+
+// checkAnswer ends the polling if the status answers a poll or a command, or has come before the first.
+func (m *Manager) checkAnswer(sw grid.SwitchIndex) {
+	c := &m.contacts[sw]
+	if c.askedAt != state.Never {
+		if !m.hasReceived(sw, max(c.askedAt, m.now-m.getMaxAnswerDelay(sw))) {
+			return
+		}
+		m.observeCollectorAnswer(sw)
+		m.setSilent(sw, false)
+	}
+	c.askedAt, c.askCount = state.Never, 0
+	c.isRequested, c.isPolling, c.isUrgent = false, false, false
+}
+
+// answerStatus queues the acknowledgement of a status, with a poll if the downlink is in doubt or a grant is missing.
+// New events are acknowledged when they commit.
+func (m *Manager) answerStatus(sw grid.SwitchIndex, flags fieldlink.Flags) {
+	c, link := &m.contacts[sw], m.Links.Link(sw)
+	isUnconfirmed := !m.hasReceived(sw, c.sentAt)
+	switch {
+	case flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagNeedsAnswer):
+	case isUnconfirmed && m.now-c.sentAt < m.getReplyTimeout(sw): // The report has probably crossed the last message.
+	case isUnconfirmed || c.isSilent || link.SampledAfter == state.Never || m.isGrantMissing(sw):
+		m.startPolling(sw, 0)
+		m.queueAnswer(sw, getAnswerPriority(flags))
+	case link.Status.Sequence > m.getCommittedSequence(sw):
+	case flags.Has(fieldlink.FlagNeedsAnswer) || m.now < m.getCollector(sw).activeUntil:
+		m.queueAnswer(sw, getAnswerPriority(flags))
+	}
+}
+
+func getAnswerPriority(flags fieldlink.Flags) priority {
+	if flags.Has(fieldlink.FlagUrgent) {
+		return priorityUrgentAnswer
+	}
+	return priorityAnswer
+}
+
+func (m *Manager) queueAnswer(sw grid.SwitchIndex, p priority) {
+	m.contacts[sw].needsAnswer = true
+	m.queueMessage(sw, p)
+}
+
+// getCommittedSequence returns the last committed event of the cabinet that the controller reports.
+func (m *Manager) getCommittedSequence(sw grid.SwitchIndex) uint64 {
+	if record := m.Committed.Switch(sw); record.Cabinet == m.Links.Link(sw).Status.Cabinet {
+		return record.Sequence
+	}
+	return 0
+}
+
+// isEventMissing reports that the switch retains the next event for the log, but has not sent it.
+// Another leader has then acknowledged an entry that was lost.
+func (m *Manager) isEventMissing(sw grid.SwitchIndex) bool {
+	link, record := m.Links.Link(sw), m.Draft.Switch(sw)
+	next := max(record.Sequence+1, link.FirstRetained)
+	return record.Cabinet == link.Status.Cabinet && next <= link.Status.Sequence &&
+		!slices.ContainsFunc(link.Events, func(event switchio.Event) bool { return event.Sequence == next })
+}

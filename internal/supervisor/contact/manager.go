@@ -1,0 +1,228 @@
+// Package contact is the leader's side of the radio link. It acknowledges reports, polls,
+// sends commands and grants within each collector's bandwidth, and decides which controllers
+// are silent. It reads the replicated state, and never changes it.
+//
+// The leader calls Begin, makes its decisions, and then calls Flush.
+package contact
+
+import (
+	"log/slog"
+	"math"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// noDeadline is later than every event.
+const noDeadline = time.Duration(math.MaxInt64)
+
+// Field is the radio link to the controllers.
+type Field interface {
+	// Send transmits message, after adding the replica's clock. It does not retain it.
+	Send(grid.SwitchIndex, *fieldlink.Downlink)
+	// GetPeer returns how holder addresses and authenticates peer.
+	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
+}
+
+// Settings describes the field equipment.
+type Settings struct {
+	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
+	CollectorKbitS float64
+	// SenseTime is the longest sensing delay. OpenTime and CloseTime apply to a switch with no times of its own.
+	SenseTime, OpenTime, CloseTime time.Duration
+}
+
+// Config connects a Manager to its leader.
+type Config struct {
+	Model *grid.Model
+	// Draft is Committed with the leader's uncommitted changes.
+	Committed, Draft *state.State
+	Links            *telemetry.Table
+	Field            Field
+	Settings         Settings
+	// Counters counts rare events by name.
+	Counters map[string]uint64
+	Logger   *slog.Logger
+	Term     uint64
+	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
+	MinRecoveryTime time.Duration
+}
+
+// contact is the exchange with one controller.
+type contact struct {
+	// sentAt is when the last message left, and askedAt when the oldest unanswered poll or command did. Each may be state.Never.
+	sentAt, askedAt time.Duration
+	// changeCount is the link's ChangeCount that the leader has been told of.
+	changeCount uint32
+	// isRequested makes the next status news. isPolling has polls sent until one is answered.
+	isRequested, isPolling bool
+	// isUrgent puts those polls ahead of the others.
+	isUrgent    bool
+	isSilent    bool
+	needsAnswer bool
+	// needsWitness makes polls ask for a saved witness.
+	needsWitness bool
+	// isReceived, hasNews and isDue mark membership of the Manager's lists.
+	isReceived, hasNews, isDue bool
+	// flags accumulates those of the reports since the last Begin.
+	flags fieldlink.Flags
+	// priority is the collector's queue that holds the contact, or priorityNone.
+	priority priority
+	// askCount counts the polls or the copies of a command since the last answer.
+	askCount int32
+	// askAt is when the next of them is due, and timerAt is the contact's earliest entry in the timers.
+	askAt, timerAt time.Duration
+	silentSince    time.Duration
+	// A silent controller is asked often until neededUntil.
+	neededUntil time.Duration
+	// savedWitness is the highest log index that the controller has reported as on its disk.
+	savedWitness uint64
+	// answeredSequence is the sequence of the last acknowledgement.
+	answeredSequence uint64
+	// epoch is the command being sent.
+	epoch                   uint64
+	isAccepted, isCancelled bool
+}
+
+// Manager runs the exchanges of one term.
+type Manager struct {
+	Config
+	now   time.Duration
+	since time.Duration // the start of the term
+	// resumedAt is the end of the last interval in which the leader took in no statuses.
+	resumedAt                 time.Duration
+	commitLatency, inputDelay time.Duration
+	minMatch                  uint64
+
+	contacts []contact
+	// overdueAt holds when each controller's next heartbeat counts as lost. It is dense, since sweeps scan it.
+	overdueAt  []time.Duration
+	sweepAt    time.Duration
+	sweepStart int
+	collectors []collector // by substation
+	// busyCollectors have queued messages, of which the first is due at drainAt.
+	busyCollectors []*collector
+	drainAt        time.Duration
+	// silentPolls bounds the polls of all silent controllers together.
+	silentPolls tokenBucket
+
+	received, news, due []grid.SwitchIndex
+	timers              timerHeap
+	witnessRounds       witnessRounds
+	// message is reused, so that sending does not allocate.
+	message fieldlink.Downlink
+}
+
+// NewManager starts a term. The first Begin returns every switch whose status is ahead of the log.
+func NewManager(config Config, now time.Duration) *Manager {
+	count := len(config.Model.Switches)
+	m := &Manager{
+		Config: config, now: now, since: now, resumedAt: now, sweepAt: now, drainAt: noDeadline,
+		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, config.Settings, now),
+	}
+	for i := range m.contacts {
+		sw := grid.SwitchIndex(i)
+		m.discardUnprovedCabinet(sw)
+		link, record := m.Links.Link(sw), m.Draft.Switch(sw)
+		m.contacts[i] = contact{sentAt: state.Never, askedAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
+		m.overdueAt[i] = now + m.getHeartbeatGap(sw)
+		switch {
+		case !m.Model.Switches[sw].Remote:
+			m.contacts[i].isSilent, m.contacts[i].silentSince, m.overdueAt[i] = true, state.Never, noDeadline
+		case link.IsHeard():
+			m.overdueAt[i] = link.ReceivedAt + m.getHeartbeatGap(sw)
+			if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
+				m.addNews(sw)
+				m.markDue(sw)
+			}
+		case record.Pending != nil:
+			m.markDue(sw)
+		}
+	}
+	return m
+}
+
+// SetDelays gives the supervisor's own delays: from a proposal to its commit, and from
+// the arrival of a report to HandleStatus. Neither is taken for a controller's silence.
+func (m *Manager) SetDelays(commitLatency, inputDelay time.Duration) {
+	m.commitLatency, m.inputDelay = commitLatency, inputDelay
+}
+
+// HandleStatus notes that the telemetry table has a newer status for sw, or needs a full one.
+func (m *Manager) HandleStatus(sw grid.SwitchIndex) {
+	m.discardUnprovedCabinet(sw)
+	c, link := &m.contacts[sw], m.Links.Link(sw)
+	if link.NeedsFull {
+		m.startPolling(sw, 0)
+		m.queueAnswer(sw, priorityAnswer)
+		return
+	}
+	if c.flags |= link.Flags; !c.isReceived {
+		c.isReceived, m.received = true, append(m.received, sw)
+	}
+}
+
+// HandleCommit has the commands that entry releases sent, and the events that it logs acknowledged.
+func (m *Manager) HandleCommit(entry *statepb.Entry) {
+	for _, record := range entry.Switches {
+		m.markDue(grid.SwitchIndex(record.Index))
+	}
+}
+
+// Begin takes in the statuses and the timeouts since the last call. It returns the switches about which
+// something has changed, in a slice that is valid until the next call. minMatch is the highest index that every replica holds.
+func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
+	if now-m.now > stallTime {
+		m.resumedAt = now
+	}
+	m.now, m.minMatch = now, minMatch
+	for _, sw := range m.received {
+		m.takeStatus(sw)
+	}
+	m.received = m.received[:0]
+	m.runTimers()
+	m.pollOverdueHeartbeats()
+	news := m.news
+	for _, sw := range news {
+		m.contacts[sw].hasNews = false
+	}
+	m.news = m.news[:0]
+	return news
+}
+
+// Flush sends what is due.
+func (m *Manager) Flush() {
+	m.spreadWitness()
+	for i := 0; i < len(m.due); i++ {
+		m.serviceContact(m.due[i])
+		m.contacts[m.due[i]].isDue = false
+	}
+	m.due = m.due[:0]
+	m.drainCollectors()
+}
+
+// NextDeadline returns when Begin and Flush are next due.
+func (m *Manager) NextDeadline() time.Duration {
+	if len(m.received)+len(m.news)+len(m.due) > 0 {
+		return m.now
+	}
+	return min(m.timers.getDeadline(), m.drainAt, m.sweepAt, m.witnessRounds.getDeadline())
+}
+
+func (m *Manager) addNews(sw grid.SwitchIndex) {
+	if c := &m.contacts[sw]; !c.hasNews {
+		c.hasNews, m.news = true, append(m.news, sw)
+	}
+}
+
+// markDue has the next Flush service the contact of sw.
+func (m *Manager) markDue(sw grid.SwitchIndex) {
+	if c := &m.contacts[sw]; !c.isDue && m.Model.Switches[sw].Remote {
+		c.isDue, m.due = true, append(m.due, sw)
+	}
+}

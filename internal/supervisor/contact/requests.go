@@ -1,0 +1,148 @@
+package contact
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// neededTime is how long after a request or a release a silent controller is asked often.
+const neededTime = 3 * time.Second
+
+// RequestStatus makes the next status of sw news, and polls after delay unless one arrives first. It is idempotent.
+func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrgent bool) {
+	c := &m.contacts[sw]
+	if !c.isRequested || isUrgent && !c.isUrgent {
+		m.markDue(sw)
+	}
+	c.isRequested, c.isUrgent, c.neededUntil = true, c.isUrgent || isUrgent, max(c.neededUntil, m.now+delay+neededTime)
+	m.startPolling(sw, delay)
+}
+
+// IsReady reports that the link has lately worked both ways, so that a command will probably arrive. Otherwise it polls.
+// With a maxContactAge of 0, it is enough that no heartbeat is overdue and that no message is known to be lost.
+func (m *Manager) IsReady(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
+	c, link := &m.contacts[sw], m.Links.Link(sw)
+	isAnswering := c.askedAt == state.Never || m.now-c.askedAt < m.getReplyTimeout(sw)
+	if maxContactAge != 0 {
+		isAnswering = m.now-link.ContactAt < maxContactAge+m.inputDelay
+	}
+	if !c.isSilent && !link.NeedsFull && isAnswering && m.now-link.SampledAfter < m.GetHeartbeatTimeout(sw) {
+		return true
+	}
+	m.RequestStatus(sw, 0, true)
+	return false
+}
+
+// HandleRelease notes a new pending command in the draft. It is sent once it has committed, until it is resolved.
+func (m *Manager) HandleRelease(sw grid.SwitchIndex) { m.markDue(sw) }
+
+// CancelCommand has the controller consume the epoch of the pending command, unless its mechanism has started. It is idempotent.
+func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
+	if c := &m.contacts[sw]; m.adoptCommand(sw) != nil && !c.isCancelled {
+		c.isCancelled, c.askAt, c.askCount = true, m.now, min(c.askCount, 1)
+		m.markDue(sw)
+	}
+}
+
+// startPolling has sw polled after delay, and then until it answers. A repeated command serves as a poll.
+func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
+	c := &m.contacts[sw]
+	isIdle := !c.isPolling && m.Draft.Switch(sw).Pending == nil
+	if c.askedAt == state.Never && (isIdle || m.now+delay < c.askAt && !c.isAccepted) {
+		c.askAt = m.now + delay
+	} else if c.isPolling {
+		return
+	}
+	c.isPolling = true
+	m.markDue(sw)
+}
+
+// adoptCommand returns the draft's pending command for sw, or nil. It restarts the contact's schedule for a new one.
+func (m *Manager) adoptCommand(sw grid.SwitchIndex) *statepb.Command {
+	c, pending := &m.contacts[sw], m.Draft.Switch(sw).Pending
+	if epoch := pending.GetEpoch(); epoch != c.epoch {
+		c.epoch, c.isAccepted, c.isCancelled = epoch, false, false
+		c.askAt, c.askCount, c.neededUntil = m.now, 0, m.now+neededTime
+	}
+	return pending
+}
+
+// getSendableCommand returns the pending command of sw if it has committed, or nil.
+func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
+	pending := m.adoptCommand(sw)
+	if m.Committed.Version < pending.GetEpoch() && !planted.IsActive(planted.ActBeforeCommit) {
+		return nil
+	}
+	return pending
+}
+
+// observeAcceptance postpones the next copy of a command that the controller holds, until its result is overdue.
+func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
+	c, status := &m.contacts[sw], &m.Links.Link(sw).Status
+	if pending := m.Draft.Switch(sw).Pending; pending == nil || pending.Epoch != status.Epoch {
+		return
+	}
+	pending := m.adoptCommand(sw)
+	if c.isAccepted && !pending.AwaitsSupply || c.isCancelled && c.askedAt != state.Never {
+		return
+	}
+	travelTime := m.Model.Switches[sw].GetOpenTime(m.Settings.OpenTime)
+	if pending.Close {
+		travelTime = m.Model.Switches[sw].GetCloseTime(m.Settings.CloseTime)
+	}
+	c.isAccepted, c.askAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)
+	m.markDue(sw)
+}
+
+// serviceContact queues what is due to one controller, and sets its timer.
+func (m *Manager) serviceContact(sw grid.SwitchIndex) {
+	c, link, hasCommand := &m.contacts[sw], m.Links.Link(sw), m.getSendableCommand(sw) != nil
+	if m.isEventMissing(sw) {
+		m.startPolling(sw, 0)
+	}
+	if m.getCommittedSequence(sw) != c.answeredSequence && link.IsHeard() {
+		m.queueAnswer(sw, getAnswerPriority(link.Flags))
+	}
+	if c.isSilent && m.now >= c.neededUntil {
+		c.isPolling, c.isUrgent = false, false // Its next heartbeat is answered with a poll.
+	}
+	switch {
+	case !hasCommand && !c.isPolling:
+		if !c.isSilent {
+			c.askedAt, c.askCount = state.Never, 0
+		}
+		return
+	case m.now < c.askAt:
+		m.scheduleContact(sw, c.askAt)
+	default:
+		m.queueMessage(sw, c.getAskPriority(hasCommand))
+	}
+	m.scheduleContact(sw, m.getSilenceDeadline(sw))
+}
+
+func (c *contact) getAskPriority(hasCommand bool) priority {
+	switch {
+	case c.isSilent:
+		return prioritySilentPoll
+	case hasCommand && c.askCount == 0 && !c.isAccepted:
+		return priorityCommand
+	case hasCommand || c.isUrgent:
+		return priorityUrgentPoll
+	case c.isRequested:
+		return priorityPoll
+	}
+	return priorityOverduePoll
+}
+
+func encodeCommand(command *statepb.Command, isCancelled bool) fieldlink.Command {
+	return fieldlink.Command{
+		Epoch: command.Epoch, Plan: command.Plan, Boot: command.Boot, Time: fieldlink.FromMilliseconds(command.TimeMs),
+		Close: command.Close, OnlyIfDead: command.OnlyIfDead, DeadClose: command.Dead, Probe: command.Probe,
+		SupplySide: uint8(command.SupplySide), AwaitSupply: command.AwaitsSupply, Cancel: isCancelled,
+	}
+}

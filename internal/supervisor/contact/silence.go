@@ -1,0 +1,120 @@
+package contact
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// A controller is silent once it has left a poll or a command unanswered, counted from the time at which
+// that was sent. Silence decides only what to wait for, and which of two safe closes to choose.
+
+const (
+	// The silence timeout is the longer of these.
+	minSilenceTimeout = 400 * time.Millisecond
+	silenceRoundTrips = 4
+	// maxAnswerDelay is the slowest answer that shows a usable link, unless the silence timeout is longer.
+	maxAnswerDelay = 1500 * time.Millisecond
+
+	// Heartbeats are checked every sweepInterval. A sweep starts at most maxPollsPerSweep polls.
+	sweepInterval    = 100 * time.Millisecond
+	maxPollsPerSweep = 10_000
+	// stallTime without a Begin means that the leader was paused or busy.
+	stallTime = sweepInterval * 5 / 2
+)
+
+// IsSilent reports that plans should go around the controller of sw, or that it has none. It changes only in Begin.
+func (m *Manager) IsSilent(sw grid.SwitchIndex) bool { return m.contacts[sw].isSilent }
+
+// GetSilentSince returns when a silent controller became so, or state.Never for a switch with no controller.
+func (m *Manager) GetSilentSince(sw grid.SwitchIndex) time.Duration {
+	return m.contacts[sw].silentSince
+}
+
+// GetHeartbeatTimeout returns the longest gap that a working link leaves between statuses.
+func (m *Manager) GetHeartbeatTimeout(sw grid.SwitchIndex) time.Duration {
+	return m.getHeartbeatGap(sw) + sweepInterval + m.getSilenceTimeout(sw)
+}
+
+// getHeartbeatGap returns the time after a status at which the next heartbeat counts as lost.
+func (m *Manager) getHeartbeatGap(sw grid.SwitchIndex) time.Duration {
+	return m.getCollector(sw).heartbeat + m.Links.RoundTrip(sw)*3/2
+}
+
+// getReplyTimeout returns the time after which a message or its reply has probably been lost.
+func (m *Manager) getReplyTimeout(sw grid.SwitchIndex) time.Duration {
+	return 2*m.Links.RoundTrip(sw) + m.inputDelay
+}
+
+func (m *Manager) getSilenceTimeout(sw grid.SwitchIndex) time.Duration {
+	return max(minSilenceTimeout, silenceRoundTrips*m.Links.RoundTrip(sw)) + m.inputDelay
+}
+
+func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {
+	return max(maxAnswerDelay+m.inputDelay, m.getSilenceTimeout(sw))
+}
+
+// getSilenceDeadline returns when the controller becomes silent unless it answers, or noDeadline.
+func (m *Manager) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
+	c := &m.contacts[sw]
+	if c.askedAt == state.Never || c.isSilent {
+		return noDeadline
+	}
+	return max(c.askedAt, m.resumedAt) + m.getSilenceTimeout(sw)
+}
+
+func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
+	c := &m.contacts[sw]
+	if c.isSilent == isSilent {
+		return
+	}
+	m.addNews(sw)
+	if c.isSilent, c.silentSince = isSilent, m.now; isSilent {
+		m.Counters["controller_silent"]++
+		m.getCollector(sw).silentCount++
+	} else {
+		m.getCollector(sw).silentCount--
+	}
+}
+
+// observeCollectorAnswer detects a collector that works again, and gives all of its controllers a new
+// timeout. Otherwise the first to answer would be planned around the others, which answer moments later.
+func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
+	collector, c := m.getCollector(sw), &m.contacts[sw]
+	hasReturned := c.isSilent && collector.answeredAt < c.silentSince && 2*collector.silentCount > collector.controllerCount
+	if collector.answeredAt = m.now; !hasReturned {
+		return
+	}
+	for _, other := range m.Model.Substations[m.Model.Switches[sw].Substation].Switches {
+		if c := &m.contacts[other]; c.isSilent && m.Model.Switches[other].Remote {
+			c.askedAt, c.askCount, c.askAt, m.overdueAt[other] = state.Never, 0, m.now, m.now+m.getHeartbeatGap(other)
+			m.setSilent(other, false)
+			m.markDue(other)
+		}
+	}
+}
+
+// pollOverdueHeartbeats polls the controllers whose heartbeat was lost. After a failover, that also redirects them.
+func (m *Manager) pollOverdueHeartbeats() {
+	if m.now < m.sweepAt {
+		return
+	}
+	if m.sweepAt = m.now + sweepInterval; m.now-m.resumedAt < stallTime {
+		return
+	}
+	start, count, limit, pollCount := m.sweepStart, len(m.overdueAt), m.now-m.inputDelay, 0
+	for _, span := range [2][2]int{{start, count}, {0, start}} {
+		for offset, overdueAt := range m.overdueAt[span[0]:span[1]] {
+			if overdueAt > limit {
+				continue
+			}
+			m.sweepStart = span[0] + offset
+			m.overdueAt[m.sweepStart] = noDeadline
+			m.startPolling(grid.SwitchIndex(m.sweepStart), 0)
+			if pollCount++; pollCount == maxPollsPerSweep {
+				return
+			}
+		}
+	}
+}

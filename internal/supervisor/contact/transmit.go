@@ -1,0 +1,80 @@
+package contact
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// MessageCommandSent is logged at the first transmission of a command. `fenmark bench` reads it.
+const MessageCommandSent = "command sent"
+
+const (
+	// Typical sizes on the air: of any message, and what a command adds.
+	downlinkBytes = 62
+	commandBytes  = 12
+	// A poll or a command is repeated after three quarters of a round trip, but no sooner than minAskInterval.
+	minAskInterval = 60 * time.Millisecond
+	// A silent controller that is needed is asked every silentAskInterval.
+	silentAskInterval = 200 * time.Millisecond
+)
+
+// sendMessage sends one message with all that is due to the controller of sw.
+func (m *Manager) sendMessage(sw grid.SwitchIndex) {
+	c, collector, command := &m.contacts[sw], m.getCollector(sw), m.getSendableCommand(sw)
+	isAsking := (command != nil || c.isPolling) && m.now >= c.askAt || c.isSilent && c.needsAnswer
+	if !isAsking && !c.needsAnswer {
+		return
+	}
+	message, byteCount := &m.message, downlinkBytes
+	*message = fieldlink.Downlink{}
+	if isAsking && command != nil {
+		if c.askCount == 0 && !c.isAccepted {
+			m.Logger.Info(MessageCommandSent, "switch", m.Model.Switches[sw].ID, "epoch", command.Epoch)
+		}
+		message.Command, byteCount = encodeCommand(command, c.isCancelled), byteCount+commandBytes
+	} else {
+		message.Poll, message.Grant = isAsking, m.buildMissingGrant(sw)
+		message.Schedule = fieldlink.Schedule{
+			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, AirTime: reportBytes * collector.byteTime,
+		}
+		byteCount += message.Grant.SizeVT()
+	}
+	if isAsking {
+		message.SaveWitness, c.needsWitness = c.needsWitness, false
+		m.recordAsk(sw, command != nil)
+	}
+	if link := m.Links.Link(sw); link.IsHeard() && !link.NeedsFull {
+		c.answeredSequence, message.HasAcknowledgement = m.getCommittedSequence(sw), true
+		message.Acknowledgement = fieldlink.Acknowledgement{TimeMS: uint32(link.Status.Time.Milliseconds()), Sequence: c.answeredSequence}
+	}
+	m.addWitness(sw, message)
+	c.needsAnswer, c.sentAt = false, m.now
+	collector.downlink.spendTokens(m.now, time.Duration(byteCount)*collector.byteTime)
+	m.Field.Send(sw, message)
+}
+
+// recordAsk starts the silence timeout, charges the reply to the budgets, and schedules the next attempt.
+func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
+	c, collector := &m.contacts[sw], m.getCollector(sw)
+	if c.askCount++; c.askedAt == state.Never {
+		c.askedAt = m.now
+	}
+	if !isCommand {
+		m.Counters["poll_sent"]++
+	}
+	if !isCommand || c.isSilent {
+		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
+	}
+	interval := max(minAskInterval, m.Links.RoundTrip(sw)*3/4) + m.inputDelay
+	if c.isSilent {
+		m.silentPolls.spendTokens(m.now, silentPollGap)
+		if interval = max(interval, silentAskInterval); m.now >= c.neededUntil {
+			interval = collector.heartbeat
+		}
+	}
+	c.askAt = m.now + interval
+	m.scheduleContact(sw, min(c.askAt, m.getSilenceDeadline(sw)))
+}

@@ -1,0 +1,57 @@
+package estimate
+
+import (
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// Refusal is the counterexample to a close: a history that agrees with the records, in which Segment holds a fault.
+type Refusal struct {
+	Segment grid.SegmentIndex
+	// Verdict tells how that fault was indicated. If it is Clear, Set is the line test that found it.
+	Verdict Verdict
+	Set     *FailedSet
+	name    string
+}
+
+func (r *Refusal) Error() string {
+	switch {
+	case r.Verdict >= InZone:
+		return fmt.Sprintf("segment %s: the indications place a fault in it", r.name)
+	case r.Verdict == Pending:
+		return fmt.Sprintf("segment %s: the indications that would clear it have not arrived", r.name)
+	case r.Verdict != Clear:
+		return fmt.Sprintf("segment %s: the indications cannot rule out a fault in it, and the switch has no line test", r.name)
+	case r.Set.IsUnanswered:
+		return fmt.Sprintf("segment %s: a line test of these segments may have failed, and its controller is silent", r.name)
+	}
+	return fmt.Sprintf("segment %s: a line test that reached it has failed", r.name)
+}
+
+// CheckEnergize returns a Refusal if, in some history that agrees with the records, closing sw onto segments,
+// the adjacent one first, energizes a shown fault, tests a located one, or repeats a failed line test.
+// A switch with no line test may not energize any suspect of a failed test either.
+func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
+	hasLineTest := e.getSwitch(sw).HasLineTest
+	var checked []*FailedSet
+	for _, segment := range segments {
+		if verdict := e.GetVerdict(segment); verdict != Clear && (!hasLineTest || !verdict.AllowsLineTest()) {
+			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
+		}
+		for _, set := range e.ListFailedSets(segment) {
+			isChecked := slices.Contains(checked, set) || set.IsUnanswered && !hasLineTest
+			if !hasLineTest && set.IsOpen() && set.isSuspect(segment) || !isChecked && e.mayRepeat(set, segments) {
+				return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
+			}
+			checked = append(checked, set)
+		}
+	}
+	return nil
+}
+
+// NeedsLineTest reports that no switch without a line test may energize segment.
+func (e *Estimate) NeedsLineTest(segment grid.SegmentIndex) bool {
+	return e.GetVerdict(segment) != Clear || slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool { return set.IsOpen() && set.isSuspect(segment) })
+}

@@ -1,0 +1,144 @@
+// Package estimate derives, from the logged events of the switches, what may be energized.
+//
+// It answers three questions about every history that agrees with the records: may a fault
+// in a segment have been shown, may it have been located, and may a close repeat a failed
+// line test? It stores no conclusion, and reads none. Whatever the records do not prove is
+// unknown, so a missing record only widens the estimate.
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Estimate holds the conclusions from one state of the Records. It reads only the records that a question
+// needs, and remembers the answers, so it is void once a record changes. It is not safe for concurrent use.
+type Estimate struct {
+	model    *grid.Model
+	settings Settings
+	records  Records
+	switches map[grid.SwitchIndex]*switchState
+	segments map[grid.SegmentIndex]*segmentState
+	tests    map[uint64]*FailedSet
+	timeline
+}
+
+// New returns the estimate for records.
+func New(model *grid.Model, settings Settings, records Records) *Estimate {
+	settings.SenseTime = switchio.GetGroupWindow(settings.SenseTime)
+	return &Estimate{
+		model: model, settings: settings, records: records,
+		switches: map[grid.SwitchIndex]*switchState{}, segments: map[grid.SegmentIndex]*segmentState{},
+	}
+}
+
+// timeResolution is the most by which a cabinet time is truncated.
+const timeResolution = time.Millisecond
+
+type switchState struct {
+	SwitchRecord
+	index  grid.SwitchIndex
+	device *grid.Switch
+	// clock is 0 until the timeline has the switch's anchors.
+	clock eventorder.ClockID
+}
+
+// terminal is one side of a switch.
+type terminal struct {
+	*switchState
+	side grid.Side
+}
+
+func (t terminal) getFarSegment() grid.SegmentIndex { return t.device.Segments[t.side.Opposite()] }
+
+// segmentState is the voltage history of one segment. Its phases are numbered: outage n is
+// phase 2n-1, and the supply that follows it is phase 2n.
+type segmentState struct {
+	index     grid.SegmentIndex
+	terminals []terminal
+	// firstPhase and phase are the earliest and the latest that a terminal has recorded, or unmeasured.
+	firstPhase, phase int
+	// losses holds the observed losses of voltage in order, then the inherited ones.
+	losses []*loss
+	// phaseStarts holds the start of each phase from firstPhase to phase+1, once the timeline has them.
+	phaseStarts []eventorder.Stamp
+	// section lists the segments that may be joined to this one, once their losses have been matched.
+	section []*segmentState
+	supply  supplyState
+}
+
+// unmeasured is the phase of a segment for which no switch has a record.
+const unmeasured = -1
+
+func (e *Estimate) isSource(segment grid.SegmentIndex) bool {
+	return e.model.Segments[segment].Source != grid.None
+}
+
+func (e *Estimate) getSwitch(index grid.SwitchIndex) *switchState {
+	s := e.switches[index]
+	if s == nil {
+		s = &switchState{SwitchRecord: e.records.GetSwitchRecord(index), index: index, device: &e.model.Switches[index]}
+		e.switches[index] = s
+	}
+	return s
+}
+
+// getSegment returns what the boundary switches of a segment, which must not be a source's, have recorded.
+func (e *Estimate) getSegment(index grid.SegmentIndex) *segmentState {
+	s := e.segments[index]
+	if s != nil {
+		return s
+	}
+	boundary := e.model.Segments[index].Switches
+	s = &segmentState{index: index, terminals: make([]terminal, 0, len(boundary))}
+	for _, sw := range boundary {
+		if device := &e.model.Switches[sw]; device.Across(index) != index {
+			s.terminals = append(s.terminals, terminal{e.getSwitch(sw), device.SideOf(index)})
+		}
+	}
+	e.readHistory(s)
+	e.segments[index], e.unrelated = s, append(e.unrelated, s)
+	return s
+}
+
+// walk returns start and the segments that the terminals for which conducts holds join to it, in breadth-first
+// order. It stops at a source, and reports whether it reached one.
+func (e *Estimate) walk(start grid.SegmentIndex, conducts func(terminal) bool) (reached []*segmentState, isSupplied bool) {
+	if e.isSource(start) {
+		return nil, true
+	}
+	reached = append(make([]*segmentState, 0, 8), e.getSegment(start))
+	for i := 0; i < len(reached); i++ {
+		for _, t := range reached[i].terminals {
+			switch far := t.getFarSegment(); {
+			case containsSegment(reached, far) || !conducts(t):
+			case e.isSource(far):
+				isSupplied = true
+			default:
+				reached = append(reached, e.getSegment(far))
+			}
+		}
+	}
+	return reached, isSupplied
+}
+
+func containsSegment(segments []*segmentState, index grid.SegmentIndex) bool {
+	for _, s := range slices.Backward(segments) {
+		if s.index == index {
+			return true
+		}
+	}
+	return false
+}
+
+func listIndexes(segments []*segmentState) []grid.SegmentIndex {
+	indexes := make([]grid.SegmentIndex, len(segments))
+	for i, s := range segments {
+		indexes[i] = s.index
+	}
+	return indexes
+}

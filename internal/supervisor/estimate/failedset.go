@@ -1,0 +1,195 @@
+package estimate
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+)
+
+// FailedSet is what the observations tell about the segments that a Test reached.
+type FailedSet struct {
+	Test
+	// Reached are those that it certainly reached, and Possible those that it may have. Each starts with the adjacent one.
+	Reached, Possible []grid.SegmentIndex
+	// Suspects are the members of Possible that have not had supply since.
+	Suspects []grid.SegmentIndex
+	// IsVoid means that no close can repeat the test: a segment that it reached has been repaired, or none is suspect.
+	IsVoid bool
+	// IsExplained means that a segment which it reached is known to hold a fault, or belongs to a smaller set that has failed.
+	IsExplained bool
+	// Awaited lists the switches in contact whose next status may tell whether the test passed through them.
+	Awaited []grid.SwitchIndex
+
+	moment    eventorder.Stamp
+	positions map[grid.SwitchIndex]Position
+	repaired  []grid.SegmentIndex
+}
+
+// ListFailedSets returns the sets of the tests that may have reached segment.
+func (e *Estimate) ListFailedSets(segment grid.SegmentIndex) (sets []*FailedSet) {
+	for _, test := range e.records.ListTests(segment) {
+		sets = append(sets, e.getFailedSet(test))
+	}
+	return sets
+}
+
+func (e *Estimate) getFailedSet(test Test) *FailedSet {
+	if set := e.tests[test.ID]; set != nil {
+		return set
+	}
+	if e.tests == nil {
+		e.tests = map[uint64]*FailedSet{}
+	}
+	for _, segment := range test.Segments {
+		e.getMatchedSegment(segment)
+	}
+	set := &FailedSet{Test: test, moment: e.dateTest(test), positions: map[grid.SwitchIndex]Position{test.Switch: Open}}
+	e.tests[test.ID] = set
+	possible, _ := e.walk(test.Segments[0], func(t terminal) bool {
+		if _, isKnown := set.positions[t.index]; !isKnown {
+			set.positions[t.index] = e.getPositionInTest(set, t)
+		}
+		return set.positions[t.index] != Open
+	})
+	set.Possible, set.Reached = listIndexes(possible), e.listReached(set, nil)
+	for _, s := range possible {
+		if e.isRepairedSince(s.index, set) {
+			set.repaired = append(set.repaired, s.index)
+		} else if !e.hasHadSupplySince(s, set) {
+			set.Suspects = append(set.Suspects, s.index)
+		}
+	}
+	// A test that fails energizes nothing.
+	hasPassed := test.IsUnanswered && !slices.ContainsFunc(set.Reached, set.isSuspect)
+	set.IsVoid = hasPassed || len(set.Suspects) == 0 || slices.ContainsFunc(set.Reached, set.isRepaired)
+	set.IsExplained = slices.ContainsFunc(set.Reached, func(member grid.SegmentIndex) bool {
+		return e.GetVerdict(member) == Faulted || slices.ContainsFunc(e.ListFailedSets(member), set.isNarrowedBy)
+	})
+	return set
+}
+
+func (set *FailedSet) isSuspect(segment grid.SegmentIndex) bool {
+	return slices.Contains(set.Suspects, segment)
+}
+
+func (set *FailedSet) isRepaired(segment grid.SegmentIndex) bool {
+	return slices.Contains(set.repaired, segment)
+}
+
+// isNarrowedBy reports that other failed on some of the segments that set reached.
+func (set *FailedSet) isNarrowedBy(other *FailedSet) bool {
+	return !other.IsUnanswered && !other.IsVoid && len(other.Possible) < len(set.Possible) && isSubset(other.Possible, set.Possible)
+}
+
+func (e *Estimate) dateTest(test Test) eventorder.Stamp {
+	moment := e.getClocks().AddInstant()
+	e.addOrder(getLogStamp(test.ReleasedAt), moment)
+	e.addOrder(moment, getLogStamp(test.SettledAt))
+	if test.CabinetTime != 0 {
+		e.addOrder(e.getEarliestCause(e.getSwitch(test.Switch), test.CabinetTime), moment)
+		e.addOrder(moment, e.getLatestCause(e.getSwitch(test.Switch), test.CabinetTime))
+	}
+	return moment
+}
+
+// getPositionInTest returns the positions that the switch of t may have had in the test. Admission had counted every
+// switch that could be closed, so only a close by hand extends a test beyond its admitted segments.
+func (e *Estimate) getPositionInTest(set *FailedSet, t terminal) Position {
+	far := t.getFarSegment()
+	switch {
+	case e.isSource(far):
+		return Open
+	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, t.device.Segments[t.side]):
+		return Closed
+	case (!slices.Contains(set.Segments, far) || len(set.Certain) > 0 && !t.mayBeClosed()) && slices.Contains(set.Segments, t.device.Segments[t.side]) && !t.wasClosedByHand():
+		return Open
+	}
+	position := e.getPositionAt(t.switchState, set.moment, false)
+	if position == Unknown && !t.IsSilent && !e.isCompleteBeyond(t.switchState, getLogStamp(set.SettledAt)) {
+		set.Awaited = append(set.Awaited, t.index)
+	}
+	return position
+}
+
+// listReached returns the segments that the test reached if, of the switches whose position is unknown, only those in closed were closed.
+func (e *Estimate) listReached(set *FailedSet, closed []grid.SwitchIndex) []grid.SegmentIndex {
+	reached, _ := e.walk(set.Segments[0], func(t terminal) bool {
+		return set.positions[t.index] == Closed || set.positions[t.index] == Unknown && slices.Contains(closed, t.index)
+	})
+	return listIndexes(reached)
+}
+
+// isRepairedSince reports a repair after the test. A report holds until any test under way has ended, so
+// for a test of one segment, whose failure would contradict the report, it suffices that the repair may have followed.
+func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, set *FailedSet) bool {
+	repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
+	if repairedAt == 0 {
+		return false
+	}
+	order := e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt))
+	return order == eventorder.Before || order == eventorder.Unknown && len(set.Possible) == 1
+}
+
+// hasHadSupplySince reports that a segment has been live since the test, other than until a trip.
+func (e *Estimate) hasHadSupplySince(s *segmentState, set *FailedSet) bool {
+	if !e.IsDead(s.index) {
+		return true
+	}
+	return slices.ContainsFunc(s.terminals, func(t terminal) bool {
+		phase := unmeasured
+		if len(t.Events) > 0 {
+			phase = e.findLastingSupply(t)
+		}
+		return phase >= s.firstPhase && phase != unmeasured && e.isBefore(getLogStamp(set.ReleasedAt), e.getPhaseStart(s, phase+1))
+	})
+}
+
+// mayRepeat reports whether a close onto segments, the adjacent one first, may reach all that the test of set did. A switch that
+// has not closed since the test, and through which the new close reaches the old one's segments, was closed in both.
+func (e *Estimate) mayRepeat(set *FailedSet, segments []grid.SegmentIndex) bool {
+	if set.IsVoid || !isSubset(set.Reached, segments) || !slices.ContainsFunc(segments, set.isSuspect) {
+		return false
+	}
+	parents := map[grid.SegmentIndex]terminal{}
+	reached, _ := e.walk(segments[0], func(t terminal) bool {
+		// A test that failed left its switch open.
+		isTester := t.index == set.Switch && set.IsUnanswered && !t.isKnownClosed()
+		conducts := !isTester && slices.Contains(segments, t.getFarSegment()) && t.mayBeClosed()
+		if conducts {
+			parents[t.getFarSegment()] = t
+		}
+		return conducts
+	})
+	if !containsSegment(reached, set.Segments[0]) {
+		return false
+	}
+	var path []grid.SwitchIndex
+	for t, ok := parents[set.Segments[0]]; ok; t, ok = parents[t.device.Segments[t.side]] {
+		if !e.mayHaveClosedSince(t.switchState, set.moment) {
+			path = append(path, t.index)
+		}
+	}
+	tested := e.listReached(set, path)
+	return isSubset(tested, segments) && !slices.ContainsFunc(tested, set.isRepaired)
+}
+
+func isSubset(subset, set []grid.SegmentIndex) bool {
+	return !slices.ContainsFunc(subset, func(member grid.SegmentIndex) bool { return !slices.Contains(set, member) })
+}
+
+// HasRepair reports that a segment which the test may have reached has been repaired since.
+func (set *FailedSet) HasRepair() bool { return len(set.repaired) > 0 }
+
+// IsOpen reports that the fault which failed the test is among the suspects, and has not been found.
+func (set *FailedSet) IsOpen() bool {
+	return !set.IsUnanswered && !set.IsVoid && !set.IsExplained && !set.HasRepair()
+}
+
+// HasFailedAlone reports a failed test that reached only segment, and what switches with no controller join to it.
+func (e *Estimate) HasFailedAlone(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool {
+		node, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && t.isKnownClosed() })
+		return !set.IsUnanswered && !set.IsVoid && !set.HasRepair() && isSubset(set.Possible, listIndexes(node))
+	})
+}

@@ -1,0 +1,156 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// maxPhases bounds the history of one segment, whatever loss count a switch reports.
+const maxPhases = 256
+
+// getPhase returns the phase that an event shows on the terminal's side.
+func (t terminal) getPhase(index int) int {
+	event := &t.Events[index]
+	if event.Live[t.side] {
+		return 2 * int(event.LossCounts[t.side])
+	}
+	return 2*int(event.LossCounts[t.side]) - 1
+}
+
+// getLastPhase returns the latest phase that the terminal has recorded, or unmeasured.
+func (t terminal) getLastPhase() int {
+	if len(t.Events) == 0 {
+		return unmeasured
+	}
+	return t.getPhase(len(t.Events) - 1)
+}
+
+func isLivePhase(phase int) bool { return phase%2 == 0 }
+func isDeadPhase(phase int) bool { return phase%2 == 1 }
+
+// startsRun reports that nothing is known about the time just before an event.
+func (s *switchState) startsRun(index int) bool {
+	return index == 0 || s.Events[index].Sequence != s.Events[index-1].Sequence+1 && !ignoresGaps()
+}
+
+// findRun returns the gap-free range of events around index, and the cabinet time up to which it is complete.
+func (s *switchState) findRun(index int) (first, end int, completeUntil time.Duration) {
+	for first = index; !s.startsRun(first); {
+		first--
+	}
+	for end = index + 1; end < len(s.Events); end++ {
+		if s.startsRun(end) {
+			return first, end, s.Events[end-1].Time
+		}
+	}
+	return first, end, s.CompleteUntil
+}
+
+// findPhaseStart returns the event in which the terminal sensed the start of a phase, or -1.
+func (t terminal) findPhaseStart(phase int) int {
+	for index := 1; index < len(t.Events); index++ {
+		if t.getPhase(index) == phase && t.getPhase(index-1) != phase && !t.startsRun(index) {
+			return index
+		}
+	}
+	return -1
+}
+
+// readHistory merges the terminals' records into the segment's phases and observed losses.
+func (e *Estimate) readHistory(s *segmentState) {
+	s.firstPhase, s.phase = unmeasured, unmeasured
+	provedPhase := unmeasured
+	for _, t := range s.terminals {
+		if len(t.Events) == 0 {
+			continue
+		}
+		if s.firstPhase == unmeasured || t.getPhase(0) < s.firstPhase {
+			s.firstPhase = t.getPhase(0)
+		}
+		s.phase, provedPhase = max(s.phase, t.getLastPhase()), max(provedPhase, e.findLastingSupply(t))
+	}
+	s.firstPhase = max(s.firstPhase, s.phase-maxPhases)
+	for phase := s.firstPhase | 1; phase <= s.phase && phase > 0; phase += 2 {
+		observed := e.addLoss(s, phase, nil)
+		observed.isProved = phase < provedPhase
+	}
+}
+
+// findLastingSupply returns the latest phase in which the terminal was live for longer than a trip takes, or unmeasured.
+func (e *Estimate) findLastingSupply(t terminal) int {
+	until := t.CompleteUntil
+	for index := len(t.Events) - 1; index >= 0; index-- {
+		phase := t.getPhase(index)
+		if isLivePhase(phase) && until-t.Events[index].Time > e.settings.MaxTripTime+e.settings.SenseTime {
+			return phase
+		}
+		if index > 0 && t.getPhase(index-1) != phase {
+			if until = t.Events[index].Time; t.startsRun(index) {
+				until = t.Events[index-1].Time
+			}
+		}
+	}
+	return unmeasured
+}
+
+// readReport fills in what the terminal of b sensed at the start of a dead phase, if its record has that.
+func (e *Estimate) readReport(b *border, phase int) {
+	index, sense := b.findPhaseStart(phase), e.settings.SenseTime
+	if index < 0 {
+		return
+	}
+	first, end, completeUntil := b.findRun(index)
+	lostAt := b.Events[index].Time
+	if first > 0 && lostAt-b.Events[first].Time <= sense {
+		return // The gap may hide its passage.
+	}
+	group := switchio.GroupLoss(b.Events[first:end], index-first, int(b.side), sense)
+	isFinal := completeUntil-lostAt > sense
+	b.isReported = true
+	b.conducts = group.WasClosed || !isFinal && b.Command != nil && b.Command.CanClose
+	if !b.conducts {
+		return
+	}
+	b.hasSag, b.hasTripped = group.HasSag, group.HasTripped
+	if group.FarIndex >= 0 {
+		b.farPhase = terminal{b.switchState, b.side.Opposite()}.getPhase(first + group.FarIndex)
+	} else {
+		b.hasCutSupply = group.HasOpened
+		b.isUnmatched = !group.HasOpened && !isFinal
+	}
+	if !b.HasBadIndicator {
+		b.passages = listPassages(b.terminal, first, index)
+	}
+}
+
+// passage is fault current that a terminal sensed some time before its loss of voltage.
+type passage struct {
+	age     time.Duration
+	isEntry bool
+	time    time.Duration
+}
+
+// isEntry reports that the passage in an event was directed into the terminal's segment.
+func (t terminal) isEntry(event *switchio.Event) bool {
+	return (event.Passage == switchio.Forward) == (t.side == grid.To)
+}
+
+// listPassages returns the passages from the terminal's previous loss to the one in the event at lossIndex, latest first.
+// A flag that came with no sag is an indicator's error.
+func listPassages(t terminal, first, lossIndex int) (passages []passage) {
+	for index := lossIndex; index > first; index-- {
+		event := &t.Events[index]
+		if index < lossIndex && event.LossCounts[t.side] != t.Events[index-1].LossCounts[t.side] {
+			break
+		}
+		if event.Passage != switchio.NoPassage && event.HasSag {
+			passages = append(passages, passage{t.Events[lossIndex].Time - event.Time, t.isEntry(event), event.Time})
+		}
+	}
+	return slices.Clip(passages)
+}
+
+func isCommandedEvent(event switchio.Event) bool { return event.Epoch != 0 }

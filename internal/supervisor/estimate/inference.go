@@ -1,0 +1,264 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// inferenceMargin is the least time for which two voltages must have differed to prove a switch open.
+// It keeps a sensor that is somewhat later than specified from proving that of a closed one.
+const inferenceMargin = 100 * time.Millisecond
+
+// Inference is what other switches prove about one that cannot report.
+type Inference struct {
+	// Position is Unknown if they prove no change of what is known.
+	Position Position
+	// IsOnlySupply means, for a switch proved closed, that no close by hand elsewhere could explain the supply instead.
+	IsOnlySupply bool
+	// Sensors lists the switches in contact whose next status may give the proof.
+	Sensors []grid.SwitchIndex
+}
+
+// InferPosition returns what the neighbours of a silent switch, or of one with no controller, prove about it.
+func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
+	s := e.getSwitch(sw)
+	sides := s.device.Segments
+	isInDoubt := s.Command != nil && s.Command.CanClose
+	switch {
+	case sides[grid.From] == sides[grid.To]:
+	case (s.isKnownClosed() || isInDoubt) && (e.haveVoltagesDiffered(s) || e.hasEnergizedNothing(s) || e.wouldJoinSupplies(s) || e.isOnlyCut(s) || e.isOnlyTrip(s)):
+		return Inference{Position: Open}
+	case !s.isKnownClosed():
+		if isSupply, isOnlySupply := e.checkSupply(s); isSupply && (isInDoubt || isOnlySupply && s.device.Remote) {
+			return Inference{Position: Closed, IsOnlySupply: isOnlySupply}
+		}
+	}
+	inference := Inference{Position: Unknown}
+	if isInDoubt || s.isKnownClosed() && e.IsDead(sides[grid.From]) != e.IsDead(sides[grid.To]) {
+		for _, member := range slices.Concat(e.listEquipotential(sides[grid.From]), e.listEquipotential(sides[grid.To])) {
+			for _, t := range member.terminals {
+				if !t.IsSilent {
+					inference.Sensors = append(inference.Sensors, t.index)
+				}
+			}
+		}
+	}
+	return inference
+}
+
+// listEquipotential returns the measured segments that always have the voltage of segment. A
+// sectionalizer with no controller moves only when a person reports it.
+func (e *Estimate) listEquipotential(segment grid.SegmentIndex) []*segmentState {
+	joined, _ := e.walk(segment, func(t terminal) bool {
+		return !t.device.Remote && !t.device.IsProtective() && t.IsClosed && t.Sighting == nil
+	})
+	return slices.DeleteFunc(joined, func(s *segmentState) bool { return s.phase == unmeasured })
+}
+
+// followsLastClose reports that the switch could no longer close at a moment.
+func (e *Estimate) followsLastClose(s *switchState, moment eventorder.Stamp) bool {
+	return !e.mayHaveClosedSince(s, moment)
+}
+
+// haveVoltagesDiffered reports that one side of a switch was dead while the other was live, after its last close.
+func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
+	for side, segment := range s.device.Segments {
+		other := s.device.Segments[grid.Side(side).Opposite()]
+		for _, dead := range e.listEquipotential(segment) {
+			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
+				lives := e.listEquipotential(other)
+				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
+				if e.followsLastClose(s, end) && (e.isSource(other) || slices.ContainsFunc(lives, func(live *segmentState) bool { return e.wasLiveBetween(s, live, start, end) })) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// wasLiveBetween reports that a segment was live at a moment between start and end that follows the last close of a switch.
+func (e *Estimate) wasLiveBetween(s *switchState, live *segmentState, start, end eventorder.Stamp) bool {
+	for phase := (live.firstPhase + 1) &^ 1; phase <= live.phase; phase += 2 {
+		liveUntil := e.getPhaseStart(live, phase+1)
+		if e.isBeforeBy(start, liveUntil, inferenceMargin) && e.isBeforeBy(e.getPhaseStart(live, phase), end, inferenceMargin) && e.followsLastClose(s, liveUntil) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasEnergizedNothing reports that the target of a close has stayed, until the close could no longer happen, in the outage that the switch last reported.
+func (e *Estimate) hasEnergizedNothing(s *switchState) bool {
+	if s.isKnownClosed() || s.Command == nil || s.Command.Target == grid.None {
+		return false
+	}
+	target := e.getSegment(s.Command.Target)
+	phase := terminal{s, s.device.SideOf(target.index)}.getLastPhase()
+	return isDeadPhase(phase) && phase >= target.firstPhase && e.followsLastClose(s, e.getPhaseStart(target, phase+1))
+}
+
+// wouldJoinSupplies reports that a switch in doubt would close a loop with switches that have reported since. No leader admitted a loop.
+func (e *Estimate) wouldJoinSupplies(s *switchState) bool {
+	return !s.isKnownClosed() && !slices.ContainsFunc(s.device.Segments[:], func(side grid.SegmentIndex) bool {
+		_, isSupplied := e.walk(side, func(t terminal) bool {
+			return t.isKnownClosed() && (!t.device.Remote && !t.device.IsProtective() || e.isCompleteBeyond(t.switchState, getLogStamp(s.Command.SettledAt)))
+		})
+		return !isSupplied
+	})
+}
+
+// isOnlyCut reports an observed loss of supply that no switch but s can have caused.
+func (e *Estimate) isOnlyCut(s *switchState) bool {
+	if !s.canInterrupt() {
+		return false
+	}
+	side := s.device.Segments[grid.To]
+	if e.isSource(side) {
+		side = s.device.Segments[grid.From]
+	}
+	for _, member := range e.getMatchedSegment(side).section {
+		for _, l := range member.losses {
+			if l.phase != 0 && !l.isProved && e.findOnlyCut(l) == s && e.followsLastClose(s, e.getLossStamp(l)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findOnlyCut returns the one switch that may have cut the supply at l, or nil.
+func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
+	for _, path := range e.listSupplyPaths(l) {
+		for index, b := range path {
+			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1
+			if isPlausible && only != nil && only != b.switchState {
+				return nil
+			}
+			if isPlausible {
+				only = b.switchState
+			}
+		}
+	}
+	return only
+}
+
+// isOnlyTrip reports fault current that left the nearest reporting switch toward the source live, and that no switch but s can have cleared.
+func (e *Estimate) isOnlyTrip(s *switchState) bool {
+	if !s.device.IsProtective() || !s.isKnownClosed() {
+		return false
+	}
+	for _, side := range s.device.Segments {
+		upstream, _ := e.walk(side, func(t terminal) bool { return t.switchState != s && t.IsSilent && t.isKnownClosed() })
+		for _, member := range upstream {
+			for _, t := range member.terminals {
+				for index := 1; index < len(t.Events) && t.switchState != s; index++ {
+					if e.isLivePassage(t, index) && e.findOnlyTrip(t, t.Events[index].Time) == s {
+						return true
+					}
+				}
+			}
+		}
+	}
+	return false
+}
+
+// isLivePassage reports fault current into the terminal's segment, in an event after which the switch has stayed closed and live.
+func (e *Estimate) isLivePassage(t terminal, index int) bool {
+	event := &t.Events[index]
+	return event.Passage != switchio.NoPassage && event.HasSag && t.isEntry(event) && t.CompleteUntil-event.Time > e.settings.SenseTime &&
+		!slices.ContainsFunc(t.Events[index:], func(later switchio.Event) bool { return !later.Closed || !later.Live[t.side] })
+}
+
+// findOnlyTrip returns the one switch beyond entry that may have tripped on the passage that entry sensed at a cabinet time, or nil.
+func (e *Estimate) findOnlyTrip(entry terminal, sensedAt time.Duration) (only *switchState) {
+	region, isSupplied := e.walk(entry.device.Segments[entry.side], func(t terminal) bool { return t.index != entry.index && t.mayBeClosed() })
+	earliest, latest := e.getEarliestCause(entry.switchState, sensedAt), e.getLatestCause(entry.switchState, sensedAt)
+	var behind grid.SegmentIndex
+	for _, member := range region {
+		for _, t := range member.terminals {
+			switch {
+			case t.index == entry.index || t.switchState == only:
+			case isSupplied || t.Command != nil || !e.isUnmovedSince(t.switchState, earliest):
+				return nil
+			case !t.device.IsProtective() || !t.isKnownClosed() || e.isCompleteBeyond(t.switchState, latest):
+			case only != nil:
+				return nil
+			default:
+				only, behind = t.switchState, t.getFarSegment()
+			}
+		}
+	}
+	if only == nil {
+		return nil
+	}
+	cutOff, _ := e.walk(behind, func(t terminal) bool { return t.switchState != only && t.mayBeClosed() })
+	if slices.ContainsFunc(cutOff, func(s *segmentState) bool { return isLivePhase(s.phase) && e.isKnownBeyond(s, latest) }) {
+		return nil
+	}
+	return only
+}
+
+// isUnmovedSince reports that no move of a switch after a moment is known, and that its record reaches back to then.
+func (e *Estimate) isUnmovedSince(s *switchState, moment eventorder.Stamp) bool {
+	if s.Sighting != nil {
+		return e.isBefore(getLogStamp(s.Sighting.LogTime), moment)
+	}
+	for index, event := range slices.Backward(s.Events) {
+		if s.startsRun(index) || event.Closed != s.Events[index-1].Closed {
+			return e.isBefore(e.getLatestCause(s, event.Time), moment)
+		}
+	}
+	return true
+}
+
+// checkSupply reports whether a side of s that no other switch is known to supply is measured live, after s could last
+// have closed by a command. isOnlySupply tells that every other switch around that side has since shown itself open, or leads to no supply.
+func (e *Estimate) checkSupply(s *switchState) (isSupply, isOnlySupply bool) {
+	conducts := func(t terminal) bool { return t.switchState != s && t.mayBeClosed() }
+	for side, segment := range s.device.Segments {
+		island, isSupplied := e.walk(segment, conducts)
+		if isSupplied {
+			continue
+		}
+		if _, hasSource := e.walk(s.device.Segments[grid.Side(side).Opposite()], conducts); !hasSource {
+			continue
+		}
+		for _, live := range island {
+			if !e.getMatchedSegment(live.index).isMeasuredLive() {
+				continue
+			}
+			start, end := e.getPhaseStart(live, live.phase), e.getPhaseStart(live, live.phase+1)
+			isEnclosed, isOnly := e.checkEnclosure(island, s, start, end)
+			if isEnclosed && e.followsLastClose(s, end) && e.isBeforeBy(start, end, e.settings.MaxTripTime) {
+				return true, isOnly
+			}
+		}
+	}
+	return false, false
+}
+
+// checkEnclosure reports whether every open switch around island was open at some time of a supply from start to end, as far as it can report.
+// isOnly tells that, apart from s, none that cannot report leads to a live segment.
+func (e *Estimate) checkEnclosure(island []*segmentState, s *switchState, start, end eventorder.Stamp) (isEnclosed, isOnly bool) {
+	isOnly = true
+	for _, member := range island {
+		for _, t := range member.terminals {
+			switch {
+			case containsSegment(island, t.getFarSegment()):
+			case !e.isUnmovedSince(t.switchState, end):
+				return false, false
+			case t.switchState == s || e.isCompleteBeyond(t.switchState, start) || e.IsDead(t.getFarSegment()):
+			case !t.IsSilent:
+				return false, false
+			default:
+				isOnly = false
+			}
+		}
+	}
+	return true, isOnly
+}

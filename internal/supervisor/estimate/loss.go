@@ -1,0 +1,262 @@
+package estimate
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+)
+
+// loss is one loss of voltage of one segment. The losses of one trip form a tree, joined by their borders.
+type loss struct {
+	segment *segmentState
+	// phase is the dead phase that began. It is 0 for an inherited loss: one that no switch
+	// of the segment has reported, and that a loss beside it makes possible.
+	phase int
+	// origin is the observed loss that dates this one. It is nil if only stamp does.
+	origin *loss
+	stamp  eventorder.Stamp
+	// borders has one element for each terminal of the segment.
+	borders []border
+	// isProved means that the segment has since had supply for longer than a trip takes.
+	isProved bool
+	finding  *finding
+}
+
+// border is what one terminal tells about one loss.
+type border struct {
+	terminal
+	isReported bool
+	// conducts means that the switch may have been closed.
+	conducts                         bool
+	hasSag, hasTripped, hasCutSupply bool
+	passages                         []passage
+	// farPhase is the dead phase that the switch saw begin on its other side at the same time, or 0.
+	farPhase int
+	// isUnmatched means that the switch cannot tell whether its other side lost voltage too.
+	isUnmatched bool
+	far         *loss
+}
+
+// isIndicated reports that the border tells whether fault current passed.
+func (b *border) isIndicated() bool {
+	return !b.conducts || b.isReported && (!b.HasBadIndicator || b.hasTripped)
+}
+
+func (l *loss) findBorder(sw grid.SwitchIndex) *border {
+	return &l.borders[slices.IndexFunc(l.borders, func(b border) bool { return b.index == sw })]
+}
+
+// addLoss appends a loss to a segment: an observed one if phase is not 0.
+func (e *Estimate) addLoss(s *segmentState, phase int, cause *loss) *loss {
+	added := &loss{segment: s, phase: phase, borders: make([]border, len(s.terminals))}
+	if added.origin = added; cause != nil {
+		added.origin, added.stamp, added.isProved = cause.origin, cause.stamp, cause.isProved
+	}
+	for i, t := range s.terminals {
+		if added.borders[i].terminal = t; phase != 0 {
+			e.readReport(&added.borders[i], phase)
+		}
+	}
+	s.losses = append(s.losses, added)
+	return added
+}
+
+func (e *Estimate) getLossStamp(l *loss) eventorder.Stamp {
+	if l.origin == nil {
+		return l.stamp
+	}
+	return e.getPhaseStart(l.origin.segment, l.origin.phase)
+}
+
+// boundUnreported decides which of the switches that have not reported a loss may have been closed at it.
+func (e *Estimate) boundUnreported(l *loss) {
+	for i := range l.borders {
+		b := &l.borders[i]
+		switch {
+		case b.isReported:
+			continue
+		case b.Sighting == nil && b.Command == nil && (l.phase == 0 || b.getLastPhase() < l.phase) && !b.hasJustMoved(e.settings.SenseTime):
+			b.conducts = b.isLastClosed()
+		default:
+			b.conducts = e.getPositionAt(b.switchState, e.getLossStamp(l), true) != Open
+		}
+		b.isUnmatched = b.conducts
+	}
+}
+
+// mayJoin reports that a switch may have been closed at some time that its record does not cover.
+func (e *Estimate) mayJoin(t terminal) bool {
+	return t.isLastClosed() || t.Sighting != nil || t.Command != nil && t.Command.CanClose || t.hasJustMoved(e.settings.SenseTime)
+}
+
+// getMatchedSegment returns a segment with all of its losses, the inherited ones included. A loss passes
+// through each switch that has not reported it, to a loss there that may be simultaneous. If there is none,
+// and the records of that side end before it, that side inherits it.
+func (e *Estimate) getMatchedSegment(index grid.SegmentIndex) *segmentState {
+	s := e.getSegment(index)
+	if s.section != nil {
+		return s
+	}
+	section, _ := e.walk(index, e.mayJoin)
+	var queue []*loss
+	for _, member := range section {
+		member.section, queue = section, append(queue, member.losses...)
+	}
+	e.spreadLosses(queue)
+	for _, member := range section {
+		if cut := e.findSightedCut(member); cut != nil {
+			e.spreadLosses([]*loss{e.addLoss(member, 0, cut)})
+		}
+	}
+	return s
+}
+
+func (e *Estimate) spreadLosses(queue []*loss) {
+	for _, l := range queue {
+		e.boundUnreported(l)
+	}
+	for next := 0; next < len(queue); next++ {
+		l := queue[next]
+		for i := range l.borders {
+			b := &l.borders[i]
+			if !b.isUnmatched || b.far != nil || e.isSource(b.getFarSegment()) || !e.mayJoin(b.terminal) {
+				continue
+			}
+			far := e.getSegment(b.getFarSegment())
+			if b.far = e.findSimultaneous(l, b, far); b.far == nil && e.mayInherit(l, b, far) {
+				b.far = e.addLoss(far, 0, l)
+				e.boundUnreported(b.far)
+				queue = append(queue, b.far)
+			}
+			if b.far != nil {
+				b.far.findBorder(b.index).far = l
+				withdrawProof(l, b.far)
+				withdrawProof(b.far, l)
+			}
+		}
+	}
+}
+
+// withdrawProof makes an inherited loss unproved if its neighbour is, since the supply that followed may not have reached it.
+func withdrawProof(neighbour, l *loss) {
+	if l != nil && l.phase == 0 && l.isProved && !neighbour.isProved {
+		l.isProved = false
+		for _, b := range l.borders {
+			withdrawProof(l, b.far)
+		}
+	}
+}
+
+// isFirstSharedLoss reports that the switch of b cannot have opened before l, so that both its sides lost voltage together.
+// That saves the comparison of times in the usual case of a report that is still on its way.
+func isFirstSharedLoss(l *loss, b *border) bool {
+	return l == l.segment.losses[0] && !b.IsSilent && !b.canInterrupt() && b.Sighting == nil && len(b.Events) > 0 && b.isLastClosed() &&
+		b.Events[0].Closed && b.Events[0].Live == [2]bool{true, true}
+}
+
+// findSimultaneous returns the first loss of far that no other has been matched with at b, and that may coincide with l.
+func (e *Estimate) findSimultaneous(l *loss, b *border, far *segmentState) *loss {
+	for _, candidate := range far.losses {
+		facing := candidate.findBorder(b.index)
+		if !facing.isUnmatched || facing.far != nil {
+			continue
+		}
+		if isFirstSharedLoss(l, b) && isFirstSharedLoss(candidate, facing) || !e.areApart(e.getLossStamp(l), e.getLossStamp(candidate)) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// areApart reports that two moments provably differ.
+func (e *Estimate) areApart(a, b eventorder.Stamp) bool {
+	return e.isBeforeBy(a, b, timeResolution) || e.isBeforeBy(b, a, timeResolution)
+}
+
+func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
+	if slices.ContainsFunc(far.losses, func(other *loss) bool { return other.origin == l.origin && other.stamp == l.stamp }) {
+		return false // The loss has gone around a loop.
+	}
+	return len(far.losses) == 0 && isFirstSharedLoss(l, b) || !e.isKnownBeyond(far, e.getLossStamp(l))
+}
+
+// findSightedCut returns the loss that a sighted open beside a segment implies, if no other loss explains why the segment has no supply.
+func (e *Estimate) findSightedCut(s *segmentState) *loss {
+	for _, t := range s.terminals {
+		if t.Sighting == nil || t.Sighting.IsClosed || slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved }) {
+			continue
+		}
+		sightedAt := getLogStamp(t.Sighting.LogTime)
+		if _, isSupplied := e.walk(s.index, terminal.mayBeClosed); !isSupplied && !e.isKnownBeyond(s, sightedAt) {
+			cut := &loss{stamp: e.getClocks().AddInstant()}
+			e.addOrder(cut.stamp, sightedAt)
+			if len(t.Events) > 0 {
+				e.addOrder(e.getEarliestCause(t.switchState, t.CompleteUntil), cut.stamp)
+			}
+			return cut
+		}
+	}
+	return nil
+}
+
+// getFarLoss returns the loss on the other side of a border that belongs to the same trip, or nil.
+func (e *Estimate) getFarLoss(b *border) *loss {
+	if b.far == nil && b.farPhase != 0 && !e.isSource(b.getFarSegment()) {
+		losses := e.getMatchedSegment(b.getFarSegment()).losses
+		if index := slices.IndexFunc(losses, func(l *loss) bool { return l.phase == b.farPhase }); index >= 0 {
+			b.far = losses[index]
+		}
+	}
+	return b.far
+}
+
+// collectZone returns start and the losses of the same trip that the borders for which joins holds lead to, and the other borders that conduct.
+func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members []*loss, boundary []*border) {
+	members = []*loss{start}
+	for next := 0; next < len(members); next++ {
+		for i := range members[next].borders {
+			switch b := &members[next].borders[i]; {
+			case !b.conducts:
+			case !joins(b) || e.getFarLoss(b) == nil:
+				boundary = append(boundary, b)
+			case !slices.Contains(members, b.far):
+				members = append(members, b.far)
+			}
+		}
+	}
+	return members, boundary
+}
+
+// listSupplyPaths returns each chain of borders, from l outward, through which its segment may have had supply.
+// The last border of a chain is that of the switch that cut it.
+func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
+	var paths, reportedPaths [][]*border
+	visited := []*loss{l}
+	var extend func(from *loss, path []*border, isReported bool)
+	extend = func(from *loss, path []*border, isReported bool) {
+		for i := range from.borders {
+			b := &from.borders[i]
+			far := e.getFarLoss(b)
+			switch {
+			case !b.conducts || slices.Contains(visited, far):
+			case far != nil:
+				visited = append(visited, far)
+				extend(far, append(path, b), isReported && b.isReported)
+			case b.hasCutSupply && isReported:
+				reportedPaths = append(reportedPaths, append(slices.Clone(path), b))
+			case b.hasCutSupply || b.isUnmatched || b.farPhase != 0:
+				paths = append(paths, append(slices.Clone(path), b))
+			}
+		}
+	}
+	if extend(l, nil, true); len(reportedPaths) > 0 {
+		return reportedPaths
+	}
+	return paths
+}
+
+// precedesRecord reports that the record of a switch starts after the loss that dates l.
+func (l *loss) precedesRecord() bool {
+	return l.origin != nil && slices.ContainsFunc(l.origin.borders, func(b border) bool { return len(b.Events) > 0 && b.getPhase(0) >= l.origin.phase })
+}

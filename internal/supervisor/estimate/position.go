@@ -1,0 +1,190 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+)
+
+// Position is the set of positions that a switch may have.
+type Position uint8
+
+// The positions.
+const (
+	Open Position = 1 << iota
+	Closed
+	Unknown = Open | Closed
+)
+
+func toPosition(isClosed bool) Position {
+	if isClosed {
+		return Closed
+	}
+	return Open
+}
+
+// isLastClosed returns the position at the end of the switch's own record.
+func (s *switchState) isLastClosed() bool {
+	if len(s.Events) == 0 {
+		return s.IsClosed
+	}
+	return s.Events[len(s.Events)-1].Closed
+}
+
+// isKnownClosed returns the latest position that the switch or a sighting has shown.
+func (s *switchState) isKnownClosed() bool {
+	if s.Sighting != nil {
+		return s.Sighting.IsClosed
+	}
+	return s.isLastClosed()
+}
+
+func (t terminal) mayBeClosed() bool {
+	return t.isKnownClosed() || t.Command != nil && t.Command.CanClose
+}
+
+// canInterrupt reports whether the switch can open while it is live, other than by hand.
+func (s *switchState) canInterrupt() bool {
+	return s.device.IsProtective() || s.Command != nil && s.Command.CanInterrupt
+}
+
+// hasJustMoved reports a move so near the end of the record that its effects on the voltages may be missing from it.
+func (s *switchState) hasJustMoved(senseTime time.Duration) bool {
+	for index := len(s.Events) - 1; index > 0 && s.CompleteUntil-s.Events[index].Time <= senseTime; index-- {
+		if s.Events[index].Closed != s.Events[index-1].Closed {
+			return true
+		}
+	}
+	return false
+}
+
+// GetPosition returns the positions that sw may have now. A move by hand counts once it has been reported.
+func (e *Estimate) GetPosition(sw grid.SwitchIndex) Position {
+	s := e.getSwitch(sw)
+	position := toPosition(s.isKnownClosed())
+	if s.Command != nil && s.Command.CanClose {
+		position |= Closed
+	}
+	if position == Closed && e.mayHaveOpened(s) {
+		return Unknown
+	}
+	return position
+}
+
+// mayHaveOpened reports that a command, protection or a grant may have opened a closed switch since the end of its record.
+func (e *Estimate) mayHaveOpened(s *switchState) bool {
+	return s.Command != nil && s.Command.CanOpen || e.mayHaveOpenedAlone(s)
+}
+
+func (e *Estimate) mayHaveOpenedAlone(s *switchState) bool {
+	if s.IsMoving && s.Command == nil {
+		return true
+	}
+	for _, segment := range s.device.Segments {
+		if e.isSource(segment) || s.device.Across(segment) == segment {
+			continue
+		}
+		for _, l := range e.getMatchedSegment(segment).losses {
+			b := l.findBorder(s.index)
+			if l.phase != 0 && b.getLastPhase() > l.phase || s.Sighting != nil && e.isBefore(e.getLossStamp(l), getLogStamp(s.Sighting.LogTime)) && l.isProved {
+				continue
+			}
+			if s.device.IsProtective() && (!b.isReported || b.isUnmatched) || s.device.Remote && e.mayIsolate(l, b) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayIsolate reports whether the boundary controllers may have placed a fault in the segment of l, so that the switch of b opens
+// under its grant. An indicator that has not reported may be wrong. A grant is not used after a move.
+func (e *Estimate) mayIsolate(l *loss, b *border) bool {
+	if lossIndex := b.findPhaseStart(l.phase); lossIndex >= 0 && slices.ContainsFunc(b.Events[lossIndex:], isCommandedEvent) {
+		return false
+	}
+	_, boundary := e.collectZone(l, func(*border) bool { return false })
+	hasEntry, hasExit, hasUnreported := false, false, false
+	for _, other := range boundary {
+		hasEntry, hasUnreported = hasEntry || other.hasTripped, hasUnreported || !other.isReported
+		if len(other.passages) > 0 && other.passages[0].age <= e.settings.SenseTime {
+			hasEntry, hasExit = hasEntry || other.passages[0].isEntry, hasExit || !other.passages[0].isEntry && other.passages[0].age < e.settings.SenseTime-2*timeResolution
+		}
+	}
+	return !hasExit && (hasEntry || hasUnreported && slices.ContainsFunc(e.listSupplyPaths(l), func(path []*border) bool { return !path[0].isReported }))
+}
+
+// getPositionAt returns the positions that a switch may have had at a moment. With isOpenIrrelevant, the result
+// may lack Open, which saves the examination of the indications.
+func (e *Estimate) getPositionAt(s *switchState, moment eventorder.Stamp, isOpenIrrelevant bool) (position Position) {
+	switch {
+	case s.Sighting != nil && e.isBefore(getLogStamp(s.Sighting.LogTime), moment):
+		position = toPosition(s.Sighting.IsClosed)
+	case e.isCompleteBeyond(s, moment):
+		return e.getRecordedPosition(s, moment)
+	case s.Sighting != nil:
+		return Unknown
+	case len(s.Events) == 0:
+		position = toPosition(s.IsClosed)
+	default:
+		position = e.getRecordedPosition(s, moment)
+	}
+	if command := s.Command; command != nil && !e.isBefore(moment, getLogStamp(command.ReleasedAt)) {
+		if command.CanClose {
+			position |= Closed
+		}
+		if command.CanOpen {
+			position |= Open
+		}
+	}
+	if position == Closed && !isOpenIrrelevant && e.mayHaveOpenedAlone(s) {
+		return Unknown
+	}
+	return position
+}
+
+// getRecordedPosition returns the positions of the parts of a switch's record in which a moment may lie.
+func (e *Estimate) getRecordedPosition(s *switchState, moment eventorder.Stamp) (position Position) {
+	for index, event := range slices.Backward(s.Events) {
+		isMove := index > 0 && event.Closed != s.Events[index-1].Closed
+		if !isMove && !s.startsRun(index) {
+			continue
+		}
+		if e.isBefore(e.getLatestCause(s, event.Time), moment) {
+			return position | toPosition(event.Closed)
+		}
+		if s.startsRun(index) && (index == 0 || !e.isBefore(moment, e.getEarliestCause(s, s.Events[index-1].Time))) {
+			return Unknown
+		}
+		if !e.isBefore(moment, e.getEarliestCause(s, event.Time)) {
+			position |= toPosition(event.Closed)
+		}
+	}
+	return Unknown
+}
+
+// wasClosedByHand reports that the record of the switch holds a close by a person.
+func (s *switchState) wasClosedByHand() bool {
+	for index := 1; index < len(s.Events); index++ {
+		if s.Events[index].Closed && !s.Events[index-1].Closed && !isCommandedEvent(s.Events[index]) {
+			return true
+		}
+	}
+	return s.Sighting != nil && s.Sighting.IsClosed
+}
+
+// mayHaveClosedSince reports whether the switch may have closed after a moment.
+func (e *Estimate) mayHaveClosedSince(s *switchState, moment eventorder.Stamp) bool {
+	if s.Command != nil && s.Command.CanClose && !e.isBefore(getLogStamp(s.Command.SettledAt), moment) ||
+		s.Sighting != nil && s.Sighting.IsClosed && !e.isBefore(getLogStamp(s.Sighting.LogTime), moment) {
+		return true
+	}
+	for index, event := range slices.Backward(s.Events) {
+		if s.startsRun(index) || event.Closed && !s.Events[index-1].Closed {
+			return !e.isBefore(e.getLatestCause(s, event.Time), moment)
+		}
+	}
+	return false
+}

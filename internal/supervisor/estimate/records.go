@@ -1,0 +1,101 @@
+package estimate
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Records supplies the logged observations. All of its times are log times or, where
+// stated, times on one switch's cabinet clock.
+type Records interface {
+	GetSwitchRecord(grid.SwitchIndex) SwitchRecord
+	GetSegmentRecord(grid.SegmentIndex) SegmentRecord
+	// ListTests returns the failed and the unanswered line tests that may have reached the segment.
+	ListTests(grid.SegmentIndex) []Test
+}
+
+// Settings describes the equipment.
+type Settings struct {
+	// SenseTime is the longest that a switch takes to sense a change.
+	SenseTime time.Duration
+	// Protection clears a fault in MinTripTime to MaxTripTime.
+	MinTripTime, MaxTripTime time.Duration
+}
+
+// Anchor orders one reading of a cabinet clock and one log time.
+type Anchor struct {
+	LogTime, CabinetTime time.Duration
+	// IsArrival means that the cabinet's reading came first. Otherwise the log time did.
+	IsArrival bool
+}
+
+// SegmentRecord is what is known about one segment, apart from its switches' events.
+type SegmentRecord struct {
+	// RepairedAt is when it was last reported free of faults, or 0.
+	RepairedAt time.Duration
+	// CarriedVerdict, if HasCarriedVerdict is set, stands in for lost events of an outage that no lasting supply has followed.
+	CarriedVerdict    Verdict
+	HasCarriedVerdict bool
+}
+
+// Observation is what one switch has reported.
+type Observation struct {
+	// Events starts with a state whose past is unknown, and so does each run after a gap in the sequence
+	// numbers. Its loss counts are the outage numbers of the two segments. It is empty for a switch that has never reported.
+	Events  []switchio.Event
+	Anchors []Anchor
+	// CompleteUntil is the cabinet time up to which no later event exists.
+	CompleteUntil time.Duration
+}
+
+// SwitchRecord is all that is known about one switch.
+type SwitchRecord struct {
+	Observation
+	// Age bounds the time since CompleteUntil, if HasAge is set.
+	Age    time.Duration
+	HasAge bool
+	// IsClosed is the position of a switch with neither Events nor a Sighting.
+	IsClosed bool
+	Sighting *Sighting
+	Command  *Command
+	// IsMoving means that the mechanism was in motion at CompleteUntil.
+	IsMoving bool
+	// IsSilent means that the controller does not answer now. IsUnreachable means that it has
+	// not for so long that a working link is ruled out. Both hold with no controller.
+	IsSilent, IsUnreachable bool
+	HasLineTest             bool
+	HasBadIndicator         bool
+}
+
+// Sighting is a position that the neighbours' voltages proved, or that a person reported.
+type Sighting struct {
+	IsClosed, IsByPerson bool
+	LogTime              time.Duration
+}
+
+// Command is a released command with no known result.
+type Command struct {
+	// CanClose and CanOpen both hold for the commands that a lost log entry may have released.
+	CanClose, CanOpen bool
+	// CanInterrupt means that the open may happen under load.
+	CanInterrupt bool
+	// Target is the segment that a close energizes, or grid.None if it may end with both sides dead.
+	Target grid.SegmentIndex
+	// The contacts can move only from the log time ReleasedAt to SettledAt.
+	ReleasedAt, SettledAt time.Duration
+}
+
+// Test is a close that failed its line test, or whose controller has not said whether it did.
+type Test struct {
+	ID     uint64
+	Switch grid.SwitchIndex
+	// Segments are those that the close was admitted to energize, the adjacent one first.
+	Segments []grid.SegmentIndex
+	// Certain lists segments that it is known to have reached, where the observations that showed this are gone.
+	Certain      []grid.SegmentIndex
+	IsUnanswered bool
+	// It happened between the log times ReleasedAt and SettledAt, and was sensed at CabinetTime, unless that is 0.
+	ReleasedAt, SettledAt, CabinetTime time.Duration
+}

@@ -1,0 +1,207 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+type supplyState uint8
+
+const (
+	supplyUndecided supplyState = iota
+	supplyDead
+	supplyLive
+)
+
+// IsDead reports that segment has no supply, as far as the newest observations tell. It guides
+// planning and the operators. No verdict depends on it.
+func (e *Estimate) IsDead(segment grid.SegmentIndex) bool {
+	if e.isSource(segment) {
+		return false
+	}
+	s := e.getMatchedSegment(segment)
+	if s.supply == supplyUndecided {
+		e.spreadSupply(s.section)
+	}
+	return s.supply == supplyDead
+}
+
+// ListSection returns the segments whose observations bear on whether segment is dead.
+func (e *Estimate) ListSection(segment grid.SegmentIndex) []grid.SegmentIndex {
+	return listIndexes(e.getMatchedSegment(segment).section)
+}
+
+// hasInheritedLoss reports that the segment's own records may be out of date.
+func (s *segmentState) hasInheritedLoss() bool {
+	return len(s.losses) > 0 && s.losses[len(s.losses)-1].phase == 0
+}
+
+// isMeasuredLive reports that the segment's records end live, and that nothing suggests a later loss.
+func (s *segmentState) isMeasuredLive() bool { return isLivePhase(s.phase) && !s.hasInheritedLoss() }
+
+// spreadSupply decides the supply of a section. It spreads from the sources and the segments that are measured live
+// to those whose own observations are missing or older.
+func (e *Estimate) spreadSupply(section []*segmentState) {
+	// witness is the measured segment from which the supply has spread, or nil for a source.
+	type front struct{ segment, witness *segmentState }
+	var fronts []front
+	for _, s := range section {
+		s.supply = supplyDead
+		if s.isMeasuredLive() {
+			s.supply, fronts = supplyLive, append(fronts, front{s, s})
+		} else if !isDeadPhase(s.phase) && slices.ContainsFunc(s.terminals, func(t terminal) bool { return t.isKnownClosed() && e.isSource(t.getFarSegment()) }) {
+			s.supply, fronts = supplyLive, append(fronts, front{s, nil})
+		}
+	}
+	for next := 0; next < len(fronts); next++ {
+		witness := fronts[next].witness
+		for _, t := range fronts[next].segment.terminals {
+			if !t.isKnownClosed() || e.isSource(t.getFarSegment()) {
+				continue
+			}
+			far := e.getSegment(t.getFarSegment())
+			if far.supply == supplyDead && e.receivesSupply(far, t, witness) {
+				far.supply, fronts = supplyLive, append(fronts, front{far, witness})
+			}
+		}
+	}
+}
+
+// receivesSupply reports that the closed switch of t has probably passed to far the supply that witness measures.
+func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmentState) bool {
+	hasReturned := witness != nil && len(witness.losses) > 0
+	if !isDeadPhase(far.phase) && (!hasReturned || !far.hasInheritedLoss()) {
+		return true
+	}
+	if !hasReturned || t.Command != nil || e.isKnownBeyond(far, e.getPhaseStart(witness, witness.phase)) {
+		return false
+	}
+	if t.IsSilent && t.device.Remote && slices.ContainsFunc(far.terminals, func(other terminal) bool { return !other.IsSilent }) {
+		return false // The switch may have opened, and the segment's own report will tell.
+	}
+	// A segment that lost voltage by itself, or that may hold a fault, has been cut off.
+	last := far.losses[len(far.losses)-1].findBorder(t.index)
+	return (!last.conducts || e.getFarLoss(last) != nil) && e.GetVerdict(far.index) < Doubtful
+}
+
+// Outage is an ended outage of a segment.
+type Outage struct {
+	Number uint32
+	// MaxDuration bounds its length, if IsBounded is set.
+	MaxDuration time.Duration
+	IsBounded   bool
+}
+
+// ListOutages returns the ended outages of segment that its switches have recorded, from the number after `after`.
+func (e *Estimate) ListOutages(segment grid.SegmentIndex, after uint32) (outages []Outage) {
+	s := e.getSegment(segment)
+	for phase := max(s.firstPhase|1, 2*int(after)+1); phase < s.phase; phase += 2 {
+		outage := Outage{Number: uint32(phase+1) / 2}
+		for _, t := range s.terminals {
+			if lost, returned := t.findPhaseStart(phase), t.findPhaseStart(phase+1); lost >= 0 && returned >= 0 {
+				outage.MaxDuration, outage.IsBounded = e.boundDuration(t.Events[returned].Time-t.Events[lost].Time), true
+			}
+		}
+		if !outage.IsBounded {
+			delay, isBounded := e.getClocks().GetMinDelay(e.getPhaseStart(s, phase+1), e.getPhaseStart(s, phase))
+			outage.MaxDuration, outage.IsBounded = -delay, isBounded
+		}
+		outages = append(outages, outage)
+	}
+	return outages
+}
+
+// boundDuration returns the most real time from a change to a moment that followed its sensing by `elapsed` on the cabinet clock.
+func (e *Estimate) boundDuration(elapsed time.Duration) time.Duration {
+	return elapsed + fieldlink.GetMaxDrift(elapsed) + e.settings.SenseTime
+}
+
+// GetDeadTime returns an upper bound on how long a dead segment has been so, or false if there is none.
+func (e *Estimate) GetDeadTime(segment grid.SegmentIndex) (time.Duration, bool) {
+	s := e.getMatchedSegment(segment)
+	// An inherited loss may have been the first, if the supply between them did not reach the segment.
+	index := slices.IndexFunc(s.losses, func(l *loss) bool { return l.phase == s.phase || l.phase == 0 && !l.isProved })
+	if index < 0 {
+		return 0, false
+	}
+	first, best, isBounded := s.losses[index], time.Duration(0), false
+	if origin := first.origin; origin != nil {
+		for _, t := range origin.segment.terminals {
+			if lost := t.findPhaseStart(origin.phase); lost >= 0 && t.HasAge {
+				if bound := e.boundDuration(t.CompleteUntil-t.Events[lost].Time) + t.Age; !isBounded || bound < best {
+					best, isBounded = bound, true
+				}
+			}
+		}
+	}
+	if isBounded {
+		return best, true
+	}
+	lostAt := e.getLossStamp(first)
+	delay, isBounded := e.getClocks().GetMinDelay(e.present, lostAt)
+	return -delay, isBounded
+}
+
+// IsSettled reports that segment has had supply for longer than a trip takes, so that its earlier events no longer matter.
+func (e *Estimate) IsSettled(segment grid.SegmentIndex) bool {
+	return e.isSource(segment) || !e.IsDead(segment) && !slices.ContainsFunc(e.getSegment(segment).losses, func(l *loss) bool { return !l.isProved })
+}
+
+// IsCurrent reports that the record of sw shows the latest phase that any switch has recorded for segment, one of its sides.
+func (e *Estimate) IsCurrent(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	s := e.getSwitch(sw)
+	return e.isSource(segment) || terminal{s, s.device.SideOf(segment)}.getLastPhase() == e.getSegment(segment).phase
+}
+
+// ListTripSegments returns the segments that lost voltage together with segment at its latest loss.
+func (e *Estimate) ListTripSegments(segment grid.SegmentIndex) (segments []grid.SegmentIndex) {
+	if losses := e.getMatchedSegment(segment).losses; len(losses) > 0 {
+		trip, _ := e.collectZone(losses[len(losses)-1], func(*border) bool { return true })
+		for _, member := range trip {
+			segments = append(segments, member.segment.index)
+		}
+	}
+	return segments
+}
+
+// IsMeasured reports that some switch of segment has a record.
+func (e *Estimate) IsMeasured(segment grid.SegmentIndex) bool {
+	return e.getSegment(segment).phase != unmeasured
+}
+
+// IsMeasuredLive reports that the switches of segment show it live, and that nothing suggests a later loss.
+func (e *Estimate) IsMeasuredLive(segment grid.SegmentIndex) bool {
+	return e.getMatchedSegment(segment).isMeasuredLive()
+}
+
+// HasCutSupply reports that the latest outage of segment began as sw opened.
+func (e *Estimate) HasCutSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	losses := e.getMatchedSegment(segment).losses
+	if len(losses) == 0 || e.model.Switches[sw].Across(segment) == segment {
+		return false
+	}
+	b := losses[len(losses)-1].findBorder(sw)
+	return b.hasCutSupply || b.isUnmatched && b.far == nil && !b.isKnownClosed()
+}
+
+// misalignmentMargin is how long after a change a switch must still lack it to count as misaligned.
+const misalignmentMargin = time.Second
+
+// IsMisaligned reports that the outage numbers of sw have fallen behind its neighbours', which only a wrong start of its record explains.
+func (e *Estimate) IsMisaligned(sw grid.SwitchIndex) bool {
+	s := e.getSwitch(sw)
+	for side, index := range s.device.Segments {
+		if e.isSource(index) || len(s.Events) == 0 || e.IsCurrent(sw, index) {
+			continue
+		}
+		segment := e.getSegment(index)
+		missed := max(terminal{s, grid.Side(side)}.getLastPhase()+1, segment.firstPhase)
+		if missed <= segment.phase && e.isBeforeBy(e.getPhaseStart(segment, missed), e.getEarliestCause(s, s.CompleteUntil), misalignmentMargin) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,245 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// Verdict is what the indications allow for a segment. A higher one is more restrictive.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// Clear: no fault here can have been shown, so any switch may energize the segment.
+	Clear Verdict = iota
+	// Unproved: a fault may have been shown, but not located. A line test may energize the segment.
+	Unproved
+	// Provisional is Unproved while reports that may clear the segment are awaited.
+	Provisional
+	// Doubtful is Unproved for a segment at which the indications point, if they contradict each other, or a repair beside it may explain them.
+	Doubtful
+	// Pending: awaited reports could locate a fault here.
+	Pending
+	// InZone: fault current entered a zone that holds the segment, and did not leave it.
+	InZone
+	// Faulted is InZone for a zone with no silent switch in it.
+	Faulted
+)
+
+var verdictNames = [...]string{"clear", "unproved", "provisional", "doubtful", "pending", "in_zone", "faulted"}
+
+func (v Verdict) String() string { return verdictNames[v] }
+
+// AllowsLineTest reports whether a close with a line test may reach the segment.
+func (v Verdict) AllowsLineTest() bool { return v < Pending }
+
+// finding is the verdict from one loss.
+type finding struct {
+	verdict Verdict
+	// awaited lists the switches in contact whose reports could change it.
+	awaited []grid.SwitchIndex
+}
+
+// maxBriefSupplies is how often a segment may be energized into a trip before it needs a line test.
+const maxBriefSupplies = 3
+
+// GetVerdict returns the most restrictive verdict of the outages that neither a repair nor a lasting supply has followed.
+func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
+	record := e.records.GetSegmentRecord(segment)
+	verdict, supplyCount := record.CarriedVerdict, -1
+	for index, l := range e.getMatchedSegment(segment).losses {
+		if l.isProved || e.isRepaired(l) || record.HasCarriedVerdict && l.precedesRecord() {
+			continue
+		}
+		if supplyCount++; supplyCount == 0 && index > 0 && !l.segment.losses[index-1].isProved {
+			supplyCount++ // The repair was followed by a brief supply.
+		}
+		verdict = max(verdict, e.judgeLoss(l).verdict)
+	}
+	if supplyCount >= maxBriefSupplies {
+		return max(verdict, Unproved)
+	}
+	return verdict
+}
+
+// ListMissingReports returns the switches in contact whose next report could change the verdict of segment.
+func (e *Estimate) ListMissingReports(segment grid.SegmentIndex) (missing []grid.SwitchIndex) {
+	for _, l := range e.getMatchedSegment(segment).losses {
+		if !l.isProved && !e.isRepaired(l) {
+			missing = append(missing, e.judgeLoss(l).awaited...)
+		}
+	}
+	return missing
+}
+
+// isRepaired reports a repair that provably followed the start of any fault that caused l.
+func (e *Estimate) isRepaired(l *loss) bool {
+	repairedAt := e.records.GetSegmentRecord(l.segment.index).RepairedAt
+	return repairedAt != 0 && e.isBeforeBy(e.getLossStamp(l), getLogStamp(repairedAt), -e.settings.MinTripTime)
+}
+
+func (e *Estimate) judgeLoss(l *loss) *finding {
+	if l.finding != nil {
+		return l.finding
+	}
+	l.finding = &finding{}
+	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
+	own := e.countPassages(ownBoundary)
+	if own.hasLeft() && !e.hasEarlierEntry(l, node, ownBoundary) || !e.mayBeShown(l, node, ownBoundary, own) {
+		return l.finding
+	}
+	zone, boundary := e.collectZone(l, func(b *border) bool { return !b.isIndicated() })
+	for _, member := range zone {
+		for _, b := range member.borders {
+			if b.conducts && !b.IsSilent && (!b.isReported && (member.phase == 0 || b.getLastPhase() < member.phase) || b.isReported && b.isUnmatched) {
+				l.finding.awaited = append(l.finding.awaited, b.index)
+			}
+		}
+	}
+	isAwaited := slices.ContainsFunc(zone, func(member *loss) bool {
+		return slices.ContainsFunc(member.borders, func(b border) bool { return !b.isReported && slices.Contains(l.finding.awaited, b.index) })
+	})
+	flow := e.countPassages(boundary)
+	hasUnseenEntry := slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() && b.device.IsProtective() })
+	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
+	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && hasUnseenEntry && isCutByUnseenTrip(boundary)
+	mayBeLocated := (flow.entryCount > 0 || hasUnseenEntry) && !e.isTraversed(l, zone) || e.hasEarlierEntry(l, zone, boundary)
+	switch {
+	case hasEnded && e.isContradicted(l):
+		l.finding.verdict = Doubtful
+	case own.hasEnded() && len(zone) == len(node) && !isAwaited:
+		l.finding.verdict = Faulted
+	case mayBeLocated && isAwaited:
+		l.finding.verdict = Pending
+	case hasEnded && !slices.ContainsFunc(zone, e.isRepaired):
+		l.finding.verdict = InZone
+	case mayBeLocated && slices.ContainsFunc(ownBoundary, isOverdue):
+		l.finding.verdict = Pending
+	case hasEnded:
+		l.finding.verdict = Doubtful
+	case len(l.finding.awaited) > 0:
+		l.finding.verdict = Provisional
+	default:
+		l.finding.verdict = Unproved
+	}
+	return l.finding
+}
+
+// isOverdue reports a switch whose report is missing, and whose link may yet prove to work.
+func isOverdue(b *border) bool { return !b.isReported && b.IsSilent && !b.IsUnreachable }
+
+// isCutByUnseenTrip reports that no switch on the boundary of a zone saw its supply cut, and that one has been inferred open.
+func isCutByUnseenTrip(boundary []*border) bool {
+	return slices.ContainsFunc(boundary, func(b *border) bool {
+		return b.device.IsProtective() && b.Sighting != nil && !b.Sighting.IsClosed && !b.Sighting.IsByPerson
+	}) && !slices.ContainsFunc(boundary, func(b *border) bool { return b.hasCutSupply })
+}
+
+// mayBeShown reports whether the nearest protective switch may have tripped on current that entered node, the
+// segments that switches with no controller join to that of l. It needs no hypothesis about other
+// indicators: one on the boundary that is wrong means that no fault here was shown.
+func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flow) bool {
+	if own.entryCount > 0 || e.hasEarlierEntry(l, node, boundary) {
+		return true
+	}
+	if !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() }) ||
+		slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag }) {
+		return false
+	}
+	return slices.ContainsFunc(e.listSupplyPaths(l), func(path []*border) bool {
+		entry := slices.IndexFunc(path, func(b *border) bool { return slices.Contains(boundary, b) })
+		return (entry < 0 || !path[entry].isIndicated()) && e.mayHaveTrippedNearest(l, path)
+	})
+}
+
+// mayHaveTrippedNearest reports whether the first protective switch on a supply path of l may have tripped.
+func (e *Estimate) mayHaveTrippedNearest(l *loss, path []*border) bool {
+	for _, b := range path {
+		if b.device.IsProtective() {
+			return !b.isReported || b.hasTripped || b.isUnmatched || b.CompleteUntil-b.Events[len(b.Events)-1].Time <= e.settings.SenseTime
+		}
+	}
+	// The supply was cut at the end of the path, unless the records beyond it no longer reach back to the loss.
+	last := path[len(path)-1]
+	far := e.getSegment(last.getFarSegment())
+	return !last.hasCutSupply && (last.farPhase != 0 || far.phase == unmeasured || !e.isBefore(e.getPhaseStart(far, far.firstPhase), e.getLossStamp(l)))
+}
+
+// flow counts the passages of fault current through the boundary of a zone. Each trip whose
+// current only passed through the zone adds an entry and an exit.
+type flow struct {
+	entryCount, exitCount int
+}
+
+func (f flow) hasLeft() bool  { return f.exitCount > 0 && f.exitCount >= f.entryCount }
+func (f flow) hasEnded() bool { return f.entryCount > f.exitCount }
+
+// countPassages counts the passages at a loss. Another trip just before it is counted whole or not at all,
+// although the switches sensed it at different times. A trip counts as an entry even if its indicator missed.
+func (e *Estimate) countPassages(boundary []*border) (f flow) {
+	sense := e.settings.SenseTime
+	for window, counted := sense, time.Duration(-1); window > counted; {
+		f, counted = flow{}, window
+		for _, b := range boundary {
+			before := f
+			for _, p := range b.passages {
+				if p.age > counted {
+					break
+				}
+				if window = max(window, p.age+2*sense); p.isEntry {
+					f.entryCount++
+				} else {
+					f.exitCount++
+				}
+			}
+			if b.hasTripped && f == before {
+				f.entryCount++
+			}
+		}
+	}
+	return f
+}
+
+// hasEarlierEntry reports current that entered a zone before its boundary lost voltage, and that
+// may have tripped an unreported switch inside it at l.
+func (e *Estimate) hasEarlierEntry(l *loss, zone []*loss, boundary []*border) bool {
+	if !slices.ContainsFunc(zone, func(member *loss) bool {
+		return slices.ContainsFunc(member.borders, func(b border) bool { return b.conducts && !b.isReported && b.device.IsProtective() })
+	}) {
+		return false
+	}
+	return slices.ContainsFunc(boundary, func(b *border) bool {
+		return b.device.Segments[b.side] != l.segment.index && slices.ContainsFunc(b.passages, func(p passage) bool {
+			return p.isEntry && p.age > e.settings.SenseTime && !e.isBefore(e.getLatestCause(b.switchState, p.time), e.getLossStamp(l))
+		})
+	})
+}
+
+// isTraversed reports that current which left zone must have passed through the segment of l, and so masked any fault there.
+func (e *Estimate) isTraversed(l *loss, zone []*loss) bool {
+	return slices.ContainsFunc(zone[1:], func(member *loss) bool {
+		if _, boundary := e.collectZone(member, func(*border) bool { return false }); e.countPassages(boundary).exitCount == 0 {
+			return false
+		}
+		_, boundary := e.collectZone(l, func(b *border) bool { return !b.isIndicated() })
+		paths := e.listSupplyPaths(member)
+		return e.countPassages(boundary).hasLeft() && len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool {
+			return !slices.ContainsFunc(path, func(b *border) bool { return b.far == l })
+		})
+	})
+}
+
+// isContradicted reports that some indicator was wrong at the trip of l, so that the trip located no fault.
+func (e *Estimate) isContradicted(l *loss) bool {
+	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.hasTripped })
+	return slices.ContainsFunc(trip, func(member *loss) bool {
+		_, boundary := e.collectZone(member, func(b *border) bool { return !b.device.Remote && !b.device.IsProtective() })
+		if slices.ContainsFunc(boundary, func(b *border) bool { return b.hasTripped && !b.HasBadIndicator && len(b.passages) == 0 }) {
+			return true
+		}
+		f := e.countPassages(boundary)
+		return f.exitCount > 0 && f.entryCount == 0 && !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() })
+	})
+}

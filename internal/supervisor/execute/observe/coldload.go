@@ -1,0 +1,51 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// recordColdLoads logs the cold load of each outage of segment that its switches have newly shown to have ended.
+func (o *Observer) recordColdLoads(e *estimate.Estimate, segment grid.SegmentIndex, section []grid.SegmentIndex) {
+	for _, outage := range e.ListOutages(segment, o.Draft.Segment(segment).OutageCount) {
+		factor := o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp)
+		if outage.IsBounded {
+			factor = o.Settings.ColdLoad.GetFactor(outage.MaxDuration)
+		}
+		coldLoads := o.Draft.Segment(segment).ColdLoads
+		estimated := slices.IndexFunc(coldLoads, (*statepb.ColdLoad).GetEstimated)
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			if record.OutageCount = outage.Number; estimated >= 0 {
+				record.ColdLoads = slices.Clone(coldLoads)
+				record.ColdLoads[estimated] = &statepb.ColdLoad{Factor: factor, UntilMs: coldLoads[estimated].UntilMs}
+			}
+		})
+		if estimated >= 0 && factor <= coldLoads[estimated].Factor {
+			continue
+		}
+		o.addColdLoad(segment, factor, false)
+		// An outage that began and ended unlogged has also reached the segments whose own switches are silent.
+		for _, other := range section {
+			if !o.Draft.IsDead(segment) && !o.Draft.IsDead(other) && !e.IsMeasuredLive(other) && !e.IsDead(other) {
+				o.addColdLoad(other, factor, true)
+			}
+		}
+	}
+}
+
+// addColdLoad logs the multiplier of a pickup that has just happened. An estimated one is
+// an upper bound, which the outage's measured duration replaces.
+func (o *Observer) addColdLoad(segment grid.SegmentIndex, factor float64, isEstimated bool) {
+	logTime := o.StampLogTime()
+	added := &statepb.ColdLoad{Factor: factor, UntilMs: term.RoundUpMS(logTime + telemetry.Lengthen(o.Settings.ColdLoad.Hold) + term.ExpiryMargin), Estimated: isEstimated}
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.ColdLoads = append(slices.DeleteFunc(slices.Clone(record.ColdLoads), func(cold *statepb.ColdLoad) bool {
+			return logTime >= term.FromMS(cold.UntilMs) || !isEstimated && !cold.Estimated && cold.Factor <= factor
+		}), added)
+	})
+}

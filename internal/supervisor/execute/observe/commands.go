@@ -1,0 +1,109 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/contact"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// recordState logs what a status shows beyond its events, all of which the draft holds.
+func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
+	record, status := o.Draft.Switch(sw), &link.Status
+	if status.Local != record.Local {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Local = status.Local })
+	}
+	if record.Inferred != nil && link.SampledAfter >= o.ToLocalTime(record.Inferred.LogTimeMs) {
+		o.replaceSighting(sw, status)
+	}
+	if record.Unverified && link.SampledAfter > o.GetSettledTime(sw) && !status.Moving {
+		o.markVerified(sw)
+	}
+	if result, isResolved := getResult(record.Pending, status); isResolved {
+		o.resolveCommand(sw, result)
+	}
+	o.resolveUnansweredTests(sw, status)
+	o.recordBoot(sw, status.Boot)
+	if status.GrantVersion > contact.GetGrantVersion(o.Draft.State, sw) && status.GrantVersion < o.Draft.Version {
+		o.ReissueGrants(sw) // The grant comes from a log that was lost or replaced.
+	}
+}
+
+// replaceSighting returns to the switch's own record, which now reaches beyond what its neighbours proved.
+func (o *Observer) replaceSighting(sw grid.SwitchIndex, status *fieldlink.Status) {
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
+	o.putObservation(sw, estimate.Observation{CompleteUntil: status.Time}, false)
+	if status.Closed != o.Draft.IsClosed(sw) {
+		o.setPosition(sw, status.Closed, status.Cause, false)
+	}
+	if _, step := o.Draft.FindStep(sw); step.GetState() == statepb.StepState_STEP_STATE_RELEASED && o.Draft.Switch(sw).Pending == nil {
+		command := &statepb.Command{Epoch: step.Epoch, Close: step.Close}
+		o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, IsReached: o.hasReached(sw, command)})
+	}
+	o.noteChange(sw)
+}
+
+// getResult reports whether status shows that command can no longer move the
+// switch, and with what result. A timeout on the leader's side never does.
+func getResult(command *statepb.Command, status *fieldlink.Status) (result fieldlink.Result, isResolved bool) {
+	switch {
+	case command == nil || status.Moving:
+		return fieldlink.ResultUnknown, false
+	case status.Cabinet != command.Cabinet:
+		return fieldlink.ResultUnknown, true
+	case status.Time < term.FromMS(command.TimeMs):
+		return fieldlink.ResultUnknown, false
+	case status.Boot != command.Boot || status.Epoch > command.Epoch:
+		return fieldlink.ResultUnknown, true
+	case status.Epoch == command.Epoch:
+		return status.Result, status.Result != fieldlink.ResultRunning
+	}
+	return fieldlink.ResultExpired, status.Time > term.FromMS(command.TimeMs)+fieldlink.CommandLifetime
+}
+
+// hasReached reports that sw has the position of command, or that command moved it there.
+func (o *Observer) hasReached(sw grid.SwitchIndex, command *statepb.Command) bool {
+	return o.Draft.IsClosed(sw) == command.Close || slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool {
+		return event.Closed == command.Close && (event.Epoch == command.Epoch || command.TimeMs != 0 && event.Time > term.FromMS(command.TimeMs)+o.Settings.SenseTime+time.Second)
+	})
+}
+
+func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) {
+	command := o.Draft.Switch(sw).Pending
+	o.Counters["command_"+result.String()]++
+	if command.Close && (result == fieldlink.ResultUnknown || command.Epoch <= o.inheritedVersion || o.Now > o.GetSettledTime(sw)) {
+		o.Counters["in_doubt_close_resolved"]++
+	}
+	o.Logger.Debug("command resolved", "switch", o.Model.Switches[sw].ID, "epoch", command.Epoch, "result", result.String())
+	o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, Result: result, IsReached: result == fieldlink.ResultDone || o.hasReached(sw, command)})
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Pending, record.Stuck = nil, result == fieldlink.ResultNoMotion || record.Stuck && result != fieldlink.ResultDone
+	})
+	if command.Close && !o.Draft.IsClosed(sw) {
+		o.noteFreedCapacity(sw)
+	}
+	o.noteChange(sw)
+}
+
+// recordBoot logs a controller's restart. An old disk looks like an intact one, so every restart
+// puts the witness in doubt, until both adjacent segments are known to have lost no tag.
+func (o *Observer) recordBoot(sw grid.SwitchIndex, boot uint32) {
+	record, sides := o.Draft.Switch(sw), o.Model.Switches[sw].Segments
+	if record.Boot == boot && !record.WitnessInDoubt {
+		return
+	}
+	isInDoubt := !o.IsTagLossExcluded(sides[grid.From], o.Contacts.IsWitnessRenewed) || !o.IsTagLossExcluded(sides[grid.To], o.Contacts.IsWitnessRenewed)
+	if record.Boot != boot || !isInDoubt {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Boot, record.WitnessInDoubt = boot, isInDoubt })
+	}
+	if isInDoubt {
+		o.Contacts.RequestStatus(sw, o.Contacts.GetHeartbeatTimeout(sw), false)
+	}
+}

@@ -1,0 +1,216 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// recordEvents logs the events of sw that follow those in the draft.
+func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
+	record := o.Draft.Switch(sw)
+	if record.Cabinet != link.Status.Cabinet {
+		o.startRecord(sw)
+		return
+	}
+	var added []switchio.Event
+	for next, index := max(record.Sequence+1, link.FirstRetained), 0; index < len(link.Events); index++ {
+		if event := link.Events[index]; event.Sequence == next {
+			event.LossCounts[grid.From] += record.FromLossOffset
+			event.LossCounts[grid.To] += record.ToLossOffset
+			if planted.IsActive(planted.EventDropped) && event.Live == [2]bool{true, true} {
+				event.Passage = switchio.NoPassage
+			}
+			added, next = append(added, event), next+1
+		}
+	}
+	if len(added) == 0 {
+		return
+	}
+	last := &added[len(added)-1]
+	observation := estimate.Observation{Events: added, CompleteUntil: last.Time}
+	if last.Sequence == link.Status.Sequence {
+		observation.CompleteUntil = link.Status.Time
+	}
+	if added[0].Sequence != record.Sequence+1 {
+		o.Counters["event_gap"]++
+	}
+	logged := o.Draft.Observation(sw).Events
+	wasClosed := logged[len(logged)-1].Closed
+	o.putObservation(sw, observation, false)
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Sequence = last.Sequence })
+	for i := range added {
+		event := &added[i]
+		if event.Closed != wasClosed {
+			o.recordMove(sw, event)
+		}
+		if wasClosed = event.Closed; event.TestFailed {
+			o.recordFailedTest(sw, event)
+		}
+	}
+	o.watchForSilentTrip(sw, added)
+	o.noteChange(sw)
+}
+
+// putObservation logs observation with the anchors of the newest status.
+func (o *Observer) putObservation(sw grid.SwitchIndex, observation estimate.Observation, replaces bool) {
+	o.StampLogTime()
+	observation.Anchors = o.AppendStatusAnchors(observation.Anchors, sw, o.Now)
+	o.Draft.PutObservation(sw, observation, replaces)
+}
+
+// AnchorClocks logs a lower bound on the clock of each switch around segment, so that
+// events which are reported later can be ordered before the present.
+func (o *Observer) AnchorClocks(segment grid.SegmentIndex) {
+	for _, sw := range o.Model.Segments[segment].Switches {
+		if link := o.Links.Link(sw); link.IsHeard() && link.Status.Cabinet == o.Draft.Switch(sw).Cabinet {
+			o.putObservation(sw, estimate.Observation{}, false)
+		}
+	}
+}
+
+// startRecord makes the newest status of sw the start of its record, once its loss counts can be aligned with its neighbours'.
+func (o *Observer) startRecord(sw grid.SwitchIndex) {
+	link, sides := o.Links.Link(sw), o.Model.Switches[sw].Segments
+	status := &link.Status
+	start := switchio.Event{Sequence: status.Sequence, Time: status.Time, Closed: status.Closed, Cause: status.Cause, Live: status.Live}
+	for side, segment := range sides {
+		number, isInitial := o.getOutageNumber(segment, sw, status.Live[side])
+		if (!isInitial || o.Draft.Switch(sw).Cabinet != 0) && link.SampledAfter < o.Times[segment].ChangedBefore {
+			o.Contacts.RequestStatus(sw, 0, false)
+			return
+		}
+		start.LossCounts[side] = number
+	}
+	if o.Draft.Switch(sw).Cabinet != 0 {
+		o.Counters["record_restarted"]++
+		o.carryFindings(sw)
+	}
+	o.putObservation(sw, estimate.Observation{Events: []switchio.Event{start}, CompleteUntil: status.Time}, true)
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Cabinet, record.Sequence = status.Cabinet, status.Sequence
+		record.FromLossOffset = start.LossCounts[grid.From] - status.LossCounts[grid.From]
+		record.ToLossOffset = start.LossCounts[grid.To] - status.LossCounts[grid.To]
+	})
+	hasMoved := start.Closed != o.Draft.IsClosed(sw)
+	if hasMoved {
+		o.recordMove(sw, &start)
+	}
+	if hasMoved || start.Live != [2]bool{true, true} || slices.ContainsFunc(sides[:], o.Draft.IsDead) {
+		o.noteChange(sw)
+	}
+}
+
+// getOutageNumber returns the number of the latest outage of a segment that is now live or dead, by the switches
+// other than except. isInitial means that the segment has never been known to change, so that any status will do.
+func (o *Observer) getOutageNumber(segment grid.SegmentIndex, except grid.SwitchIndex, isLive bool) (number uint32, isInitial bool) {
+	if o.Model.Segments[segment].Source != grid.None {
+		return 0, true
+	}
+	number, wasLive := o.Draft.Segment(segment).OutageCount, true
+	for _, sw := range o.Model.Segments[segment].Switches {
+		if events := o.Draft.Observation(sw).Events; sw != except && len(events) > 0 {
+			last, side := &events[len(events)-1], o.Model.Switches[sw].SideOf(segment)
+			if last.LossCounts[side] > number || last.LossCounts[side] == number && last.Live[side] {
+				number, wasLive = last.LossCounts[side], last.Live[side]
+			}
+		}
+	}
+	if wasLive && !isLive {
+		number++
+	}
+	return number, number == 0
+}
+
+// carryFindings preserves the faults and the failed tests beside sw, whose record is about to be replaced.
+func (o *Observer) carryFindings(sw grid.SwitchIndex) {
+	e := o.NewEstimate()
+	for _, segment := range o.Model.Switches[sw].Segments {
+		if o.Draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE {
+			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Carried = record.Condition })
+		}
+		for index, test := range o.Draft.FailedTestsOf(segment) {
+			carried := test.CloneVT()
+			carried.Certain, carried.CabinetMs = state.ConvertIndexes[int32](e.ListFailedSets(segment)[index].Reached), 0
+			o.Draft.PutFailedTest(carried)
+		}
+	}
+}
+
+// recordMove logs the position in which an event left sw.
+func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
+	record := o.Draft.Switch(sw)
+	// A late report of an open does not undo a close that the neighbours have proved since.
+	if record.Inferred != nil && record.Closed && !event.Closed {
+		return
+	}
+	isCommanded := event.Epoch != 0 && event.Epoch == record.Pending.GetEpoch()
+	byOperator := isCommanded && o.isOperatorCommand(record.Pending)
+	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand {
+		o.setPosition(sw, event.Closed, event.Cause, byOperator)
+	}
+	if event.Closed && record.Inferred != nil {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
+	}
+	// A lost entry may have opened it, and another may be about to close it.
+	if !event.Closed && !isCommanded && o.UnprovedElection && o.Links.Link(sw).SampledAfter < o.Since+o.GetCloseDelay() {
+		o.markUnverified(sw)
+	}
+}
+
+func (o *Observer) isOperatorCommand(command *statepb.Command) bool {
+	return o.Draft.ActivePlan(command.GetPlan()).GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR
+}
+
+// setPosition logs a move. A switch that a person has opened is held.
+func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause, byOperator bool) {
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Closed, record.Tripped = isClosed, !isClosed && cause == switchio.CauseProtection
+		record.HeldByOperator = !isClosed && byOperator
+		record.Held = record.HeldByOperator || !isClosed && cause == switchio.CauseManual
+	})
+	if o.Draft.Switch(sw).Held {
+		o.newlyHeld = append(o.newlyHeld, sw)
+	}
+	if isClosed && cause == switchio.CauseManual {
+		o.discardMeasuredFactors(sw)
+	}
+	if !isClosed {
+		o.noteFreedCapacity(sw)
+	}
+}
+
+// noteFreedCapacity follows the proof that sw is open.
+func (o *Observer) noteFreedCapacity(sw grid.SwitchIndex) {
+	for _, segment := range o.Model.Switches[sw].Segments {
+		if !o.Draft.IsDead(segment) {
+			if source := o.FindSource(segment); source != grid.None {
+				o.FreedSources = append(o.FreedSources, source)
+			}
+		}
+	}
+}
+
+// discardMeasuredFactors follows a close by hand. The currents of the feeders that
+// sw joins may have been measured with it closed, and credited to the wrong segments.
+func (o *Observer) discardMeasuredFactors(sw grid.SwitchIndex) {
+	for _, side := range o.Model.Switches[sw].Segments {
+		feeder := o.Model.Segments[side].Feeder
+		if feeder == grid.None {
+			continue
+		}
+		for _, segment := range slices.Concat(o.Model.Feeders[feeder].Segments, o.Walker.WalkClosed(o.Draft.IsClosed, side).Segments) {
+			if o.Draft.Segment(segment).MeasuredFactor > 0 {
+				o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredFactor = 0 })
+			}
+		}
+		o.DueFeeders.Schedule(feeder, o.Now+term.TransferInterval)
+	}
+}

@@ -1,0 +1,112 @@
+package observe
+
+import (
+	"cmp"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// listTestsBy returns the logged tests that sw carried out.
+func (o *Observer) listTestsBy(sw grid.SwitchIndex) (tests []*statepb.FailedTest) {
+	for _, segment := range o.Model.Switches[sw].Segments {
+		for _, test := range o.Draft.FailedTestsOf(segment) {
+			if grid.SwitchIndex(test.Switch) == sw && grid.SegmentIndex(test.Segments[0]) == segment {
+				tests = append(tests, test)
+			}
+		}
+	}
+	return tests
+}
+
+func (o *Observer) findTest(sw grid.SwitchIndex, epoch uint64) *statepb.FailedTest {
+	for _, test := range o.listTestsBy(sw) {
+		if test.Epoch == epoch {
+			return test
+		}
+	}
+	return nil
+}
+
+func (o *Observer) newTest(sw grid.SwitchIndex, command *statepb.Command) *statepb.FailedTest {
+	return &statepb.FailedTest{
+		Id: o.Draft.AllocateID(), Switch: int32(sw), Epoch: command.Epoch, Segments: command.Energizes,
+		ReleasedMs: command.ReleasedMs, SettledMs: command.SettledMs,
+	}
+}
+
+func (o *Observer) putTest(test *statepb.FailedTest) {
+	o.Logger.Debug("failed test logged", "id", test.Id, "switch", o.Model.Switches[test.Switch].ID, "assumed", test.Assumed)
+	o.Draft.PutFailedTest(test)
+	o.wakeTested(test)
+}
+
+func (o *Observer) removeTest(test *statepb.FailedTest) {
+	o.Logger.Debug("failed test removed", "id", test.Id)
+	o.Draft.Remove(test.Id)
+	o.wakeTested(test)
+}
+
+func (o *Observer) wakeTested(test *statepb.FailedTest) {
+	for _, segment := range test.Segments {
+		o.WakeSegment(grid.SegmentIndex(segment))
+	}
+}
+
+// recordFailedTest logs the line test that failed in event, with the segments for which its close was admitted.
+func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) {
+	test, command := o.findTest(sw, event.Epoch).CloneVT(), o.Draft.Switch(sw).Pending
+	if test == nil && command.GetEpoch() != event.Epoch {
+		// The entry that released the close is lost, so any dead segment around may have been tested.
+		target := o.Model.Switches[sw].Segments[grid.To]
+		if event.Live[grid.To] {
+			target = o.Model.Switches[sw].Segments[grid.From]
+		}
+		around := o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return o.Draft.IsDead(far) }, target).Segments
+		command = &statepb.Command{Epoch: event.Epoch, Energizes: state.ConvertIndexes[int32](around)}
+	}
+	if test == nil {
+		test = o.newTest(sw, command)
+	}
+	if len(test.Segments) == 0 {
+		return
+	}
+	loggedMS := term.RoundUpMS(o.StampLogTime())
+	test.Assumed, test.Command, test.CabinetMs = false, nil, uint64(event.Time.Milliseconds())
+	test.SettledMs = min(cmp.Or(test.SettledMs, loggedMS), loggedMS)
+	o.putTest(test)
+}
+
+// assumeFailedTest logs that the unanswered close of sw may have failed its line test.
+func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
+	if command := o.Draft.Switch(sw).Pending; command.GetClose() && !command.Dead && o.Model.Switches[sw].LineTest &&
+		o.Draft.IsDead(grid.SegmentIndex(command.Energizes[0])) && o.findTest(sw, command.Epoch) == nil {
+		test := o.newTest(sw, command)
+		test.Assumed, test.Command = true, &statepb.Command{Epoch: command.Epoch, Cabinet: command.Cabinet, Boot: command.Boot, TimeMs: command.TimeMs}
+		o.putTest(test)
+	}
+}
+
+// resolveUnansweredTests removes the failures assumed for sw that its events have not confirmed by the end of their commands.
+func (o *Observer) resolveUnansweredTests(sw grid.SwitchIndex, status *fieldlink.Status) {
+	for _, test := range o.listTestsBy(sw) {
+		if _, isResolved := getResult(test.Command, status); isResolved && test.Assumed {
+			o.removeTest(test)
+		}
+	}
+}
+
+// removeVoidTests removes the tests of segment that no close can repeat, and whose command has ended.
+func (o *Observer) removeVoidTests(e *estimate.Estimate, segment grid.SegmentIndex) {
+	sets := e.ListFailedSets(segment)
+	for index, test := range o.Draft.FailedTestsOf(segment) {
+		if sets[index].IsVoid && o.Draft.Switch(sets[index].Switch).Pending.GetEpoch() != test.Epoch {
+			o.removeTest(test)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+// Package observe is the leader's first stage. It logs the switches' events, ends the commands
+// that a status or the neighbours' voltages resolve, and logs what the estimator derives for
+// planning and for the operators: positions, dead segments, cold load and faults.
+package observe
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Outcome is the end of a command.
+type Outcome struct {
+	Switch  grid.SwitchIndex
+	Command *statepb.Command
+	Result  fieldlink.Result
+	// IsReached means that the switch has, or had, the commanded position.
+	IsReached bool
+	// IsInferred means that the neighbours' voltages stand in for the controller's answer.
+	IsInferred bool
+}
+
+// Observer turns statuses into log records.
+type Observer struct {
+	*term.Term
+	// inheritedVersion is the end of the log at the start of the term.
+	inheritedVersion uint64
+	outcomes         []Outcome
+	// changed lists the segments whose supply must be derived again, and newlyHeld the switches that a person has just opened.
+	changed   []grid.SegmentIndex
+	newlyHeld []grid.SwitchIndex
+	// inferences holds the silent switches to examine, each at least until its time in inferUntil.
+	inferences  term.Timers[grid.SwitchIndex]
+	inferUntil  map[grid.SwitchIndex]time.Duration
+	compactions term.Timers[grid.SwitchIndex]
+}
+
+// New returns the Observer of a term.
+func New(t *term.Term) *Observer {
+	return &Observer{Term: t, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}}
+}
+
+// Resume takes in what arrived before the term, and marks what the previous leader may have left unfinished.
+func (o *Observer) Resume() {
+	if o.UnprovedElection {
+		o.recordUnprovedElection()
+	}
+	for i := range o.Model.Switches {
+		sw := grid.SwitchIndex(i)
+		if record := o.Draft.Switch(sw); record.Unverified && record.UnverifiedUntilMs == 0 {
+			o.markUnverified(sw)
+		}
+		o.RecordStatus(sw)
+		if len(o.Draft.Observation(sw).Events) > 1 || o.Draft.Switch(sw).Inferred != nil {
+			o.noteChange(sw)
+			o.watchForSilentTrip(sw, o.Draft.Observation(sw).Events)
+		}
+	}
+	o.changed = append(o.changed, o.Draft.DeadSegments()...)
+}
+
+// RecordStatus logs whatever the newest status of sw, or its silence, adds to the draft.
+func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
+	if link := o.Links.Link(sw); link.IsHeard() {
+		o.recordEvents(sw, link)
+		if o.IsLogged(sw) {
+			o.recordState(sw, link)
+		}
+	}
+	if record := o.Draft.Switch(sw); record.Pending != nil || record.Unverified {
+		o.inferences.Schedule(sw, o.Now)
+	}
+}
+
+// Step derives the consequences of the records so far, and returns the commands that have ended.
+func (o *Observer) Step() []Outcome {
+	o.deriveSupply()
+	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
+	o.compactions.RunDue(o.Now, nil, o.compactEvents)
+	o.deriveSupply()
+	outcomes := o.outcomes
+	o.outcomes = nil
+	return outcomes
+}
+
+// NextDeadline returns when Step is next due.
+func (o *Observer) NextDeadline() time.Duration {
+	if len(o.changed) > 0 || len(o.outcomes) > 0 {
+		return o.Now
+	}
+	return min(o.inferences.GetDeadline(), o.compactions.GetDeadline())
+}
+
+// noteChange follows new observations of sw.
+func (o *Observer) noteChange(sw grid.SwitchIndex) {
+	for _, segment := range o.Model.Switches[sw].Segments {
+		if o.Model.Segments[segment].Source == grid.None {
+			o.changed, o.Times[segment].ChangedBefore = append(o.changed, segment), o.Now
+		}
+	}
+	o.WakeSwitch(sw)
+	o.compactions.Schedule(sw, o.Now+compactionDelay)
+}

@@ -1,0 +1,122 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Heartbeats are not logged, so a position that they prove for a silent switch is logged as a sighting.
+
+const (
+	// A switch in doubt is examined every inferenceInterval, and its neighbours are polled, until
+	// inferenceWindow after its command could last move it. Then it waits for their heartbeats.
+	inferenceInterval = 200 * time.Millisecond
+	inferenceWindow   = 3 * time.Second
+)
+
+// watchForSilentTrip has the silent protective switches around sw examined, if fault current passed sw and left it live.
+// If nothing measures behind the one that tripped, that passage is the only sign of the outage.
+func (o *Observer) watchForSilentTrip(sw grid.SwitchIndex, events []switchio.Event) {
+	if !slices.ContainsFunc(events, func(event switchio.Event) bool { return event.Passage != switchio.NoPassage }) || events[len(events)-1].Live != [2]bool{true, true} {
+		return
+	}
+	for _, other := range o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[sw].Segments[:]...).Parents {
+		if other != grid.None && o.Model.Switches[other].IsProtective() && o.Links.Link(other).SampledAfter < o.Links.Link(sw).SampledAfter {
+			o.inferUntil[other] = o.Now + 2*o.Contacts.GetHeartbeatTimeout(sw)
+			o.inferences.Schedule(other, o.Now+inferenceInterval)
+		}
+	}
+}
+
+// examineSwitch resolves the doubt about sw if it can, and otherwise asks for what it needs.
+func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
+	record, settledAt, isSilent := o.Draft.Switch(sw), o.GetSettledTime(sw), o.Contacts.IsSilent(sw)
+	if isSilent {
+		o.assumeFailedTest(sw)
+	}
+	if record.Unverified {
+		o.Contacts.RequestStatus(sw, max(0, settledAt+o.Links.RoundTrip(sw)-o.Now), false)
+		if isSilent && o.Now >= settledAt && o.isLogProvedComplete() {
+			o.Counters["open_proved_by_log"]++
+			o.markVerified(sw)
+		}
+	}
+	isUrgent := o.Now < settledAt+inferenceWindow
+	if isSilent && o.Now >= settledAt {
+		if inference := o.NewEstimate().InferPosition(sw); inference.Position != estimate.Unknown {
+			o.recordSighting(sw, inference)
+		} else if isUrgent {
+			o.pollSensors(inference.Sensors)
+		}
+	}
+	switch {
+	case record.Pending == nil && !record.Unverified && o.Now >= o.inferUntil[sw]:
+		delete(o.inferUntil, sw)
+	case isUrgent:
+		o.inferences.Schedule(sw, max(settledAt, o.Now+inferenceInterval))
+	default:
+		o.inferences.Schedule(sw, o.Now+5*inferenceInterval)
+	}
+}
+
+func (o *Observer) pollSensors(sensors []grid.SwitchIndex) {
+	for _, sw := range sensors {
+		o.Contacts.RequestStatus(sw, max(0, o.Links.Link(sw).ReceivedAt+o.Links.RoundTrip(sw)-o.Now), false)
+	}
+}
+
+// recordSighting logs the position that the neighbours of sw have proved, which ends its command.
+func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Inference) {
+	isClosed, previous := inference.Position == estimate.Closed, *o.Draft.Switch(sw)
+	o.Logger.Debug("position inferred", "switch", o.Model.Switches[sw].ID, "closed", isClosed)
+	cause := switchio.CauseNone
+	switch {
+	case isClosed && !o.Draft.IsInDoubt(sw):
+		o.Counters["close_proved_by_supply"]++
+		cause = switchio.CauseManual
+	case !isClosed:
+		o.Counters["open_proved_by_neighbours"]++
+		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() {
+			cause = switchio.CauseProtection
+		}
+	}
+	if isClosed != previous.Closed {
+		o.setPosition(sw, isClosed, cause, o.isOperatorCommand(previous.Pending))
+	}
+	o.putSighting(sw, false)
+	command := previous.Pending
+	if command.GetClose() {
+		o.Counters["in_doubt_close_resolved"]++
+	}
+	// If a close by hand could explain the supply too, the step waits for the switch's own report.
+	if command != nil && (!isClosed || inference.IsOnlySupply) {
+		o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, IsReached: isClosed || !command.Close, IsInferred: true})
+	}
+}
+
+func (o *Observer) putSighting(sw grid.SwitchIndex, byPerson bool) {
+	sighting := &statepb.Sighting{LogTimeMs: term.RoundUpMS(o.StampLogTime()), ByPerson: byPerson}
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Inferred, record.Pending, record.Unverified, record.UnverifiedUntilMs = sighting, nil, false, 0
+	})
+	if !o.Draft.IsClosed(sw) {
+		o.noteFreedCapacity(sw)
+	}
+	o.noteChange(sw)
+}
+
+// MarkPosition records where a crew has left a switch that has no controller.
+func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
+	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
+		o.setPosition(sw, isClosed, switchio.CauseManual, false)
+		o.putSighting(sw, true)
+		o.ReissueGrants(sw)
+		o.deriveSupply()
+	}
+}

@@ -1,0 +1,127 @@
+package observe
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// deriveSupply logs which of the changed segments, and of those joined to them, are dead.
+func (o *Observer) deriveSupply() {
+	if len(o.changed) == 0 {
+		return
+	}
+	isDerived := map[grid.SegmentIndex]bool{}
+	for _, seed := range o.changed {
+		if isDerived[seed] {
+			continue
+		}
+		e := o.NewEstimate()
+		section := e.ListSection(seed)
+		for _, segment := range section {
+			isDerived[segment] = true
+			o.recordColdLoads(e, segment, section)
+		}
+		for _, segment := range section {
+			o.recordSupply(e, segment)
+		}
+	}
+	for _, sw := range o.newlyHeld {
+		o.holdBehind(sw)
+	}
+	o.changed, o.newlyHeld = o.changed[:0], o.newlyHeld[:0]
+}
+
+// isDead reports that segment has no supply. One that holds a known fault counts as dead until it has outlasted a trip.
+func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	return e.IsDead(segment) || t.Draft.HoldsKnownFault(segment) && !e.IsSettled(segment)
+}
+
+func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
+	switch dead, wasDead := isDead(o.Term, e, segment), o.Draft.IsDead(segment); {
+	case dead:
+		if o.Times[segment].LostAfter = o.BoundLossTime(e, segment); !wasDead {
+			o.markDead(e, segment)
+		}
+	case wasDead:
+		o.markLive(e, segment)
+	default:
+		o.removeVoidTests(e, segment)
+	}
+}
+
+func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
+	var incident uint64
+	for _, member := range e.ListTripSegments(segment) {
+		incident = max(incident, o.Draft.Segment(member).Incident)
+	}
+	if incident == 0 {
+		incident = o.Draft.AllocateID()
+	}
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, o.Draft.WallMS()
+	})
+	o.Times[segment].ChangedBefore = o.Now
+	o.WakeSegment(segment)
+	for _, sw := range o.Model.Segments[segment].Switches {
+		if o.Draft.Switch(sw).Held && o.Model.Switches[sw].Remote {
+			o.newlyHeld = append(o.newlyHeld, sw)
+		}
+		if active, _ := o.Draft.FindStep(sw); active != nil {
+			o.DuePlans.Schedule(active.Id, o.Now)
+		}
+	}
+}
+
+// markLive ends the outage of segment.
+func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
+	if !e.IsMeasuredLive(segment) {
+		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), true)
+	}
+	wasHeld := o.Draft.Segment(segment).Held
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.Dead, record.Held, record.Probed, record.Incident = false, false, false, 0
+		record.Condition, record.Carried = statepb.Condition_CONDITION_NONE, statepb.Condition_CONDITION_NONE
+	})
+	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}
+	o.removeVoidTests(e, segment)
+	if wasHeld {
+		o.endOperatorHolds(segment)
+	}
+	for _, id := range o.Draft.PlansServing(segment) {
+		o.DuePlans.Schedule(id, o.Now)
+	}
+	for _, sw := range o.Model.Segments[segment].Switches {
+		o.WakeSwitch(sw)
+		o.compactions.Schedule(sw, o.Now+compactionDelay)
+	}
+	if feeder := o.Model.Segments[segment].Feeder; o.Draft.Feeder(feeder).ReturnRequested {
+		o.DueFeeders.Schedule(feeder, o.Now)
+	}
+}
+
+// holdBehind holds the segments whose supply a person has cut by opening sw.
+func (o *Observer) holdBehind(sw grid.SwitchIndex) {
+	device, e := &o.Model.Switches[sw], o.NewEstimate()
+	for _, segment := range device.Segments {
+		isSighted := o.Draft.Switch(sw).Inferred != nil && !o.Draft.IsDead(device.Across(segment))
+		if !o.Draft.Switch(sw).Held || !o.Draft.IsDead(segment) || !isSighted && !e.HasCutSupply(sw, segment) {
+			continue
+		}
+		for _, member := range o.FindDeadComponent(segment) {
+			o.Draft.UpdateSegment(member, func(record *statepb.Segment) { record.Held = true })
+		}
+	}
+}
+
+// endOperatorHolds follows the return of supply to a held segment, which only a person can cause.
+// A switch that was opened by hand stays held, since a crew may be working at it.
+func (o *Observer) endOperatorHolds(segment grid.SegmentIndex) {
+	for _, sw := range o.Model.Segments[segment].Switches {
+		if o.Draft.Switch(sw).HeldByOperator && !o.Draft.Segment(o.Model.Switches[sw].Across(segment)).Held {
+			o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.HeldByOperator = false, false })
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Survey is what an estimate shows about a dead area that the log does not hold yet.
+type Survey struct {
+	conditions []conditionChange
+	sightings  []sighting
+	// sensors may prove the position of a silent switch.
+	sensors    []grid.SwitchIndex
+	misaligned []grid.SwitchIndex
+	// outdated lists the segments whose logged supply or tests the estimate no longer supports.
+	outdated []grid.SegmentIndex
+}
+
+type conditionChange struct {
+	segment   grid.SegmentIndex
+	condition statepb.Condition
+}
+
+type sighting struct {
+	sw        grid.SwitchIndex
+	inference estimate.Inference
+}
+
+// ChangesInputs reports that recording the survey changes what the area must be planned from.
+func (s *Survey) ChangesInputs() bool { return len(s.sightings) > 0 }
+
+// SurveyArea compares a dead area with its estimate. It changes nothing.
+func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
+	var examined []grid.SwitchIndex
+	examine := func(sw grid.SwitchIndex) {
+		if slices.Contains(examined, sw) || t.Draft.IsInDoubt(sw) && t.Now < t.GetSettledTime(sw) || t.IsUnderWay(sw) && !t.Draft.IsClosed(sw) {
+			return
+		}
+		examined = append(examined, sw)
+		inference := e.InferPosition(sw)
+		if survey.sensors = append(survey.sensors, inference.Sensors...); inference.Position != estimate.Unknown {
+			survey.sightings = append(survey.sightings, sighting{sw, inference})
+		}
+	}
+	for _, segment := range area {
+		if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
+			survey.conditions = append(survey.conditions, conditionChange{segment, condition})
+		}
+		if !isDead(t, e, segment) || slices.ContainsFunc(e.ListFailedSets(segment), func(set *estimate.FailedSet) bool { return set.IsVoid }) {
+			survey.outdated = append(survey.outdated, segment)
+		}
+		for _, sw := range t.Model.Segments[segment].Switches {
+			switch {
+			case t.Contacts.IsSilent(sw) && t.Draft.MayBeClosed(sw):
+				examine(sw)
+			case !t.Contacts.IsSilent(sw) && !e.IsDead(segment):
+				survey.sensors = append(survey.sensors, sw)
+			case !e.IsCurrent(sw, segment) && t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > t.Times[segment].ChangedBefore && e.IsMisaligned(sw):
+				survey.misaligned = append(survey.misaligned, sw)
+			}
+			for _, supplier := range listSilentSuppliers(t, t.Model.Switches[sw].Across(segment)) {
+				examine(supplier)
+			}
+		}
+	}
+	return survey
+}
+
+// listSilentSuppliers returns, for a live segment that has no supply in the log, the silent switches that a crew may have closed to supply it.
+func listSilentSuppliers(t *term.Term, segment grid.SegmentIndex) (suppliers []grid.SwitchIndex) {
+	if t.Draft.IsDead(segment) || t.Draft.Segment(segment).OutageCount == 0 {
+		return nil
+	}
+	island := t.Walker.WalkToSource(func(sw grid.SwitchIndex, _ grid.SegmentIndex) bool { return t.Draft.MayBeClosed(sw) }, segment)
+	for _, member := range island.Segments {
+		for _, sw := range t.Model.Segments[member].Switches {
+			if !island.IsSupplied() && t.Contacts.IsSilent(sw) && !t.Draft.MayBeClosed(sw) {
+				suppliers = append(suppliers, sw)
+			}
+		}
+	}
+	return suppliers
+}
+
+// deriveCondition returns what the operators are told about a dead segment.
+func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) statepb.Condition {
+	verdict, record := e.GetVerdict(segment), t.Draft.Segment(segment)
+	isLeftSuspect := false
+	for _, set := range e.ListFailedSets(segment) {
+		if set.IsOpen() && slices.Contains(set.Suspects, segment) {
+			isLeftSuspect = isLeftSuspect || !canDivide(t, set.Suspects)
+		}
+	}
+	switch {
+	case e.HasFailedAlone(segment):
+		return statepb.Condition_CONDITION_FAULTED
+	case verdict >= estimate.InZone && record.Carried == statepb.Condition_CONDITION_FAULTED:
+		return record.Carried
+	case verdict >= estimate.InZone:
+		return statepb.Condition_CONDITION_SUSPECT
+	case verdict == estimate.Pending:
+		return record.Condition
+	case verdict == estimate.Doubtful || isLeftSuspect:
+		return statepb.Condition_CONDITION_DOUBTFUL
+	case record.Condition == statepb.Condition_CONDITION_REPAIRED:
+		return record.Condition
+	}
+	return statepb.Condition_CONDITION_NONE
+}
+
+// canDivide reports that a working switch lies between two of segments.
+func canDivide(t *term.Term, segments []grid.SegmentIndex) bool {
+	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			record := t.Draft.Switch(sw)
+			return slices.Contains(segments, t.Model.Switches[sw].Across(segment)) && !t.Contacts.IsSilent(sw) && !record.Stuck && !record.Local
+		})
+	})
+}
+
+// RecordSurvey logs the findings of a survey.
+func (o *Observer) RecordSurvey(survey *Survey) {
+	for _, change := range survey.conditions {
+		o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) { record.Condition = change.condition })
+		o.Logger.Debug("segment condition changed", "segment", o.Model.SegmentID(change.segment), "condition", change.condition)
+	}
+	for _, s := range survey.sightings {
+		o.recordSighting(s.sw, s.inference)
+	}
+	for _, sw := range survey.misaligned {
+		o.startRecord(sw)
+	}
+	for _, segment := range survey.outdated {
+		o.removeVoidTests(o.NewEstimate(), segment)
+	}
+	for _, sw := range survey.sensors {
+		sides := o.Model.Switches[sw].Segments
+		if o.Now < max(o.Times[sides[grid.From]].ChangedBefore, o.Times[sides[grid.To]].ChangedBefore)+inferenceWindow {
+			o.pollSensors([]grid.SwitchIndex{sw})
+		}
+	}
+	o.changed = append(o.changed, survey.outdated...)
+	o.deriveSupply()
+}

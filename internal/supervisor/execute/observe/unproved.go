@@ -1,0 +1,45 @@
+package observe
+
+import (
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// recordUnprovedElection logs that entries may be missing, and that any open switch may therefore be closed.
+func (o *Observer) recordUnprovedElection() {
+	hadUnverified := false
+	for i := range o.Model.Switches {
+		sw := grid.SwitchIndex(i)
+		hadUnverified = hadUnverified || o.Draft.Switch(sw).Unverified
+		if !o.Draft.IsClosed(sw) && o.Model.Switches[sw].Remote {
+			o.markUnverified(sw)
+		}
+	}
+	o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+		policy.UnprovedTerm, policy.UnprovedVersion = o.Number, o.Draft.Version
+		if !hadUnverified {
+			policy.UnprovedFrom = o.LastChangeIndex + 1
+		}
+	})
+}
+
+// markUnverified logs that a command from before the term may close sw.
+func (o *Observer) markUnverified(sw grid.SwitchIndex) {
+	untilMS := term.RoundUpMS(o.StampLogTime() + max(0, o.Since+o.GetCloseDelay()-o.Now))
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified, record.UnverifiedUntilMs = true, untilMS })
+}
+
+func (o *Observer) markVerified(sw grid.SwitchIndex) {
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified, record.UnverifiedUntilMs = false, 0 })
+	o.noteFreedCapacity(sw)
+	o.WakeSwitch(sw)
+}
+
+// isLogProvedComplete reports that the unproved elections lost no entry. With at most a
+// minority of disks damaged, some replica held each committed entry, and would have
+// had to discard it to match this log.
+func (o *Observer) isLogProvedComplete() bool {
+	policy, progress := o.Draft.Policy(), &o.Progress
+	return progress.MinMatch >= policy.UnprovedVersion && progress.DiscardedIndex < policy.UnprovedFrom && !progress.HistoryConflict
+}

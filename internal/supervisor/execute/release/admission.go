@@ -1,0 +1,100 @@
+package release
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+)
+
+// WorstCase is the state that the log allows in which most is energized: every switch that may be closed is, apart from Opened.
+type WorstCase struct {
+	term.LoadView
+	// Opened is a switch that is about to open under load, or grid.None.
+	Opened grid.SwitchIndex
+}
+
+// IsClosed implements limits.State.
+func (v WorstCase) IsClosed(sw grid.SwitchIndex) bool {
+	if planted.IsActive(planted.NoReservation) || planted.IsActive(planted.InDoubtAsOpen) && v.Contacts.IsSilent(sw) {
+		return sw != v.Opened && v.Draft.IsClosed(sw)
+	}
+	return sw != v.Opened && v.Draft.MayBeClosed(sw)
+}
+
+type admissionView struct {
+	WorstCase
+	estimate  *estimate.Estimate
+	authority Authority
+	// interrupted lists the segments that lose supply when Opened opens.
+	interrupted []grid.SegmentIndex
+}
+
+func (v admissionView) IsDead(segment grid.SegmentIndex) bool {
+	return v.Draft.IsDead(segment) || slices.Contains(v.interrupted, segment)
+}
+
+func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
+	if slices.Contains(v.interrupted, segment) {
+		return max(v.InterruptedScale(segment), v.LoadView.LoadScale(segment))
+	}
+	return v.LoadView.LoadScale(segment)
+}
+
+func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
+	isProbe := v.authority == Probe && v.Links.HasLineTest(sw)
+	for _, segment := range segments {
+		if cause := FindObstacle(v.Term, segment, v.authority); cause != nil {
+			return fmt.Errorf("segment %s: %w", v.Model.SegmentID(segment), cause)
+		}
+		isProbe = isProbe && !v.Draft.Segment(segment).Probed
+		if v.Draft.IsDead(segment) {
+			v.Times[segment].LostAfter = v.BoundLossTime(v.estimate, segment)
+		}
+	}
+	if isProbe {
+		return nil
+	}
+	return cmp.Or(v.estimate.CheckEnergize(sw, segments), checkSegmentModes(v.Draft, segments, v.authority))
+}
+
+// The obstacles that people, and the loss of what people logged, put in the way of a close.
+var (
+	ErrTagged  = errors.New("it carries a do-not-energize tag")
+	ErrUnheard = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
+	ErrHeld    = errors.New("a person opened its switch or rejected its plan")
+)
+
+// FindObstacle returns what, apart from a fault, forbids energizing segment, or nil.
+func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) error {
+	switch record := t.Draft.Segment(segment); {
+	case t.Draft.IsSegmentTagged(segment):
+		return ErrTagged
+	case record.Dead && !t.IsTagLossExcluded(segment, t.Contacts.IsWitnessChecked):
+		return ErrUnheard
+	case record.Held && authority < ByOperator:
+		return ErrHeld
+	}
+	return nil
+}
+
+// CheckClose returns why a close of sw that needs supply now would not be admitted, or nil.
+func (r *Releaser) CheckClose(sw grid.SwitchIndex, authority Authority) error {
+	if r.IsDeadSwitch(sw) {
+		return admit.ErrNoSupply
+	}
+	_, err := r.checkClose(r.NewEstimate(), sw, authority)
+	return err
+}
+
+// checkClose runs the admission check, and returns the segments that the close energizes.
+func (r *Releaser) checkClose(e *estimate.Estimate, sw grid.SwitchIndex, authority Authority) ([]grid.SegmentIndex, error) {
+	view := admissionView{WorstCase: WorstCase{r.NewLoadView(r.Now), grid.None}, estimate: e, authority: authority}
+	return r.Admission.CheckClose(view, sw, view.PeakScale)
+}

@@ -1,0 +1,132 @@
+package release
+
+import (
+	"errors"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// advancePlan releases the steps that are ready, and finishes a plan that has none left.
+func (r *Releaser) advancePlan(id uint64) {
+	active := r.Draft.ActivePlan(id)
+	if active == nil {
+		return
+	}
+	r.cancelFutileCloses(active)
+	switch {
+	case active.Purpose != statepb.Purpose_PURPOSE_RESTORATION:
+		r.advanceSequence(active)
+	case !slices.ContainsFunc(active.Segments, func(segment int32) bool { return r.IsStale(grid.SegmentIndex(segment)) }):
+		r.advanceRestoration(active)
+	case slices.ContainsFunc(active.Steps, state.IsUnfinished):
+		return // The planning of its area, or the end of the outage, has it advanced.
+	}
+	active = r.Draft.ActivePlan(id)
+	switch {
+	case !slices.ContainsFunc(active.Steps, state.IsUnfinished):
+		r.finishPlan(active)
+	case slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return IsWaiting(step) && !IsAwaitingApproval(active, step) }):
+		r.DuePlans.Schedule(id, r.Now+term.StepInterval)
+	}
+}
+
+// advanceRestoration releases every step that is ready, in parallel.
+func (r *Releaser) advanceRestoration(active *statepb.Plan) {
+	isNeeded := !active.Cancelled && slices.ContainsFunc(active.Segments, func(segment int32) bool { return r.Draft.IsDead(grid.SegmentIndex(segment)) })
+	blocked, awaitsStatus := grid.SwitchIndex(grid.None), false
+	for _, step := range active.Steps {
+		sw := grid.SwitchIndex(step.Switch)
+		switch {
+		case !IsWaiting(step):
+		case !step.Close && !r.Draft.MayBeClosed(sw):
+			r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+		case !isNeeded || !step.Close && !r.IsDeadSwitch(sw):
+			r.withdrawStep(sw)
+		case IsAwaitingApproval(active, step):
+		default:
+			err := r.releaseStep(active, step)
+			awaitsStatus = awaitsStatus || errors.Is(err, errAwaitingStatus)
+			if err != nil && !slices.Contains(transientErrors, err) {
+				blocked = sw
+			}
+		}
+	}
+	if (blocked != grid.None || !awaitsStatus) && r.isBlockedTooLong(active.Id, blocked != grid.None) {
+		r.Counters["close_blocked"]++
+		r.avoidSwitch(blocked)
+	}
+}
+
+// advanceSequence releases the next step of an ordered plan. If the plan cannot go
+// on, it is cancelled, and restoration picks up whatever it has interrupted.
+func (r *Releaser) advanceSequence(active *statepb.Plan) {
+	index := slices.IndexFunc(active.Steps, func(step *statepb.Step) bool { return !isDone(step) })
+	if index < 0 || !slices.ContainsFunc(active.Steps, IsWaiting) {
+		return
+	}
+	step := active.Steps[index]
+	sw := grid.SwitchIndex(step.Switch)
+	switch {
+	case isFailed(step) || active.Cancelled || len(active.Steps) > 1 && r.IsStalled(active):
+		r.cancelSequence(active, "an earlier step failed, or a controller is silent")
+	case !IsWaiting(step):
+	case step.Close && r.Draft.IsClosed(sw) || !step.Close && !r.Draft.MayBeClosed(sw):
+		r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+	default:
+		var err error
+		if step.UnderLoad && index+1 < len(active.Steps) {
+			err = r.prepareTransfer(sw, grid.SwitchIndex(active.Steps[index+1].Switch), active.Purpose)
+		}
+		if err == nil {
+			err = r.releaseStep(active, step)
+		}
+		// Contact is renewed more often than BlockedTimeout, so waiting for it must not restart that timeout.
+		if !errors.Is(err, errAwaitingStatus) && r.isBlockedTooLong(active.Id, err != nil) {
+			r.cancelSequence(active, err.Error())
+		}
+	}
+}
+
+// cancelSequence cancels an ordered plan. One that interrupted customers in vain is not tried again at once.
+func (r *Releaser) cancelSequence(active *statepb.Plan, reason string) {
+	r.CancelPlan(active.Id, reason)
+	if !isDone(active.Steps[0]) {
+		return
+	}
+	for _, step := range active.Steps {
+		r.CancelReturn(grid.SwitchIndex(step.Switch))
+	}
+	if active.Purpose == statepb.Purpose_PURPOSE_TRANSFER {
+		r.FailedTransfers = append(r.FailedTransfers, state.ConvertIndexes[grid.SegmentIndex](active.Segments)...)
+	}
+}
+
+// CancelReturn withdraws the request to return the feeder of sw to normal.
+func (r *Releaser) CancelReturn(sw grid.SwitchIndex) {
+	if feeder := r.Model.Switches[sw].Feeder; feeder != grid.None && r.Draft.Feeder(feeder).ReturnRequested {
+		r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
+	}
+}
+
+func (r *Releaser) isBlockedTooLong(id uint64, isBlocked bool) bool {
+	since, wasBlocked := r.blockedSince[id]
+	switch {
+	case isBlocked && !wasBlocked:
+		r.blockedSince[id] = r.Now
+	case !isBlocked || r.Now-since >= term.BlockedTimeout+r.Progress.CommitLatency:
+		delete(r.blockedSince, id)
+		return isBlocked
+	}
+	return false
+}
+
+// IsStalled reports that a plan waits for a silent controller.
+func (r *Releaser) IsStalled(active *statepb.Plan) bool {
+	return slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
+		return state.IsUnfinished(step) && r.Contacts.IsSilent(grid.SwitchIndex(step.Switch))
+	})
+}

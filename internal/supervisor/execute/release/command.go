@@ -1,0 +1,191 @@
+package release
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// MessageCommandReleased is logged for every command. `fenmark bench` reads it.
+const MessageCommandReleased = "command released"
+
+// The reasons for which a step waits. They end by themselves or with a timeout of their own.
+var (
+	errAwaitingStatus = errors.New("the controller has not sent a fresh status")
+	errAwaitingClose  = errors.New("a close is about to test the line through this switch")
+	errAwaitingOpen   = errors.New("an open that the close needs has not been read back")
+)
+
+var transientErrors = []error{errAwaitingStatus, errAwaitingClose, errAwaitingOpen, admit.ErrNoSupply}
+
+// releaseStep logs the command of a waiting step, or returns why it cannot yet. The command leaves when its entry
+// commits, and that entry's index is its epoch. Its stamp is a cabinet time that provably precedes the proposal.
+func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
+	sw := grid.SwitchIndex(step.Switch)
+	device, link := &r.Model.Switches[sw], r.Links.Link(sw)
+	if err := r.CheckOperable(sw, step.Close, getAuthority(active, step)); err != nil {
+		return err
+	}
+	if !r.IsLogged(sw) || r.Draft.Switch(sw).Inferred != nil {
+		r.Contacts.RequestStatus(sw, 0, true)
+		return errAwaitingStatus
+	}
+	// A close sent over a failed downlink would stay in doubt, so it needs more recent contact than an open.
+	maxContactAge, travelTime := time.Duration(0), device.GetCloseTime(r.Settings.CloseTime)
+	if !step.Close {
+		maxContactAge, travelTime = r.Contacts.GetHeartbeatTimeout(sw), device.GetOpenTime(travelTime)
+	}
+	if !r.Contacts.IsReady(sw, maxContactAge) {
+		return errAwaitingStatus
+	}
+	if link.Status.Epoch >= r.Draft.Version {
+		return errors.New("the controller holds an epoch that the log has not reached")
+	}
+	command := &statepb.Command{
+		Epoch: r.Draft.Version, Cabinet: link.Status.Cabinet, Boot: link.Status.Boot, TimeMs: uint64(link.GetClockBound(r.Now).Milliseconds()),
+		Close: step.Close, OnlyIfDead: !step.Close && !step.UnderLoad, Plan: active.Id, Probe: active.Purpose == statepb.Purpose_PURPOSE_PROBE,
+	}
+	if step.Close {
+		if err := r.admitClose(active, step, command); err != nil {
+			r.noteRefusal(sw, err)
+			return err
+		}
+	} else if r.isUnderTest(sw) {
+		return errAwaitingClose
+	}
+	logTime := r.StampLogTime()
+	command.ReleasedMs, command.SettledMs = term.RoundUpMS(logTime), term.RoundUpMS(logTime+r.GetSettleDelay(travelTime))
+	r.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = command })
+	r.updateStep(sw, func(step *statepb.Step) {
+		step.State, step.Epoch = statepb.StepState_STEP_STATE_RELEASED, command.Epoch
+	})
+	r.Contacts.HandleRelease(sw)
+	r.logRelease(active, sw, command)
+	r.wakeNextCloses(command)
+	return nil
+}
+
+func (r *Releaser) noteRefusal(sw grid.SwitchIndex, err error) {
+	if !slices.Contains(transientErrors, err) {
+		r.setbacks[sw] = setback{avoidUntil: r.GetRetryTime(sw), refusal: err, refusedAt: r.Now}
+	}
+	if r.IsDebugging() {
+		r.Logger.Debug("close not admitted", "switch", r.Model.Switches[sw].ID, "reason", err)
+	}
+}
+
+// CheckOperable returns why no plan with that authority may move sw now, or nil.
+func (r *Releaser) CheckOperable(sw grid.SwitchIndex, closing bool, authority Authority) error {
+	record := r.Draft.Switch(sw)
+	switch {
+	case !r.Model.Switches[sw].Remote:
+		return errors.New("the switch has no controller")
+	case r.Draft.IsSwitchTagged(sw):
+		return errors.New("the switch carries a do-not-operate tag")
+	case record.Local:
+		return errors.New("the switch is in local mode")
+	case record.Pending != nil:
+		return errors.New("an earlier command to the switch is unresolved")
+	case r.Contacts.IsSilent(sw):
+		return errors.New("the controller is silent")
+	case closing && r.Draft.Policy().EntriesLost:
+		return errors.New("log entries were lost, so tags may be missing; check them, then resume closing")
+	case authority < ByOperator && closing && r.Draft.Policy().ClosingStopped:
+		return errStopped
+	case authority < ByOperator && closing && record.Held:
+		return errors.New("a person opened the switch")
+	}
+	return r.CheckSwitchModes(sw, closing, authority)
+}
+
+// admitClose admits a close, and completes its command.
+func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command *statepb.Command) error {
+	sw := grid.SwitchIndex(step.Switch)
+	device, e := &r.Model.Switches[sw], r.NewEstimate()
+	if r.Links.Link(sw).Status.Moving {
+		r.Contacts.RequestStatus(sw, r.Links.RoundTrip(sw), false)
+		return errAwaitingStatus
+	}
+	if r.isAwaitingOpen(active, sw) {
+		return errAwaitingOpen
+	}
+	if command.AwaitsSupply = r.IsDeadSwitch(sw); command.AwaitsSupply && !slices.ContainsFunc(device.Segments[:], r.isSupplyComing) {
+		return admit.ErrNoSupply
+	}
+	// A controller that fell silent just before the outage would leave the close in doubt.
+	if slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool {
+		return r.Draft.IsDead(side) && (!e.IsCurrent(sw, side) || r.Links.Link(sw).Status.Live[device.SideOf(side)])
+	}) {
+		r.Contacts.RequestStatus(sw, 0, true)
+		return errAwaitingStatus
+	}
+	energized, err := r.checkClose(e, sw, getAuthority(active, step))
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(energized, r.IsStale) {
+		return errAwaitingStatus
+	}
+	command.Energizes, command.SupplySide = state.ConvertIndexes[int32](energized), int32(device.SideOf(energized[0]).Opposite())
+	for _, segment := range energized {
+		if command.Probe {
+			r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Probed = true })
+		}
+	}
+	return nil
+}
+
+// An open and a close never overlap in one dead section, so that the segments which a failed line test reached are known.
+
+// isAwaitingOpen reports that an open may still divide a dead side of sw.
+func (r *Releaser) isAwaitingOpen(active *statepb.Plan, sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(r.findDeadBoundary(sw), func(boundary grid.SwitchIndex) bool {
+		if !r.Draft.IsClosed(boundary) {
+			return false
+		}
+		if r.IsUnderWay(boundary) {
+			return true
+		}
+		owner, step := r.Draft.FindStep(boundary)
+		return step != nil && !step.Close && !step.UnderLoad && !r.Contacts.IsSilent(boundary) && (owner.Id == active.Id || !IsAwaitingApproval(owner, step))
+	})
+}
+
+// isUnderTest reports that a close may still test the line through sw.
+func (r *Releaser) isUnderTest(sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(r.findDeadBoundary(sw), func(boundary grid.SwitchIndex) bool {
+		return r.IsUnderWay(boundary) && slices.ContainsFunc(r.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
+			return slices.Contains(r.Draft.Switch(boundary).Pending.Energizes, int32(side))
+		})
+	})
+}
+
+// findDeadBoundary returns the switches in and around the closed dead sections at sw.
+func (r *Releaser) findDeadBoundary(sw grid.SwitchIndex) []grid.SwitchIndex {
+	var switches []grid.SwitchIndex
+	for _, side := range r.Model.Switches[sw].Segments {
+		for _, segment := range r.FindDeadComponent(side) {
+			switches = append(switches, r.Model.Segments[segment].Switches...)
+		}
+	}
+	return switches
+}
+
+// logRelease logs a command's admission. The record's own time less step_start is
+// the time spent deciding. queue runs from the newest status of the plan's area to step_start.
+func (r *Releaser) logRelease(active *statepb.Plan, sw grid.SwitchIndex, command *statepb.Command) {
+	receivedAt := r.Links.Link(sw).ReceivedAt
+	for _, segment := range active.Segments {
+		for _, boundary := range r.Model.Segments[segment].Switches {
+			receivedAt = max(receivedAt, r.Links.Link(boundary).ReceivedAt)
+		}
+	}
+	r.Logger.Info(MessageCommandReleased, "switch", r.Model.Switches[sw].ID, "epoch", command.Epoch, "close", command.Close,
+		"plan", active.Id, "queue_us", int64((r.Now-receivedAt)/time.Microsecond), "step_start", r.Wall)
+}

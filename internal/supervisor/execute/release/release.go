@@ -1,0 +1,99 @@
+// Package release is the leader's last stage. It keeps the plans in the log, and releases each
+// step as a command when that is safe. Every close passes its one, serial admission check.
+package release
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/observe"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// retryInterval is how long a switch that failed a command is left out of plans.
+const retryInterval = 2 * time.Second
+
+// Releaser carries out the plans.
+type Releaser struct {
+	*term.Term
+	blockedSince map[uint64]time.Duration // by plan
+	setbacks     map[grid.SwitchIndex]setback
+}
+
+// setback is the latest failure of a switch's step.
+type setback struct {
+	// avoidUntil keeps the switch out of plans.
+	avoidUntil time.Duration
+	// refusal is why admission last refused its close.
+	refusal   error
+	refusedAt time.Duration
+	// cancelledEpoch is that of its latest close that was withdrawn while it waited for supply.
+	cancelledEpoch uint64
+}
+
+// New returns the Releaser of a term.
+func New(t *term.Term) *Releaser {
+	return &Releaser{Term: t, blockedSince: map[uint64]time.Duration{}, setbacks: map[grid.SwitchIndex]setback{}}
+}
+
+// Step advances the plans that are due.
+func (r *Releaser) Step() { r.DuePlans.RunDue(r.Now, nil, r.advancePlan) }
+
+// IsOperable reports whether a command to sw can be expected to work.
+func (r *Releaser) IsOperable(sw grid.SwitchIndex) bool {
+	return !r.Contacts.IsSilent(sw) && !r.Draft.Switch(sw).Local && !r.Draft.IsSwitchTagged(sw) && r.Now >= r.GetRetryTime(sw)
+}
+
+// GetRetryTime returns when a switch that failed a command may be planned with again.
+func (r *Releaser) GetRetryTime(sw grid.SwitchIndex) time.Duration { return r.setbacks[sw].avoidUntil }
+
+// ForgetSetbacks lets sw be planned with at once.
+func (r *Releaser) ForgetSetbacks(sw grid.SwitchIndex) { delete(r.setbacks, sw) }
+
+// GetRefusal returns why admission has lately refused a close of sw, or nil.
+func (r *Releaser) GetRefusal(sw grid.SwitchIndex) error {
+	if s := r.setbacks[sw]; r.Now-s.refusedAt < term.TransferInterval {
+		return s.refusal
+	}
+	return nil
+}
+
+func (r *Releaser) avoidSwitch(sw grid.SwitchIndex) {
+	s := r.setbacks[sw]
+	s.avoidUntil = r.Now + retryInterval
+	r.setbacks[sw] = s
+	r.WakeSwitch(sw)
+}
+
+// failureReasons names the results after which a step fails. After any other, it is tried again.
+var failureReasons = map[fieldlink.Result]string{
+	fieldlink.ResultLocal:          "the switch is in local mode",
+	fieldlink.ResultNoMotion:       "the mechanism did not move",
+	fieldlink.ResultLive:           "the switch found an unexpected voltage",
+	fieldlink.ResultLineTestFailed: "the line test found a fault",
+	fieldlink.ResultDiskFailed:     "the controller cannot write its state",
+}
+
+// HandleOutcome finishes, or repeats, the step of a command that has ended.
+func (r *Releaser) HandleOutcome(outcome observe.Outcome) {
+	sw, command := outcome.Switch, outcome.Command
+	r.wakeNextCloses(command)
+	failure, hasFailed := failureReasons[outcome.Result]
+	switch {
+	case outcome.IsReached:
+		r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
+	case outcome.IsInferred:
+		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the controller did not answer, and the switch is open")
+	case outcome.Result == fieldlink.ResultLineTestFailed:
+		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
+	case outcome.Result == fieldlink.ResultLive && command.OnlyIfDead:
+		r.setStepState(sw, statepb.StepState_STEP_STATE_WAITING, "") // The status that says so has the area planned again.
+	case hasFailed:
+		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
+		r.avoidSwitch(sw)
+	default:
+		r.retryStep(sw, command)
+	}
+}

@@ -1,0 +1,73 @@
+package release
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// A transfer opens one switch under load, and closes another to supply that load again.
+
+// minContactAge is how recently, beyond two round trips, both controllers of a transfer must have answered.
+const minContactAge = 400 * time.Millisecond
+
+// prepareTransfer allows an interruption only when the pickup would be admitted
+// and both controllers have just answered.
+func (r *Releaser) prepareTransfer(opened, closed grid.SwitchIndex, purpose statepb.Purpose) error {
+	if r.Draft.Policy().ClosingStopped {
+		return errStopped
+	}
+	if !r.IsOperable(closed) || r.Draft.Switch(closed).Stuck {
+		return errors.New("the switch that would pick up the load is not operable")
+	}
+	if err := r.CheckTransfer(opened, closed, getAuthority(&statepb.Plan{Purpose: purpose}, nil)); err != nil {
+		return err
+	}
+	maxContactAge := minContactAge + 2*max(r.Links.RoundTrip(opened), r.Links.RoundTrip(closed))
+	if isOpenReady, isCloseReady := r.Contacts.IsReady(opened, maxContactAge), r.Contacts.IsReady(closed, maxContactAge); !isOpenReady || !isCloseReady {
+		return errAwaitingStatus
+	}
+	return nil
+}
+
+// CheckTransfer checks that closing one switch would be admitted after opening another under load.
+func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Authority) error {
+	if err := cmp.Or(r.CheckSwitchModes(opened, false, authority), r.CheckSwitchModes(closed, true, authority)); err != nil {
+		return err
+	}
+	view := admissionView{WorstCase{r.NewLoadView(r.Now), opened}, r.NewEstimate(), authority, r.FindInterrupted(opened)}
+	if !r.Links.HasLineTest(closed) && slices.ContainsFunc(view.interrupted, r.hasSilentRecloser) {
+		return errors.New("a silent recloser could hide a fault in the interrupted segments, and the switch that would pick them up has no line test")
+	}
+	energized, err := r.Admission.CheckClose(view, closed, view.PeakScale)
+	if err == nil && (len(energized) != len(view.interrupted) || r.Draft.IsDead(r.Model.Switches[closed].Across(energized[0]))) {
+		return errors.New("the close would not energize exactly the interrupted segments")
+	}
+	return err
+}
+
+func (r *Releaser) hasSilentRecloser(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		device := &r.Model.Switches[sw]
+		return device.IsProtective() && device.Remote && r.Draft.IsClosed(sw) && r.Contacts.IsSilent(sw)
+	})
+}
+
+// CanTransfer reports whether a transfer of live load may be planned now.
+func (r *Releaser) CanTransfer(opened, closed grid.SwitchIndex, authority Authority) bool {
+	for _, sw := range []grid.SwitchIndex{opened, closed} {
+		if !r.IsOperable(sw) || r.Draft.IsReserved(sw) || r.Draft.Switch(sw).Stuck || r.CheckOperable(sw, sw == closed, authority) != nil {
+			return false
+		}
+	}
+	for _, segment := range r.FindInterrupted(opened) {
+		if slices.ContainsFunc(r.Model.Segments[segment].Switches, r.Draft.IsReserved) {
+			return false
+		}
+	}
+	return r.CheckTransfer(opened, closed, authority) == nil
+}

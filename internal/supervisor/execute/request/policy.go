@@ -1,0 +1,82 @@
+package request
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// ForecastStep is a load scale that holds from a time after now until the next step.
+type ForecastStep struct {
+	After time.Duration
+	Scale float64
+}
+
+// SetForecast replaces the load forecast. steps is ascending by time.
+func (h *Handler) SetForecast(steps []ForecastStep) {
+	logTime := h.StampLogTime()
+	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+		policy.Forecast = nil
+		for _, step := range steps {
+			from := logTime + telemetry.Lengthen(max(0, step.After))
+			if step.After > 0 {
+				from += term.ExpiryMargin
+			}
+			policy.Forecast = append(policy.Forecast, &statepb.ForecastStep{FromMs: uint64(from.Milliseconds()), Scale: step.Scale})
+		}
+	})
+	h.WakeAllAreas()
+}
+
+// SetMode sets the mode of a feeder, of a substation, or with both grid.None, of the system.
+// Each new grant costs its controller a disk write, so only those that change are reissued.
+func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationIndex, mode state.Mode) {
+	previousSystemMode, previousModes := h.Draft.SystemMode(), make([]state.Mode, len(h.Model.Feeders))
+	for i := range previousModes {
+		previousModes[i] = h.Draft.FeederMode(grid.FeederIndex(i))
+	}
+	switch {
+	case feeder != grid.None:
+		h.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.Mode = int32(mode) })
+	case substation != grid.None:
+		h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+			for len(policy.SubstationModes) <= int(substation) {
+				policy.SubstationModes = append(policy.SubstationModes, 0)
+			}
+			policy.SubstationModes[substation] = int32(mode)
+		})
+	default:
+		h.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.Mode = int32(mode) })
+	}
+	isChanged := h.Draft.SystemMode() != previousSystemMode
+	if isChanged {
+		h.ReissueAllGrants()
+	} else {
+		for i, previous := range previousModes {
+			if feeder := grid.FeederIndex(i); h.Draft.FeederMode(feeder) != previous {
+				isChanged = true
+				h.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = h.Draft.Version })
+			}
+		}
+	}
+	if isChanged {
+		h.WakeAllAreas()
+	}
+}
+
+// SetClosingStopped stops or resumes automatic closing. Isolation continues either way.
+func (h *Handler) SetClosingStopped(stopped bool, reason string) {
+	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+		policy.ClosingStopped, policy.StopReason, policy.EntriesLost = stopped, reason, policy.EntriesLost && stopped
+	})
+	h.WakeAllAreas()
+}
+
+// ReissueAllGrants raises every grant's version, for instance after a key rotation.
+func (h *Handler) ReissueAllGrants() {
+	h.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.GrantVersion = h.Draft.Version })
+}

@@ -1,0 +1,96 @@
+// Package request carries out the operators' requests on the leader. Each changes
+// the draft, and must be made between the leader's Begin and Step.
+package request
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/observe"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Handler carries out requests, and confirms tags.
+type Handler struct {
+	*term.Term
+	observer  *observe.Observer
+	releaser  *release.Releaser
+	tagTimers term.Timers[uint64]
+}
+
+// New returns the Handler of a term.
+func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *Handler {
+	h := &Handler{Term: t, observer: observer, releaser: releaser}
+	for _, tag := range t.Draft.Tags() {
+		h.tagTimers.Schedule(tag.Id, t.Now)
+	}
+	return h
+}
+
+// RecordReceipt logs who made a write.
+func (h *Handler) RecordReceipt(receipt *statepb.Receipt) { h.Draft.PutReceipt(receipt) }
+
+// ReportRepair records that segment holds no fault. It clears the outages and the tests that provably precede it.
+func (h *Handler) ReportRepair(segment grid.SegmentIndex) {
+	h.observer.AnchorClocks(segment)
+	repairedMS := term.RoundUpMS(h.StampLogTime())
+	h.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+		record.RepairedMs, record.Probed = repairedMS, false
+		if record.Dead {
+			record.Condition = statepb.Condition_CONDITION_REPAIRED
+		}
+		if record.Carried != statepb.Condition_CONDITION_NONE {
+			record.Carried = statepb.Condition_CONDITION_REPAIRED
+		}
+	})
+	for _, sw := range h.Model.Segments[segment].Switches {
+		h.WakeSwitch(sw)
+	}
+}
+
+// ApprovePlan approves the plan's present steps.
+func (h *Handler) ApprovePlan(active *statepb.Plan) { h.releaser.ApprovePlan(active) }
+
+// AbortPlan cancels a plan, and holds the segments that it served so that it is not made again.
+// Isolation continues under a hold, and grants may already have done it, so a plan with only opens left runs on.
+func (h *Handler) AbortPlan(active *statepb.Plan, reason string) {
+	if active.Purpose != statepb.Purpose_PURPOSE_RESTORATION || active.State != statepb.PlanState_PLAN_STATE_RUNNING ||
+		slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
+			return step.Close && (release.IsWaiting(step) || h.Draft.Switch(grid.SwitchIndex(step.Switch)).Pending.GetAwaitsSupply())
+		}) {
+		h.releaser.CancelPlan(active.Id, reason)
+	}
+	h.setHeld(slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), func(segment grid.SegmentIndex) bool {
+		return !h.Draft.IsDead(segment)
+	}), true)
+	if active.Purpose != statepb.Purpose_PURPOSE_RETURN_TO_NORMAL {
+		return
+	}
+	for _, step := range active.Steps {
+		h.releaser.CancelReturn(grid.SwitchIndex(step.Switch))
+	}
+}
+
+func (h *Handler) setHeld(segments []grid.SegmentIndex, isHeld bool) {
+	for _, segment := range segments {
+		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Held = isHeld })
+		h.WakeSegment(segment)
+	}
+}
+
+// ReleaseHold hands segment, the held segments next to it, and their switches back to automatic restoration.
+func (h *Handler) ReleaseHold(segment grid.SegmentIndex) {
+	held := h.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return h.Draft.Segment(far).Held }, segment).Segments
+	h.setHeld(held, false)
+	for _, member := range held {
+		for _, sw := range h.Model.Segments[member].Switches {
+			if h.Draft.Switch(sw).Held {
+				h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.HeldByOperator = false, false })
+				h.WakeSwitch(sw)
+			}
+		}
+	}
+}

@@ -1,0 +1,87 @@
+package request
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// CheckOperation returns why an operator may not move sw now, or nil.
+func (h *Handler) CheckOperation(sw grid.SwitchIndex, closing bool) error {
+	return h.checkManualMove(sw, closing, release.ByOperator)
+}
+
+func (h *Handler) checkManualMove(sw grid.SwitchIndex, closing bool, authority release.Authority) error {
+	if err := h.releaser.CheckOperable(sw, closing, authority); err != nil {
+		return err
+	}
+	if active, _ := h.Draft.FindStep(sw); active != nil {
+		return fmt.Errorf("plan %d moves this switch; abort or reject it first", active.Id)
+	}
+	if h.Draft.IsClosed(sw) == closing {
+		return errors.New("the switch is already in that position")
+	}
+	if !closing {
+		return nil
+	}
+	return h.releaser.CheckClose(sw, authority)
+}
+
+// OperateSwitch starts a plan that moves one switch, which CheckOperation must allow.
+// A switch that an operator opens, and what that de-energizes, is held.
+func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
+	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_OPERATOR, []plan.Step{{Switch: sw, Close: closing, UnderLoad: !closing}}, nil)
+}
+
+// FindProbeSwitch returns a switch that can line-test the suspect segment from a live side.
+func (h *Handler) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, error) {
+	switch record := h.Draft.Segment(segment); {
+	case !h.Draft.HoldsKnownFault(segment) && record.Condition != statepb.Condition_CONDITION_DOUBTFUL:
+		return grid.None, errors.New("the segment is not marked as faulted")
+	case record.Probed:
+		return grid.None, errors.New("the segment has already been tested in this outage")
+	case slices.ContainsFunc(h.Model.Segments[segment].Switches, h.Draft.MayBeClosed):
+		return grid.None, errors.New("the segment is not isolated")
+	}
+	var refusals []error
+	for _, sw := range h.Model.Segments[segment].Switches {
+		err := h.checkManualMove(sw, true, release.Probe)
+		if !h.Links.HasLineTest(sw) {
+			err = errors.New("the switch has no line test")
+		}
+		if err == nil {
+			return sw, nil
+		}
+		refusals = append(refusals, fmt.Errorf("%s: %w", h.Model.Switches[sw].ID, err))
+	}
+	return grid.None, errors.Join(refusals...)
+}
+
+// Probe starts the deliberate line test through a switch from FindProbeSwitch.
+func (h *Handler) Probe(sw grid.SwitchIndex) uint64 {
+	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_PROBE, []plan.Step{{Switch: sw, Close: true}}, nil)
+}
+
+// MarkIndicator sets whether the fault indicator of sw is ignored.
+func (h *Handler) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
+	h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
+	h.ReissueGrants(sw)
+	h.WakeSwitch(sw)
+}
+
+// MarkPosition records where a crew has left a switch that has no controller.
+func (h *Handler) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
+	h.observer.MarkPosition(sw, isClosed)
+}
+
+// MarkFixed clears the stuck flag of sw.
+func (h *Handler) MarkFixed(sw grid.SwitchIndex) {
+	h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Stuck = false })
+	h.releaser.ForgetSetbacks(sw)
+	h.WakeSwitch(sw)
+}

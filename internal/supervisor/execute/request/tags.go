@@ -1,0 +1,90 @@
+package request
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// PlaceTag logs a tag on a bus or on a switch; the other is grid.None. The tag
+// blocks admission from now on, and is confirmed once it is safe to rely on.
+func (h *Handler) PlaceTag(bus grid.BusIndex, sw grid.SwitchIndex, holder, reason string) uint64 {
+	tag := &statepb.Tag{
+		Id: h.Draft.AllocateID(), Bus: int32(bus), Switch: int32(sw), Holder: holder, Reason: reason,
+		PlacedWallMs: h.Draft.WallMS(), Version: h.Draft.Version,
+	}
+	h.Draft.PutTag(tag)
+	h.tagTimers.Schedule(tag.Id, h.Now)
+	h.noteTagChange(tag)
+	return tag.Id
+}
+
+// ReleaseTag removes a tag.
+func (h *Handler) ReleaseTag(tag *statepb.Tag) {
+	h.Draft.Remove(tag.Id)
+	h.noteTagChange(tag)
+}
+
+func (h *Handler) noteTagChange(tag *statepb.Tag) {
+	if tag.Bus != grid.None {
+		h.WakeSegment(h.Model.Buses[tag.Bus].Segment)
+		return
+	}
+	h.ReissueGrants(grid.SwitchIndex(tag.Switch))
+	h.WakeSwitch(grid.SwitchIndex(tag.Switch))
+}
+
+// ConfirmTags confirms the tags that have become safe to rely on.
+func (h *Handler) ConfirmTags() { h.tagTimers.RunDue(h.Now, nil, h.confirmTag) }
+
+// GetTagDeadline returns when ConfirmTags is next due.
+func (h *Handler) GetTagDeadline() time.Duration { return h.tagTimers.GetDeadline() }
+
+func (h *Handler) confirmTag(id uint64) {
+	tag := h.Draft.Tag(id)
+	if tag == nil || tag.Confirmed {
+		return
+	}
+	if h.Committed.Version < tag.Version || !h.isTagEffective(tag) {
+		h.tagTimers.Schedule(id, h.Now+term.StepInterval)
+		return
+	}
+	confirmed := tag.CloneVT()
+	confirmed.Confirmed = true
+	h.Draft.PutTag(confirmed)
+}
+
+// isTagEffective reports that nothing already under way can defeat the tag, and
+// that no loss of replicas' disks can erase it unnoticed.
+func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
+	if tag.Bus == grid.None {
+		// The controller's grant could still open the switch.
+		sw := grid.SwitchIndex(tag.Switch)
+		if h.Model.Switches[sw].Remote && h.Links.Link(sw).Status.GrantVersion < tag.Version {
+			h.Contacts.RequestStatus(sw, 0, false)
+			return false
+		}
+		if h.Links.Link(sw).Status.Moving || h.Draft.Switch(sw).Pending != nil || h.Draft.IsInDoubt(sw) {
+			return false
+		}
+		return h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed([]grid.SwitchIndex{sw}, tag.Version)
+	}
+	segment := h.Model.Buses[tag.Bus].Segment
+	return !h.mayBeEnergizedUnseen(segment) && (h.Progress.MinMatch >= tag.Version || h.Contacts.IsWitnessed(h.Model.Segments[segment].Switches, tag.Version))
+}
+
+// mayBeEnergizedUnseen reports whether an in-doubt close could energize segment.
+func (h *Handler) mayBeEnergizedUnseen(segment grid.SegmentIndex) bool {
+	// A live segment is safe from any close that is not on its supply path.
+	if !h.Draft.IsDead(segment) && h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return h.Draft.IsClosed(sw) && !h.Draft.IsInDoubt(sw)
+	}, segment).IsSupplied() {
+		return false
+	}
+	return slices.ContainsFunc(h.Walker.WalkClosed(h.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(h.Model.Segments[member].Switches, h.Draft.IsInDoubt)
+	})
+}

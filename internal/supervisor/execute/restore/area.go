@@ -1,0 +1,75 @@
+package restore
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+)
+
+const (
+	// maxJoinedSegments bounds the dead segments that ties join into one area, and so the time of one planning.
+	maxJoinedSegments = 512
+	// maxJointSegments bounds the area that shared plans and competition for capacity make of separate outages. In a dense
+	// blackout, each would otherwise absorb every outage that it touches. journal/runtime-overload.md has the measurements.
+	maxJointSegments = 256
+	// maxPlanningDelay is the longest that an area waits for its planning before the leader counts as overloaded.
+	maxPlanningDelay = time.Second
+)
+
+// isBacklogged reports that some area has waited long for its planning. Separate outages are then planned separately, which is faster.
+func (r *Restorer) isBacklogged() bool { return r.DueAreas.GetDeadline() < r.Now-maxPlanningDelay }
+
+// isIsolatedFault reports a known fault that open switches enclose.
+func isIsolatedFault(t *term.Term, segment grid.SegmentIndex) bool {
+	return t.Draft.HoldsKnownFault(segment) && !slices.ContainsFunc(t.Model.Segments[segment].Switches, t.Draft.MayBeClosed)
+}
+
+// findJoinedDead returns seeds and the dead segments that any switches join to them, short of an isolated fault, in ascending order.
+// If those are too many, or planning is behind, it crosses no open switch between two incidents. Each incident is then
+// planned by itself, and can use a neighbour's supply once that has been restored.
+func (r *Restorer) findJoinedDead(seeds []grid.SegmentIndex) []grid.SegmentIndex {
+	isJoined := func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return r.Draft.IsDead(far) && !isIsolatedFault(r.Term, far) && !isIsolatedFault(r.Term, r.Model.Switches[sw].Across(far))
+	}
+	var joined topology.Component
+	isWhole := !r.isBacklogged()
+	if isWhole {
+		joined, isWhole = r.Walker.WalkAtMost(maxJoinedSegments, isJoined, seeds...)
+	}
+	if !isWhole {
+		joined = r.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			near := r.Model.Switches[sw].Across(far)
+			return isJoined(sw, far) && (r.Draft.MayBeClosed(sw) || r.Draft.Segment(far).Incident == r.Draft.Segment(near).Incident)
+		}, seeds...)
+	}
+	slices.Sort(joined.Segments)
+	return joined.Segments
+}
+
+// findArea returns the dead segments that any switches or a shared plan join to seeds, in ascending order.
+func (r *Restorer) findArea(seeds []grid.SegmentIndex) []grid.SegmentIndex {
+	for {
+		area := r.findJoinedDead(seeds)
+		seeds = slices.Clip(area)
+		var seen []uint64
+		for _, segment := range area {
+			for _, id := range r.Draft.PlansServing(segment) {
+				if slices.Contains(seen, id) {
+					continue
+				}
+				seen = append(seen, id)
+				for _, served := range r.Draft.ActivePlan(id).Segments {
+					if _, isInArea := slices.BinarySearch(area, grid.SegmentIndex(served)); !isInArea && r.Draft.IsDead(grid.SegmentIndex(served)) {
+						seeds = append(seeds, grid.SegmentIndex(served))
+					}
+				}
+			}
+		}
+		if len(seeds) == len(area) {
+			return area
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package restore
+
+import (
+	"math"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// buildConditions tells the planner how long steps take, and where faults may be hidden.
+func (v *planView) buildConditions() *plan.Conditions {
+	settings := &v.Settings
+	conditions := &plan.Conditions{
+		OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime, SupplyDelay: settings.SenseTime / 2,
+		RoundTrip:           v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
+		HasLineTest:         v.Links.HasLineTest,
+		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
+		GetFaultProbability: v.getFaultProbability,
+		GetRemainingTime:    v.releaser.GetRemainingTime,
+	}
+	for _, set := range v.failedSets {
+		// Whether a close repeats any other test depends on the side from which it comes, which planPickups checks.
+		if test := (plan.FailedTest{Certain: set.Reached}); !set.IsExplained && !set.HasRepair() {
+			if set.IsOpen() {
+				test.Possible = set.Suspects
+			}
+			conditions.FailedTests = append(conditions.FailedTests, test)
+		}
+	}
+	return conditions
+}
+
+const (
+	// doubtfulProbability is that of a fault in a segment at which contradictory indications point.
+	doubtfulProbability = 0.5
+	// Around an outage, a storm's faults are about clusterFactor times as dense as in the whole network.
+	clusterFactor = 10
+	// stormWindow is the time constant of the fault rate.
+	stormWindow = 30 * time.Second
+)
+
+// getFaultProbability returns the chance that a dead segment holds a fault which nothing has shown.
+func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
+	if v.getSegment(segment).verdict == estimate.Doubtful {
+		return doubtfulProbability
+	}
+	exposure := min(v.GetDeadTime(segment), stormWindow) + v.Settings.CloseTime
+	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
+}
+
+// faultRate counts the recent incidents, with weights that decay over stormWindow.
+type faultRate struct {
+	count        float64
+	updatedAt    time.Duration
+	lastIncident uint64
+}
+
+func (f *faultRate) getCount(now time.Duration) float64 {
+	return f.count * math.Exp(-float64(now-f.updatedAt)/float64(stormWindow))
+}
+
+// observeIncident counts the incident of a dead segment, unless it has been counted. Ids rise, so a new leader counts some earlier ones too.
+func (f *faultRate) observeIncident(t *term.Term, record *statepb.Segment) {
+	if record.Incident > f.lastIncident {
+		age := time.Duration(t.Draft.WallMS()-record.DeadSinceWallMs) * time.Millisecond
+		*f = faultRate{f.getCount(t.Now) + math.Exp(-float64(max(0, age))/float64(stormWindow)), t.Now, record.Incident}
+	}
+}
+
+// getPerSegment returns the expected faults a second in one segment near an outage. The outage's own fault does not count.
+func (f *faultRate) getPerSegment(t *term.Term) float64 {
+	return clusterFactor * max(0, f.getCount(t.Now)-1) / stormWindow.Seconds() / float64(max(len(t.Model.Segments), 1000))
+}

@@ -1,0 +1,173 @@
+package restore
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/observe"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// decision is the result of planning one area.
+type decision struct {
+	*planView
+	survey observe.Survey
+	// isLimited means that a rating or the voltage limit leaves a segment dead, and backups are the sources around the area.
+	isLimited bool
+	backups   []grid.SourceIndex
+	// approvalFrom is the index of the first step that was planned with an approval in mind.
+	approvalFrom int
+}
+
+// decide surveys an area, and chooses its steps. It changes nothing outside the area's loss times.
+func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
+	d := &decision{planView: r.newPlanView(area)}
+	if d.survey = observe.SurveyArea(d.Term, d.estimate, area); !d.survey.ChangesInputs() {
+		d.chooseSteps()
+	}
+	return d
+}
+
+func (d *decision) chooseSteps() {
+	d.isolateFaults()
+	if d.approvalFrom = len(d.steps); d.Draft.Policy().ClosingStopped || !d.excludeAwaitingTransfer() {
+		return
+	}
+	d.encloseUnknownSwitches()
+	// What can be restored without an approval does not wait for one.
+	d.isAutomaticOnly = true
+	result := d.planPickups(plan.Options{})
+	d.addSteps(result.Steps...)
+	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
+	if slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder) {
+		d.addSteps(d.planPickups(plan.Options{}).Steps...)
+	}
+	if d.isLimited = result.Limited; d.isLimited || len(d.steps) > 0 {
+		d.backups = d.findBackupSources()
+	}
+}
+
+func (v *planView) bordersAdvisoryFeeder(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(v.Model.Segments[segment].Switches, v.touchesAdvisoryFeeder)
+}
+
+func (v *planView) touchesAdvisoryFeeder(sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(v.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return v.Draft.SegmentMode(side) == state.Advisory })
+}
+
+// maxPlanAttempts bounds how often one pickup is planned around closes that the estimator refuses.
+const maxPlanAttempts = 8
+
+// planPickups returns the best plan of which the estimator refuses no close.
+func (v *planView) planPickups(options plan.Options) plan.Result {
+	if !slices.ContainsFunc(v.area, v.CanEnergize) {
+		return plan.Result{}
+	}
+	options.PeakScale, options.Conditions = v.PeakScale, v.buildConditions()
+	for range maxPlanAttempts {
+		result := v.Planner.Plan(v.selectPlannerView(), v.area, options)
+		v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1
+		refused := v.findRefusedClose(result.Steps)
+		if refused == grid.None {
+			return result
+		}
+		v.refused = append(v.refused, refused)
+	}
+	return plan.Result{}
+}
+
+// findRefusedClose returns the first switch among steps whose close would repeat a failed test, or grid.None.
+func (v *planView) findRefusedClose(steps []plan.Step) grid.SwitchIndex {
+	if len(v.failedSets) == 0 {
+		return grid.None
+	}
+	positions := map[grid.SwitchIndex]bool{}
+	isClosed := func(sw grid.SwitchIndex) bool {
+		if isClosed, isMoved := positions[sw]; isMoved {
+			return isClosed
+		}
+		return v.IsClosed(sw)
+	}
+	for _, step := range steps {
+		for _, side := range v.Model.Switches[step.Switch].Segments {
+			if !step.Close || step.Dead || !v.Draft.IsDead(side) {
+				continue
+			}
+			if pickup := v.Walker.WalkClosed(isClosed, side); !pickup.IsSupplied() && v.estimate.CheckEnergize(step.Switch, pickup.Segments) != nil {
+				return step.Switch
+			}
+		}
+		positions[step.Switch] = step.Close
+	}
+	return grid.None
+}
+
+// listProposals separates the steps that need an approval from the others, and those of a large area by its parts.
+func (d *decision) listProposals() (proposals []release.Proposal) {
+	automatic, advisory := release.Proposal{Served: d.area}, release.Proposal{NeedsApproval: true}
+	for index, step := range d.steps {
+		if index < d.approvalFrom && !d.touchesAdvisoryFeeder(step.Switch) {
+			automatic.Moves = append(automatic.Moves, step)
+			continue
+		}
+		advisory.Moves = append(advisory.Moves, step)
+		advisory.Served = append(advisory.Served, d.listServedBy(step)...)
+	}
+	slices.Sort(advisory.Served)
+	advisory.Served = slices.Compact(advisory.Served)
+	for len(d.area) > maxJointSegments && len(automatic.Moves) > 0 {
+		part := release.Proposal{Served: d.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return d.contains(far) }, d.listDeadSides(automatic.Moves[0].Switch)...).Segments}
+		slices.Sort(part.Served)
+		automatic.Moves = slices.DeleteFunc(automatic.Moves, func(move plan.Step) bool {
+			isInPart := len(part.Moves) == 0 || slices.ContainsFunc(d.listDeadSides(move.Switch), func(side grid.SegmentIndex) bool { return slices.Contains(part.Served, side) })
+			if isInPart {
+				part.Moves = append(part.Moves, move)
+			}
+			return isInPart
+		})
+		proposals = append(proposals, part)
+	}
+	return append(proposals, automatic, advisory)
+}
+
+func (v *planView) listDeadSides(sw grid.SwitchIndex) []grid.SegmentIndex {
+	sides := v.Model.Switches[sw].Segments
+	return slices.DeleteFunc(sides[:], func(side grid.SegmentIndex) bool { return !v.Draft.IsDead(side) })
+}
+
+// listServedBy returns the dead segments that wait for a step: those beside it that no automatic step supplies.
+func (d *decision) listServedBy(step plan.Step) (served []grid.SegmentIndex) {
+	isClosedAutomatically := func(sw grid.SwitchIndex) bool {
+		return d.IsClosed(sw) && !slices.ContainsFunc(d.steps[d.approvalFrom:], func(other plan.Step) bool { return other.Switch == sw })
+	}
+	for _, side := range d.listDeadSides(step.Switch) {
+		if component := d.Walker.WalkClosed(isClosedAutomatically, side); !component.IsSupplied() {
+			served = append(served, slices.DeleteFunc(component.Segments, func(segment grid.SegmentIndex) bool { return !d.Draft.IsDead(segment) })...)
+		}
+	}
+	if len(served) == 0 {
+		return d.listDeadSides(step.Switch)
+	}
+	return served
+}
+
+// mayChangeByItself reports whether time alone may change what should be done about a dead segment.
+// A heartbeat can still prove that a fault preceded a repair report.
+func (d *decision) mayChangeByItself(segment grid.SegmentIndex) bool {
+	record := d.Draft.Segment(segment)
+	return !isIsolatedFault(d.Term, segment) || !d.estimate.IsDead(segment) ||
+		record.RepairedMs != 0 && d.ToLocalTime(record.RepairedMs) > d.Times[segment].LostAfter-reviewInterval
+}
+
+// logArea logs, for debugging, what was concluded about each segment.
+func (d *decision) logArea() {
+	for index, segment := range d.area {
+		d.Logger.Debug("segment planned", "segment", d.Model.SegmentID(segment), "verdict", d.segments[index].verdict,
+			"excluded", d.segments[index].isExcluded, "load_scale", d.LoadScale(segment))
+	}
+	for _, set := range d.failedSets {
+		d.Logger.Debug("failed set", "id", set.ID, "reached", set.Reached, "possible", set.Possible, "suspects", set.Suspects, "explained", set.IsExplained)
+	}
+}

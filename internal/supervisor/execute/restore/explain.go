@@ -1,0 +1,149 @@
+package restore
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// The reasons, apart from limits and missing ties, for which a segment stays dead.
+const (
+	causeTagged         = "tagged"
+	causeFaulted        = "faulted"
+	causeZone           = "fault_zone"
+	causeLocating       = "locating"
+	causeUnproved       = "unproved"
+	causeHeld           = "held"
+	causeUnheard        = "unheard"
+	causeMode           = "mode"
+	causeStopped        = "closing_stopped"
+	causeFailedTest     = "failed_line_test"
+	causeUnreportedTest = "unreported_line_test"
+	causeInDoubt        = "switch_in_doubt"
+	causeRefused        = "close_refused"
+	causeRestoring      = "restoring"
+	causeApproval       = "awaiting_approval"
+)
+
+var obstacleCauses = map[error]string{release.ErrTagged: causeTagged, release.ErrUnheard: causeUnheard, release.ErrHeld: causeHeld}
+
+var causeDetails = map[string]string{
+	causeTagged:         release.ErrTagged.Error(),
+	causeHeld:           release.ErrHeld.Error(),
+	causeUnheard:        release.ErrUnheard.Error(),
+	causeFaulted:        "it holds a fault",
+	causeZone:           "it lies in a fault zone that silent or manual switches keep from being divided",
+	causeLocating:       "the indications that would clear it have not arrived",
+	causeUnproved:       "the indications cannot rule out a fault in it, and no switch with a line test can energize it",
+	causeMode:           "its feeder's mode forbids automatic restoration",
+	causeStopped:        "automatic closing is stopped",
+	causeFailedTest:     "a line test failed, and no operable switch can test fewer of its segments",
+	causeUnreportedTest: "a close went unanswered and energized nothing, so its line test may have failed",
+	causeInDoubt:        "a switch on its boundary may be closed, and its controller is silent",
+	causeRestoring:      "a plan is restoring it",
+	causeApproval:       "its plan waits for approval",
+}
+
+// explanation is a cached answer of Explain.
+type explanation struct {
+	reason  plan.Reason
+	validTo time.Duration
+}
+
+// Explain returns why a dead segment is dead. The answer is kept until the
+// area is next planned, so that many consoles cost no more than one.
+func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
+	if cached, ok := r.explanations[segment]; ok && r.Now < cached.validTo {
+		return cached.reason
+	}
+	v := r.newPlanView(r.findArea([]grid.SegmentIndex{segment}))
+	v.allowsApproval, v.avoidsStuck = true, true
+	v.isolateFaults()
+	reasons := map[grid.SegmentIndex]plan.Reason{}
+	for _, reason := range v.planPickups(plan.Options{Explain: true}).Unrestored {
+		reasons[reason.Segment] = reason
+	}
+	for index, member := range v.area {
+		reason, isUnrestored := reasons[member]
+		if cause, sw := v.findCause(member, isUnrestored || !v.CanEnergize(member)); cause != "" {
+			if reason = (plan.Reason{Segment: member, Cause: cause, Detail: causeDetails[cause]}); sw != grid.None {
+				reason.Detail += fmt.Sprintf(" (switch %s)", r.Model.Switches[sw].ID)
+			}
+		}
+		if refusal := r.findRefusal(member); refusal != "" && (isUnrestored || reason.Cause == causeRestoring) && !v.segments[index].isExcluded {
+			reason.Segment, reason.Cause, reason.Detail = member, causeRefused, refusal
+		}
+		r.explanations[member] = explanation{reason, r.Now + term.TransferInterval}
+	}
+	return r.explanations[segment].reason
+}
+
+// findRefusal describes a close into the dead section of segment that admission has just refused, or returns "".
+func (r *Restorer) findRefusal(segment grid.SegmentIndex) string {
+	for _, member := range r.FindDeadComponent(segment) {
+		for _, sw := range r.Model.Segments[member].Switches {
+			if refusal := r.releaser.GetRefusal(sw); refusal != nil {
+				return fmt.Sprintf("the close of %s was not admitted: %v", r.Model.Switches[sw].ID, refusal)
+			}
+		}
+	}
+	return ""
+}
+
+// findCause returns the cause that takes precedence over the planner's, or "", and the switch that it concerns, or grid.None.
+func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (string, grid.SwitchIndex) {
+	s, obstacle := v.getSegment(segment), release.FindObstacle(v.Term, segment, release.Automatic)
+	set := slices.IndexFunc(v.failedSets, func(set *estimate.FailedSet) bool { return !set.IsExplained && slices.Contains(set.Suspects, segment) })
+	findSwitch := func(matches func(grid.SwitchIndex) bool) grid.SwitchIndex {
+		if index := slices.IndexFunc(v.Model.Segments[segment].Switches, matches); index >= 0 {
+			return v.Model.Segments[segment].Switches[index]
+		}
+		return grid.None
+	}
+	inDoubt := findSwitch(func(sw grid.SwitchIndex) bool {
+		return v.Contacts.IsSilent(sw) && (v.isUnexplained(sw) || v.Draft.IsInDoubt(sw))
+	})
+	held := findSwitch(func(sw grid.SwitchIndex) bool { return v.Draft.Switch(sw).Held })
+	silent := findSwitch(func(sw grid.SwitchIndex) bool { return v.Contacts.IsSilent(sw) && v.Draft.MayBeClosed(sw) })
+	switch {
+	case s.verdict == estimate.InZone:
+		return causeZone, silent
+	case s.holdsFault:
+		return causeFaulted, grid.None
+	case obstacle != nil:
+		return obstacleCauses[obstacle], grid.None
+	case v.isUnsettled(segment):
+		return causeLocating, findSwitch(func(sw grid.SwitchIndex) bool { return !v.estimate.IsCurrent(sw, segment) })
+	case v.Draft.SegmentMode(segment) > state.Advisory:
+		return causeMode, grid.None
+	case v.Draft.Policy().ClosingStopped:
+		return causeStopped, grid.None
+	case !isUnrestored && slices.ContainsFunc(v.Draft.PlansServing(segment), func(id uint64) bool {
+		return v.Draft.ActivePlan(id).State == statepb.PlanState_PLAN_STATE_PROPOSED
+	}):
+		return causeApproval, grid.None
+	case !isUnrestored:
+		return causeRestoring, grid.None
+	case inDoubt != grid.None:
+		return causeInDoubt, inDoubt
+	case set >= 0 && v.failedSets[set].IsUnanswered:
+		return causeUnreportedTest, v.failedSets[set].Switch
+	case set >= 0:
+		return causeFailedTest, v.failedSets[set].Switch
+	case s.isExcluded:
+		return causeZone, silent
+	case s.needsLineTest && !v.hasLineTestsAround(segment):
+		return causeUnproved, silent
+	case held != grid.None:
+		return causeHeld, held
+	}
+	return "", grid.None
+}

@@ -1,0 +1,246 @@
+package restore
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/planted"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// planView is the state for which one dead area is planned: released commands and
+// all other plans count as done, which is how a logged plan reserves capacity.
+type planView struct {
+	term.LoadView
+	releaser *release.Releaser
+	estimate *estimate.Estimate
+	// area is sorted, and segments has an element for each of its members.
+	area     []grid.SegmentIndex
+	segments []segmentView
+	// failedSets are the area's sets that a close could repeat.
+	failedSets []*estimate.FailedSet
+	// faultsPerSecond is the rate at which one segment is expected to fail.
+	faultsPerSecond float64
+	// ownPlans are the area's restoration plans, whose waiting steps are decided anew.
+	ownPlans []uint64
+	// steps are those decided so far, and positions their targets.
+	steps     []plan.Step
+	positions map[grid.SwitchIndex]bool
+	// refused lists the switches whose planned closes the estimator has refused.
+	refused []grid.SwitchIndex
+	// allowsApproval admits closes that touch a feeder in advisory mode.
+	allowsApproval bool
+	// isAutomaticOnly leaves the feeders in advisory mode as they stand, since their steps may never be approved.
+	isAutomaticOnly bool
+	// avoidsStuck leaves out the closes that only retry a stuck mechanism.
+	avoidsStuck bool
+
+	work, plannerRunCount int
+}
+
+// segmentView is what the estimate allows for one segment of the area.
+type segmentView struct {
+	verdict estimate.Verdict
+	// holdsFault means that it is, or lies in, the zone of a known fault.
+	holdsFault, needsLineTest, isExcluded bool
+}
+
+func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
+	v := &planView{
+		LoadView: r.NewLoadView(r.Now), releaser: r.releaser, estimate: r.NewEstimate(), area: area,
+		segments: make([]segmentView, len(area)), positions: map[grid.SwitchIndex]bool{}, faultsPerSecond: r.faultRate.getPerSegment(r.Term),
+	}
+	for index, segment := range area {
+		v.segments[index] = v.readSegment(segment)
+		v.Times[segment].LostAfter = v.BoundLossTime(v.estimate, segment)
+		for _, id := range v.Draft.PlansServing(segment) {
+			if v.Draft.ActivePlan(id).Purpose == statepb.Purpose_PURPOSE_RESTORATION && !slices.Contains(v.ownPlans, id) {
+				v.ownPlans = append(v.ownPlans, id)
+			}
+		}
+	}
+	slices.Sort(v.ownPlans)
+	v.excludeUnsettled()
+	return v
+}
+
+func (v *planView) readSegment(segment grid.SegmentIndex) segmentView {
+	verdict := v.estimate.GetVerdict(segment)
+	for _, set := range v.estimate.ListFailedSets(segment) {
+		if !set.IsVoid && !slices.Contains(v.failedSets, set) {
+			v.failedSets = append(v.failedSets, set)
+		}
+	}
+	return segmentView{verdict: verdict, holdsFault: verdict >= estimate.InZone || v.estimate.HasFailedAlone(segment), needsLineTest: v.estimate.NeedsLineTest(segment)}
+}
+
+func (v *planView) contains(segment grid.SegmentIndex) bool {
+	_, isInArea := slices.BinarySearch(v.area, segment)
+	return isInArea
+}
+
+// getSegment returns the view of a segment. Changes to that of one outside the area are discarded.
+func (v *planView) getSegment(segment grid.SegmentIndex) *segmentView {
+	if index, isInArea := slices.BinarySearch(v.area, segment); isInArea {
+		return &v.segments[index]
+	}
+	return &segmentView{isExcluded: true, holdsFault: v.Draft.HoldsKnownFault(segment)}
+}
+
+// isUnsettled reports that awaited indications keep segment from being energized in the best way.
+func (v *planView) isUnsettled(segment grid.SegmentIndex) bool {
+	s := v.getSegment(segment)
+	return !s.holdsFault && (s.verdict == estimate.Pending || s.verdict == estimate.Provisional && !v.hasLineTestsAround(segment))
+}
+
+// hasLineTestsAround reports that every switch that could energize the dead section of segment has a line test.
+func (v *planView) hasLineTestsAround(segment grid.SegmentIndex) bool {
+	return !slices.ContainsFunc(v.FindDeadComponent(segment), func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(v.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return v.Model.Switches[sw].Remote && !v.Links.HasLineTest(sw) })
+	})
+}
+
+// excludeUnsettled keeps out of the plan each closed region whose evidence is still
+// arriving. Planning around the gap would cost operations and a second close.
+func (v *planView) excludeUnsettled() {
+	var unsettled []grid.SegmentIndex
+	for index, segment := range v.area {
+		unexplained := v.findUnexplainedSwitch(segment)
+		v.segments[index].isExcluded = unexplained != grid.None
+		if v.isUnsettled(segment) || unexplained != grid.None && !v.Contacts.IsSilent(unexplained) || len(v.listUncheckedWitnesses(segment)) > 0 {
+			unsettled = append(unsettled, segment)
+		}
+	}
+	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return v.Draft.IsDead(far) && v.IsClosed(sw) && !v.getSegment(far).holdsFault
+	}, unsettled...).Segments {
+		v.getSegment(segment).isExcluded = true
+	}
+}
+
+// listUncheckedWitnesses returns the controllers in contact that could still rule out a lost tag on segment.
+func (v *planView) listUncheckedWitnesses(segment grid.SegmentIndex) []grid.SwitchIndex {
+	if v.IsTagLossExcluded(segment, v.Contacts.IsWitnessChecked) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(v.Model.Segments[segment].Switches), func(sw grid.SwitchIndex) bool {
+		return v.Contacts.IsSilent(sw) || v.Contacts.IsWitnessChecked(sw)
+	})
+}
+
+// findUnexplainedSwitch returns a switch that may join a dead segment to a live
+// one, with no command in progress to explain that, or grid.None.
+func (v *planView) findUnexplainedSwitch(segment grid.SegmentIndex) grid.SwitchIndex {
+	for _, sw := range v.Model.Segments[segment].Switches {
+		if v.isUnexplained(sw) {
+			if _, isReserved := v.getReservedPosition(sw); !isReserved {
+				return sw
+			}
+		}
+	}
+	return grid.None
+}
+
+func (v *planView) isUnexplained(sw grid.SwitchIndex) bool {
+	segments := v.Model.Switches[sw].Segments
+	if planted.IsActive(planted.InDoubtAsOpen) && !v.Draft.IsClosed(sw) {
+		return false
+	}
+	return v.Draft.MayBeClosed(sw) && v.Draft.IsDead(segments[grid.From]) != v.Draft.IsDead(segments[grid.To])
+}
+
+// getReservedPosition returns the target of a step that this view may not change.
+func (v *planView) getReservedPosition(sw grid.SwitchIndex) (isClosed, isReserved bool) {
+	active, step := v.Draft.FindStep(sw)
+	switch {
+	case step == nil || v.Contacts.IsSilent(sw):
+		return false, false
+	case v.releaser.IsCancelled(sw):
+		return false, true
+	case slices.Contains(v.ownPlans, active.Id):
+		return step.Close, step.State == statepb.StepState_STEP_STATE_RELEASED
+	// A close that waits for an approval reserves capacity only against others that do.
+	case !v.allowsApproval && step.Close && release.IsAwaitingApproval(active, step):
+		return false, true
+	}
+	return step.Close, !planted.IsActive(planted.NoReservation)
+}
+
+// IsClosed implements plan.View.
+func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
+	if isClosed, isDecided := v.positions[sw]; isDecided && !v.isFrozen(sw) {
+		return isClosed
+	}
+	if !v.Draft.IsReserved(sw) && !v.Draft.IsInDoubt(sw) || v.avoidsStuck && v.Draft.Switch(sw).Stuck {
+		return v.Draft.IsClosed(sw) && !v.isUnexplained(sw)
+	}
+	if isClosed, isReserved := v.getReservedPosition(sw); isReserved {
+		return isClosed
+	}
+	if planted.IsActive(planted.InDoubtAsOpen) {
+		return v.Draft.IsClosed(sw) && !v.isUnexplained(sw)
+	}
+	// An unverified tie between two live feeders is planned as open; admission waits for the proof.
+	return (v.Draft.IsClosed(sw) || v.Draft.Switch(sw).Pending.GetClose() || v.Draft.IsInDoubt(sw) && v.IsDeadSwitch(sw) && v.Contacts.IsSilent(sw)) && !v.isUnexplained(sw)
+}
+
+// isFrozen reports a switch that the present pass may neither move nor count as moved.
+func (v *planView) isFrozen(sw grid.SwitchIndex) bool {
+	return v.isAutomaticOnly && v.touchesAdvisoryFeeder(sw)
+}
+
+func (v *planView) isAvailable(sw grid.SwitchIndex) bool {
+	_, isReserved := v.getReservedPosition(sw)
+	return !isReserved && v.Draft.Switch(sw).Pending == nil && v.releaser.IsOperable(sw)
+}
+
+// CanOpen implements plan.View.
+func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
+	segments := v.Model.Switches[sw].Segments
+	if v.Draft.SwitchMode(sw) == state.Advisory && (v.Draft.Segment(segments[grid.From]).Held || v.Draft.Segment(segments[grid.To]).Held) {
+		return false // An operator rejected the plan, its opens included.
+	}
+	_, isDecided := v.positions[sw]
+	return !isDecided && !v.isFrozen(sw) && v.IsDeadSwitch(sw) && v.isAvailable(sw) && v.Draft.SwitchMode(sw) <= state.Advisory
+}
+
+// CanOpenUnderLoad implements plan.View.
+func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
+	segments := v.Model.Switches[sw].Segments
+	return !v.Draft.IsDead(segments[grid.From]) && !v.Draft.IsDead(segments[grid.To]) &&
+		v.isAvailable(sw) && !v.Draft.Switch(sw).Stuck && v.Draft.SwitchMode(sw) == state.Automatic
+}
+
+// CanClose implements plan.View.
+func (v *planView) CanClose(sw grid.SwitchIndex) bool {
+	record := v.Draft.Switch(sw)
+	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
+		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw)
+}
+
+// CanEnergize implements plan.View.
+func (v *planView) CanEnergize(segment grid.SegmentIndex) bool {
+	mode := v.Draft.SegmentMode(segment)
+	if !v.Draft.IsDead(segment) {
+		return !v.Draft.IsSegmentTagged(segment) && mode == state.Automatic
+	}
+	s := v.getSegment(segment)
+	return !s.isExcluded && !s.holdsFault && s.verdict.AllowsLineTest() && (mode == state.Automatic || mode == state.Advisory && !v.isAutomaticOnly) &&
+		release.FindObstacle(v.Term, segment, release.Automatic) == nil
+}
+
+// addSteps decides steps. A close of a switch that an earlier step opens is left
+// to a later round, when the open has been read back.
+func (v *planView) addSteps(steps ...plan.Step) {
+	for _, step := range steps {
+		if _, isDecided := v.positions[step.Switch]; !isDecided {
+			v.steps = append(v.steps, step)
+		}
+		v.positions[step.Switch] = step.Close
+	}
+}

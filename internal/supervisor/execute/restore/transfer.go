@@ -1,0 +1,110 @@
+package restore
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// A transfer moves live load to another feeder, to free capacity for a pickup.
+
+// transferPace limits how often live customers are interrupted for one dead segment.
+type transferPace struct {
+	count     int
+	notBefore time.Duration
+}
+
+// After maxTransfersPerOutage transfers, or one that interrupted customers in vain, the next waits for
+// transferPause. Each further one waits twice as long, up to maxTransferPauseDoublings times.
+const (
+	maxTransfersPerOutage     = 4
+	transferPause             = time.Minute
+	maxTransferPauseDoublings = 6
+)
+
+// getTransferPace returns the pace after transferCount transfers for one outage.
+func (r *Restorer) getTransferPace(transferCount int) transferPace {
+	if transferCount < maxTransfersPerOutage {
+		return transferPace{count: transferCount}
+	}
+	return transferPace{transferCount, r.Now + transferPause<<min(transferCount-maxTransfersPerOutage, maxTransferPauseDoublings)}
+}
+
+// pauseFailedTransfers follows the transfers that interrupted customers and did not move them.
+func (r *Restorer) pauseFailedTransfers() {
+	for _, segment := range r.FailedTransfers {
+		if r.Draft.IsDead(segment) {
+			r.putTransferPace(segment, r.getTransferPace(max(r.findTransferPace(segment).count, maxTransfersPerOutage)))
+		}
+	}
+	r.FailedTransfers = nil
+}
+
+// pacedOutage identifies one outage of one segment.
+type pacedOutage struct {
+	incident uint64
+	pace     transferPace
+}
+
+func (r *Restorer) findTransferPace(segment grid.SegmentIndex) transferPace {
+	if paced := r.transfers[segment]; paced.incident == r.Draft.Segment(segment).Incident {
+		return paced.pace
+	}
+	return transferPace{}
+}
+
+func (r *Restorer) putTransferPace(segment grid.SegmentIndex, pace transferPace) {
+	r.transfers[segment] = pacedOutage{r.Draft.Segment(segment).Incident, pace}
+}
+
+// startTransfer starts the next transfer of live load that lets more of a settled area
+// be picked up. The pickup is planned when it is done, so the interrupted customers
+// can always return to their own feeder.
+func (r *Restorer) startTransfer(d *decision) {
+	transferCount := 0
+	for _, segment := range d.area {
+		pace := r.findTransferPace(segment)
+		if d.isUnsettled(segment) || r.Now < pace.notBefore || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
+			return !r.releaser.IsStalled(r.Draft.ActivePlan(id))
+		}) {
+			return
+		}
+		transferCount = max(transferCount, pace.count)
+	}
+	d.allowsApproval, d.isAutomaticOnly, d.work = false, true, 0
+	next := transferPace{transferCount, r.Now + term.TransferInterval}
+	steps := d.planPickups(plan.Options{MoveLiveLoad: true}).Steps
+	r.workInStep += d.work
+	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.UnderLoad && !step.Close })
+	if index >= 0 && r.releaser.CheckTransfer(steps[index].Switch, steps[index+1].Switch, release.Automatic) == nil {
+		r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, steps[index:index+2], d.area)
+		// An earlier request for the normal configuration would undo the transfer before the pickup.
+		r.releaser.CancelReturn(steps[index].Switch)
+		r.releaser.CancelReturn(steps[index+1].Switch)
+		next = r.getTransferPace(transferCount + 1)
+	}
+	for _, segment := range d.area {
+		r.putTransferPace(segment, next)
+	}
+}
+
+// excludeAwaitingTransfer keeps out of the plan the segments for which a transfer is freeing
+// capacity. It reports whether the area has others, which need not wait for that.
+func (v *planView) excludeAwaitingTransfer() (hasOthers bool) {
+	for index, segment := range v.area {
+		if slices.ContainsFunc(v.Draft.PlansServing(segment), func(id uint64) bool {
+			active := v.Draft.ActivePlan(id)
+			return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER && !v.releaser.IsStalled(active)
+		}) {
+			v.segments[index].isExcluded = true
+		} else {
+			hasOthers = true
+		}
+	}
+	return hasOthers
+}

@@ -1,0 +1,98 @@
+package term
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// LoadView gives each segment's load multiplier at the highest forecast load.
+type LoadView struct {
+	*Term
+	// logTime decides which forecast steps and cold loads are past.
+	logTime   time.Duration
+	PeakScale float64
+}
+
+// NewLoadView returns the view that bounds the load from a local time on.
+func (t *Term) NewLoadView(since time.Duration) LoadView {
+	view := LoadView{t, t.Draft.LogTime(since), t.Settings.PeakScale}
+	if scales := view.ForecastScales(); len(scales) > 0 {
+		view.PeakScale = slices.Max(scales)
+	}
+	return view
+}
+
+// ForecastScales returns the scales of the forecast steps that are not yet past.
+// Log time never runs ahead, so no step is dropped early.
+func (v LoadView) ForecastScales() []float64 {
+	forecast := v.Draft.Policy().Forecast
+	var scales []float64
+	for i, step := range forecast {
+		if i == len(forecast)-1 || v.logTime < FromMS(forecast[i+1].FromMs) {
+			scales = append(scales, step.Scale)
+		}
+	}
+	return scales
+}
+
+// WarmScale is the multiplier without cold load.
+func (v LoadView) WarmScale(segment grid.SegmentIndex) float64 {
+	return v.PeakScale * max(1, v.Draft.Segment(segment).MeasuredFactor)
+}
+
+// LoadScale includes cold load: for a dead segment, what a close released now could cause.
+func (v LoadView) LoadScale(segment grid.SegmentIndex) float64 {
+	factor := v.getHeldColdFactor(segment)
+	if v.Draft.IsDead(segment) {
+		factor = max(factor, v.Settings.ColdLoad.GetFactor(v.GetDeadTime(segment)+v.GetCloseDelay()))
+	}
+	return v.WarmScale(segment) * factor
+}
+
+// InterruptedScale is LoadScale for a live segment after a transfer.
+func (v LoadView) InterruptedScale(segment grid.SegmentIndex) float64 {
+	return v.WarmScale(segment) * max(v.getHeldColdFactor(segment), v.Settings.ColdLoad.GetFactor(v.GetCloseDelay()+BlockedTimeout))
+}
+
+// getHeldColdFactor returns the factor that earlier outages still cause.
+func (v LoadView) getHeldColdFactor(segment grid.SegmentIndex) float64 {
+	factor := 1.0
+	for _, cold := range v.Draft.Segment(segment).ColdLoads {
+		if v.logTime < FromMS(cold.UntilMs) {
+			factor = max(factor, cold.Factor)
+		}
+	}
+	return factor
+}
+
+// GetDeadTime returns an upper bound on how long a dead segment has been so.
+func (t *Term) GetDeadTime(segment grid.SegmentIndex) time.Duration {
+	return telemetry.Lengthen(t.Now - t.Times[segment].LostAfter)
+}
+
+// BoundLossTime returns the value of SegmentTimes.LostAfter that an estimate proves.
+func (t *Term) BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) time.Duration {
+	deadTime, isBounded := e.GetDeadTime(segment)
+	if !isBounded {
+		return state.Never
+	}
+	// No switch remembers the outage of a segment that a crew has joined to a later one.
+	if record := t.Draft.Segment(segment); record.Dead && !e.IsMeasured(segment) {
+		deadTime = max(deadTime, time.Duration(t.Draft.WallMS()-record.DeadSinceWallMs)*time.Millisecond)
+	}
+	return t.Now - deadTime
+}
+
+// GetCloseDelay is the longest time from the release of any close until it is sensed.
+func (t *Term) GetCloseDelay() time.Duration { return t.GetSettleDelay(t.maxCloseTime) }
+
+// GetSettleDelay is the longest time from the release of a command until a move that takes travelTime is sensed.
+func (t *Term) GetSettleDelay(travelTime time.Duration) time.Duration {
+	return fieldlink.CommandLifetime + travelTime + t.Settings.SenseTime + ExpiryMargin
+}

@@ -1,0 +1,59 @@
+package term
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// Log time stops while there is no leader. The cabinet clocks do not, so a later leader catches up by them.
+// Running ahead would end a cold load early, and prove orders that do not hold. So every entry that holds a
+// log time renews the anchor, and log time gains only what both a cabinet and the wall clock have measured since.
+
+// minLogTimeJump is the smallest gain that is worth voiding the stamps sent before it.
+const minLogTimeJump = 500 * time.Millisecond
+
+// StampLogTime returns the present log time, for use in a record.
+func (t *Term) StampLogTime() time.Duration {
+	t.Draft.PutTimeAnchor(func() (clocks []*statepb.ClockReading) {
+		for _, sw := range t.Contacts.ChooseWitnesses() {
+			if link := t.Links.Link(sw); link.SampledAfter != state.Never {
+				reading := link.Status.Time + telemetry.Lengthen(t.Now-link.SampledAfter) + time.Millisecond
+				clocks = append(clocks, &statepb.ClockReading{Address: uint32(t.Model.GetAddress(sw)), Cabinet: link.Status.Cabinet, TimeMs: RoundUpMS(reading)})
+			}
+		}
+		return clocks
+	})
+	return t.Draft.LogTime(t.Now)
+}
+
+// catchUpLogTime adds to log time whatever it has provably missed since its anchor.
+func (t *Term) catchUpLogTime() {
+	anchor := t.Draft.TimeAnchor()
+	for _, clock := range anchor.GetClocks() {
+		sw := t.Model.FindSwitchAt(int(clock.Address))
+		if sw == grid.None || !t.Links.Link(sw).IsHeard() || t.Links.Link(sw).Status.Cabinet != clock.Cabinet {
+			continue
+		}
+		elapsed := min(t.Links.Link(sw).GetClockBound(t.Now)-FromMS(clock.TimeMs), time.Duration(t.Draft.WallMS()-anchor.WallMs)*time.Millisecond)
+		if proved := FromMS(anchor.LogTimeMs) + telemetry.Shorten(max(0, elapsed)); proved > t.Draft.LogTime(t.Now)+minLogTimeJump {
+			t.Draft.AdvanceLogTime(proved)
+			t.steadySince = t.Now
+		}
+	}
+}
+
+// ToLocalTime returns the local time at which log time reaches logTimeMS.
+func (t *Term) ToLocalTime(logTimeMS uint64) time.Duration {
+	return t.Now + FromMS(logTimeMS) - t.Draft.LogTime(t.Now)
+}
+
+// RoundUpMS converts a time for a record.
+func RoundUpMS(at time.Duration) uint64 { return uint64((at + time.Millisecond - 1).Milliseconds()) }
+
+// FromMS converts a record's time.
+func FromMS(milliseconds uint64) time.Duration { return fieldlink.FromMilliseconds(milliseconds) }

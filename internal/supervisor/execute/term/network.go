@@ -1,0 +1,84 @@
+package term
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// IsDeadSwitch reports that both sides of sw are dead.
+func (t *Term) IsDeadSwitch(sw grid.SwitchIndex) bool {
+	segments := t.Model.Switches[sw].Segments
+	return t.Draft.IsDead(segments[grid.From]) && t.Draft.IsDead(segments[grid.To])
+}
+
+// FindSource returns the source that closed switches join to segment, or grid.None.
+func (t *Term) FindSource(segment grid.SegmentIndex) grid.SourceIndex {
+	if source := t.Model.Segments[segment].Source; source != grid.None {
+		return source
+	}
+	if path := t.Walker.FindSupplyPath(t.Draft.IsClosed, segment); path != nil {
+		return t.Model.Feeders[t.Model.Switches[path[len(path)-1]].Heads].Source
+	}
+	return grid.None
+}
+
+// FindDeadComponent returns the dead segments that closed switches join to segment.
+func (t *Term) FindDeadComponent(segment grid.SegmentIndex) []grid.SegmentIndex {
+	if !t.Draft.IsDead(segment) {
+		return nil
+	}
+	return t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return t.Draft.IsClosed(sw) && t.Draft.IsDead(far)
+	}, segment).Segments
+}
+
+// FindInterrupted returns the segments that lose their path to a source if sw opens.
+func (t *Term) FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex {
+	for _, segment := range t.Model.Switches[sw].Segments {
+		side := t.Walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && t.Draft.MayBeClosed(other) }, segment)
+		if !side.IsSupplied() && len(side.Segments) > 0 {
+			return side.Segments
+		}
+	}
+	return nil
+}
+
+// GetSettledTime returns a local time after which no command issued before the switch came into doubt can still move it.
+func (t *Term) GetSettledTime(sw grid.SwitchIndex) time.Duration {
+	record := t.Draft.Switch(sw)
+	return t.ToLocalTime(max(record.Pending.GetSettledMs(), record.UnverifiedUntilMs))
+}
+
+// IsUnderWay reports that an unresolved command can still move sw.
+func (t *Term) IsUnderWay(sw grid.SwitchIndex) bool {
+	return t.Draft.Switch(sw).Pending != nil && t.Now < t.GetSettledTime(sw)
+}
+
+// ReissueGrants raises the grant version of the feeders at sw. Each controller gets
+// its new grant with the answer to its next heartbeat.
+func (t *Term) ReissueGrants(sw grid.SwitchIndex) {
+	for _, segment := range t.Model.Switches[sw].Segments {
+		if feeder := t.Model.Segments[segment].Feeder; feeder != grid.None {
+			t.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = t.Draft.Version })
+		}
+	}
+}
+
+// IsTagLossExcluded reports that isChecked holds for enough boundary controllers of
+// segment, each of which has witnessed any tag confirmed on it. One that cannot
+// have forgotten its witness is enough. Otherwise all of them are needed.
+func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.SwitchIndex) bool) bool {
+	isEveryChecked := true
+	for _, sw := range t.Model.Segments[segment].Switches {
+		switch record := t.Draft.Switch(sw); {
+		case !t.Model.Switches[sw].Remote:
+		case !isChecked(sw):
+			isEveryChecked = false
+		case !record.WitnessInDoubt && record.Boot == t.Links.Link(sw).Status.Boot:
+			return true
+		}
+	}
+	return isEveryChecked
+}

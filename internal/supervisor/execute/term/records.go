@@ -1,0 +1,101 @@
+package term
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// NewEstimate returns the estimate for the draft and the newest statuses. It is void once either changes.
+func (t *Term) NewEstimate() *estimate.Estimate {
+	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, MaxTripTime: t.Settings.GetMaxTripTime()}
+	return estimate.New(t.Model, settings, records{t})
+}
+
+// records presents the draft to the estimator. A status adds only the time up to which a record is complete.
+type records struct{ *Term }
+
+func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
+	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
+	record := estimate.SwitchRecord{
+		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(logged),
+		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), HasBadIndicator: logged.IndicatorBad,
+	}
+	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetSilentSince(sw)+UnreachableTime)
+	if r.IsLogged(sw) {
+		record.Anchors = r.AppendStatusAnchors(slices.Clip(record.Anchors), sw, link.ReceivedAt)
+		record.CompleteUntil, record.IsMoving = link.Status.Time, link.Status.Moving
+		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), link.SampledAfter != state.Never
+	}
+	if sighting := logged.Inferred; sighting != nil {
+		record.Sighting = &estimate.Sighting{IsClosed: logged.Closed, IsByPerson: sighting.ByPerson, LogTime: FromMS(sighting.LogTimeMs)}
+	}
+	return record
+}
+
+func (r records) getCommand(logged *statepb.Switch) *estimate.Command {
+	pending := logged.Pending
+	switch {
+	case logged.Unverified:
+		return &estimate.Command{CanClose: true, CanOpen: true, Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs()))}
+	case pending == nil:
+		return nil
+	}
+	command := &estimate.Command{
+		CanClose: pending.Close, CanOpen: !pending.Close, CanInterrupt: !pending.Close && !pending.OnlyIfDead,
+		Target: grid.None, ReleasedAt: FromMS(pending.ReleasedMs), SettledAt: FromMS(pending.SettledMs),
+	}
+	if pending.Close && !pending.Dead {
+		command.Target = grid.SegmentIndex(pending.Energizes[0])
+	}
+	return command
+}
+
+var carriedVerdicts = map[statepb.Condition]estimate.Verdict{
+	statepb.Condition_CONDITION_SUSPECT:  estimate.Faulted,
+	statepb.Condition_CONDITION_FAULTED:  estimate.Faulted,
+	statepb.Condition_CONDITION_DOUBTFUL: estimate.Doubtful,
+}
+
+func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRecord {
+	logged := r.Draft.Segment(segment)
+	record := estimate.SegmentRecord{RepairedAt: FromMS(logged.RepairedMs), HasCarriedVerdict: logged.Carried != statepb.Condition_CONDITION_NONE}
+	if record.HasCarriedVerdict {
+		record.CarriedVerdict = carriedVerdicts[logged.Carried]
+	}
+	return record
+}
+
+func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
+	for _, test := range r.Draft.FailedTestsOf(segment) {
+		tests = append(tests, estimate.Test{
+			ID: test.Id, Switch: grid.SwitchIndex(test.Switch), IsUnanswered: test.Assumed,
+			Segments: state.ConvertIndexes[grid.SegmentIndex](test.Segments), Certain: state.ConvertIndexes[grid.SegmentIndex](test.Certain),
+			ReleasedAt: FromMS(test.ReleasedMs), SettledAt: FromMS(test.SettledMs), CabinetTime: FromMS(test.CabinetMs),
+		})
+	}
+	return tests
+}
+
+// IsLogged reports that the draft holds exactly the events up to the newest status of sw.
+func (t *Term) IsLogged(sw grid.SwitchIndex) bool {
+	logged, link := t.Draft.Switch(sw), t.Links.Link(sw)
+	return link.IsHeard() && link.Status.Cabinet == logged.Cabinet && link.Status.Sequence == logged.Sequence &&
+		link.Status.Time >= t.Draft.Observation(sw).CompleteUntil
+}
+
+// AppendStatusAnchors appends what the newest status of sw proves about its cabinet clock: that it followed
+// a stamp of this term, and that it had reached some time by the local time arrivedBy.
+func (t *Term) AppendStatusAnchors(anchors []estimate.Anchor, sw grid.SwitchIndex, arrivedBy time.Duration) []estimate.Anchor {
+	link := t.Links.Link(sw)
+	if anchors = slices.Grow(anchors, 2); link.ContactAt >= t.steadySince {
+		anchors = append(anchors, estimate.Anchor{LogTime: t.Draft.LogTime(link.ContactAt), CabinetTime: link.ContactTime})
+	}
+	arrivedBy = max(arrivedBy, t.steadySince)
+	return append(anchors, estimate.Anchor{LogTime: t.Draft.LogTime(arrivedBy), CabinetTime: link.GetClockBound(arrivedBy), IsArrival: true})
+}

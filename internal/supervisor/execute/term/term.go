@@ -1,0 +1,131 @@
+// Package term holds what the parts of the leader share during one Raft term: the draft of
+// the log, the clocks, the radio contact, and the work that is due. It makes no decision.
+package term
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/contact"
+	"fenmark.example/fenmark/internal/supervisor/limits"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+)
+
+// Config connects a term to its replica.
+type Config struct {
+	Settings  Settings
+	Committed *state.State
+	Links     *telemetry.Table
+	Tools     *Tools
+	Field     contact.Field
+	// Counters counts rare events by name.
+	Counters map[string]uint64
+	Logger   *slog.Logger
+	// Number is the Raft term.
+	Number uint64
+	// UnprovedElection means that committed entries may be missing from the log.
+	UnprovedElection bool
+	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
+	MinRecoveryTime time.Duration
+	// LastChangeIndex is a lower bound on the index of the last inherited entry that holds records.
+	LastChangeIndex uint64
+}
+
+// Progress is the replication layer's view at the start of a step.
+type Progress struct {
+	// NextIndex is the log index of the next entry, and so the epoch of its commands.
+	NextIndex uint64
+	// MinMatch is the highest index that every replica holds.
+	MinMatch uint64
+	// DiscardedIndex is the highest index at which a replica discarded an entry that may have been committed.
+	DiscardedIndex uint64
+	// HistoryConflict reports proof that committed entries were lost.
+	HistoryConflict bool
+	// CommitLatency is the longest recent time from a proposal to its commit.
+	CommitLatency time.Duration
+	// InputDelay is how long urgent statuses have lately waited in the replica's own queues.
+	InputDelay time.Duration
+}
+
+// Tools holds the model-sized work areas of one goroutine. They outlive a term, so that a failover allocates little.
+type Tools struct {
+	Walker    *topology.Walker
+	Limits    *limits.Checker
+	Admission *admit.Checker
+	Planner   *plan.Planner
+	Solver    *powerflow.Solver
+}
+
+// NewTools returns the work areas for model.
+func NewTools(model *grid.Model) *Tools {
+	checker := limits.NewChecker(model)
+	return &Tools{topology.NewWalker(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model)}
+}
+
+// Term is the state that the leader's parts share.
+type Term struct {
+	Config
+	*Tools
+	Agenda
+	Model    *grid.Model
+	Draft    *state.Draft
+	Contacts *contact.Manager
+	Progress Progress
+	// Now is the local time of the present step, Wall its wall time, and Since the start of the term.
+	Now, Since time.Duration
+	Wall       time.Time
+	// Times holds local time bounds for each segment.
+	Times []SegmentTimes
+
+	// steadySince is the local time from which log time has run without a jump.
+	steadySince time.Duration
+	// maxCloseTime is the travel time of the slowest switch that has a controller.
+	maxCloseTime time.Duration
+}
+
+// SegmentTimes bounds a segment's changes on the local clock.
+type SegmentTimes struct {
+	// LostAfter precedes the start of the present outage. It is state.Never if nothing bounds that.
+	LostAfter time.Duration
+	// ChangedBefore follows every change of the segment's voltage and of its switches.
+	ChangedBefore time.Duration
+}
+
+// New starts a term. config.Committed must include an entry of that term.
+func New(config Config, now time.Duration) *Term {
+	model, settings := config.Committed.Model, config.Settings
+	t := &Term{
+		Config: config, Tools: config.Tools, Model: model, Draft: state.NewDraft(config.Committed), Now: now, Since: now, steadySince: now,
+		Times:  slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)),
+		Agenda: Agenda{areas: make([]areaPace, len(model.Segments))},
+	}
+	for i := range model.Switches {
+		if device := &model.Switches[i]; device.Remote {
+			t.maxCloseTime = max(t.maxCloseTime, device.GetCloseTime(settings.CloseTime))
+		}
+	}
+	t.Contacts = contact.NewManager(contact.Config{
+		Model: model, Committed: config.Committed, Draft: t.Draft.State, Links: config.Links, Field: config.Field,
+		Settings: contact.Settings{CollectorKbitS: settings.CollectorKbitS, SenseTime: settings.SenseTime, OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime},
+		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime,
+	}, now)
+	return t
+}
+
+// SetClocks starts a step.
+func (t *Term) SetClocks(now time.Duration, wall time.Time, progress Progress) {
+	t.Now, t.Wall, t.Progress = now, wall, progress
+	t.Draft.Begin(now, wall, progress.NextIndex)
+	t.catchUpLogTime()
+}
+
+// IsDebugging reports whether the logger takes debug records.
+func (t *Term) IsDebugging() bool { return t.Logger.Enabled(context.Background(), slog.LevelDebug) }

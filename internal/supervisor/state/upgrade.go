@@ -1,0 +1,33 @@
+package state
+
+import "fenmark.example/fenmark/internal/supervisor/state/statepb"
+
+// upgradedSettleMS is longer than a command of format 1 can take to expire and travel.
+const upgradedSettleMS = 10_000
+
+// upgradeEntry converts an entry or a snapshot of format 1, which logged conclusions and no
+// events. Its faults and failed tests are carried over as findings whose events are lost.
+func upgradeEntry(entry *statepb.Entry) {
+	entry.Format, entry.TimeAnchor = Format, nil
+	for _, record := range entry.Switches {
+		if command := record.Pending; command != nil {
+			command.SettledMs = entry.LogTimeMs + upgradedSettleMS
+		}
+	}
+	for _, record := range entry.Segments {
+		// A person's open shows no fault.
+		if record.Carried = record.Condition; record.Held && record.Carried == statepb.Condition_CONDITION_NONE {
+			record.Carried = statepb.Condition_CONDITION_REPAIRED
+		}
+		record.RepairedMs = 0 // Its effect is in the conditions and the tests.
+	}
+	for _, test := range entry.FailedTests {
+		test.ReleasedMs, test.SettledMs = entry.LogTimeMs, entry.LogTimeMs
+		if len(test.Certain) == 0 {
+			test.Certain = test.Segments // Some of the tested segments have passed since, and these are the rest.
+		}
+	}
+	for _, plan := range entry.Plans {
+		plan.NeedsApproval = plan.State == statepb.PlanState_PLAN_STATE_PROPOSED
+	}
+}
