@@ -57,7 +57,6 @@ var features = []feature{
 	{name: "disk-loss", probability: 0.2, changeScenario: (*drawer).drawDiskLoss},
 	{name: "silent-restart", probability: 0.05, changeScenario: (*drawer).drawSilentRestart},
 	{name: "clocks", probability: 0.25, changeScenario: (*drawer).drawClockSkew},
-	{name: "sectionalizing", probability: 0.2, changeScenario: func(d *drawer) { d.options.SectionSize = d.DrawInteger(1, 3) }},
 	{name: "perturb", probability: 0.6, singleFaultProbability: 0.3, changeScenario: func(d *drawer) { d.options.Perturb = true }},
 }
 

@@ -97,7 +97,6 @@ func (s *shrinker) simplifySettings(ctx context.Context) (isSmaller bool) {
 	reference := scenario.Default()
 	for _, change := range []func(*Case){
 		func(c *Case) { c.Options.Perturb = false },
-		func(c *Case) { c.Options.SectionSize = 0 },
 		func(c *Case) { c.Scenario.Radio = reference.Radio },
 		func(c *Case) { c.Scenario.Switching = reference.Switching },
 		func(c *Case) { c.Scenario.Switching.TravelSpread = 0 },

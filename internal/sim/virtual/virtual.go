@@ -42,8 +42,6 @@ type Options struct {
 	// Perturb draws from the seed what should not matter: batching, the delay
 	// between replicas, the snapshot interval, and forged or replayed datagrams.
 	Perturb bool
-	// SectionSize, unless 0, has the feeders sectionalize into sections of that size, storm or not.
-	SectionSize int `json:"section_size"`
 	// Log, if set, receives every node's debug log, stamped with virtual time.
 	Log io.Writer
 	// LogDatagrams adds each delivered field datagram but heartbeats and their acknowledgements.
