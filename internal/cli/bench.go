@@ -182,7 +182,7 @@ func (c *benchCommand) measureRun(ctx context.Context, console *Console, workloa
 
 func measureSimulation(ctx context.Context, model *grid.Model, played *scenario.Scenario, options virtual.Options, directory string) (*bench.Result, error) {
 	run := bench.Run{Model: model, Scenario: played, Seed: options.Seed}
-	options.Log = &run.Log
+	options.Log, options.OmitDebugLog = &run.Log, true
 	simulated, err := virtual.Run(ctx, model, played, options)
 	if err := errors.Join(err, writeSimulation(directory, model, played, simulated)); err != nil {
 		return nil, err

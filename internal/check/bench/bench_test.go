@@ -138,7 +138,7 @@ func TestLeaderTimingsReachTheReport(t *testing.T) {
 	model, played, err := workload.Generate(nil, 1)
 	check(t, err)
 	run := Run{Model: model, Scenario: played}
-	simulated, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Log: &run.Log})
+	simulated, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Log: &run.Log, OmitDebugLog: true})
 	check(t, err)
 	run.Records, run.Radio = simulated.Records, simulated.Radio
 	result, summary := run.AnalyzeTrace()

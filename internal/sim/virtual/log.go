@@ -19,7 +19,11 @@ func (s *simulation) createLogger() *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(s.Log, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: replaceTime}))
+	level := slog.LevelDebug
+	if s.OmitDebugLog {
+		level = slog.LevelInfo
+	}
+	return slog.New(slog.NewTextHandler(s.Log, &slog.HandlerOptions{Level: level, ReplaceAttr: replaceTime}))
 }
 
 // formatTime returns the seconds since time 0 or, before it, since the first boot.

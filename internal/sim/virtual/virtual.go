@@ -44,6 +44,8 @@ type Options struct {
 	Perturb bool
 	// Log, if set, receives every node's debug log, stamped with virtual time.
 	Log io.Writer
+	// OmitDebugLog leaves out of Log the records below level Info.
+	OmitDebugLog bool
 	// LogDatagrams adds each delivered field datagram but heartbeats and their acknowledgements.
 	LogDatagrams bool
 	// DigestStatuses computes Result.StatusDigest.
