@@ -239,3 +239,15 @@ func TestLostTagsAreFoundAtTheirReleaseAndAtTheEnd(t *testing.T) {
 		{T: 5 * time.Second, Type: trace.TypeTagLost, Bus: "a1"}, {T: 30*time.Second - sweepLead, Type: trace.TypeTagLost, Bus: "b1"},
 	})
 }
+
+func TestOmittedSwitchIsRecordedAsUnknown(t *testing.T) {
+	h := createHarness(t, "", false)
+	h.answer = func(request Request) proto.Message {
+		if query, isQuery := request.Message.(*fenmarkv1.GetSwitchStatesRequest); isQuery && query.Feeders[0] == "fb" {
+			return &fenmarkv1.GetSwitchStatesResponse{}
+		}
+		return nil
+	}
+	h.runUntil(0.9)
+	assertEqual(t, "switches of the first answer", h.filterRecords(trace.TypeQuery)[0].Switches, []trace.SwitchPosition{{Switch: "cbb", Position: trace.Unknown}})
+}

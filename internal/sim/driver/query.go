@@ -116,12 +116,31 @@ func (d *Driver) sendQuery(replica int, feeders []string, onRefusal func()) {
 		for _, state := range response.GetSwitches() {
 			record.Switches = append(record.Switches, trace.SwitchPosition{Switch: state.Id, Position: convertPosition(state.Position)})
 		}
+		if answered {
+			record.Switches = d.appendOmittedSwitches(record.Switches, feeders)
+		}
 		d.writeRecord(record)
 		if !answered && onRefusal != nil {
 			onRefusal()
 		}
 	})
 	d.queries.outstanding[id] = struct{}{}
+}
+
+// appendOmittedSwitches adds as unknown each switch of feeders that answer lacks, so that omitting one is a refusal too.
+func (d *Driver) appendOmittedSwitches(answer []trace.SwitchPosition, feeders []string) []trace.SwitchPosition {
+	isAnswered := make(map[string]bool, len(answer))
+	for _, entry := range answer {
+		isAnswered[entry.Switch] = true
+	}
+	for _, feeder := range feeders {
+		for _, index := range d.Model.Feeders[d.Model.FeederByID[feeder]].Switches {
+			if id := d.Model.Switches[index].ID; !isAnswered[id] {
+				answer = append(answer, trace.SwitchPosition{Switch: id, Position: trace.Unknown})
+			}
+		}
+	}
+	return answer
 }
 
 // abandonQueries records the outstanding queries as refused.
