@@ -49,11 +49,11 @@ func (c *fuzzCommand) Run(ctx context.Context, console *Console) error {
 	start := time.Now()
 	report, searchErr := search.Run(ctx)
 	if c.Counters {
-		for _, name := range slices.Sorted(maps.Keys(report.Counters)) {
-			fmt.Fprintf(console.Out, "%14d  %s\n", report.Counters[name], name)
-		}
+		printCounts(console, "counters", report.Counters)
 	}
 	fmt.Fprintf(console.Out, "%d seeds from %d, %d failed, in %.1f s\n", report.SeedCount, c.Seed, len(report.Failures), time.Since(start).Seconds())
+	printCounts(console, "failed seeds", report.CountFailures())
+	printCounts(console, "seeds with an undecidable segment", report.CountUndecidable())
 	for _, group := range report.GroupFailures() {
 		c.printGroup(console, group)
 		for i := 0; i < min(c.Shrink, len(group)) && searchErr == nil; i++ {
@@ -64,6 +64,15 @@ func (c *fuzzCommand) Run(ctx context.Context, console *Console) error {
 		return errViolation
 	}
 	return searchErr
+}
+
+func printCounts(console *Console, heading string, counts map[string]uint64) {
+	if len(counts) > 0 {
+		fmt.Fprintf(console.Out, "%s:\n", heading)
+	}
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(console.Out, "%14d  %s\n", counts[name], name)
+	}
 }
 
 func (c *fuzzCommand) buildSearch(console *Console) (*fuzz.Search, error) {

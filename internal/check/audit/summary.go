@@ -27,6 +27,9 @@ const (
 
 var promises = []Kind{CloseOntoFault, Fencing, Ratings, AppliedMeansDone, NoMajorityNoClose, TimeLimit, FreshOrRefused}
 
+// GetPromise returns the number of the kind's promise, or 0 if it has none.
+func (k Kind) GetPromise() int { return slices.Index(promises, k) + 1 }
+
 // maxViolationsPerKind limits the length of Summary.Violations.
 const maxViolationsPerKind = 1000
 
@@ -179,7 +182,7 @@ func (s *Summary) addViolation(kind Kind, t time.Duration, elements []string, fo
 		s.ViolationsOmitted++
 		return
 	}
-	s.Violations = append(s.Violations, Violation{kind, slices.Index(promises, kind) + 1, t.Seconds(), elements, fmt.Sprintf(format, arguments...)})
+	s.Violations = append(s.Violations, Violation{kind, kind.GetPromise(), t.Seconds(), elements, fmt.Sprintf(format, arguments...)})
 }
 
 // summarize sorts samples in place.

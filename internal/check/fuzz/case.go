@@ -19,7 +19,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
-// strandedLimitS is how long a segment may wait, unblocked, and still be dead
+// strandedLimitS is how long a segment may wait, neither blocked nor undecidable, and still be dead
 // at the end. It is stricter than promise 6, and also applies on a slow radio.
 const strandedLimitS = 25
 
@@ -30,10 +30,13 @@ const maxQuietCloses = 3
 const (
 	KindStranded    = "stranded"
 	KindOscillation = "oscillation"
+	// KindUnconfirmed: the plant refutes a counterexample of the auditor.
+	KindUnconfirmed = "unconfirmed_counterexample"
 	KindRunFailed   = "run_failed"
 )
 
-var restorationMeasure = regexp.MustCompile(`\b(restore|transfer)_s\b`)
+// undecidableCounterPrefix and a kind name the counter of the cases that have an undecidable segment of that kind.
+const undecidableCounterPrefix = "audit.cases_undecidable."
 
 // Case is all the input of one simulation.
 type Case struct {
@@ -67,13 +70,13 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	result.Counters["audit.segments_restored"] = uint64(summary.OutageS.Count)
 	result.Counters["audit.transfers"] = uint64(summary.TransferS.Count)
 	result.Counters["audit.line_tests_failed"] = uint64(summary.LineTestsFailed)
-	excused := c.findExcusedSegments(ctx, result, summary.Stranded)
-	if len(excused) > 0 {
-		result.Counters["audit.cases_with_excused_segments"] = 1
+	result.Counters["audit.faults_energized"] = uint64(summary.FaultsEnergized)
+	result.Counters["audit.searches_abandoned"] = uint64(summary.SearchesAbandoned)
+	for _, undecidable := range summary.Undecidable {
+		result.Counters[undecidableCounterPrefix+undecidable.Kind] = 1
 	}
-	isChecked := func(segment string) bool { return !excused[segment] }
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
-	return &Outcome{result, cmp.Or(findFailure(summary, result.Outages, isChecked), findOscillation(result.Records, quietFrom))}, nil
+	return &Outcome{result, cmp.Or(findFailure(summary, result.Outages), findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records))}, nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise
@@ -100,26 +103,25 @@ func findOscillation(records []trace.Record, quietFrom time.Duration) *Failure {
 	return nil
 }
 
-// findFailure prefers a safety violation to a late isolation or restoration.
-// isChecked selects the segments whose restoration counts.
-func findFailure(summary *audit.Summary, outages map[string]virtual.Outage, isChecked func(segment string) bool) *Failure {
-	for _, violation := range summary.Violations {
-		if violation.Kind != audit.TimeLimit {
-			return describeViolation(violation)
-		}
-	}
-	for _, violation := range summary.Violations {
-		if !restorationMeasure.MatchString(violation.Message) || slices.ContainsFunc(violation.Elements, isChecked) {
-			return describeViolation(violation)
-		}
+// findFailure prefers a safety violation to a late isolation or restoration. outages only explain a failure.
+func findFailure(summary *audit.Summary, outages map[string]virtual.Outage) *Failure {
+	if len(summary.Violations) > 0 {
+		return describeViolation(summary.Violations[max(0, slices.IndexFunc(summary.Violations, func(v audit.Violation) bool { return v.Kind != audit.TimeLimit }))])
 	}
 	for _, dead := range summary.Stranded {
-		for _, sample := range summary.OutageSamples {
-			if sample.Segment == dead.Segment && sample.Switch == "" && sample.RestoreS > strandedLimitS && isChecked(dead.Segment) {
-				outage := outages[dead.Segment]
-				return &Failure{KindStranded, fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s; stated cause: %s\n  %s",
-					dead.Segment, sample.RestoreS, strings.Join(dead.Path, " "), outage.Cause, outage.Detail)}
-			}
+		if dead.Undecidable == "" && dead.RestorableS > strandedLimitS {
+			outage := outages[dead.Segment]
+			return &Failure{KindStranded, fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s; stated cause: %s\n  %s",
+				dead.Segment, dead.RestorableS, strings.Join(dead.Path, " "), outage.Cause, outage.Detail)}
+		}
+	}
+	return nil
+}
+
+func (c *Case) findUnconfirmed(summary *audit.Summary, records []trace.Record) *Failure {
+	for _, example := range summary.Counterexamples {
+		if err := c.confirmCounterexample(records, &example); err != nil {
+			return &Failure{KindUnconfirmed, fmt.Sprintf("a counterexample of kind %s is wrong: %v\n  %+v", example.Kind, err, example)}
 		}
 	}
 	return nil

@@ -5,7 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+
+	"fenmark.example/fenmark/internal/check/audit"
 )
 
 // Search is a range of seeds to run.
@@ -116,4 +119,28 @@ func (r *Report) GroupFailures() [][]FailedSeed {
 	}
 	slices.SortStableFunc(groups, func(a, b []FailedSeed) int { return len(b) - len(a) })
 	return groups
+}
+
+// CountUndecidable returns the number of cases with an undecidable segment, by its kind.
+func (r *Report) CountUndecidable() map[string]uint64 {
+	counts := map[string]uint64{}
+	for name, count := range r.Counters {
+		if kind, isUndecidable := strings.CutPrefix(name, undecidableCounterPrefix); isUndecidable {
+			counts[kind] = count
+		}
+	}
+	return counts
+}
+
+// CountFailures returns the number of failed seeds for each promise, and for each kind of failure that has no promise.
+func (r *Report) CountFailures() map[string]uint64 {
+	counts := map[string]uint64{}
+	for _, failed := range r.Failures {
+		name := failed.Kind
+		if promise := audit.Kind(name).GetPromise(); promise != 0 {
+			name = fmt.Sprintf("promise %d (%s)", promise, name)
+		}
+		counts[name]++
+	}
+	return counts
 }

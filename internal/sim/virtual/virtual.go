@@ -5,7 +5,6 @@ package virtual
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"log/slog"
@@ -48,8 +47,6 @@ type Options struct {
 	OmitDebugLog bool
 	// LogDatagrams adds each delivered field datagram but heartbeats and their acknowledgements.
 	LogDatagrams bool
-	// DigestStatuses computes Result.StatusDigest.
-	DigestStatuses bool
 }
 
 // Result is the outcome of a simulation.
@@ -61,8 +58,6 @@ type Result struct {
 	Radio    radio.Counters
 	// Outages holds the leader's account of each segment that is dead at the end, by id.
 	Outages map[string]Outage
-	// StatusDigest covers every datagram that reached a replica, and its time.
-	StatusDigest [sha256.Size]byte
 }
 
 // Outage is the stated reason for which a segment is dead.
@@ -81,8 +76,6 @@ type simulation struct {
 	now      time.Duration
 	timeZero time.Duration
 	err      error
-
-	statusDigest [sha256.Size]byte
 
 	controllerTimers schedule.Queue[grid.SwitchIndex]
 	tasks            schedule.Queue[func()]
@@ -119,7 +112,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		if cause := recover(); cause != nil {
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
-		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages, StatusDigest: s.statusDigest}, s.err
+		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages}, s.err
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
@@ -163,9 +156,6 @@ func (s *simulation) runStep() {
 		s.prefetchDeliveries()
 		for _, datagram := range datagrams {
 			s.logDatagram(datagram.Data)
-			if s.DigestStatuses {
-				s.digestStatus(datagram.Data)
-			}
 			s.deliverDatagram(datagram)
 			if s.injector != nil {
 				s.injector.observeDatagram(datagram)

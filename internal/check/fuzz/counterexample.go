@@ -1,0 +1,118 @@
+package fuzz
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+const (
+	// stepInterval separates the steps of a counterexample. It is short, so that nothing else happens between them.
+	stepInterval = 10 * time.Microsecond
+	// minInoperableDelayS is the uplink delay from which a switch is not operable.
+	minInoperableDelayS = 0.5
+)
+
+// confirmCounterexample plays the real history in records and the auditor's other one on
+// the plant. It returns an error unless every operable switch senses the
+// same in both, and the counterexample's steps then break promise 1.
+func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Counterexample) error {
+	end := scenario.Seconds(example.T)
+	records = slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > end })
+	actual, actualErr := c.newPlantReplay(records)
+	other, otherErr := c.newPlantReplay(records)
+	if err := cmp.Or(actualErr, otherErr); err != nil {
+		return err
+	}
+	other.scheduleDifferences(example)
+	actual.playUntil(end)
+	other.playUntil(end)
+	if err := compareSensing(actual, other, c.findInoperableSwitches(records)); err != nil {
+		return err
+	}
+	for _, step := range example.Steps {
+		other.scheduleAction(other.now, func() { other.repeatMove(trace.Record{Switch: step.Switch, Position: step.Position}) })
+		other.playUntil(other.now + stepInterval)
+	}
+	summary := audit.Check(other.model, &other.scenario, append(other.records, trace.Record{T: other.now, Type: trace.TypeEnd}))
+	if !slices.ContainsFunc(summary.Violations, func(v audit.Violation) bool { return v.Kind == audit.CloseOntoFault && v.T >= example.T }) {
+		return errors.New("its steps do not break promise 1")
+	}
+	return nil
+}
+
+func (p *plantReplay) scheduleDifferences(example *audit.Counterexample) {
+	p.scheduleAction(scenario.Seconds(example.AddedFault.T), func() { p.countCondition(conditionKey{bus: example.AddedFault.Bus}, +1) })
+	for _, absent := range example.AbsentFaults {
+		p.scheduleOverride(conditionKey{bus: absent.Bus}, scenario.Seconds(absent.T), false)
+	}
+	for _, fact := range example.SwitchFacts {
+		switch t := scenario.Seconds(fact.T); fact.Fact {
+		case audit.FactTrip:
+		case audit.FactNeverStuck:
+			for i := range p.scenario.Events {
+				if e := &p.scenario.Events[i]; e.Type == scenario.SwitchStuck {
+					e.Switches = slices.DeleteFunc(slices.Clone(e.Switches), func(id string) bool { return id == fact.Switch })
+				}
+			}
+		case audit.FactOpen, audit.FactLineTestFailed:
+			move := trace.Record{Switch: fact.Switch, Position: trace.PositionOf(fact.Fact == audit.FactLineTestFailed)}
+			p.scheduleAction(t, func() { p.repeatMove(move) })
+		default:
+			p.scheduleOverride(conditionKey{switchID: fact.Switch, mode: scenario.ModeMiss}, t, fact.Fact == audit.FactIndicatorMiss)
+			p.scheduleOverride(conditionKey{switchID: fact.Switch, mode: scenario.ModeFalse}, t, fact.Fact == audit.FactIndicatorFalse)
+		}
+	}
+}
+
+// compareSensing returns an error for a difference in what an operable switch has
+// sensed. Times within audit.TripWindow of each other count as one.
+func compareSensing(actual, other *plantReplay, isInoperable []bool) error {
+	isSimultaneous := func(a, b time.Duration) bool { return (a - b).Abs() <= audit.TripWindow }
+	changes := slices.AppendSeq(slices.Collect(maps.Keys(actual.sensed)), maps.Keys(other.sensed))
+	slices.SortFunc(changes, func(a, b sensedChange) int {
+		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.description, b.description))
+	})
+	for _, change := range changes {
+		actualTimes := slices.CompactFunc(slices.Clone(actual.sensed[change]), isSimultaneous)
+		otherTimes := slices.CompactFunc(slices.Clone(other.sensed[change]), isSimultaneous)
+		if !isInoperable[change.index] && !slices.EqualFunc(actualTimes, otherTimes, isSimultaneous) {
+			return fmt.Errorf("switch %q senses %q in it at %v, but in the trace at %v", actual.model.Switches[change.index].ID, change.description, otherTimes, actualTimes)
+		}
+	}
+	return nil
+}
+
+// findInoperableSwitches marks, by index, the switches that have no controller, or that a failure leaves inoperable after records.
+func (c *Case) findInoperableSwitches(records []trace.Record) []bool {
+	isInForce := make([]bool, len(c.Scenario.Events))
+	for i := range records {
+		if r := &records[i]; r.Type == trace.TypeFailureStart || r.Type == trace.TypeFailureEnd {
+			isInForce[r.Event] = r.Type == trace.TypeFailureStart
+		}
+	}
+	isInoperable := make([]bool, len(c.Model.Switches))
+	for index := range isInoperable {
+		isInoperable[index] = !c.Model.Switches[index].Remote
+	}
+	for i := range c.Scenario.Events {
+		if e := &c.Scenario.Events[i]; isInForce[i] && makesInoperable(e) {
+			for _, index := range e.ResolveSwitches(c.Model) {
+				isInoperable[index] = true
+			}
+		}
+	}
+	return isInoperable
+}
+
+func makesInoperable(e *scenario.Event) bool {
+	types := []string{scenario.RadioDown, scenario.UplinkDown, scenario.ControllerKill, scenario.ControllerPause, scenario.SwitchStuck, scenario.SwitchLocal}
+	return slices.Contains(types, e.Type) || (e.Type == scenario.RadioDelay && e.DelayS >= minInoperableDelayS)
+}

@@ -1,0 +1,208 @@
+package fuzz
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/sim/plant"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// plantReplay repeats a trace's faults, moves and indicator failures on the plant
+// alone, with instant mechanisms and sensors. Trips and test results are the plant's own.
+type plantReplay struct {
+	model *grid.Model
+	plant *plant.Plant
+	now   time.Duration
+	// scenario and records describe the replay to the auditor.
+	scenario scenario.Scenario
+	records  []trace.Record
+	actions  []replayAction
+
+	// conditions holds each bus's fault, and each switch's two indicator failures.
+	conditions map[conditionKey]*condition
+	readings   map[grid.SwitchIndex]switchio.Reading
+	// sensed lists the times of each change that a switch has sensed.
+	sensed map[sensedChange][]time.Duration
+}
+
+type replayAction struct {
+	t   time.Duration
+	run func()
+}
+
+// conditionKey has a bus, or a switch and an indicator mode.
+type conditionKey struct{ bus, switchID, mode string }
+
+type condition struct {
+	// realCount is how many of the trace's events hold the condition. override, if not nil, replaces that.
+	realCount int
+	override  *bool
+	// event is nil while the condition is not in force. eventIndex is its index in the scenario.
+	event      *scenario.Event
+	eventIndex int
+}
+
+type sensedChange struct {
+	index       grid.SwitchIndex
+	description string
+}
+
+// newPlantReplay schedules records, which must come from a run of the case.
+func (c *Case) newPlantReplay(records []trace.Record) (*plantReplay, error) {
+	network := c.Model.Network()
+	for i := range network.Switches {
+		network.Switches[i].OpenMS, network.Switches[i].CloseMS = nil, nil
+	}
+	model, err := network.Build()
+	if err != nil {
+		return nil, err
+	}
+	p := &plantReplay{
+		model: model, scenario: *c.Scenario, conditions: map[conditionKey]*condition{},
+		readings: map[grid.SwitchIndex]switchio.Reading{}, sensed: map[sensedChange][]time.Duration{},
+	}
+	p.scenario.Switching, p.scenario.Events = scenario.Switching{TripMS: c.Scenario.Switching.TripMS}, slices.Clone(c.Scenario.Events)
+	p.plant = plant.New(model, &p.scenario, c.Options.Seed)
+	for index := range grid.SwitchIndex(len(model.Switches)) {
+		p.plant.Attach(0, index)
+	}
+	p.flushPlant()
+	p.plant.SetTimeZero(0)
+	for _, record := range records {
+		p.scheduleAction(record.T, func() { p.repeatRecord(record) })
+	}
+	return p, nil
+}
+
+func (p *plantReplay) scheduleAction(t time.Duration, run func()) {
+	p.actions = append(p.actions, replayAction{t, run})
+}
+
+// playUntil runs the scheduled actions and the plant's own timers up to time end.
+func (p *plantReplay) playUntil(end time.Duration) {
+	p.scheduleAction(end, func() {})
+	slices.SortStableFunc(p.actions, func(a, b replayAction) int { return cmp.Compare(a.t, b.t) })
+	for ; len(p.actions) > 0 && p.actions[0].t <= end; p.actions = p.actions[1:] {
+		for p.plant.NextDeadline() <= p.actions[0].t {
+			p.now = max(p.now, p.plant.NextDeadline())
+			p.flushPlant()
+		}
+		p.now = max(p.now, p.actions[0].t)
+		p.actions[0].run()
+		p.flushPlant()
+	}
+}
+
+func (p *plantReplay) flushPlant() {
+	output := p.plant.Flush(p.now)
+	p.records = append(p.records, output.Records...)
+	for _, next := range output.Readings {
+		for _, description := range describeChanges(p.readings[next.Switch], next.Reading) {
+			change := sensedChange{next.Switch, description}
+			p.sensed[change] = append(p.sensed[change], p.now)
+		}
+		p.readings[next.Switch] = next.Reading
+	}
+}
+
+func describeChanges(before, after switchio.Reading) (descriptions []string) {
+	addChange := func(isChanged bool, format string, arguments ...any) {
+		if isChanged {
+			descriptions = append(descriptions, fmt.Sprintf(format, arguments...))
+		}
+	}
+	addChange(before.Closed != after.Closed, "contacts %s", trace.PositionOf(after.Closed))
+	for side, terminal := range after.Terminals {
+		addChange(before.Terminals[side].Live != terminal.Live, "side %d live %t", side, terminal.Live)
+	}
+	addChange(before.PassageNumber != after.PassageNumber, "passage in direction %d", after.Passage)
+	addChange(before.SagCount != after.SagCount, "sag")
+	addChange(before.FailedTestTime != after.FailedTestTime, "failed line test")
+	return descriptions
+}
+
+func (p *plantReplay) repeatRecord(record trace.Record) {
+	switch record.Type {
+	case trace.TypeFault:
+		p.countCondition(conditionKey{bus: record.Bus}, +1)
+	case trace.TypeFaultCleared:
+		p.countCondition(conditionKey{bus: record.Bus}, -1)
+	case trace.TypeSwitch, trace.TypeLineTestFailed:
+		p.repeatMove(record)
+	case trace.TypeFailureStart:
+		p.repeatFailure(record, +1)
+	case trace.TypeFailureEnd:
+		p.repeatFailure(record, -1)
+	default:
+		p.records = append(p.records, record)
+	}
+}
+
+func (p *plantReplay) repeatMove(record trace.Record) {
+	switch record.Cause {
+	case trace.CauseProtection:
+	case trace.CauseManual:
+		p.plant.BeginEvent(p.now, &scenario.Event{Type: scenario.ManualSwitch, Switches: []string{record.Switch}, Position: string(record.Position)})
+	default:
+		plan, _ := strconv.ParseUint(record.Plan, 10, 64) // 0 for a move with no plan
+		request := switchio.Request{
+			ID: uint64(len(p.records)) + 1, Close: record.Position != trace.Open, DeadClose: record.Dead, Deadline: p.now,
+			Cause: switchio.CauseCommand, Epoch: record.Epoch, Plan: plan, Probe: record.Probe,
+		}
+		if record.Cause == trace.CauseGrant {
+			request.Cause = switchio.CauseGrant
+		}
+		p.plant.Request(p.now, p.model.SwitchByID[record.Switch], request)
+	}
+}
+
+// repeatFailure gives the plant only indicator failures. The trace already has the effect of every other.
+func (p *plantReplay) repeatFailure(record trace.Record, change int) {
+	event := p.scenario.Events[record.Event]
+	if event.Type != scenario.IndicatorFail {
+		p.records = append(p.records, record)
+		return
+	}
+	for _, id := range event.Switches {
+		p.countCondition(conditionKey{switchID: id, mode: event.Mode}, change)
+	}
+}
+
+func (p *plantReplay) countCondition(key conditionKey, change int) {
+	p.updateCondition(key, func(c *condition) { c.realCount += change })
+}
+
+// scheduleOverride forces a condition on or off within audit.TripWindow of time t.
+func (p *plantReplay) scheduleOverride(key conditionKey, t time.Duration, isInForce bool) {
+	p.scheduleAction(t-audit.TripWindow, func() { p.updateCondition(key, func(c *condition) { c.override = &isInForce }) })
+	p.scheduleAction(t+audit.TripWindow, func() { p.updateCondition(key, func(c *condition) { c.override = nil }) })
+}
+
+// updateCondition applies change, and then begins or ends the condition in the plant if necessary.
+func (p *plantReplay) updateCondition(key conditionKey, change func(*condition)) {
+	c := cmp.Or(p.conditions[key], &condition{})
+	p.conditions[key] = c
+	change(c)
+	switch isInForce := *cmp.Or(c.override, new(c.realCount > 0)); {
+	case isInForce && c.event == nil:
+		c.event, c.eventIndex = &scenario.Event{Type: scenario.Fault, Bus: key.bus}, len(p.scenario.Events)
+		if key.bus == "" {
+			c.event = &scenario.Event{Type: scenario.IndicatorFail, Switches: []string{key.switchID}, Mode: key.mode}
+		}
+		p.scenario.Events = append(p.scenario.Events, *c.event)
+		p.records = append(p.records, trace.Record{T: p.now, Type: trace.TypeFailureStart, Event: c.eventIndex})
+		p.plant.BeginEvent(p.now, c.event)
+	case !isInForce && c.event != nil:
+		p.records = append(p.records, trace.Record{T: p.now, Type: trace.TypeFailureEnd, Event: c.eventIndex})
+		p.plant.EndEvent(p.now, c.event)
+		c.event = nil
+	}
+}
