@@ -28,6 +28,9 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 		safe = searchSafePaths(search.region)
 	}
 	for _, g := range search.groups {
+		if g.obstacle != "" && g.index > 0 {
+			continue // it only borders the region, and has its own evaluation
+		}
 		blockedBy := search.describeBlocking(g)
 		for _, segment := range g.segments {
 			o := r.segments[segment].outage
@@ -42,7 +45,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 				safe.updateOutage(o, g)
 			}
 			r.watchers.isNotified[segment] = false
-			r.watchers.watch(segment, search.keys)
+			search.subscription.segments = append(search.subscription.segments, segment)
 			r.scheduleRecheck(o)
 		}
 	}

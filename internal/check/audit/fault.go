@@ -186,9 +186,7 @@ func (r *replay) updateIsolation(segment grid.SegmentIndex) {
 			return r.switches[index].closed && isExcused(index)
 		})
 		isEnclosed := !r.segments[segment].live
-		var keys []watchKey
 		for _, member := range zone {
-			keys = r.appendSegmentKey(keys, member)
 			for _, index := range r.model.Segments[member].Switches {
 				if r.switches[index].closed && !isExcused(index) {
 					openTime := r.model.Switches[index].GetOpenTime(scenario.Milliseconds(r.scenario.Switching.OpenMS))
@@ -198,8 +196,11 @@ func (r *replay) updateIsolation(segment grid.SegmentIndex) {
 		}
 		if isEnclosed {
 			f.isolatedAt = r.now
-		} else {
-			r.watchers.watch(segment, keys)
+			continue
+		}
+		s := &subscription{[]grid.SegmentIndex{segment}}
+		for _, member := range zone {
+			r.watchers.subscribe(s, watchKey(member))
 		}
 	}
 }

@@ -143,7 +143,7 @@ type rejection struct {
 func (s *pathSearch) checkPrefix(length int) *rejection {
 	s.loadFlowCount++
 	source := s.model.Feeders[s.feeder].Source
-	s.keys = appendUnique(s.keys, s.getSourceKey(source))
+	s.watchers.subscribe(s.subscription, s.getSourceKey(source))
 	positions := map[grid.SwitchIndex]bool{}
 	for _, g := range s.pathGroups[:length] {
 		for _, segment := range g.segments {
@@ -170,13 +170,13 @@ func (s *pathSearch) checkPrefix(length int) *rejection {
 // supply if its switches in doubt were closed. It leaves open any that would form a loop.
 func (s *pathSearch) closeSwitchesInDoubt(source grid.SourceIndex, positions map[grid.SwitchIndex]bool) {
 	var attached []grid.SegmentIndex
-	for _, tie := range s.inDoubt {
+	for _, tie := range s.inDoubtBySource[source] {
 		sides := s.model.Switches[tie].Segments
 		if s.getSupplyingSource(sides[grid.To]) == source {
 			sides[grid.From], sides[grid.To] = sides[grid.To], sides[grid.From]
 		}
 		first := sides[grid.To]
-		if s.getSupplyingSource(sides[grid.From]) != source || s.segments[first].live || slices.Contains(attached, first) {
+		if !s.switches[tie].inDoubt || s.getSupplyingSource(sides[grid.From]) != source || s.segments[first].live || slices.Contains(attached, first) {
 			continue
 		}
 		positions[tie] = true
@@ -190,7 +190,7 @@ func (s *pathSearch) closeSwitchesInDoubt(source grid.SourceIndex, positions map
 		})...)
 	}
 	for _, segment := range attached {
-		s.keys = s.appendSegmentKey(s.keys, segment)
+		s.watchers.subscribe(s.subscription, watchKey(segment))
 		for _, index := range s.model.Segments[segment].Switches {
 			if _, isDecided := positions[index]; !isDecided {
 				positions[index] = false

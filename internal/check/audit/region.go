@@ -30,12 +30,12 @@ type region struct {
 	*replay
 	groups  []*group
 	groupOf map[grid.SegmentIndex]*group
-	// keys names all that the region's evaluation has read.
-	keys []watchKey
+	// subscription covers all that the region's evaluation has read.
+	subscription *subscription
 }
 
 func newRegion(r *replay, start grid.SegmentIndex) *region {
-	s := &region{replay: r, groupOf: map[grid.SegmentIndex]*group{}}
+	s := &region{replay: r, groupOf: map[grid.SegmentIndex]*group{}, subscription: &subscription{}}
 	s.addGroup(start)
 	for i := 0; i < len(s.groups); i++ {
 		if s.groups[i].obstacle != "" {
@@ -69,13 +69,13 @@ func (s *region) addGroup(start grid.SegmentIndex) {
 	var joining []grid.SwitchIndex
 	for _, segment := range g.segments {
 		s.groupOf[segment] = g
-		s.keys = s.appendSegmentKey(s.keys, segment)
+		s.watchers.subscribe(s.subscription, watchKey(segment))
 		if g.obstacle == "" {
 			g.obstacle = s.findObstacle(segment)
 		}
 		for _, index := range s.model.Segments[segment].Switches {
 			beyond := s.model.Switches[index].Across(segment)
-			s.keys = s.appendSegmentKey(s.keys, beyond)
+			s.watchers.subscribe(s.subscription, watchKey(beyond))
 			if s.isOperable(index) && s.switches[index].hold == nil {
 				g.exits = append(g.exits, exit{index: index, beyond: beyond})
 			} else if s.isFixedClosed(index) {

@@ -29,8 +29,8 @@ type replay struct {
 	operatorRequests map[grid.SwitchIndex][]int
 	// refusedPlans holds the ids of the plans that operators have aborted or rejected.
 	refusedPlans []string
-	// inDoubt lists the switches that became inoperable beside a dead segment, and still are.
-	inDoubt []grid.SwitchIndex
+	// inDoubtBySource lists the switches that have been in doubt beside each source's island.
+	inDoubtBySource [][]grid.SwitchIndex
 	// switchedSources marks the sources whose island has ever had a close.
 	switchedSources []bool
 
@@ -84,7 +84,7 @@ type switchState struct {
 	// isLoadExempt: promise 3 does not cover the load that the last close added.
 	isLoadExempt bool
 	isOperable   bool
-	// inDoubt: the switch is in replay.inDoubt.
+	// inDoubt: the switch became inoperable beside a dead segment, and still is.
 	inDoubt bool
 }
 
@@ -95,6 +95,7 @@ func newReplay(d *runData) *replay {
 		switches:         make([]switchState, len(d.model.Switches)),
 		operatorRequests: map[grid.SwitchIndex][]int{},
 		switchedSources:  make([]bool, len(d.model.Sources)),
+		inDoubtBySource:  make([][]grid.SwitchIndex, len(d.model.Sources)),
 		watchers:         newWatchers(d.model),
 		solver:           powerflow.NewSolver(d.model),
 		normalExcess:     map[normalKey]map[element]float64{},
@@ -190,15 +191,22 @@ func (r *replay) isOperable(index grid.SwitchIndex) bool { return r.switches[ind
 // updateOperability follows a change in the switch's conditions.
 func (r *replay) updateOperability(index grid.SwitchIndex) {
 	state, isOperable := &r.switches[index], !r.timeline.switches[index].inoperable.contains(r.now)
-	switch {
-	case isOperable && state.inDoubt:
-		state.inDoubt = false
-		r.inDoubt = slices.DeleteFunc(r.inDoubt, func(other grid.SwitchIndex) bool { return other == index })
-	case !isOperable && state.isOperable && r.countLiveSides(index) < 2:
-		state.inDoubt = true
-		r.inDoubt = append(r.inDoubt, index)
-	}
+	state.inDoubt = !isOperable && (state.inDoubt || (state.isOperable && r.countLiveSides(index) < 2))
 	state.isOperable = isOperable
+	r.trackDoubt(index)
+	r.notifySwitch(index)
+}
+
+// trackDoubt lists a switch that is in doubt under the sources that now supply its sides.
+func (r *replay) trackDoubt(index grid.SwitchIndex) {
+	if !r.switches[index].inDoubt {
+		return
+	}
+	for _, side := range r.model.Switches[index].Segments {
+		if source := r.getSupplyingSource(side); source != grid.None {
+			r.inDoubtBySource[source] = appendUnique(r.inDoubtBySource[source], index)
+		}
+	}
 	r.notifySwitch(index)
 }
 

@@ -125,12 +125,8 @@ func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid
 				changed = append(changed, segment)
 			}
 			r.notifySegment(segment)
-		}
-	}
-	for _, segment := range changed {
-		for _, boundary := range r.model.Segments[segment].Switches {
-			if r.switches[boundary].inDoubt {
-				r.notifySwitch(boundary)
+			for _, boundary := range r.model.Segments[segment].Switches {
+				r.trackDoubt(boundary)
 			}
 		}
 	}

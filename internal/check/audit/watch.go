@@ -6,36 +6,40 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// watchKey names what an evaluation read: the segments and switches of one
-// feeder of the normal state, or the load flow of one source.
+// watchKey names what an evaluation read: one segment with its switches, or the load flow of one source.
 type watchKey int32
 
 // watchers makes the replay incremental: a segment's isolation and blocking are
 // evaluated again only after something that they depended on has changed.
 type watchers struct {
-	byKey    [][]grid.SegmentIndex
+	byKey    [][]*subscription
 	notified []grid.SegmentIndex
 	// isNotified is true for a segment in notified that has not been evaluated yet.
 	isNotified []bool
 }
 
+// subscription holds the segments of one evaluation, until the first change to what that read.
+type subscription struct{ segments []grid.SegmentIndex }
+
 func newWatchers(model *grid.Model) watchers {
 	return watchers{
-		byKey:      make([][]grid.SegmentIndex, len(model.Feeders)+len(model.Sources)),
+		byKey:      make([][]*subscription, len(model.Segments)+len(model.Sources)),
 		isNotified: make([]bool, len(model.Segments)),
 	}
 }
 
-// watch notifies segment once, at the next change under any of keys.
-func (w *watchers) watch(segment grid.SegmentIndex, keys []watchKey) {
-	for _, key := range keys {
-		w.byKey[key] = appendUnique(w.byKey[key], segment)
+func (w *watchers) subscribe(s *subscription, key watchKey) {
+	if list := w.byKey[key]; len(list) == 0 || list[len(list)-1] != s {
+		w.byKey[key] = append(list, s)
 	}
 }
 
 func (w *watchers) notifyKey(key watchKey) {
-	for _, segment := range w.byKey[key] {
-		w.enqueue(segment)
+	for _, s := range w.byKey[key] {
+		for _, segment := range s.segments {
+			w.enqueue(segment)
+		}
+		s.segments = nil
 	}
 	w.byKey[key] = w.byKey[key][:0]
 }
@@ -55,22 +59,12 @@ func appendUnique[T comparable](values []T, value T) []T {
 }
 
 func (r *replay) getSourceKey(source grid.SourceIndex) watchKey {
-	return watchKey(len(r.model.Feeders)) + watchKey(source)
-}
-
-// appendSegmentKey adds the key of segment. A source's segment never changes, and has none.
-func (r *replay) appendSegmentKey(keys []watchKey, segment grid.SegmentIndex) []watchKey {
-	if feeder := r.model.Segments[segment].Feeder; feeder != grid.None {
-		return appendUnique(keys, watchKey(feeder))
-	}
-	return keys
+	return watchKey(len(r.model.Segments)) + watchKey(source)
 }
 
 // notifySegment announces a change to the segment or to its load.
 func (r *replay) notifySegment(segment grid.SegmentIndex) {
-	if feeder := r.model.Segments[segment].Feeder; feeder != grid.None {
-		r.watchers.notifyKey(watchKey(feeder))
-	}
+	r.watchers.notifyKey(watchKey(segment))
 	if source := r.getSupplyingSource(segment); source != grid.None {
 		r.watchers.notifyKey(r.getSourceKey(source))
 	}
