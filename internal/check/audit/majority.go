@@ -157,7 +157,7 @@ func (s *majoritySweep) advance(now time.Duration) (phase replicaPhase, members 
 		if group &= phase.writers; group&s.intact != 0 {
 			s.intact |= group
 		}
-		if !s.fieldSilence.contains(now) || 2*(group.count()-1) > s.replicaCount {
+		if !s.fieldSilence.contains(now) || 2*((group&s.counting).count()-1) > s.replicaCount {
 			s.unwitnessed &^= group
 		}
 		if timely := s.findTimelyMembers(&phase, group&s.counting&^phase.slowDisks&^s.unwitnessed); timely != 0 {
