@@ -1,11 +1,11 @@
 package supervisor
 
 import (
+	"bytes"
 	"encoding/json"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"reflect"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -29,9 +29,27 @@ func expectRecords(t *testing.T, s *Supervisor, directory, name string) {
 	}
 	actual := s.Committed.Snapshot()
 	expected.Format = actual.Format
-	if !reflect.DeepEqual(actual, expected) {
-		described, _ := json.Marshal(actual)
+	addUpgradedFields(t, actual, expected)
+	described, _ := json.Marshal(actual)
+	if encoded, _ := json.Marshal(expected); !bytes.Equal(described, encoded) {
 		t.Errorf("the state differs from %s:\n%s", name, described)
+	}
+}
+
+// addUpgradedFields gives expected the fields that format 1 lacks. Its conditions must be carried, and its commands and tests dated.
+func addUpgradedFields(t *testing.T, actual, expected *statepb.Entry) {
+	t.Helper()
+	if len(actual.Switches) != len(expected.Switches) || len(actual.FailedTests) != len(expected.FailedTests) {
+		t.Fatalf("%d switches and %d failed tests, expected %d and %d", len(actual.Switches), len(actual.FailedTests), len(expected.Switches), len(expected.FailedTests))
+	}
+	for _, record := range expected.Segments {
+		record.Carried = record.Condition
+	}
+	for i, record := range expected.Switches {
+		record.Pending.SettledMs = max(1, actual.Switches[i].Pending.GetSettledMs())
+	}
+	for i, test := range expected.FailedTests {
+		test.ReleasedMs, test.SettledMs = max(1, actual.FailedTests[i].ReleasedMs), max(1, actual.FailedTests[i].SettledMs)
 	}
 }
 

@@ -108,9 +108,8 @@ func (e *Estimate) readReport(b *border, phase int) {
 		return // The gap may hide its passage.
 	}
 	group := switchio.GroupLoss(b.Events[first:end], index-first, int(b.side), sense)
-	isFinal := completeUntil-lostAt > sense
-	b.isReported = true
-	b.conducts = group.WasClosed || !isFinal && b.Command != nil && b.Command.CanClose
+	b.isReported, b.isFinal = true, completeUntil-lostAt > sense
+	b.conducts = group.WasClosed || !b.isFinal && b.Command != nil && b.Command.CanClose
 	if !b.conducts {
 		return
 	}
@@ -119,7 +118,7 @@ func (e *Estimate) readReport(b *border, phase int) {
 		b.farPhase = terminal{b.switchState, b.side.Opposite()}.getPhase(first + group.FarIndex)
 	} else {
 		b.hasCutSupply = group.HasOpened
-		b.isUnmatched = !group.HasOpened && !isFinal
+		b.isUnmatched = !group.HasOpened && !b.isFinal
 	}
 	if !b.HasBadIndicator {
 		b.passages = listPassages(b.terminal, first, index)

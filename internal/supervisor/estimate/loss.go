@@ -26,7 +26,8 @@ type loss struct {
 // border is what one terminal tells about one loss.
 type border struct {
 	terminal
-	isReported bool
+	// isReported means that the switch has reported the loss, and isFinal that it has reported all that came with it.
+	isReported, isFinal bool
 	// conducts means that the switch may have been closed.
 	conducts                         bool
 	hasSag, hasTripped, hasCutSupply bool

@@ -87,7 +87,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	l.finding = &finding{}
 	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
 	own := e.countPassages(ownBoundary)
-	if own.hasLeft() && !e.hasEarlierEntry(l, node, ownBoundary) || !e.mayBeShown(l, node, ownBoundary, own) {
+	if own.hasLeft() && !e.hasEarlierEntry(node, ownBoundary) || !e.mayBeShown(l, node, ownBoundary, own) {
 		return l.finding
 	}
 	zone, boundary := e.collectZone(l, func(b *border) bool { return !b.isIndicated() })
@@ -105,7 +105,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	hasUnseenEntry := slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() && b.device.IsProtective() })
 	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && hasUnseenEntry && isCutByUnseenTrip(boundary)
-	mayBeLocated := (flow.entryCount > 0 || hasUnseenEntry) && !e.isTraversed(l, zone) || e.hasEarlierEntry(l, zone, boundary)
+	mayBeLocated := (flow.entryCount > 0 || hasUnseenEntry) && !e.isTraversed(l, zone) || e.hasEarlierEntry(zone, boundary)
 	switch {
 	case hasEnded && e.isContradicted(l):
 		l.finding.verdict = Doubtful
@@ -141,7 +141,7 @@ func isCutByUnseenTrip(boundary []*border) bool {
 // segments that switches with no controller join to that of l. It needs no hypothesis about other
 // indicators: one on the boundary that is wrong means that no fault here was shown.
 func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flow) bool {
-	if own.entryCount > 0 || e.hasEarlierEntry(l, node, boundary) {
+	if own.entryCount > 0 || e.hasEarlierEntry(node, boundary) {
 		return true
 	}
 	if !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() }) ||
@@ -158,7 +158,7 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 func (e *Estimate) mayHaveTrippedNearest(l *loss, path []*border) bool {
 	for _, b := range path {
 		if b.device.IsProtective() {
-			return !b.isReported || b.hasTripped || b.isUnmatched || b.CompleteUntil-b.Events[len(b.Events)-1].Time <= e.settings.SenseTime
+			return !b.isReported || b.hasTripped || b.isUnmatched || !b.isFinal
 		}
 	}
 	// The supply was cut at the end of the path, unless the records beyond it no longer reach back to the loss.
@@ -202,17 +202,16 @@ func (e *Estimate) countPassages(boundary []*border) (f flow) {
 	return f
 }
 
-// hasEarlierEntry reports current that entered a zone before its boundary lost voltage, and that
-// may have tripped an unreported switch inside it at l.
-func (e *Estimate) hasEarlierEntry(l *loss, zone []*loss, boundary []*border) bool {
-	if !slices.ContainsFunc(zone, func(member *loss) bool {
-		return slices.ContainsFunc(member.borders, func(b border) bool { return b.conducts && !b.isReported && b.device.IsProtective() })
-	}) {
-		return false
-	}
-	return slices.ContainsFunc(boundary, func(b *border) bool {
-		return b.device.Segments[b.side] != l.segment.index && slices.ContainsFunc(b.passages, func(p passage) bool {
-			return p.isEntry && p.age > e.settings.SenseTime && !e.isBefore(e.getLatestCause(b.switchState, p.time), e.getLossStamp(l))
+// hasEarlierEntry reports current that entered a zone before its boundary lost voltage, and that may
+// have tripped a switch inside it which has not said so. The zone's losses may then belong to two trips.
+func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
+	return slices.ContainsFunc(zone, func(member *loss) bool {
+		return slices.ContainsFunc(member.borders, func(b border) bool { return b.isUnmatched && b.far != nil && b.device.IsProtective() })
+	}) && slices.ContainsFunc(boundary, func(b *border) bool {
+		return slices.ContainsFunc(b.passages, func(p passage) bool {
+			return p.isEntry && p.age > e.settings.SenseTime && slices.ContainsFunc(zone, func(member *loss) bool {
+				return !e.isBefore(e.getLatestCause(b.switchState, p.time), e.getLossStamp(member))
+			})
 		})
 	})
 }
@@ -232,8 +231,12 @@ func (e *Estimate) isTraversed(l *loss, zone []*loss) bool {
 }
 
 // isContradicted reports that some indicator was wrong at the trip of l, so that the trip located no fault.
+// If two trips coincided, the wrong indicator may belong to the other.
 func (e *Estimate) isContradicted(l *loss) bool {
-	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.hasTripped })
+	trip, tripBoundary := e.collectZone(l, func(b *border) bool { return b.isReported && !b.hasTripped && (b.isFinal || !b.device.IsProtective()) })
+	if slices.ContainsFunc(tripBoundary, func(b *border) bool { return b.device.IsProtective() && e.getFarLoss(b) != nil && b.device.Remote }) {
+		return false
+	}
 	return slices.ContainsFunc(trip, func(member *loss) bool {
 		_, boundary := e.collectZone(member, func(b *border) bool { return !b.device.Remote && !b.device.IsProtective() })
 		if slices.ContainsFunc(boundary, func(b *border) bool { return b.hasTripped && !b.HasBadIndicator && len(b.passages) == 0 }) {

@@ -19,10 +19,9 @@ func upgradeEntry(entry *statepb.Entry) {
 		if record.Carried = record.Condition; record.Held && record.Carried == statepb.Condition_CONDITION_NONE {
 			record.Carried = statepb.Condition_CONDITION_REPAIRED
 		}
-		record.RepairedMs = 0 // Its effect is in the conditions and the tests.
 	}
 	for _, test := range entry.FailedTests {
-		test.ReleasedMs, test.SettledMs = entry.LogTimeMs, entry.LogTimeMs
+		test.ReleasedMs, test.SettledMs = entry.LogTimeMs+1, entry.LogTimeMs+1 // No repair so far has explained it.
 		if len(test.Certain) == 0 {
 			test.Certain = test.Segments // Some of the tested segments have passed since, and these are the rest.
 		}

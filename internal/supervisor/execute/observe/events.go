@@ -48,6 +48,10 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Sequence = last.Sequence })
 	for i := range added {
 		event := &added[i]
+		if o.IsDebugging() {
+			o.Logger.Debug("event logged", "switch", o.Model.Switches[sw].ID, "age", link.GetClockBound(o.Now)-event.Time,
+				"closed", event.Closed, "live", event.Live, "outages", event.LossCounts, "passage", event.Passage, "sag", event.HasSag)
+		}
 		if event.Closed != wasClosed {
 			o.recordMove(sw, event)
 		}
