@@ -51,6 +51,47 @@ func (d *drawer) drawReplicaFailures() {
 	}
 }
 
+// placePartialFailure returns an event on any number of replicas. It often lasts long enough to overlap other failures.
+func (d *drawer) placePartialFailure(eventType string) scenario.Event {
+	e, _ := d.placeEvent(eventType)
+	e.Replicas = d.drawReplicas(seeded.DrawElement(d, 1, d.drawCount(d.scenario.Replicas), d.scenario.Replicas-1, d.scenario.Replicas))
+	if d.DrawBool(0.4) {
+		e.ForS = d.drawUniform(20, 70)
+	}
+	return e
+}
+
+func (d *drawer) drawReplicaFieldLoss() {
+	for range d.drawCount(2) {
+		e := d.placePartialFailure(scenario.ReplicaFieldDown)
+		e.Direction = seeded.DrawElement(d, scenario.DirectionBoth, scenario.DirectionIn, scenario.DirectionOut)
+		e.Loss = new(seeded.DrawElement(d, 1, 1, 0.8, d.drawUniform(0.05, 1)))
+		d.addEvent(e)
+	}
+}
+
+func (d *drawer) drawSlowDisks() {
+	e := d.placePartialFailure(scenario.ReplicaDiskSlow)
+	e.SyncMS = seeded.DrawElement(d, 200, 500, d.drawUniform(5, 500), d.drawUniform(500, 5000))
+	d.addEvent(e)
+}
+
+func (d *drawer) drawReplicaDelay() {
+	e := d.placePartialFailure(scenario.ReplicaDelay)
+	e.DelayS = seeded.DrawElement(d, 0.04, 0.1, d.drawUniform(0.005, 0.1), d.drawUniform(0.1, 3))
+	d.addEvent(e)
+}
+
+// drawSuspend stops a minority of the replicas together with their clocks.
+func (d *drawer) drawSuspend() {
+	e, _ := d.placeEvent(scenario.ReplicaPause)
+	e.Replicas, e.ClockStopped = d.drawReplicas(d.drawCount(d.scenario.Replicas/2)), true
+	if d.DrawBool(0.5) {
+		e.ForS = d.drawUniform(5, 30)
+	}
+	d.addEvent(e)
+}
+
 // drawMajorityLoss fails a majority or all at once, often while a command is held up in the radio.
 func (d *drawer) drawMajorityLoss() {
 	e := d.placeReplicaEvent(seeded.DrawElement(d, d.scenario.Replicas/2+1, d.scenario.Replicas))

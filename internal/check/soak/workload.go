@@ -137,7 +137,7 @@ func (b *scenarioBuilder) addControllerFailure(faultS float64, feeder grid.Feede
 func (b *scenarioBuilder) addReplicaFailures() {
 	episodes := []func(startS float64) (endS float64){
 		b.addMinorityFailure, b.addMinorityFailure, b.addMinorityFailure, b.addOverlappingFailures,
-		b.addMajorityFailure, b.addDiskLoss, b.addDiskLossWithLaggingReplica,
+		b.addMajorityFailure, b.addDiskLoss, b.addDiskLossWithLaggingReplica, b.addPartialFailures,
 	}
 	for nowS := float64(startDelayS); nowS < b.endS; nowS += quietS {
 		for _, index := range b.Perm(len(episodes)) {
@@ -181,6 +181,22 @@ func (b *scenarioBuilder) addOverlappingFailures(startS float64) float64 {
 	endS := startS
 	for range 3 {
 		endS = max(endS, b.addMinorityFailure(startS+b.DrawUniform(0, 2)))
+	}
+	return endS
+}
+
+// addPartialFailures overlaps a lost field link, slow disks and slow links between replicas.
+func (b *scenarioBuilder) addPartialFailures(startS float64) (endS float64) {
+	for _, event := range []scenario.Event{
+		{
+			Type: scenario.ReplicaFieldDown, Replicas: b.drawReplicas(1 + b.IntN(b.replicaCount-1)), Loss: new(seeded.DrawElement(b.Random, 1, 1, 0.8)),
+			Direction: seeded.DrawElement(b.Random, scenario.DirectionBoth, scenario.DirectionIn, scenario.DirectionOut),
+		},
+		{Type: scenario.ReplicaDiskSlow, Replicas: b.drawReplicas(1 + b.IntN(b.replicaCount)), SyncMS: float64(b.DrawInteger(20, 500))},
+		{Type: scenario.ReplicaDelay, Replicas: b.drawReplicas(1 + b.IntN(b.replicaCount)), DelayS: b.DrawUniform(0.005, 0.1)},
+	} {
+		event.AtS, event.ForS = startS+b.DrawUniform(0, 6), b.DrawUniform(2, 10)
+		endS = max(endS, b.addEvent(event))
 	}
 	return endS
 }
