@@ -146,6 +146,7 @@ const (
 	kindBusy
 	kindHealth
 	kindProbes
+	kindDownlink
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
@@ -184,6 +185,8 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.health.handleMessage(from, data[:last])
 	case data[last] == kindProbes:
 		r.fieldCheck.handleMessage(from, data[:last])
+	case data[last] == kindDownlink:
+		r.gateway.forwardDownlink(data[:last])
 	case data[last] == kindBusy:
 		r.node.ObserveBusy(now, from)
 	default:
