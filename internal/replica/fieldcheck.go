@@ -122,8 +122,8 @@ func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, b
 		if rivals&(1<<rival) == 0 || c.health.peers[rival].GetDiskFull() {
 			continue
 		}
-		score, isCleared := c.history.CompareLinks(replica, rival, overdueAt)
-		if isSound = isSound || isCleared; score > highest {
+		isSound = isSound || c.history.IsLinkSound(replica, rival, c.now-c.getReplyTimeout()-followerAllowance)
+		if score := c.history.ScoreLink(replica, rival, overdueAt); score > highest {
 			highest, best = score, rival
 		}
 	}

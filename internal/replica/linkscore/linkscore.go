@@ -5,13 +5,10 @@
 // The score is a cumulative sum (CUSUM) over the newest probes.
 package linkscore
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-// What a probe adds to the score of a link against that of a rival. The sum rises only if the
-// link fails about half as often again as it succeeds where the rival's succeeds.
+// What a probe adds to the score of a link against that of a rival. Against a rival on the
+// reference radio, the sum rises if the link loses more than about 45% of the remaining exchanges.
 const (
 	onlyRivalAnswered = 2
 	bothAnswered      = -1
@@ -23,6 +20,8 @@ const (
 	Suspect = 8
 	// Impaired is the score that decides against a link. It takes at least 24 probes.
 	Impaired = 48
+	// sound is the sum that clears a link. ScoreLink stops well before it, so the earlier failures cannot count again.
+	sound = -Impaired * 3 / 2
 	// capacity is the number of probes kept.
 	capacity = 256
 )
@@ -52,23 +51,39 @@ func (h History) FindProbe(since time.Duration, matches func(*Probe) bool) *Prob
 	return nil
 }
 
-// CompareLinks returns the score of the link of replica against that of rival: the highest sum of
-// any run of the newest probes. A probe sent after overdueAt may still be answered, so it does not
-// count against the link. isSound reports that the sum fell as far as Impaired is high.
-func (h History) CompareLinks(replica, rival int, overdueAt time.Duration) (score int, isSound bool) {
-	own, other, sum := uint32(1)<<replica, uint32(1)<<rival, 0
-	for _, probe := range slices.Backward(h) {
-		switch answered := probe.Answered & (own | other); {
-		case answered == own|other:
-			sum += bothAnswered
-		case answered == own:
-			sum += onlyLinkAnswered
-		case answered == other && probe.Asked&own != 0 && probe.SentAt <= overdueAt:
-			sum += onlyRivalAnswered
-		}
-		if score = max(score, sum); sum <= -Impaired {
-			return score, score < Impaired
+// getWeight returns what the probe adds to the score of the link of replica against that of rival.
+func (p *Probe) getWeight(replica, rival int) int {
+	own, other := uint32(1)<<replica, uint32(1)<<rival
+	switch answered := p.Answered & (own | other); {
+	case answered == own|other:
+		return bothAnswered
+	case answered == own:
+		return onlyLinkAnswered
+	case answered == other && p.Asked&own != 0:
+		return onlyRivalAnswered
+	}
+	return 0
+}
+
+// ScoreLink returns the score of the link of replica against that of rival: the highest sum of any run of
+// the newest probes. A probe sent after overdueAt may still be answered, so it does not count against the link.
+func (h History) ScoreLink(replica, rival int, overdueAt time.Duration) (score int) {
+	for i, sum := len(h)-1, 0; i >= 0 && sum > -Impaired; i-- {
+		if weight := h[i].getWeight(replica, rival); weight < 0 || h[i].SentAt <= overdueAt {
+			sum += weight
+			score = max(score, sum)
 		}
 	}
-	return score, false
+	return score
+}
+
+// IsLinkSound reports that the newest probes sent by overdueAt sum to the sound limit.
+func (h History) IsLinkSound(replica, rival int, overdueAt time.Duration) bool {
+	sum := 0
+	for i := len(h) - 1; i >= 0 && sum > sound && sum < Suspect; i-- {
+		if h[i].SentAt <= overdueAt {
+			sum += h[i].getWeight(replica, rival)
+		}
+	}
+	return sum <= sound
 }

@@ -19,7 +19,7 @@ func countProbesUntilImpaired(seed uint64, success [2]float64, silentShare float
 			}
 		}
 		history.AddProbe(probe)
-		if score, _ := history.CompareLinks(0, 1, 0); score >= Impaired {
+		if score := history.ScoreLink(0, 1, 0); score >= Impaired {
 			return count + 1
 		}
 	}
@@ -56,7 +56,7 @@ func TestWorseLinkIsImpaired(t *testing.T) {
 
 func TestOnlyOverdueProbesThatWereRequestedCountAgainstALink(t *testing.T) {
 	history := History{{Asked: 0b10, Answered: 0b10}, {Asked: 0b11, Answered: 0b10}, {Asked: 0b11, Answered: 0b10, SentAt: time.Second}}
-	if score, _ := history.CompareLinks(0, 1, 0); score != onlyRivalAnswered {
+	if score := history.ScoreLink(0, 1, 0); score != onlyRivalAnswered {
 		t.Errorf("score is %d, expected %d", score, onlyRivalAnswered)
 	}
 }
@@ -66,13 +66,19 @@ func TestRepairedLinkBecomesSound(t *testing.T) {
 	for range capacity {
 		history.AddProbe(Probe{Asked: 0b11, Answered: 0b10})
 	}
-	for range Impaired {
-		if _, isSound := history.CompareLinks(0, 1, 0); isSound {
+	for range -sound {
+		if history.IsLinkSound(0, 1, 0) {
 			t.Fatal("the link is sound too early")
 		}
 		history.AddProbe(Probe{Asked: 0b11, Answered: 0b11})
 	}
-	if score, isSound := history.CompareLinks(0, 1, 0); score != 0 || !isSound {
-		t.Errorf("score is %d and isSound %t, expected 0 and true", score, isSound)
+	if !history.IsLinkSound(0, 1, 0) {
+		t.Error("the link is not sound")
+	}
+	for range 5 {
+		history.AddProbe(Probe{Asked: 0b11, Answered: 0b10})
+	}
+	if score := history.ScoreLink(0, 1, 0); score != 5*onlyRivalAnswered {
+		t.Errorf("score is %d after five more losses, expected %d", score, 5*onlyRivalAnswered)
 	}
 }
