@@ -28,7 +28,6 @@ const (
 // its own is impaired, it hands the leadership to the replica with the best.
 type fieldCheck struct {
 	prober
-	route    fieldRoute
 	reviewAt time.Duration
 	// inactiveAt is the last time at which this replica did not lead.
 	inactiveAt time.Duration
@@ -107,9 +106,7 @@ func (c *fieldCheck) reviewLinks() {
 		}
 	}
 	score, best := c.judgeLink(c.config.Index, overdueAt)
-	if isImpaired := min(score, c.ownScore) >= linkscore.Impaired; routeThroughFollower != "" {
-		c.updateRoute(isImpaired, best)
-	} else if isImpaired && c.now >= c.nextHandoverAt {
+	if min(score, c.ownScore) >= linkscore.Impaired && c.now >= c.nextHandoverAt {
 		c.handOverLeadership(best)
 	}
 	c.ownScore = score

@@ -97,9 +97,7 @@ func (r *Replica) checkStoredWitnesses() {
 func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink) {
 	message.Clock, message.Stamp = g.supervisor.Links.Clocks.Local, g.now
 	message.Schedule.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
-	if g.fieldCheck.route.endpoint != nil && message.WitnessTerm != 0 {
-		g.sendThroughFollower(g.getAddress(sw), message)
-	} else if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
+	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
 		// A grant always carries a poll, and a new key or model sends one to every controller.
 		datagram.IsUrgent = message.Command.Epoch != 0 || message.Poll && message.Grant == nil
 		if datagram.IsUrgent {

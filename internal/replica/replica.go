@@ -146,7 +146,6 @@ const (
 	kindBusy
 	kindHealth
 	kindProbes
-	kindDownlink
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
@@ -185,8 +184,6 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.health.handleMessage(from, data[:last])
 	case data[last] == kindProbes:
 		r.fieldCheck.handleMessage(from, data[:last])
-	case data[last] == kindDownlink:
-		r.gateway.forwardDownlink(data[:last])
 	case data[last] == kindBusy:
 		r.node.ObserveBusy(now, from)
 	default:
