@@ -14,6 +14,9 @@ import (
 // fileName is the file in a replica's directory that holds the duration of a sync.
 const fileName = "disk-sync-time"
 
+// pollInterval is how soon a running sync notices that the disk is fast again.
+const pollInterval = 100 * time.Millisecond
+
 // SetSyncTime sets the duration of each sync of the replica in directory.
 func SetSyncTime(directory string, syncTime time.Duration) error {
 	return os.WriteFile(filepath.Join(directory, fileName), []byte(syncTime.String()), 0o600)
@@ -28,9 +31,16 @@ func NewFS(directory string) vfs.FS {
 		}
 		disk.Lock()
 		defer disk.Unlock()
-		text, _ := os.ReadFile(filepath.Join(directory, fileName))
-		syncTime, _ := time.ParseDuration(string(text)) // 0 while there is no file
-		time.Sleep(syncTime)
+		for start, remaining := time.Now(), readSyncTime(directory); remaining > 0; remaining = readSyncTime(directory) - time.Since(start) {
+			time.Sleep(min(remaining, pollInterval))
+		}
 		return nil
 	}))
+}
+
+// readSyncTime returns 0 while there is no file.
+func readSyncTime(directory string) time.Duration {
+	text, _ := os.ReadFile(filepath.Join(directory, fileName))
+	syncTime, _ := time.ParseDuration(string(text))
+	return syncTime
 }

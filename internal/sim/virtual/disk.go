@@ -15,18 +15,24 @@ type replicaDisk struct {
 	running    *replication.Update
 }
 
-// startSave finishes a write after the sync time in force.
+// syncPollInterval is how soon a running write notices that its disk is fast again.
+const syncPollInterval = 100 * time.Millisecond
+
+// startSave finishes a write once it has lasted the sync time in force.
 func (s *simulation) startSave(node *replicaNode, update replication.Update) {
 	node.disk.running = &update
-	core, savedAt := node.core, s.now
-	if s.driver != nil {
-		savedAt += s.driver.GetSyncTime(node.index)
-	}
-	s.tasks.Push(savedAt, func() {
-		if node.core == core {
+	core, startedAt := node.core, s.now
+	var pollSave func()
+	pollSave = func() {
+		switch {
+		case node.core != core:
+		case s.driver == nil || s.now >= startedAt+s.driver.GetSyncTime(node.index):
 			s.finishSave(node, update)
+		default:
+			s.tasks.Push(min(s.now+syncPollInterval, startedAt+s.driver.GetSyncTime(node.index)), pollSave)
 		}
-	})
+	}
+	s.tasks.Push(s.now, pollSave)
 }
 
 // interruptSave draws whether the running write of a killed replica reaches its disk.
