@@ -58,6 +58,7 @@ type Output struct {
 type Replica struct {
 	config     Config
 	now        time.Duration
+	random     *rand.Rand
 	bootedAt   time.Duration
 	node       *replication.Node
 	status     replication.Status
@@ -85,7 +86,7 @@ type Replica struct {
 func New(config Config, now time.Duration) (*Replica, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Index)))
-	r := &Replica{config: config, now: now, bootedAt: now}
+	r := &Replica{config: config, now: now, bootedAt: now, random: random}
 	r.gateway = &gateway{Replica: r, endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(config.Index), config.Keys)}
 	r.supervisor = supervisor.New(supervisor.Config{
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
@@ -250,6 +251,7 @@ func (r *Replica) flushNode() error {
 		r.output.Messages = append(r.output.Messages, replication.Message{To: message.To, Data: append(message.Data, kindRaft)})
 	}
 	r.status = r.node.Status()
+	r.supervisor.ClockCheckedSince = r.status.ClockCheckedSince
 	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {
 		r.stepDown()
 	}

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"fenmark.example/fenmark/internal/replication/replicationpb"
@@ -14,11 +15,12 @@ const (
 	// maxClockDrift is the most by which the rates of two monotonic clocks differ.
 	maxClockDrift = 0.002
 	// clockTolerance is the lag that a replica leaves uncorrected.
-	clockTolerance = 20 * time.Millisecond
+	clockTolerance = 40 * time.Millisecond
 )
 
 // clockBound states that a replica's clock showed at least reading at the local time at. The zero value is no bound.
-type clockBound struct{ reading, at time.Duration }
+// It reveals every stop of that clock after it showed since.
+type clockBound struct{ reading, at, since time.Duration }
 
 func (b clockBound) getReading(now time.Duration) time.Duration {
 	if b.reading == 0 {
@@ -28,9 +30,9 @@ func (b clockBound) getReading(now time.Duration) time.Duration {
 }
 
 // mergeClocks follows mergeVectors. It takes the bounds that refer to the replicas' current boots.
-func (n *Node) mergeClocks(envelope *replicationpb.Envelope) {
+func (n *Node) mergeClocks(from int, envelope *replicationpb.Envelope) {
 	getReading := func(replica int) time.Duration {
-		if replica >= len(envelope.Clocks) || envelope.Incarnations[replica] != n.peers[replica].incarnation {
+		if replica >= min(len(envelope.Clocks), len(envelope.ClocksSince)) || envelope.Incarnations[replica] != n.peers[replica].incarnation {
 			return 0
 		}
 		return time.Duration(envelope.Clocks[replica])
@@ -39,10 +41,28 @@ func (n *Node) mergeClocks(envelope *replicationpb.Envelope) {
 		n.advanceClock(lag)
 	}
 	for replica := range n.peers {
-		if bound, reading := &n.peers[replica].clock, getReading(replica); reading > bound.getReading(n.now) {
-			*bound = clockBound{reading, n.now}
+		if bound, reading := &n.peers[replica].clock, getReading(replica); reading > 0 {
+			*bound = clockBound{max(reading, bound.getReading(n.now)), n.now, min(cmp.Or(bound.since, never), time.Duration(envelope.ClocksSince[replica]))}
 		}
 	}
+	n.peers[from].checksClockSince = n.now
+	if getReading(n.config.Index) > 0 {
+		n.peers[from].checksClockSince = time.Duration(envelope.ClocksSince[n.config.Index])
+	}
+}
+
+// getClockCheckedSince returns the time from which the peers heard after stamp have checked this replica's clock.
+func (n *Node) getClockCheckedSince(stamp time.Duration) time.Duration {
+	if n.config.Count == 1 {
+		return 0
+	}
+	since := stamp
+	for replica := range n.peers {
+		if p := &n.peers[replica]; p.heardAt >= stamp {
+			since = min(since, p.checksClockSince)
+		}
+	}
+	return since
 }
 
 // advanceClock leaves the bounds on other clocks as they are. Some may date from after

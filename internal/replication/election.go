@@ -164,7 +164,7 @@ func (n *Node) runElectionTimer() {
 }
 
 // getVotesDeadline returns until when the votes of a term with no leader yet may still be waiting
-// for this replica's disk, or for the fastest majority of the replicas heard.
+// for this replica's disk, or for the fastest majority of the voters heard.
 func (n *Node) getVotesDeadline() time.Duration {
 	e := &n.election
 	if e.decidedTerm == n.log.term {
@@ -173,7 +173,7 @@ func (n *Node) getVotesDeadline() time.Duration {
 	own := n.disk.getSyncTime(n.now)
 	syncTimes := []time.Duration{own}
 	for replica := range n.peers {
-		if p := &n.peers[replica]; p.heardAt > 0 && e.termStartedAt-p.heardAt < electionTimeout {
+		if p := &n.peers[replica]; p.isVoting && e.termStartedAt-p.heardAt < electionTimeout {
 			syncTimes = append(syncTimes, p.syncTime)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/memstore"
 )
 
 // runStory runs story on several seeds, each on a settled cluster. Its replicas
@@ -165,6 +166,16 @@ func TestOneHungDiskDelaysNeitherCommitsNorFailover(t *testing.T) {
 			c.commitEntries(10, 400*millisecond)
 		})
 	}
+}
+
+func TestElectionWaitsForASlowVoterThatItNeeds(t *testing.T) {
+	runStory(t, 5, func(c *cluster, order []int) {
+		c.setSaveTime(order[4:], 500*millisecond)
+		c.commitEntries(100, 2*time.Second)
+		c.restartOnStore(order[0], memstore.New())
+		c.restartOnStore(order[1], memstore.New())
+		c.commitEntries(1, 2*time.Second)
+	})
 }
 
 func TestNothingCommitsBeforeAMajorityHasSaved(t *testing.T) {

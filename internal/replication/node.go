@@ -91,6 +91,8 @@ type Status struct {
 	// ProvedAt is a local time such that Applied covers every entry committed
 	// before it. It is negative until the first proof.
 	ProvedAt time.Duration
+	// Any stop of the local clock between ClockCheckedSince and ProvedAt has been corrected. Earlier times may be older than they seem.
+	ClockCheckedSince time.Duration
 	// UnprovedElection means that this leader's election needed a replica that may
 	// have lost data without knowing it. It is valid while Leading.
 	UnprovedElection bool

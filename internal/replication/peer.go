@@ -17,7 +17,10 @@ type peer struct {
 	writeCount uint64
 	// syncTime is the duration of the replica's writes, as of its last message, at heardAt.
 	syncTime, heardAt time.Duration
+	isVoting          bool
 	clock             clockBound
+	// checksClockSince is the since of that replica's bound on the local clock.
+	checksClockSince time.Duration
 	// report is the replica's answer to this boot's probes.
 	report      *replicationpb.Report
 	isReportDue bool

@@ -36,9 +36,9 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	}
 	n.hasInput = true
 	n.mergeVectors(&envelope)
-	n.mergeClocks(&envelope)
+	n.mergeClocks(from, &envelope)
 	sender := &n.peers[from]
-	sender.heardAt, sender.syncTime = n.now, time.Duration(envelope.SyncTime)
+	sender.heardAt, sender.syncTime, sender.isVoting = n.takeStamp(), time.Duration(envelope.SyncTime), envelope.Voting
 	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
 		envelope.Incarnations[n.config.Index] == n.peers[n.config.Index].incarnation
 	switch {
@@ -144,14 +144,16 @@ func (n *Node) sendEnvelope(to int, envelope *replicationpb.Envelope) {
 
 func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message {
 	var incarnations, writeCounts [MaxReplicas]uint64
-	var clocks [MaxReplicas]int64
-	n.peers[n.config.Index].clock = clockBound{n.now, n.now}
+	var clocks, clocksSince [MaxReplicas]int64
+	n.peers[n.config.Index].clock = clockBound{n.now, n.now, n.now}
 	for replica := range n.peers {
-		clocks[replica] = int64(n.peers[replica].clock.getReading(n.now))
+		clocks[replica], clocksSince[replica] = int64(n.peers[replica].clock.getReading(n.now)), int64(n.peers[replica].clock.since)
 		incarnations[replica], writeCounts[replica] = n.peers[replica].incarnation, n.peers[replica].writeCount
 	}
-	envelope.Incarnations, envelope.WriteCounts, envelope.Clocks = incarnations[:len(n.peers)], writeCounts[:len(n.peers)], clocks[:len(n.peers)]
+	envelope.Incarnations, envelope.WriteCounts = incarnations[:len(n.peers)], writeCounts[:len(n.peers)]
+	envelope.Clocks, envelope.ClocksSince = clocks[:len(n.peers)], clocksSince[:len(n.peers)]
 	envelope.DiscardedIndex, envelope.SyncTime = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now))
+	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
 	data := make([]byte, 1+envelope.SizeVT())
 	data[0] = wireVersion
 	if _, err := envelope.MarshalToSizedBufferVT(data[1:]); err != nil {

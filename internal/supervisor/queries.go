@@ -38,7 +38,7 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 	isLogged := link.Status.Closed == record.Closed && (link.MovedSequence <= record.Sequence || now-link.MovedAt > maxPositionAge)
 	// If this replica has missed the first move, the command of the second shows it.
 	isLogged = isLogged && link.Status.Epoch <= s.Committed.Version && (link.Status.Epoch != record.Pending.GetEpoch() || link.Status.Result != fieldlink.ResultDone)
-	if now-link.SampledAfter < maxPositionAge && isLogged || planted.IsActive(planted.StaleRead) {
+	if now-link.SampledAfter < maxPositionAge && link.SampledAfter >= s.ClockCheckedSince && isLogged || planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}
 	if record.Pending != nil {

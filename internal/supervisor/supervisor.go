@@ -58,6 +58,8 @@ type Supervisor struct {
 	Links     *telemetry.Table
 	// Leader is nil unless this replica leads.
 	Leader *execute.Leader
+	// ClockCheckedSince is the local time before which the age of a status is not proved, since the clock may have stopped.
+	ClockCheckedSince time.Duration
 	// Counters counts rare events by name.
 	Counters map[string]uint64
 }

@@ -40,6 +40,10 @@ type Envelope struct {
 	SyncTime int64 `protobuf:"varint,11,opt,name=sync_time,json=syncTime,proto3" json:"syncTime,omitempty"`
 	// Per replica, a lower bound on the clock of that incarnation, in nanoseconds, or 0.
 	Clocks []int64 `protobuf:"varint,12,rep,packed,name=clocks,proto3" json:"clocks,omitempty"`
+	// Per replica, the earliest reading on which that bound rests.
+	ClocksSince []int64 `protobuf:"varint,13,rep,packed,name=clocks_since,json=clocksSince,proto3" json:"clocksSince,omitempty"`
+	// The sender takes part in elections.
+	Voting bool `protobuf:"varint,14,opt,name=voting,proto3" json:"voting,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -130,6 +134,20 @@ func (x *Envelope) GetClocks() []int64 {
 		return x.Clocks
 	}
 	return nil
+}
+
+func (x *Envelope) GetClocksSince() []int64 {
+	if x != nil {
+		return x.ClocksSince
+	}
+	return nil
+}
+
+func (x *Envelope) GetVoting() bool {
+	if x != nil {
+		return x.Voting
+	}
+	return false
 }
 
 // Divergence names the last entry of the sender's log that must not be lost.
@@ -283,6 +301,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Stamp = m.Stamp
 	r.DiscardedIndex = m.DiscardedIndex
 	r.SyncTime = m.SyncTime
+	r.Voting = m.Voting
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
@@ -290,6 +309,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Proof = protobuf_go_lite.CloneVTValue(m.Proof)
 	r.Divergence = protobuf_go_lite.CloneVTValue(m.Divergence)
 	r.Clocks = protobuf_go_lite.CloneSlice(m.Clocks)
+	r.ClocksSince = protobuf_go_lite.CloneSlice(m.ClocksSince)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -386,6 +406,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Voting {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Voting)
+		i--
+		dAtA[i] = 0x70
+	}
+	if len(m.ClocksSince) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ClocksSince)
+		i--
+		dAtA[i] = 0x6a
 	}
 	if len(m.Clocks) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Clocks)
@@ -656,6 +686,8 @@ func (m *Envelope) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.DiscardedIndex)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SyncTime)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Clocks)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.ClocksSince)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Voting)
 	n += len(m.unknownFields)
 	return n
 }
@@ -917,6 +949,46 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Clocks", wireType)
 			}
+		case 13:
+			if wireType == 0 {
+				var v int64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.ClocksSince = append(m.ClocksSince, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.ClocksSince) == 0 {
+					m.ClocksSince = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.ClocksSince = append(m.ClocksSince, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClocksSince", wireType)
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Voting", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Voting = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
