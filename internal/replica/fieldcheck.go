@@ -25,7 +25,7 @@ const (
 )
 
 // fieldCheck is the leader's judgement of the replicas' links to the field. If
-// its own is impaired, it hands the leadership to the replica with the best.
+// its own is impaired, it hands the leadership to the replica with the best. So does a leader that is distant from the majority.
 type fieldCheck struct {
 	prober
 	reviewAt time.Duration
@@ -106,8 +106,10 @@ func (c *fieldCheck) reviewLinks() {
 		}
 	}
 	score, best := c.judgeLink(c.config.Index, overdueAt)
-	if min(score, c.ownScore) >= linkscore.Impaired && c.now >= c.nextHandoverAt {
-		c.handOverLeadership(best)
+	if min(score, c.ownScore) >= linkscore.Impaired {
+		c.handOverLeadership(best, "it reaches the field better")
+	} else if closer, found := c.health.findCloserReplica(); found && c.inputDelay < maxInputDelay {
+		c.handOverLeadership(closer, "it is closer to a majority")
 	}
 	c.ownScore = score
 }
@@ -132,11 +134,11 @@ func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, b
 	return highest, best
 }
 
-func (c *fieldCheck) handOverLeadership(successor int) {
-	if !c.node.TransferLeadership(successor) {
+func (c *fieldCheck) handOverLeadership(successor int, reason string) {
+	if c.now < c.nextHandoverAt || !c.node.TransferLeadership(successor) {
 		return
 	}
-	c.config.Logger.Warn("another replica reaches the field better; handing over the leadership", "successor", successor)
+	c.config.Logger.Warn("handing over the leadership", "successor", successor, "reason", reason)
 	if c.now-c.nextHandoverAt > handoverMemory {
 		c.handoverWait = 0
 	}

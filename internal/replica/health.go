@@ -23,6 +23,7 @@ type healthExchange struct {
 	*Replica
 	// peers holds the newest message of each replica, this one included.
 	peers  []*relaypb.Health
+	delays []peerDelay
 	sendAt time.Duration
 	// impairedLinks has a bit for each replica whose field link the leader has found impaired.
 	impairedLinks uint32
@@ -33,20 +34,26 @@ func (h *healthExchange) sendHealth() {
 		return
 	}
 	h.sendAt = h.now + healthInterval
-	h.peers[h.config.Index] = &relaypb.Health{
+	own := &relaypb.Health{
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
 		NeedsWitnesses: h.status.NeedsWitnesses && h.fieldCheck.isUnansweredFor(2*healthInterval),
 		FieldSilent:    h.fieldCheck.isUnansweredFor(fieldSilenceTime),
+		StampMs:        h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
 	}
-	h.sendToPeers(math.MaxUint32, kindHealth, h.peers[h.config.Index])
+	for index := range h.delays {
+		own.EchoesMs = append(own.EchoesMs, h.delays[index].getEchoMS(h.now))
+	}
+	h.peers[h.config.Index] = own
+	h.sendToPeers(math.MaxUint32, kindHealth, own)
 }
 
 func (h *healthExchange) handleMessage(from int, data []byte) {
 	message := new(relaypb.Health)
-	if message.UnmarshalVTUnsafe(data) != nil {
+	if message.UnmarshalVTUnsafe(data) != nil || len(message.EchoesMs) != h.config.Count {
 		h.supervisor.Counters["peer_message_malformed"]++
 		return
 	}
+	h.delays[from].observeMessage(h.now, message.StampMs, message.EchoesMs[h.config.Index])
 	if h.peers[from] = message; from == h.status.Leader {
 		h.setImpairedLinks(message.ImpairedLinks)
 	}
@@ -97,6 +104,9 @@ func describeHealth(peer *relaypb.Health, isImpaired bool) *fenmarkv1.ReplicaHea
 		health.Problems = append(health.Problems, "disk full")
 	case health.DiskSlow:
 		health.Problems = append(health.Problems, fmt.Sprintf("disk slow: a write of the log takes %d ms", health.SyncMs))
+	}
+	if roundTripMS := peer.GetQuorumRoundTripMs(); roundTripMS >= slowQuorumMS {
+		health.Problems = append(health.Problems, fmt.Sprintf("peer links slow: a round trip to a majority takes %d ms", roundTripMS))
 	}
 	return health
 }

@@ -93,7 +93,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		MinRecoveryTime: replication.WitnessWindow,
 	}, now)
 	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}
-	r.health = &healthExchange{Replica: r, peers: make([]*relaypb.Health, config.Count)}
+	r.health = &healthExchange{Replica: r, peers: make([]*relaypb.Health, config.Count), delays: make([]peerDelay, config.Count)}
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,

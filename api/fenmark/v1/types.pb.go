@@ -1306,7 +1306,7 @@ type ReplicaHealth struct {
 	SyncMs   int32 `protobuf:"varint,3,opt,name=sync_ms,json=syncMs,proto3" json:"sync_ms,omitempty"`
 	DiskSlow bool  `protobuf:"varint,4,opt,name=disk_slow,json=diskSlow,proto3" json:"disk_slow,omitempty"`
 	DiskFull bool  `protobuf:"varint,5,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	// The same problems as text, one for the link and one for the disk.
+	// The problems of its field link, its disk and its links to the other replicas, as text.
 	Problems      []string `protobuf:"bytes,6,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

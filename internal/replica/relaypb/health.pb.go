@@ -22,6 +22,11 @@ type Health struct {
 	ImpairedLinks uint32 `protobuf:"varint,4,opt,name=impaired_links,json=impairedLinks,proto3" json:"impairedLinks,omitempty"`
 	// No controller has answered it for several seconds.
 	FieldSilent bool `protobuf:"varint,5,opt,name=field_silent,json=fieldSilent,proto3" json:"fieldSilent,omitempty"`
+	// The sender's clock, and for each replica the newest stamp received plus the time since.
+	StampMs  int64   `protobuf:"varint,6,opt,name=stamp_ms,json=stampMs,proto3" json:"stampMs,omitempty"`
+	EchoesMs []int64 `protobuf:"varint,7,rep,packed,name=echoes_ms,json=echoesMs,proto3" json:"echoesMs,omitempty"`
+	// The round trip from the sender to the nearest majority, or 0 if it reaches none.
+	QuorumRoundTripMs int64 `protobuf:"varint,8,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorumRoundTripMs,omitempty"`
 }
 
 func (x *Health) Reset() {
@@ -63,6 +68,27 @@ func (x *Health) GetFieldSilent() bool {
 		return x.FieldSilent
 	}
 	return false
+}
+
+func (x *Health) GetStampMs() int64 {
+	if x != nil {
+		return x.StampMs
+	}
+	return 0
+}
+
+func (x *Health) GetEchoesMs() []int64 {
+	if x != nil {
+		return x.EchoesMs
+	}
+	return nil
+}
+
+func (x *Health) GetQuorumRoundTripMs() int64 {
+	if x != nil {
+		return x.QuorumRoundTripMs
+	}
+	return 0
 }
 
 // Probes carries the leader's requests to probe the field, or a follower's results.
@@ -130,6 +156,21 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.QuorumRoundTripMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.QuorumRoundTripMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if len(m.EchoesMs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.EchoesMs)
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.StampMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StampMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.FieldSilent {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.FieldSilent)
@@ -217,6 +258,9 @@ func (m *Health) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.NeedsWitnesses)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ImpairedLinks)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.FieldSilent)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StampMs)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.EchoesMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.QuorumRoundTripMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -302,6 +346,54 @@ func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			m.FieldSilent = bool(v)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StampMs", wireType)
+			}
+			m.StampMs = 0
+			m.StampMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType == 0 {
+				var v int64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.EchoesMs = append(m.EchoesMs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.EchoesMs) == 0 {
+					m.EchoesMs = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.EchoesMs = append(m.EchoesMs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoesMs", wireType)
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumRoundTripMs", wireType)
+			}
+			m.QuorumRoundTripMs = 0
+			m.QuorumRoundTripMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -34,6 +34,7 @@ func TestRestorationContinuesThroughPartialReplicaFailures(t *testing.T) {
 		{"every replica loses 20%", events{cutField(all, "both", 0.2)}, 0, 0, 2.5},
 		{"leader's disk hangs", events{slowDisks(leader, 1e6)}, 0, 0, 1.6},
 		{"every sync takes 500 ms", events{slowDisks(all, 500)}, 0, 1.1, 4},
+		{"leader is 120 ms from the others", events{{Type: scenario.ReplicaDelay, Replicas: leader, DelayS: 0.12}}, 1, 0, 1.6},
 		{"replicas are 100 ms apart", events{{Type: scenario.ReplicaDelay, Replicas: all, DelayS: 0.1}}, 0, 0.8, 2.5},
 	} {
 		t.Run(c.name, func(t *testing.T) {
