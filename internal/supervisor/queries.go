@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/supervisor/advice"
-	"fenmark.example/fenmark/internal/supervisor/state"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/contact"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 // maxPositionAge is the promised 5 s, less an allowance for clock drift.
@@ -34,17 +35,32 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 		Id: device.ID, LastKnownPosition: toPosition(record.Closed), NormalPosition: toPosition(!device.NormallyOpen),
 		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
-	// A switch that has moved and moved back agrees with a lagging log by chance, under a version that predates both moves.
-	isLogged := link.Status.Closed == record.Closed && (link.MovedSequence <= record.Sequence || now-link.MovedAt > maxPositionAge)
-	// If this replica has missed the first move, the command of the second shows it.
-	isLogged = isLogged && link.Status.Epoch <= s.Committed.Version && (link.Status.Epoch != record.Pending.GetEpoch() || link.Status.Result != fieldlink.ResultDone)
-	if now-link.SampledAfter < maxPositionAge && link.SampledAfter >= s.ClockCheckedSince && isLogged || planted.IsActive(planted.StaleRead) {
+	sampledAfter := s.dateLoggedPosition(now, record, link)
+	if now-sampledAfter < maxPositionAge-s.config.Settings.SenseTime && sampledAfter >= s.ClockCheckedSince || planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}
 	if record.Pending != nil {
 		described.CommandedPosition = toPosition(record.Pending.Close)
 	}
 	return described
+}
+
+// dateLoggedPosition returns a time after which the switch sensed the position in record, or state.Never.
+func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switch, link *telemetry.Link) time.Duration {
+	switch status, before := &link.Status, link.BeforeMove; {
+	case status.Closed != record.Closed:
+		// The log lacks only the last move, as while a slow disk saves it.
+		if before.MovedSequence <= record.Sequence && record.Sequence < link.MovedSequence && before.Epoch <= s.Committed.Version {
+			return before.SampledAfter
+		}
+	case link.MovedSequence > record.Sequence && now-link.MovedAt <= maxPositionAge:
+		// A switch that has moved and moved back agrees with a lagging log by chance, under a version that predates both moves.
+	case status.Epoch > s.Committed.Version || status.Epoch == record.Pending.GetEpoch() && status.Result == fieldlink.ResultDone:
+		// If this replica has missed the first move, the command of the second shows it.
+	default:
+		return link.SampledAfter
+	}
+	return state.Never
 }
 
 // GetSwitchStates answers a switch-state query.

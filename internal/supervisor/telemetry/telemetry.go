@@ -46,6 +46,14 @@ type Link struct {
 	// The status with sequence MovedSequence, received at MovedAt, was the last to show a new position.
 	MovedSequence uint64
 	MovedAt       time.Duration
+	// BeforeMove is the last status that showed the other position.
+	BeforeMove PositionSample
+}
+
+// PositionSample holds what dates the position in a status. The fields are those of Link and its Status.
+type PositionSample struct {
+	SampledAfter         time.Duration
+	MovedSequence, Epoch uint64
 }
 
 var unheardLink = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never}
@@ -199,6 +207,7 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 		link.ChangeCount++
 		link.FirstRetained = max(report.Sequence, switchio.RetainedEventCount) - switchio.RetainedEventCount + 1
 		if link.IsHeard() && report.Closed != link.Status.Closed {
+			link.BeforeMove = PositionSample{link.SampledAfter, link.MovedSequence, link.Status.Epoch}
 			link.MovedSequence, link.MovedAt = report.Sequence, now
 		}
 	}
