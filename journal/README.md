@@ -52,6 +52,9 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | entry | decision |
 | --- | --- |
 | [plant-ordering](plant-ordering.md) | One serial history from separate feeder processes. |
+| [real-plant](real-plant.md) | Late sensing, closes that need their supply, radio bursts, and the restored regression cases. |
+| [pooled-benchmark](pooled-benchmark.md) | Pooled figures, a floor for each sample, and the sparse family of networks. |
+| [auditor-review](auditor-review.md) | Doctored traces against each change to the auditor, and the gaps that they found. |
 | [field-processes](field-processes.md) | Small device processes, and 120,000 controllers on one machine. |
 | [multi-host-runs](multi-host-runs.md) | Agreeing on time and events across machines. |
 | [generators](generators.md) | The shape of generated networks and storms. |

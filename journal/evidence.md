@@ -152,7 +152,7 @@ I had treated a silent switch's position as something to guess. Some closes do n
 | An uplink delay of 0.66 s put a repair before a test that it had followed (33311943) | A controller's fastest earlier status bounds its clock. With that, a repair gets 25 ms in its favour only if one segment was tested. With several, that had repeated tests. |
 | A repair followed an unanswered test by 5 s, and every clock that dated them restarted (48345) | Log time orders them. |
 | A false indicator beyond a transfer's open made a located fault doubtful (33056840) | Doubt does not cross a switch whose sides lost voltage separately. |
-| A crew reached a plan's last step after an unproved election, and the plan was cancelled (34397152) | A switch seen closed is closed, verified or not. |
+| A crew reached a plan's last step after an unproved election, and the plan was cancelled (34397152) | A switch seen closed is closed, verified or not. **Correction:** this did not fix the seed, which still fails at 238b796. |
 | A segment that a crew had opened was energized for 80 ms unseen, and stayed held (984) | Its losses are logged once all reports are in, not only with another entry. |
 
 `fuzz` demanded the impossible in the first pair below (seed 13234). I did not excuse it by its stated cause, which would also hide a close sent needlessly to a dead controller.

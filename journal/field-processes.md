@@ -77,3 +77,25 @@ replica led. That build preceded the fix of the supervisor's utility-wide walks 
 
 Start-up takes about a minute at 120,000, nearly all of it creating state files, and deleting them takes 30 s. The replicas
 share that disk, and hold several elections during it.
+
+## A blackout made trips late
+
+With 15,840 controllers in two shards and 3,200 faults in 2 s, which is the density of `blackout-2s`, the run itself failed. In a
+profile of the feeder processes, `gob` was about 60%: substations were dealt to shards by size, so most ties crossed processes, and
+each crossing carried whole layouts. Each row adds one change. Other jobs held the 32 cores at a load of 25 to 40.
+
+| change | commit | latest trip | feeder CPU s | controller CPU s |
+| --- | --- | --- | --- | --- |
+| none | 5dc343d | over 250 ms, twice | run ended early | run ended early |
+| a fault or a repair locks only its own feeder | 1d70b00 | under 250 ms | 3.1 | 40 |
+| shards and hosts grow along ties | c8b9235 | under 250 ms | 2.1 | 49 |
+| a layout crosses each link once | 504f87e | 12 ms | 2.3 | 46 |
+| the launcher creates the state files; feeders get two cores | c014cdb | 8 and 7 ms | 3.1, 2.7 | 28, 26 |
+
+The layout cache shows no gain with two shards, which share few ties. It stays for the 126 shards of a million controllers, where
+that gain is a guess. Controller CPU at start-up varied from 22 to 57 s between runs without any of these changes, so the last row's gain is likely,
+not proved; a directory's spin lock was the top entry of their profile. None of this was run at 120,000 controllers or more.
+
+`generate network` for 1,000,000 switches took 23 s and 3.4 GB, against 2.5 s and 0.49 GB for 120,000. Loading the file and drawing a
+storm took 28 s and 3.6 GB, against 3.0 s and 0.52 GB. Fewer copies (064e09d) then cut a load's peak at 120,000 from 395 to 490 MB
+to 318 MB, with no change in its time.

@@ -108,3 +108,27 @@ simulation of 120,000 controllers, which is nearly all start-up, took 18.6 s aga
 | several cores | One random stream orders the radio, and a replica's output is due 0.5 ms after its input, or about three heartbeats. With unchanged traces only tags and followers could move, which are 25% of the loop. More needs a random stream for each substation, and so new traces. |
 | SHA-256 compression in the project's own assembly | about half of HMAC's 18% |
 | a faster varint decoder in the generated code | about 4% |
+
+## Third round: what is left on the simulator's side
+
+The new targets are 2 minutes for the 90-minute storm, and a million fuzz seeds. `BenchmarkStorm` and `BenchmarkSeed` profile both.
+At e04539a, at a load of 40 on 32 cores, the 210-second storm took 15 s and a seed 127 ms. That projects to about 6 minutes and to
+35 core-hours, so the first target is missed.
+
+| share of CPU, with the libraries that each part calls | storm | fuzz |
+| --- | --- | --- |
+| simulator: loop, queues, radio, plant, driver | 22% | 14% |
+| prefetching | 12% | |
+| field link and controllers | 24% | 7% |
+| supervisor | 21% | 20% |
+| replica and replication | 12% | 51% |
+
+A simulator that cost nothing would not reach the target. Fewer or cheaper heartbeats would.
+
+| idea | result |
+| --- | --- |
+| `GOGC` 200, 1,000 and 4,000 for 80 seeds, twice | 9.8 and 8.8; 7.7 and 8.1; 7.5 and 7.7 user seconds. It stays at 1,000. |
+| profile-guided optimization, 50 seeds, alternately | 6.1, 3.6 and 4.3 s against 5.8, 4.3 and 5.1. Within the noise; not kept. |
+| no debug records in `bench --mode simulate` | Logging was 10% of a blackout's profile. Kept. |
+| fewer queries, or a shorter quiet end, in each fuzz case | Not built. Either makes each seed check less. |
+| the field and the replicas on two cores | Not built. Only the queues' 10 ms of serialization is a safe lookahead, since a log-normal delay has no minimum. The storm would need a million barriers for at most 1.8 times, and triggered events would start late. |

@@ -48,11 +48,11 @@ func TestLeaderWithoutTheFieldGivesWayDespiteSlowDisksAndLinks(t *testing.T) {
 		{"at_s": 0, "type": "replica_disk_slow", "replicas": [0, 1, 2], "sync_ms": 100},
 		{"at_s": 0, "type": "replica_delay", "replicas": [0, 1, 2], "delay_s": 0.03},
 		{"at_s": 6, "type": "fault", "bus": "a2"}`), "packed")
-	if r.Summary.RestoredKW == 0 {
+	if r.RestoredKW == 0 {
 		t.Error("no load was restored")
 	}
 	// A proof of the view takes at least one round trip between replicas.
-	if medianS := r.Summary.QueryS.P50; medianS < 0.06 {
+	if medianS := r.QueryS.P50; medianS < 0.06 {
 		t.Errorf("the median query took %g s, expected at least 0.06", medianS)
 	}
 }
