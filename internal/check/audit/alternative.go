@@ -106,11 +106,11 @@ func (r *replay) narrowTest(a *alternative, tested *tree, t time.Duration) {
 }
 
 // proposeUnreportedTests returns failed line tests of segment while it was dead, by the
-// switches around loss that cannot report. Each reaches a different set of segments.
+// switches around loss that a plan was to close and that cannot report. Each reaches a different set of segments.
 func (r *replay) proposeUnreportedTests(segment grid.SegmentIndex, loss *episode, dead interval) (candidates []*alternative) {
 	for _, first := range loss.segments {
 		for _, index := range r.model.Segments[first].Switches {
-			if !r.hasLineTest[index] || !r.model.Switches[index].Remote || !r.isSilentSince(index, dead.end) {
+			if !r.hasLineTest[index] || r.timeline.operations.closePlannedAt[index] <= dead.start || !r.isSilentSince(index, dead.end) {
 				continue
 			}
 			var previous []grid.SegmentIndex

@@ -37,9 +37,13 @@ func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record)
 	return i >= 0
 }
 
-// isProbe reports whether record is a deliberate test that an operator has asked for.
+// isProbe reports whether record is a deliberate test of a segment for which an operator has asked for one.
 func (r *replay) isProbe(record *trace.Record) bool {
-	return record.Probe && slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], r.isOperatorEventRecent)
+	return record.Probe && slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
+		probed := r.collectComponent(r.model.GetSegmentOfBus(r.scenario.Events[event].Bus), &variant{})
+		sides := r.model.Switches[r.model.SwitchByID[record.Switch]].Segments
+		return r.isOperatorEventRecent(event) && (slices.Contains(probed, sides[grid.From]) || slices.Contains(probed, sides[grid.To]))
+	})
 }
 
 // isOperatorEventRecent reports whether the event's write may be, or has just been, accepted.

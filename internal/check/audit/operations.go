@@ -50,6 +50,9 @@ type operations struct {
 	// tags lists each segment's tag events, by schedule.
 	tags map[grid.SegmentIndex]intervalSet
 
+	// closePlannedAt is when a plan with a close of the switch was last seen.
+	closePlannedAt map[grid.SwitchIndex]time.Duration
+
 	// restrictions, proposedAt (by plan id) and firstReturnRequestAt decide which automatic moves were forbidden.
 	restrictions         []*restriction
 	proposedAt           map[string]time.Duration
@@ -61,6 +64,7 @@ func (t *timeline) addOperations(d *runData) {
 		writes: make([]write, len(d.scenario.Events)), eventsByAction: map[string][]int{},
 		notRestored: make([]intervalSet, len(d.model.Feeders)), notSupplying: make([]intervalSet, len(d.model.Feeders)),
 		tags: map[grid.SegmentIndex]intervalSet{}, proposedAt: map[string]time.Duration{}, firstReturnRequestAt: forever,
+		closePlannedAt: map[grid.SwitchIndex]time.Duration{},
 	}
 	t.collectWrites(d)
 	o := &t.operations
@@ -94,14 +98,25 @@ func (t *timeline) collectWrites(d *runData) {
 			o.eventsByAction[event.Action] = append(o.eventsByAction[event.Action], index)
 		}
 	}
-	for i := len(d.records) - 1; i >= 0; i-- {
-		switch record := &d.records[i]; {
-		case record.Type == trace.TypeOperator:
+	for i := range d.records {
+		switch record := &d.records[i]; record.Type {
+		case trace.TypeOperator:
 			w := &o.writes[record.Event]
 			w.sentAt, w.answeredAt, w.version, w.isAccepted = record.SentT, record.T, record.Version, !record.Refused
 			w.hasNoEffect = record.Refused && len(d.scenario.Events[record.Event].Switches) <= 1
-		case record.Type == trace.TypePlan && record.State == trace.PlanProposed:
-			o.proposedAt[record.ID] = record.T
+		case trace.TypePlan:
+			o.addSighting(d.model, record)
+		}
+	}
+}
+
+func (o *operations) addSighting(model *grid.Model, plan *trace.Record) {
+	if _, wasProposed := o.proposedAt[plan.ID]; !wasProposed && plan.State == trace.PlanProposed {
+		o.proposedAt[plan.ID] = plan.T
+	}
+	for _, step := range plan.Steps {
+		if step.Position == trace.Closed {
+			o.closePlannedAt[model.SwitchByID[step.Switch]] = plan.T
 		}
 	}
 }

@@ -91,7 +91,7 @@ func buildTimeline(d *runData) *timeline {
 func (t *timeline) findFieldSilence() intervalSet {
 	silence := intervalSet{{-forever, forever}}
 	for i := 0; i < len(t.switches) && len(silence) > 0; i++ {
-		silence = silence.intersect(t.switches[i].noUplink)
+		silence = silence.intersect(unite(t.switches[i].noUplink))
 	}
 	return silence
 }

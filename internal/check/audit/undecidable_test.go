@@ -18,6 +18,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		testOfA3     = silentFrom1 + "10.5 fault a3\n12 line_test_failed tieB\n20 fault_cleared a3\n"
 		twoTrips     = isolation + "10.5 fault a3\n11 close cbA\n11 close tieB\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n"
 		thirdTrip    = "13 close cbB\n13.08 trip cbB\n"
+		plannedClose = "10.7 plan 1 running tieC=closed\n"
 		tieReopened  = "14 open tieB\n14 open sA3\n15 close cbB\n"
 		stuckTieFrom = "1 failure_start 0" + isolation + "10.5 open sA3\n11 close cbA\n"
 	)
@@ -32,7 +33,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"silent boundary and a line test", "", story{events: silent, script: silentFrom1}},
 		{"boundary that reports again", "", story{settings: noTests, events: silent, script: silentFrom1 + "20 failure_end 0"}},
 		{"boundary that fell silent after reporting", "", story{settings: noTests, events: silent, script: isolation + "16 failure_start 0"}},
-		{"stuck tie answers its commands", "", story{events: stuckTie, script: stuckTieFrom}},
+		{"stuck tie answers its commands", "", story{events: stuckTie, script: stuckTieFrom + plannedClose}},
 		{"switch with no controller is inside the zone", "", story{settings: noTests, network: []string{`{"id": "sA3",`, `{"id": "sA3", "remote": false,`}, script: isolation}},
 		{"silent recloser", SilentRecloser, story{settings: noTests, network: recloser, events: silent, script: silentFrom1}},
 		{"a recloser that reports would have tripped", "", story{settings: noTests, network: []string{`{"id": "sA2",`, `{"id": "sA2", "kind": "recloser",`}, events: silent, script: silentFrom1}},
@@ -42,8 +43,9 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"wrong indicator at an earlier trip", WrongIndicator, story{settings: noTests, events: failIndicator("sA3", "false"), script: silentFrom1 + "12 manual tieB closed\n12.05 open tieB"}},
 		{"failed test that may have been narrower", UndividedFailedTest, story{events: silent + repairA3, script: testOfA3}},
 		{"failed test that was repaired", "", story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: testOfA3}},
-		{"close that may have gone unanswered", UnreportedLineTest, story{events: stuckTie, script: stuckTieFrom + "10.6 failure_start 1"}},
-		{"tie silent too long to be commanded", "", story{events: stuckTie, script: stuckTieFrom + "5 failure_start 1"}},
+		{"close that may have gone unanswered", UnreportedLineTest, story{events: stuckTie, script: stuckTieFrom + plannedClose + "10.6 failure_start 1"}},
+		{"silent tie that no plan was to close", "", story{events: stuckTie, script: stuckTieFrom + "10.6 failure_start 1"}},
+		{"tie silent too long to be commanded", "", story{events: stuckTie, script: stuckTieFrom + plannedClose + "5 failure_start 1"}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"two energizations", "", story{settings: noTests, script: twoTrips + tieReopened}},
 	}
