@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -157,7 +158,7 @@ func (r *replay) deriveIndications(a *alternative, t *trip, faults []*fault) ind
 	maps.Copy(involved, t.incorrect)
 	for _, index := range slices.Sorted(maps.Keys(involved)) {
 		fact := FactIndicatorCorrect
-		if r.isWitness(index, t.t) && t.isFlagged(index) != n.passed[index] {
+		if r.isWitness(index, t.t) && t.isFlagged(index) != n.passed[index] && (!n.passed[index] || !r.isFlaggedNear(index, t.t)) {
 			if n.incorrect[index], fact = true, FactIndicatorFalse; n.passed[index] {
 				fact = FactIndicatorMiss
 			}
@@ -167,4 +168,11 @@ func (r *replay) deriveIndications(a *alternative, t *trip, faults []*fault) ind
 		}
 	}
 	return n
+}
+
+// isFlaggedNear reports whether the switch flagged passage in any trip within TripWindow of time t, which it senses as one.
+func (r *replay) isFlaggedNear(index grid.SwitchIndex, t time.Duration) bool {
+	first := sort.Search(len(r.trips), func(i int) bool { return r.trips[i].t >= t-TripWindow })
+	end := sort.Search(len(r.trips), func(i int) bool { return r.trips[i].t > t+TripWindow })
+	return slices.ContainsFunc(r.trips[first:end], func(other *trip) bool { return other.isFlagged(index) })
 }

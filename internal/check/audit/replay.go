@@ -21,6 +21,7 @@ type replay struct {
 	timers   schedule.Queue[func()]
 
 	faults  []*fault // in order of their start
+	trips   []*trip  // in order of time
 	outages []*outage
 	// isSelected is nil in the first replay. In the second, it marks the outages whose undecidability is measured.
 	isSelected  []bool

@@ -31,6 +31,7 @@ type trip struct {
 // recordTrip derives the indications of a loss of supply by protection, and which faults they show.
 func (r *replay) recordTrip(loss *episode) *trip {
 	t := &trip{tree: loss.tree, t: r.now, upstream: r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0]))}
+	r.trips = append(r.trips, t)
 	t.passed, t.incorrect = t.tracePassage(loss.faults), map[grid.SwitchIndex]bool{}
 	for index := range t.passed {
 		if r.timeline.switches[index].indicatorMiss.contains(r.now) {

@@ -160,7 +160,11 @@ func (p *plantReplay) repeatMove(record trace.Record) {
 		if record.Cause == trace.CauseGrant {
 			request.Cause = switchio.CauseGrant
 		}
-		p.plant.Request(p.now, p.model.SwitchByID[record.Switch], request)
+		index := p.model.SwitchByID[record.Switch]
+		if p.readings[index].Terminals[grid.To].Live {
+			request.SupplySide = uint8(grid.To)
+		}
+		p.plant.Request(p.now, index, request)
 	}
 }
 
