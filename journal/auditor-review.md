@@ -30,3 +30,7 @@ whether it could hide a violation. The reviewer then audited 29 doctored traces,
 The reviewer played the first five again after their fixes, and each is now a violation. Three traces in which an idle
 supervisor hears from every switch are all violations, so inaction alone is not excused there. The check is by reading and by
 example, and does not prove that no gap remains.
+
+The reviewer also read 194ddde, which follows the rule of dbc0e02, and ea48eb8, which evaluates blocking less often. On the
+traces of 600 fuzz cases, the auditors before and after ea48eb8 gave the same numbers of violations and the same stranded and
+undecidable load. One case's samples differed, the first of them by 0.08 s in the stricter direction.
