@@ -14,6 +14,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [close-release](close-release.md) | Peers isolate, and the supervisor closes after it reads the opens back; two other designs lost. |
 | [silence-timeout](silence-timeout.md) | How long to wait for a controller before planning around it. |
 | [planner-search](planner-search.md) | The restoration search, against exhaustive search and the best known plans. |
+| [expected-time](expected-time.md) | Dividing a pickup among closes for the least expected time, and limits for each independent outage. |
+| [repair-order](repair-order.md) | Ranking open faults by what their repair restores. |
 | [limit-check](limit-check.md) | A rating and voltage check that stays true when more switches open. |
 | [cold-load-bounds](cold-load-bounds.md) | Load bounds that are safe and within 2%: measured outages, and trips of silent reclosers. |
 | [model-change](model-change.md) | Replacing the network while the cluster runs. |

@@ -31,3 +31,16 @@ Decided without building the alternative:
 `tools/check_power_flow.py` compared 400 planned final states with power-grid-model 1.9.68: no broken limit, losses within 0.0002%, lowest voltages within 2e-7 pu.
 That checks the load flow and the planner on the imported files. The conversion itself is checked only by the four reference figures and by synthetic files:
 pandapower could not be installed in the development environment, so its other example networks were not tried.
+
+## Solving the file itself
+
+Thirteen small files then showed one kind of failure. The converter reduced or dropped elements one at a time, and a note stood in for a check: load above the substation gave 1.0034 pu for 0.95566, and a regulator 0.9050 for 0.93884.
+
+| option | result |
+| --- | --- |
+| Refuse every file with such an element | Rejected. An off-nominal MV/LV ratio alone would refuse most real files. |
+| One more reduction rule for each element | Rejected. Meshes, several slacks and voltage control interact, and nothing would catch the next omission. |
+| **Solve the whole file with a sparse nodal load flow, derive the sources from it, and compare every bus of the result** | Nine files with references agree within 1e-5 pu, and the eight with a loss within 0.02%. Oberrhein loses 1017.10 kW against 1017.8, where it lost 1018.99. |
+
+The plain Thevenin impedance gave the right voltage but 600.2 kW for 580.5 behind a 60 km double circuit, whose charging supplies part of the reactive current. The excess resistance now becomes the reactance with the same voltage drop.
+A line's `ratio` needed no change to either sweep: both refer impedances and ratings to the source's side. Voltage control, extended wards and taps of three-winding transformers have no outside reference; only the two solvers here check each other.

@@ -33,7 +33,7 @@ func (r *Report) WriteText(out io.Writer) error {
 	}
 	writeLine("restored %.0f kW, unrestored %.0f kW, planned in %.2f ms", r.RestoredKW, r.UnrestoredKW, r.PlanMS)
 	if r.Truncated {
-		writeLine("The search stopped at its work limit; a higher --work-limit may find a better plan.")
+		writeLine("The search stopped at its limit on work or transfers; a higher --work-limit may find a better plan.")
 	}
 	for i, segment := range r.Unrestored {
 		writeLine("segment %s (%.0f kW) stays dead: %s", segment.Bus, segment.KW, segment.Detail)
