@@ -126,14 +126,6 @@ func (o *Outage) CanOpenUnderLoad(index grid.SwitchIndex) bool { return o.CanOpe
 // CanClose implements plan.View.
 func (o *Outage) CanClose(index grid.SwitchIndex) bool { return o.CanOpen(index) }
 
-// CanResupply is plan.Options.CanResupply. As in the supervisor, load beside a
-// closed recloser that cannot report a trip is moved only through a line test.
-func (o *Outage) CanResupply(entry grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	return o.model.Switches[entry].LineTest || !slices.ContainsFunc(o.model.Segments[segment].Switches, func(index grid.SwitchIndex) bool {
-		return o.model.Switches[index].IsProtective() && !o.model.Switches[index].Remote && o.IsClosed(index)
-	})
-}
-
 // CanEnergize implements plan.View.
 func (o *Outage) CanEnergize(segment grid.SegmentIndex) bool { return !o.faulted[segment] }
 

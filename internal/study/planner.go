@@ -63,7 +63,6 @@ func NewPlanner(model *grid.Model, o Options) *Planner {
 		model: model, outage: NewOutage(model), planner: plan.NewPlanner(model),
 		options: plan.Options{PeakScale: 1, MoveLiveLoad: o.MoveLiveLoad, WorkLimit: o.WorkLimit, Explain: true},
 	}
-	p.options.CanResupply = p.outage.CanResupply
 	p.planner.Plan(p.outage, nil, p.options)
 	return p
 }

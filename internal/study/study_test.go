@@ -85,16 +85,9 @@ func TestPlanEachFault(t *testing.T) {
 	}
 }
 
-// planIndependentTransfers returns the plan for a fault on each of the first five of eight unconnected, equal networks.
-func planIndependentTransfers(t *testing.T, changeNetwork func(*grid.Network)) *study.Report {
-	t.Helper()
+func TestIndependentOutagesShareNoLimit(t *testing.T) {
 	model, err := grid.Load("testdata/independent-transfers.json")
 	if err != nil {
-		t.Fatal(err)
-	}
-	network := model.Network()
-	changeNetwork(network)
-	if model, err = network.Build(); err != nil {
 		t.Fatal(err)
 	}
 	var faults []grid.SegmentIndex
@@ -102,33 +95,7 @@ func planIndependentTransfers(t *testing.T, changeNetwork func(*grid.Network)) *
 		faults = append(faults, model.GetSegmentOfBus(fmt.Sprintf("ash%d-n1", i+1)))
 	}
 	report, err := study.NewPlanner(model, study.Options{MoveLiveLoad: true}).PlanFaults(faults)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return report
-}
-
-func TestIndependentOutagesShareNoLimit(t *testing.T) {
-	if report := planIndependentTransfers(t, func(*grid.Network) {}); report.RestoredKW != 7250 || report.Truncated {
-		t.Errorf("restored_kw is %g and truncated is %t, expected 7250 and false", report.RestoredKW, report.Truncated)
-	}
-}
-
-func TestLoadBesideUnmonitoredRecloserMovesOnlyThroughLineTest(t *testing.T) {
-	for hasLineTests, expectedKW := range map[bool]float64{true: 7250, false: 5800} {
-		report := planIndependentTransfers(t, func(n *grid.Network) {
-			for _, bus := range n.Buses {
-				if strings.HasPrefix(bus.ID, "elm1-n") {
-					n.Buses = append(n.Buses, grid.BusRecord{ID: bus.ID + "-lateral"})
-					n.Switches = append(n.Switches, grid.SwitchRecord{ID: bus.ID + "-fuse", Kind: "recloser", From: bus.ID, To: bus.ID + "-lateral", Remote: new(false)})
-				}
-			}
-			for i := range n.Switches {
-				n.Switches[i].LineTest = &hasLineTests
-			}
-		})
-		if report.RestoredKW != expectedKW {
-			t.Errorf("line tests %t: restored_kw is %g, expected %g", hasLineTests, report.RestoredKW, expectedKW)
-		}
+	if err != nil || report.RestoredKW != 7250 || report.Truncated {
+		t.Errorf("report is %+v with error %v, expected 7250 kW from a complete search", report, err)
 	}
 }

@@ -272,3 +272,16 @@ func TestSmallerBackupWithLineTestIsUsed(t *testing.T) {
 		t.Errorf("steps are %q, expected a pickup of a1 alone through the tie", actual)
 	}
 }
+
+func TestTransferUsesOnlyPermittedClose(t *testing.T) {
+	feeders := []feederSpec{{"a", 0, []float64{100, 900}}, {"b", 2000, []float64{500, 500, 400}}, {"c", 2000, []float64{100}}}
+	model := buildModel(t, buildChains(feeders, "a2-b1", "b3-c1", "b2-c1"))
+	v := newTestView(model)
+	v.closed[0], v.excluded[model.GetSegmentOfBus("a1")] = false, true
+	v.collectOutage()
+	canResupply := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool { return index != model.SwitchByID["b3-c1"] }
+	result := plan.NewPlanner(model).Plan(v, v.outage, plan.Options{PeakScale: 1, MoveLiveLoad: true, CanResupply: canResupply})
+	if actual := formatSteps(model, result.Steps); actual != "open a2, drop b2, close b2-c1, close a2-b1" {
+		t.Errorf("steps are %q, expected a transfer through b2-c1", actual)
+	}
+}

@@ -40,7 +40,7 @@ func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Auth
 		return err
 	}
 	view := admissionView{WorstCase{r.NewLoadView(r.Now), opened}, r.NewEstimate(), authority, r.FindInterrupted(opened)}
-	if !r.Links.HasLineTest(closed) && slices.ContainsFunc(view.interrupted, r.hasSilentRecloser) {
+	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool { return !r.CanResupply(closed, segment) }) {
 		return errors.New("a silent recloser could hide a fault in the interrupted segments, and the switch that would pick them up has no line test")
 	}
 	energized, err := r.Admission.CheckClose(view, closed, view.PeakScale)
@@ -50,8 +50,9 @@ func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Auth
 	return err
 }
 
-func (r *Releaser) hasSilentRecloser(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+// CanResupply reports whether closed may supply an interrupted segment again. One beside a silent recloser needs a line test.
+func (r *Releaser) CanResupply(closed grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	return r.Links.HasLineTest(closed) || !slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		device := &r.Model.Switches[sw]
 		return device.IsProtective() && device.Remote && r.Draft.IsClosed(sw) && r.Contacts.IsSilent(sw)
 	})

@@ -78,7 +78,7 @@ func (r *Restorer) startTransfer(d *decision) {
 	}
 	d.allowsApproval, d.isAutomaticOnly, d.work = false, true, 0
 	next := transferPace{transferCount, r.Now + term.TransferInterval}
-	steps := d.planPickups(plan.Options{MoveLiveLoad: true}).Steps
+	steps := d.planPickups(plan.Options{MoveLiveLoad: true, CanResupply: r.releaser.CanResupply}).Steps
 	r.workInStep += d.work
 	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.UnderLoad && !step.Close })
 	if index >= 0 && r.releaser.CheckTransfer(steps[index].Switch, steps[index+1].Switch, release.Automatic) == nil {
