@@ -110,18 +110,18 @@ func (e *Estimate) readReport(b *border, phase int) {
 	group := switchio.GroupLoss(b.Events[first:end], index-first, int(b.side), sense)
 	b.isReported, b.isFinal = true, completeUntil-lostAt > sense
 	b.conducts = group.WasClosed || !b.isFinal && b.Command != nil && b.Command.CanClose
+	if !b.HasBadIndicator {
+		b.passages = e.listPassages(b, first, index)
+	}
 	if !b.conducts {
 		return
 	}
-	b.hasSag, b.hasTripped = group.HasSag, group.HasTripped
+	b.hasSag, b.hasOpened, b.hasTripped = group.HasSag, group.HasOpened, group.HasTripped
 	if group.FarIndex >= 0 {
 		b.farPhase = terminal{b.switchState, b.side.Opposite()}.getPhase(first + group.FarIndex)
 	} else {
 		b.hasCutSupply = group.HasOpened
 		b.isUnmatched = !group.HasOpened && !b.isFinal
-	}
-	if !b.HasBadIndicator {
-		b.passages = listPassages(b.terminal, first, index)
 	}
 }
 
@@ -138,14 +138,14 @@ func (t terminal) isEntry(event *switchio.Event) bool {
 }
 
 // listPassages returns the passages from the terminal's previous loss to the one in the event at lossIndex, latest first.
-// A flag that came with no sag is an indicator's error.
-func listPassages(t terminal, first, lossIndex int) (passages []passage) {
+// A flag that came with no sag, or at an open switch, is an indicator's error.
+func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []passage) {
 	for index := lossIndex; index > first; index-- {
 		event := &t.Events[index]
 		if index < lossIndex && event.LossCounts[t.side] != t.Events[index-1].LossCounts[t.side] {
 			break
 		}
-		if event.Passage != switchio.NoPassage && event.HasSag {
+		if event.Passage != switchio.NoPassage && event.HasSag && (t.conducts || t.wasClosedWithin(index, e.settings.SenseTime)) {
 			passages = append(passages, passage{t.Events[lossIndex].Time - event.Time, t.isEntry(event), event.Time})
 		}
 	}
@@ -153,3 +153,13 @@ func listPassages(t terminal, first, lossIndex int) (passages []passage) {
 }
 
 func isCommandedEvent(event switchio.Event) bool { return event.Epoch != 0 }
+
+// wasClosedWithin reports that the switch showed closed at most `window` before an event.
+func (s *switchState) wasClosedWithin(index int, window time.Duration) bool {
+	for earlier := index; earlier >= 0; earlier-- {
+		if s.Events[earlier].Closed || s.Events[index].Time-s.Events[earlier].Time > window {
+			return s.Events[earlier].Closed
+		}
+	}
+	return false
+}

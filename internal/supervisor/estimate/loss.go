@@ -29,9 +29,9 @@ type border struct {
 	// isReported means that the switch has reported the loss, and isFinal that it has reported all that came with it.
 	isReported, isFinal bool
 	// conducts means that the switch may have been closed.
-	conducts                         bool
-	hasSag, hasTripped, hasCutSupply bool
-	passages                         []passage
+	conducts                                    bool
+	hasSag, hasOpened, hasTripped, hasCutSupply bool
+	passages                                    []passage
 	// farPhase is the dead phase that the switch saw begin on its other side at the same time, or 0.
 	farPhase int
 	// isUnmatched means that the switch cannot tell whether its other side lost voltage too.
@@ -212,13 +212,13 @@ func (e *Estimate) getFarLoss(b *border) *loss {
 	return b.far
 }
 
-// collectZone returns start and the losses of the same trip that the borders for which joins holds lead to, and the other borders that conduct.
+// collectZone returns start and the losses of the same trip that the borders for which joins holds lead to, and the other borders that may have carried current.
 func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members []*loss, boundary []*border) {
 	members = []*loss{start}
 	for next := 0; next < len(members); next++ {
 		for i := range members[next].borders {
 			switch b := &members[next].borders[i]; {
-			case !b.conducts:
+			case !b.conducts && len(b.passages) == 0:
 			case !joins(b) || e.getFarLoss(b) == nil:
 				boundary = append(boundary, b)
 			case !slices.Contains(members, b.far):

@@ -205,3 +205,15 @@ func (e *Estimate) IsMisaligned(sw grid.SwitchIndex) bool {
 	}
 	return false
 }
+
+// ListOpenedAtLoss returns the switches toward the source that reported opening as segment last lost voltage.
+func (e *Estimate) ListOpenedAtLoss(segment grid.SegmentIndex) (opened []grid.SwitchIndex) {
+	if losses := e.getMatchedSegment(segment).losses; len(losses) > 0 {
+		for _, b := range slices.Concat(e.listSupplyPaths(losses[len(losses)-1])...) {
+			if b.hasOpened {
+				opened = append(opened, b.index)
+			}
+		}
+	}
+	return opened
+}

@@ -87,7 +87,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	l.finding = &finding{}
 	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
 	own := e.countPassages(ownBoundary)
-	if own.hasLeft() && !e.hasEarlierEntry(node, ownBoundary) || !e.mayBeShown(l, node, ownBoundary, own) {
+	if own.hasLeft() && !e.hasEarlierEntry(node, ownBoundary) && !e.mayExitBelongToOtherTrip(l, ownBoundary, own) || !e.mayBeShown(l, node, ownBoundary, own) {
 		return l.finding
 	}
 	zone, boundary := e.collectZone(l, func(b *border) bool { return !b.isIndicated() })
@@ -177,11 +177,12 @@ func (f flow) hasLeft() bool  { return f.exitCount > 0 && f.exitCount >= f.entry
 func (f flow) hasEnded() bool { return f.entryCount > f.exitCount }
 
 // countPassages counts the passages at a loss. Another trip just before it is counted whole or not at all,
-// although the switches sensed it at different times. A trip counts as an entry even if its indicator missed.
+// although the switches sensed it at different times. A trip counts as a passage even if its indicator missed.
 func (e *Estimate) countPassages(boundary []*border) (f flow) {
 	sense := e.settings.SenseTime
 	for window, counted := sense, time.Duration(-1); window > counted; {
 		f, counted = flow{}, window
+		missedCount := 0
 		for _, b := range boundary {
 			before := f
 			for _, p := range b.passages {
@@ -195,9 +196,13 @@ func (e *Estimate) countPassages(boundary []*border) (f flow) {
 				}
 			}
 			if b.hasTripped && f == before {
-				f.entryCount++
+				missedCount++
 			}
 		}
+		if missedCount > 0 && f.entryCount == 0 {
+			f.entryCount, missedCount = 1, missedCount-1
+		}
+		f.exitCount += missedCount
 	}
 	return f
 }
@@ -212,6 +217,23 @@ func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
 			return p.isEntry && p.age > e.settings.SenseTime && slices.ContainsFunc(zone, func(member *loss) bool {
 				return !e.isBefore(e.getLatestCause(b.switchState, p.time), e.getLossStamp(member))
 			})
+		})
+	})
+}
+
+// mayExitBelongToOtherTrip reports that a switch further out may have tripped at about the time of l, and that no
+// count of entries tells whether a second trip followed, whose current did not leave.
+func (e *Estimate) mayExitBelongToOtherTrip(l *loss, boundary []*border, own flow) bool {
+	if own.entryCount > 0 {
+		return false
+	}
+	if _, outer := e.collectZone(l, func(b *border) bool { return !b.isIndicated() }); e.countPassages(outer).entryCount == 1 {
+		return false
+	}
+	trip, _ := e.collectZone(l, func(b *border) bool { return b.isIndicated() || !slices.Contains(boundary, b) })
+	return slices.ContainsFunc(trip, func(member *loss) bool {
+		return slices.ContainsFunc(member.borders, func(b border) bool {
+			return b.device.IsProtective() && (b.hasTripped || !b.conducts && len(b.passages) > 0 || b.conducts && !b.isFinal && (member != l || b.isReported))
 		})
 	})
 }

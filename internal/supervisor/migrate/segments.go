@@ -33,6 +33,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		if other.DeadSinceWallMs < merged.DeadSinceWallMs {
 			merged.DeadSinceWallMs, merged.Incident = other.DeadSinceWallMs, other.Incident
 		}
+		merged.HeldByOpen = merged.HeldByOpen && other.HeldByOpen
 		merged.Held, merged.Probed = merged.Held || other.Held, merged.Probed || other.Probed
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)

@@ -42,7 +42,7 @@ func (o *Observer) examineSwitch(sw grid.SwitchIndex) {
 	}
 	if record.Unverified {
 		o.Contacts.RequestStatus(sw, max(0, settledAt+o.Links.RoundTrip(sw)-o.Now), false)
-		if isSilent && o.Now >= settledAt && o.isLogProvedComplete() {
+		if isSilent && o.Now >= settledAt && o.IsLogProvedComplete() {
 			o.Counters["open_proved_by_log"]++
 			o.markVerified(sw)
 		}

@@ -82,7 +82,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	}
 	wasHeld := o.Draft.Segment(segment).Held
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Dead, record.Held, record.Probed, record.Incident = false, false, false, 0
+		record.Dead, record.Held, record.HeldByOpen, record.Probed, record.Incident = false, false, false, false, 0
 		record.Condition, record.Carried = statepb.Condition_CONDITION_NONE, statepb.Condition_CONDITION_NONE
 	})
 	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}
@@ -111,7 +111,9 @@ func (o *Observer) holdBehind(sw grid.SwitchIndex) {
 			continue
 		}
 		for _, member := range o.FindDeadComponent(segment) {
-			o.Draft.UpdateSegment(member, func(record *statepb.Segment) { record.Held = true })
+			o.Draft.UpdateSegment(member, func(record *statepb.Segment) {
+				record.Held, record.HeldByOpen = true, record.HeldByOpen || !record.Held
+			})
 		}
 	}
 }

@@ -16,6 +16,8 @@ type Survey struct {
 	// sensors may prove the position of a silent switch.
 	sensors    []grid.SwitchIndex
 	misaligned []grid.SwitchIndex
+	// unheld lists the held segments whose latest outage no person caused.
+	unheld []grid.SegmentIndex
 	// outdated lists the segments whose logged supply or tests the estimate no longer supports.
 	outdated []grid.SegmentIndex
 }
@@ -31,7 +33,7 @@ type sighting struct {
 }
 
 // ChangesInputs reports that recording the survey changes what the area must be planned from.
-func (s *Survey) ChangesInputs() bool { return len(s.sightings) > 0 }
+func (s *Survey) ChangesInputs() bool { return len(s.sightings)+len(s.unheld) > 0 }
 
 // SurveyArea compares a dead area with its estimate. It changes nothing.
 func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
@@ -52,6 +54,11 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 		}
 		if !isDead(t, e, segment) || slices.ContainsFunc(e.ListFailedSets(segment), func(set *estimate.FailedSet) bool { return set.IsVoid }) {
 			survey.outdated = append(survey.outdated, segment)
+		}
+		if t.Draft.Segment(segment).HeldByOpen && slices.ContainsFunc(e.ListOpenedAtLoss(segment), func(sw grid.SwitchIndex) bool {
+			return !t.Draft.Switch(sw).Held && !t.Draft.IsClosed(sw)
+		}) {
+			survey.unheld = append(survey.unheld, segment)
 		}
 		for _, sw := range t.Model.Segments[segment].Switches {
 			switch {
@@ -127,6 +134,9 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 	for _, change := range survey.conditions {
 		o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) { record.Condition = change.condition })
 		o.Logger.Debug("segment condition changed", "segment", o.Model.SegmentID(change.segment), "condition", change.condition)
+	}
+	for _, segment := range survey.unheld {
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Held, record.HeldByOpen = false, false })
 	}
 	for _, s := range survey.sightings {
 		o.recordSighting(s.sw, s.inference)

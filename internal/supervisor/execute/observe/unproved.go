@@ -35,11 +35,3 @@ func (o *Observer) markVerified(sw grid.SwitchIndex) {
 	o.noteFreedCapacity(sw)
 	o.WakeSwitch(sw)
 }
-
-// isLogProvedComplete reports that the unproved elections lost no entry. With at most a
-// minority of disks damaged, some replica held each committed entry, and would have
-// had to discard it to match this log.
-func (o *Observer) isLogProvedComplete() bool {
-	policy, progress := o.Draft.Policy(), &o.Progress
-	return progress.MinMatch >= policy.UnprovedVersion && progress.DiscardedIndex < policy.UnprovedFrom && !progress.HistoryConflict
-}

@@ -68,7 +68,7 @@ func (t *Term) ReissueGrants(sw grid.SwitchIndex) {
 
 // IsTagLossExcluded reports that isChecked holds for enough boundary controllers of
 // segment, each of which has witnessed any tag confirmed on it. One that cannot
-// have forgotten its witness is enough. Otherwise all of them are needed.
+// have forgotten its witness is enough. Otherwise all of them are needed, or a proof that no entry was lost.
 func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.SwitchIndex) bool) bool {
 	isEveryChecked := true
 	for _, sw := range t.Model.Segments[segment].Switches {
@@ -80,5 +80,13 @@ func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.
 			return true
 		}
 	}
-	return isEveryChecked
+	return isEveryChecked || t.IsLogProvedComplete()
+}
+
+// IsLogProvedComplete reports that the unproved elections lost no entry. With at most a
+// minority of disks damaged, some replica held each committed entry, and would have
+// had to discard it to match this log.
+func (t *Term) IsLogProvedComplete() bool {
+	policy, progress := t.Draft.Policy(), &t.Progress
+	return progress.MinMatch >= policy.UnprovedVersion && progress.DiscardedIndex < policy.UnprovedFrom && !progress.HistoryConflict
 }

@@ -1059,6 +1059,8 @@ type Segment struct {
 	Carried Condition `protobuf:"varint,23,opt,name=carried,proto3" json:"carried,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// With held: the hold rests only on an open by a person, so it ends if the outage proves to have another cause.
+	HeldByOpen bool `protobuf:"varint,25,opt,name=held_by_open,json=heldByOpen,proto3" json:"heldByOpen,omitempty"`
 	// Groups the segments that lost supply together; 0 while live.
 	Incident uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The wall time at which the segment was last found dead.
@@ -1111,6 +1113,13 @@ func (x *Segment) GetCarried() Condition {
 func (x *Segment) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *Segment) GetHeldByOpen() bool {
+	if x != nil {
+		return x.HeldByOpen
 	}
 	return false
 }
@@ -2018,6 +2027,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Condition = m.Condition
 	r.Carried = m.Carried
 	r.Held = m.Held
+	r.HeldByOpen = m.HeldByOpen
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
 	r.OutageCount = m.OutageCount
@@ -3175,6 +3185,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.HeldByOpen {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOpen)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.OutageCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OutageCount))
 		i--
@@ -4087,6 +4104,7 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Carried)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OutageCount)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldByOpen)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5840,6 +5858,16 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldByOpen", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HeldByOpen = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
