@@ -68,3 +68,4 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
 | [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |
+| [operator-advice](operator-advice.md) | One source for causes, counts and next actions, and how a sent write is cancelled. |

@@ -33,6 +33,9 @@ func buildCommand(next *fenmarkv1.NextAction) string {
 	} else if next.Substation != "" {
 		area = " --substation " + quoteWord(next.Substation)
 	}
+	for _, id := range next.MoreBuses {
+		bus += " --also " + quoteWord(id)
+	}
 	return map[fenmarkv1.NextAction_Kind]string{
 		fenmarkv1.NextAction_KIND_PLACE_TAG:      "tags place --bus " + bus + " --reason CREW",
 		fenmarkv1.NextAction_KIND_RELEASE_TAG:    fmt.Sprint("tags release ", next.Id),

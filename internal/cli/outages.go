@@ -48,11 +48,12 @@ type segmentWriteFlags struct {
 
 type repairCommand struct {
 	segmentWriteFlags
-	ReturnToNormal bool `help:"Also return the feeder to its normal state."`
+	Also           []string `placeholder:"BUS" sep:"none" help:"Report this segment too, for a fault that may lie in one of several; repeatable."`
+	ReturnToNormal bool     `help:"Also return the feeder to its normal state."`
 }
 
 func (c *repairCommand) Run(ctx context.Context, console *Console) error {
-	return c.runWrite(ctx, console, &fenmarkv1.ReportRepairRequest{Options: c.buildOptions(), Bus: c.Bus, ReturnToNormal: c.ReturnToNormal})
+	return c.runWrite(ctx, console, &fenmarkv1.ReportRepairRequest{Options: c.buildOptions(), Bus: c.Bus, MoreBuses: c.Also, ReturnToNormal: c.ReturnToNormal})
 }
 
 type probeCommand struct{ segmentWriteFlags }

@@ -96,6 +96,12 @@ func TestFaultOnABackupHasItsOwnRowAndCountsAgree(t *testing.T) {
 	if report.PeakCustomersOut != 1201 || report.CarriedCustomers != 1201 || report.CustomerMinutes < 2 {
 		t.Errorf("the report is %v, expected 1201 customers out throughout", report)
 	}
+
+	t.Log("One report can cover several segments.")
+	u.runCommand("closing", "stop")
+	u.runCommand("outages", "repair", "c1", "--also", "hosp")
+	u.waitForOutput(`^RANK[^\n]*\n$`, "repairs")
+	u.waitForOutput(`reported the segments of c1, hosp repaired`, "history", "--audit")
 }
 
 func TestSimulatedCrewLeavesTheReportToTheOperator(t *testing.T) {

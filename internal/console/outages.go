@@ -120,6 +120,9 @@ func (s surveyor) describeFault(alarm *fenmarkv1.Alarm, row *outageRow, isRecent
 	if alarm.Text += s.advisor.NameSegments(row.fault); len(row.segments) > len(row.fault) {
 		alarm.Text += ", which also cuts off " + s.advisor.NameSegments(row.segments[len(row.fault):])
 	}
+	if reported := s.advisor.ListReported(row.fault); len(reported) > 0 {
+		alarm.Text += fmt.Sprintf(". Reported repaired: %s. Still to report: %s", s.advisor.NameSegments(reported), s.advisor.NameSegments(row.fault))
+	}
 	isolation := s.advisor.ExplainIsolation(row.fault)
 	if isolation == nil {
 		return

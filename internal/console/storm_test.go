@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/sim/generate"
 )
 
@@ -72,11 +71,8 @@ func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
 
 	const nextFault = `.queue [data-key^="fault/"]`
 	for repairCount := 0; ; repairCount++ {
-		var key string
-		clustertest.WaitUntil(t, "the queue has a fault or is empty", func() bool {
-			key = evaluateScript[string](b, `document.querySelector(%q)?.dataset.key ?? ""`, nextFault)
-			return key != "" || b.hasElement("#alarms", "Nothing.")
-		})
+		b.waitForElement(nextFault+", #alarms > .empty", "")
+		key := evaluateScript[string](b, `document.querySelector(%q)?.dataset.key ?? ""`, nextFault)
 		if key == "" {
 			t.Logf("the queue is empty after %d repairs", repairCount)
 			break

@@ -23,8 +23,8 @@ interface Alarm {
   id: string; priority: Priority; kind: string; text: string; substation: string; feeder: string; incident: string; customers: number; sinceUnixMs: string;
   danger: boolean; segment: string; switch: string; nextAction?: NextAction; repair?: Repair;
 }
-interface Repair { rank: number; restoredKw: number; pairedSegment: string }
-interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string }
+interface Repair { rank: number; restoredKw: number; restoredWeight: number; pairedSegment: string }
+interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[] }
 interface Effect { text: string; warning: boolean }
 /** A feeder, a substation, or with neither, the system. */
 interface Area { feeder?: string; substation?: string }
@@ -36,7 +36,7 @@ interface FeederDetail {
 }
 interface SegmentDetail {
   id: string; feeder: string; supplier: string; customers: number; kw: number; dead: boolean; unknown: boolean; condition: string;
-  held: boolean; tagged: boolean; incident: string; deadSinceUnixMs: string; cause: string; detail: string; rejectedTies: string[]; nextAction?: NextAction;
+  held: boolean; tagged: boolean; incident: string; deadSinceUnixMs: string; cause: string; detail: string; rejectedTies: string[]; faultSegments: string[]; nextAction?: NextAction;
 }
 interface SwitchState {
   id: string; position: Position; lastKnownPosition: Position; normalPosition: Position; commandedPosition: Position;

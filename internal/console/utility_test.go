@@ -90,9 +90,14 @@ func openMillbrook(t *testing.T) (*browser, *utility) {
 
 func startMillbrook(t *testing.T) *utility {
 	t.Helper()
+	return startUtility(t, loadMillbrook(t))
+}
+
+func loadMillbrook(t *testing.T) *grid.Network {
+	t.Helper()
 	model, err := grid.Load("testdata/millbrook.json")
 	check(t, err)
-	return startUtility(t, model.Network())
+	return model.Network()
 }
 
 func (u *utility) injectEvent(event string) {

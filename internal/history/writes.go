@@ -19,6 +19,7 @@ type writeArguments struct {
 	Bus, Switch, Feeder, Substation string
 	ID                              uint64 `json:"id,string"`
 	Position, Mode, Decision, Mark  string
+	MoreBuses                       []string `json:"more_buses"`
 	Stopped                         bool
 	ReturnToNormal                  bool `json:"return_to_normal"`
 	Profile                         []struct {
@@ -48,6 +49,8 @@ func (d *derivation) compareReceipt(receipt *statepb.Receipt) {
 
 func nameEquipment(arguments writeArguments, at location) string {
 	switch {
+	case len(arguments.MoreBuses) > 0:
+		return "the segments of " + arguments.Bus + ", " + strings.Join(arguments.MoreBuses, ", ")
 	case arguments.Bus != "" && arguments.Bus != at.element:
 		return fmt.Sprintf("segment %s (bus %s)", at.element, arguments.Bus)
 	case arguments.Bus != "":
@@ -83,6 +86,9 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 	case "ReleaseTag":
 		return d.describeRelease(receipt.Caller, arguments.ID)
 	case "ReportRepair":
+		if arguments.Bus == "" { // The receipt holds only a digest.
+			equipment = "a list of segments too long to record"
+		}
 		if arguments.ReturnToNormal {
 			return "reported " + equipment + " repaired, and requested the return to normal"
 		}

@@ -16,7 +16,8 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.ReleaseTagRequest:
 		return w.advisor.PredictRelease(w.draft.Tag(r.GetId()))
 	case *fenmarkv1.ReportRepairRequest:
-		return w.advisor.PredictRepair(model.GetSegmentOfBus(r.GetBus()))
+		segments, _ := w.findRepaired(r)
+		return w.advisor.PredictRepair(segments...)
 	case *fenmarkv1.ReleaseHoldRequest:
 		return w.advisor.PredictHoldRelease(model.GetSegmentOfBus(r.GetBus()))
 	case *fenmarkv1.OperateSwitchRequest:

@@ -117,6 +117,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 		reason := s.explainSegment(advisor, index)
 		described.DeadSinceUnixMs, described.NextAction = record.DeadSinceWallMs, reason.NextAction
 		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
+		described.FaultSegments = advisor.ListIDs(advisor.FindFault(index))
 	}
 	return described
 }

@@ -27,8 +27,9 @@ const (
 	maxForecastSteps = 10_000
 	maxForecastS     = 1e9
 	// A receipt holds only the digest of a longer request.
-	maxRequestBytes = 2000
-	maxTags         = 100_000
+	maxRequestBytes  = 2000
+	maxRepairedBuses = 1000
+	maxTags          = 100_000
 )
 
 // cancelWriteAction is the action of a receipt that bars its idempotency key.
@@ -148,13 +149,7 @@ func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
 	case *fenmarkv1.ReleaseTagRequest:
 		return w.releaseTag(r)
 	case *fenmarkv1.ReportRepairRequest:
-		segment, refusal := w.findSegment(r.GetBus())
-		return withoutID(func() {
-			w.leader.ReportRepair(segment)
-			if feeder := model.Segments[segment].Feeder; r.GetReturnToNormal() && feeder != grid.None {
-				w.leader.RequestReturn(feeder)
-			}
-		}), refusal
+		return w.reportRepair(r)
 	case *fenmarkv1.ReturnToNormalRequest:
 		feeder, refusal := findElement(model.FeederByID, "feeder", r.GetFeeder())
 		return withoutID(func() { w.leader.RequestReturn(feeder) }), refusal
@@ -190,6 +185,33 @@ func (w writer) findSegment(busID string) (grid.SegmentIndex, *fenmarkv1.Refusal
 		return grid.None, refusal
 	}
 	return w.draft.Model.Buses[bus].Segment, nil
+}
+
+// findRepaired returns the distinct segments that a repair report names.
+func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.SegmentIndex, refusal *fenmarkv1.Refusal) {
+	if count := len(r.GetMoreBuses()); count > maxRepairedBuses {
+		return nil, refuseInvalid("more_buses has %d ids; expected at most %d", count, maxRepairedBuses)
+	}
+	for _, bus := range append([]string{r.GetBus()}, r.GetMoreBuses()...) {
+		segment, refusal := w.findSegment(bus)
+		if refusal != nil {
+			return nil, refusal
+		}
+		segments = appendUnique(segments, segment)
+	}
+	return segments, nil
+}
+
+func (w writer) reportRepair(r *fenmarkv1.ReportRepairRequest) (action, *fenmarkv1.Refusal) {
+	segments, refusal := w.findRepaired(r)
+	return withoutID(func() {
+		for _, segment := range segments {
+			w.leader.ReportRepair(segment)
+			if feeder := w.draft.Model.Segments[segment].Feeder; r.GetReturnToNormal() && feeder != grid.None {
+				w.leader.RequestReturn(feeder)
+			}
+		}
+	}), refusal
 }
 
 func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refusal) {

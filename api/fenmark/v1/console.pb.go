@@ -1558,10 +1558,12 @@ type SegmentDetail struct {
 	Incident        uint64 `protobuf:"varint,11,opt,name=incident,proto3" json:"incident,omitempty"`
 	DeadSinceUnixMs int64  `protobuf:"varint,12,opt,name=dead_since_unix_ms,json=deadSinceUnixMs,proto3" json:"dead_since_unix_ms,omitempty"`
 	// As in DeadSegment.
-	Cause         string      `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
-	Detail        string      `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"`
-	RejectedTies  []string    `protobuf:"bytes,15,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
-	NextAction    *NextAction `protobuf:"bytes,16,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	Cause        string      `protobuf:"bytes,13,opt,name=cause,proto3" json:"cause,omitempty"`
+	Detail       string      `protobuf:"bytes,14,opt,name=detail,proto3" json:"detail,omitempty"`
+	RejectedTies []string    `protobuf:"bytes,15,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
+	NextAction   *NextAction `protobuf:"bytes,16,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	// For a faulted segment: all the segments, itself included, in which that fault may lie.
+	FaultSegments []string `protobuf:"bytes,17,rep,name=fault_segments,json=faultSegments,proto3" json:"fault_segments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1704,6 +1706,13 @@ func (x *SegmentDetail) GetRejectedTies() []string {
 func (x *SegmentDetail) GetNextAction() *NextAction {
 	if x != nil {
 		return x.NextAction
+	}
+	return nil
+}
+
+func (x *SegmentDetail) GetFaultSegments() []string {
+	if x != nil {
+		return x.FaultSegments
 	}
 	return nil
 }
@@ -3252,7 +3261,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\vfrom_leader\x18\f \x01(\bR\n" +
 	"fromLeader\x121\n" +
 	"\asummary\x18\r \x01(\v2\x17.fenmark.v1.AreaSummaryR\asummary\x12)\n" +
-	"\x06alarms\x18\x0e \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\"\xce\x03\n" +
+	"\x06alarms\x18\x0e \x03(\v2\x11.fenmark.v1.AlarmR\x06alarms\"\xf5\x03\n" +
 	"\rSegmentDetail\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
@@ -3271,7 +3280,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x06detail\x18\x0e \x01(\tR\x06detail\x12#\n" +
 	"\rrejected_ties\x18\x0f \x03(\tR\frejectedTies\x127\n" +
 	"\vnext_action\x18\x10 \x01(\v2\x16.fenmark.v1.NextActionR\n" +
-	"nextAction\"\x92\x03\n" +
+	"nextAction\x12%\n" +
+	"\x0efault_segments\x18\x11 \x03(\tR\rfaultSegments\"\x92\x03\n" +
 	"\fSwitchDetail\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.fenmark.v1.SwitchStateR\x05state\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12!\n" +

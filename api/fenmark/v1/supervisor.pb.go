@@ -1249,8 +1249,10 @@ type ReportRepairRequest struct {
 	Options        *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
 	Bus            string                 `protobuf:"bytes,2,opt,name=bus,proto3" json:"bus,omitempty"`
 	ReturnToNormal bool                   `protobuf:"varint,3,opt,name=return_to_normal,json=returnToNormal,proto3" json:"return_to_normal,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Up to 1,000 further segments, as of a fault that lies in one of several.
+	MoreBuses     []string `protobuf:"bytes,4,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRepairRequest) Reset() {
@@ -1302,6 +1304,13 @@ func (x *ReportRepairRequest) GetReturnToNormal() bool {
 		return x.ReturnToNormal
 	}
 	return false
+}
+
+func (x *ReportRepairRequest) GetMoreBuses() []string {
+	if x != nil {
+		return x.MoreBuses
+	}
+	return nil
 }
 
 type ReturnToNormalRequest struct {
@@ -2030,11 +2039,13 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x11ReleaseTagRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
-	"\boverride\x18\x03 \x01(\bR\boverride\"\x85\x01\n" +
+	"\boverride\x18\x03 \x01(\bR\boverride\"\xa4\x01\n" +
 	"\x13ReportRepairRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12(\n" +
-	"\x10return_to_normal\x18\x03 \x01(\bR\x0ereturnToNormal\"c\n" +
+	"\x10return_to_normal\x18\x03 \x01(\bR\x0ereturnToNormal\x12\x1d\n" +
+	"\n" +
+	"more_buses\x18\x04 \x03(\tR\tmoreBuses\"c\n" +
 	"\x15ReturnToNormalRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\"\xb8\x01\n" +

@@ -260,7 +260,7 @@ const (
 	NextAction_KIND_PLACE_TAG NextAction_Kind = 1
 	// id
 	NextAction_KIND_RELEASE_TAG NextAction_Kind = 2
-	// bus
+	// bus and more_buses
 	NextAction_KIND_REPORT_REPAIR NextAction_Kind = 3
 	// bus
 	NextAction_KIND_RELEASE_HOLD NextAction_Kind = 4
@@ -599,7 +599,8 @@ type NextAction struct {
 	Id         uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
 	Version    uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The holder of the tag to release.
-	Holder        string `protobuf:"bytes,9,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder        string   `protobuf:"bytes,9,opt,name=holder,proto3" json:"holder,omitempty"`
+	MoreBuses     []string `protobuf:"bytes,10,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +696,13 @@ func (x *NextAction) GetHolder() string {
 		return x.Holder
 	}
 	return ""
+}
+
+func (x *NextAction) GetMoreBuses() []string {
+	if x != nil {
+		return x.MoreBuses
+	}
+	return nil
 }
 
 type SwitchState struct {
@@ -1405,7 +1413,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\fCODE_INVALID\x10\x04\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x05\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x06\x12\x0f\n" +
-	"\vCODE_UNSAFE\x10\a\"\x9f\x04\n" +
+	"\vCODE_UNSAFE\x10\a\"\xbe\x04\n" +
 	"\n" +
 	"NextAction\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fenmark.v1.NextAction.KindR\x04kind\x12\x12\n" +
@@ -1418,7 +1426,10 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"substation\x12\x0e\n" +
 	"\x02id\x18\a \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x16\n" +
-	"\x06holder\x18\t \x01(\tR\x06holder\"\xa7\x02\n" +
+	"\x06holder\x18\t \x01(\tR\x06holder\x12\x1d\n" +
+	"\n" +
+	"more_buses\x18\n" +
+	" \x03(\tR\tmoreBuses\"\xa7\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_PLACE_TAG\x10\x01\x12\x14\n" +

@@ -38,6 +38,7 @@ type Advisor struct {
 
 	// These caches keep the cost of explaining every dead segment linear.
 	restoringPlans map[grid.SegmentIndex]*statepb.Plan
+	faults         map[grid.SegmentIndex][]grid.SegmentIndex
 	joinReasons    map[grid.SegmentIndex]*Reason
 	regionReasons  map[grid.SegmentIndex]*Reason
 	segmentTags    map[grid.SegmentIndex][]*statepb.Tag
@@ -47,7 +48,7 @@ type Advisor struct {
 // New returns an Advisor. isSilent is called only for switches that have a controller.
 func New(current *state.State, walker *topology.Walker, isSilent func(grid.SwitchIndex) bool) *Advisor {
 	return &Advisor{
-		current: current, model: current.Model, walker: walker, isSilent: isSilent,
+		current: current, model: current.Model, walker: walker, isSilent: isSilent, faults: map[grid.SegmentIndex][]grid.SegmentIndex{},
 		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{}, regionReasons: map[grid.SegmentIndex]*Reason{},
 	}
 }
@@ -85,11 +86,16 @@ func (a *Advisor) adviseOnSwitch(kind fenmarkv1.NextAction_Kind, sw grid.SwitchI
 
 // NameSegments returns the ids of segments as a list in a sentence.
 func (a *Advisor) NameSegments(segments []grid.SegmentIndex) string {
+	return wording.JoinNames(a.ListIDs(segments))
+}
+
+// ListIDs returns the ids of segments.
+func (a *Advisor) ListIDs(segments []grid.SegmentIndex) []string {
 	ids := make([]string, len(segments))
 	for i, segment := range segments {
 		ids[i] = a.model.SegmentID(segment)
 	}
-	return wording.JoinNames(ids)
+	return ids
 }
 
 // CountCustomers totals the customers of segments by their normal feeder.

@@ -48,6 +48,9 @@ func buildAdvisor(model *grid.Model, facts string) *advice.Advisor {
 		if id == "a" || hasFact(id, "faulted") {
 			record.Dead, record.Condition = true, statepb.Condition_CONDITION_SUSPECT
 		}
+		if hasFact(id, "repaired") {
+			record.Condition = statepb.Condition_CONDITION_REPAIRED
+		}
 		if entry.Segments = append(entry.Segments, record); hasFact(id, "tagged") {
 			entry.Tags = append(entry.Tags, &statepb.Tag{Id: 8, Bus: int32(model.BusByID[id]), Switch: grid.None, Holder: "ann"})
 		}
@@ -89,5 +92,23 @@ func TestExplainSegment(t *testing.T) {
 		if actual := fmt.Sprint(reason.Cause, "|", reason.Detail, "|", reason.NextAction.GetKind()); actual != test.expected {
 			t.Errorf("with %q, segment %s has\n%s, expected\n%s", test.facts, test.segment, actual, test.expected)
 		}
+	}
+}
+
+func TestAPartlyReportedZoneStaysOneFault(t *testing.T) {
+	model, err := grid.Parse("network", []byte(networkText))
+	if err != nil {
+		t.Fatal(err)
+	}
+	advisor := buildAdvisor(model, "s1:closed b:repaired c:faulted")
+	faults := advisor.ListFaults()
+	if len(faults) != 1 || advisor.NameSegments(faults[0]) != "a and c" || advisor.NameSegments(advisor.ListReported(faults[0])) != "b" {
+		t.Fatalf("the faults are %v, expected one in a and c, with b reported", faults)
+	}
+	if next := advisor.AdviseOnRefusedMove(model.SwitchByID["cb1"], true); next.Bus != "a" || !slices.Equal(next.MoreBuses, []string{"c"}) {
+		t.Errorf("the next action is %v, expected a report of a and c", next)
+	}
+	if text := advisor.PredictRepair(faults[0][0])[0].Text; !strings.Contains(text, "also lie in c") {
+		t.Errorf("the effect of a report of a alone is %q, expected it to name c", text)
 	}
 }

@@ -101,7 +101,7 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 // AdviseApproval returns the next action for a proposed plan.
 func AdviseApproval(proposed *statepb.Plan) *fenmarkv1.NextAction {
 	return &fenmarkv1.NextAction{
-		Kind: fenmarkv1.NextAction_KIND_APPROVE_PLAN, Id: proposed.Id, Version: proposed.Version, Text: fmt.Sprintf("Approve or reject plan %d.", proposed.Id),
+		Kind: fenmarkv1.NextAction_KIND_APPROVE_PLAN, Id: proposed.Id, Version: proposed.Version, Text: fmt.Sprintf("Review plan %d.", proposed.Id),
 	}
 }
 
@@ -112,7 +112,7 @@ func AdviseResumption() *fenmarkv1.NextAction {
 
 // mustStayDead reports a dead segment that no automatic plan may energize.
 func (a *Advisor) mustStayDead(segment grid.SegmentIndex) bool {
-	return a.current.IsDead(segment) && (HoldsFault(a.current.Segment(segment)) || a.current.IsSegmentTagged(segment) ||
+	return a.current.IsDead(segment) && (a.holdsFault(segment) || a.current.IsSegmentTagged(segment) ||
 		a.current.Segment(segment).Held || a.current.SegmentMode(segment) > state.Advisory)
 }
 
@@ -122,7 +122,7 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case !a.mustStayDead(segment):
 		return nil
 	case HoldsFault(record):
-		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.AdviseRepair(segment)}
+		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.AdviseRepair(a.FindFault(segment)...)}
 	case a.current.IsSegmentTagged(segment):
 		tags := a.listSegmentTags(segment)
 		return &Reason{Cause: CauseTagged, Detail: "it carries do-not-energize " + nameTags(tags), NextAction: adviseRelease(tags[0])}
@@ -165,7 +165,7 @@ func (a *Advisor) findJoinObstacle(segment grid.SegmentIndex) *Reason {
 // nameBarrier names a dead segment through which no supply may pass.
 func (a *Advisor) nameBarrier(segment grid.SegmentIndex) string {
 	switch id := a.model.SegmentID(segment); {
-	case HoldsFault(a.current.Segment(segment)):
+	case a.holdsFault(segment):
 		return "the fault in " + id
 	case a.current.IsSegmentTagged(segment):
 		return "tagged segment " + id

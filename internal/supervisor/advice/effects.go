@@ -105,7 +105,19 @@ func (a *Advisor) PredictCancellation(active *statepb.Plan) Effects {
 }
 
 // PredictRepair returns the effects of a repair report.
-func (a *Advisor) PredictRepair(segment grid.SegmentIndex) Effects {
+func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects) {
+	left := slices.DeleteFunc(slices.Clone(a.FindFault(segments[0])), func(member grid.SegmentIndex) bool { return slices.Contains(segments, member) })
+	if len(left) > 0 {
+		effects = buildNote("The fault may also lie in %s, which this report does not cover.", a.NameSegments(left))
+	}
+	for _, segment := range segments {
+		effects = append(effects, a.predictSupply(segment)...)
+	}
+	return effects
+}
+
+// predictSupply says what happens to a segment that holds no fault any more.
+func (a *Advisor) predictSupply(segment grid.SegmentIndex) Effects {
 	switch id := a.model.SegmentID(segment); {
 	case !a.current.IsDead(segment):
 		return buildNote("Segment %s has supply, and no fault is known in it.", id)

@@ -23,29 +23,48 @@ func HoldsFault(record *statepb.Segment) bool {
 
 // selectFaulted returns a list of segment alone if it holds a fault, or else nil.
 func (a *Advisor) selectFaulted(segment grid.SegmentIndex) []grid.SegmentIndex {
-	if HoldsFault(a.current.Segment(segment)) {
+	if a.holdsFault(segment) {
 		return []grid.SegmentIndex{segment}
 	}
 	return nil
 }
 
-// ListFaults returns each fault that needs a crew: a faulted segment, or several of
-// one feeder and one incident that closed switches join. The lowest index comes first.
-func (a *Advisor) ListFaults() (faults [][]grid.SegmentIndex) {
-	isListed := map[grid.SegmentIndex]bool{}
-	for _, segment := range a.current.DeadSegments() {
-		record := a.current.Segment(segment)
-		if isListed[segment] || !HoldsFault(record) {
-			continue
-		}
-		fault := a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
-			return a.current.IsClosed(sw) && HoldsFault(a.current.Segment(far)) &&
-				a.current.Segment(far).Incident == record.Incident && a.model.Segments[far].Feeder == a.model.Segments[segment].Feeder
-		}, segment).Segments
+// findSuspectZone returns the faulted and the repaired segments, of one feeder and one incident, that closed switches join to segment.
+func (a *Advisor) findSuspectZone(segment grid.SegmentIndex) []grid.SegmentIndex {
+	return a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		record := a.current.Segment(far)
+		return a.current.IsClosed(sw) && record.Dead && record.Condition != statepb.Condition_CONDITION_NONE &&
+			record.Incident == a.current.Segment(segment).Incident && a.model.Segments[far].Feeder == a.model.Segments[segment].Feeder
+	}, segment).Segments
+}
+
+func (a *Advisor) holdsFault(segment grid.SegmentIndex) bool {
+	return HoldsFault(a.current.Segment(segment))
+}
+
+// FindFault returns, in ascending order, the segments in which the fault of segment may lie, or nil if it holds none.
+func (a *Advisor) FindFault(segment grid.SegmentIndex) []grid.SegmentIndex {
+	if a.faults[segment] == nil && a.holdsFault(segment) {
+		fault := slices.DeleteFunc(a.findSuspectZone(segment), func(member grid.SegmentIndex) bool { return !a.holdsFault(member) })
+		slices.Sort(fault)
 		for _, member := range fault {
-			isListed[member] = true
+			a.faults[member] = fault
 		}
-		faults = append(faults, fault)
+	}
+	return a.faults[segment]
+}
+
+// ListReported returns the segments that have left fault through a repair report.
+func (a *Advisor) ListReported(fault []grid.SegmentIndex) []grid.SegmentIndex {
+	return slices.DeleteFunc(a.findSuspectZone(fault[0]), a.holdsFault)
+}
+
+// ListFaults returns each fault that needs a crew, as FindFault gives it.
+func (a *Advisor) ListFaults() (faults [][]grid.SegmentIndex) {
+	for _, segment := range a.current.DeadSegments() {
+		if fault := a.FindFault(segment); fault != nil && fault[0] == segment {
+			faults = append(faults, fault)
+		}
 	}
 	return faults
 }
@@ -60,7 +79,14 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 			return Advise("Keep the crew clear until tag %d is confirmed.", tags[0].Id)
 		}
 	}
-	return a.adviseOnSegment(fenmarkv1.NextAction_KIND_REPORT_REPAIR, fault[0], "Report %s repaired when the crew has finished.")
+	return a.adviseReport(fault)
+}
+
+func (a *Advisor) adviseReport(fault []grid.SegmentIndex) *fenmarkv1.NextAction {
+	ids := a.ListIDs(fault)
+	return &fenmarkv1.NextAction{
+		Kind: fenmarkv1.NextAction_KIND_REPORT_REPAIR, Bus: ids[0], MoreBuses: ids[1:], Text: fmt.Sprintf("Report %s repaired when the crew has finished.", a.NameSegments(fault)),
+	}
 }
 
 // ExplainIsolation returns why a switch around fault may still be closed, or nil if all are open.

@@ -34,8 +34,8 @@ func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmar
 		return adviseRelease(a.listSegmentTags(energized[index])[0])
 	}
 	for _, segment := range energized {
-		if HoldsFault(a.current.Segment(segment)) {
-			return a.adviseOnSegment(fenmarkv1.NextAction_KIND_REPORT_REPAIR, segment, "Isolate %s, or report it repaired once a crew has finished.")
+		if a.holdsFault(segment) {
+			return a.adviseReport(a.FindFault(segment))
 		}
 	}
 	return Advise("Open a switch beyond it, so that it energizes less, or use another supply.")
@@ -44,7 +44,7 @@ func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmar
 // AdviseOnRefusedProbe returns what to do instead of a refused line test.
 func (a *Advisor) AdviseOnRefusedProbe(segment grid.SegmentIndex) *fenmarkv1.NextAction {
 	switch {
-	case !HoldsFault(a.current.Segment(segment)):
+	case !a.holdsFault(segment):
 		return Advise("Select a faulted segment.")
 	case a.current.IsSegmentTagged(segment):
 		return adviseRelease(a.listSegmentTags(segment)[0])
@@ -52,5 +52,5 @@ func (a *Advisor) AdviseOnRefusedProbe(segment grid.SegmentIndex) *fenmarkv1.Nex
 	if reason := a.ExplainIsolation([]grid.SegmentIndex{segment}); reason != nil {
 		return reason.NextAction
 	}
-	return a.AdviseRepair(segment)
+	return a.AdviseRepair(a.FindFault(segment)...)
 }

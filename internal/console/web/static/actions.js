@@ -29,11 +29,12 @@ export function buildTagRelease(id, holder, { caller, role }) {
   }];
 }
 
-/** @param {string} bus @param {boolean} returnToNormal @returns {Action} */
-export function buildRepairReport(bus, returnToNormal) {
+/** @param {string[]} buses @param {boolean} returnToNormal @returns {Action} */
+export function buildRepairReport(buses, returnToNormal) {
+  const [bus, ...moreBuses] = buses;
   return {
-    label: returnToNormal ? "Repair and return" : "Report repair", title: `Report ${bus} repaired`, method: "ReportRepair", request: { bus, returnToNormal },
-    consequence: `You state that it holds no fault.${returnToNormal ? " The feeder then returns to normal, which briefly interrupts the customers on ties." : ""}`,
+    label: returnToNormal ? "Repair and return" : "Report repair", title: `Report ${buses.join(", ")} repaired`, method: "ReportRepair", request: { bus, moreBuses, returnToNormal },
+    consequence: `You state that no fault is left there.${returnToNormal ? " The feeder then returns to normal, which briefly interrupts the customers on ties." : ""}`,
   };
 }
 
@@ -117,7 +118,7 @@ export function convertNextAction(next, session) {
   switch (next.kind) {
     case "KIND_PLACE_TAG": return [buildSegmentTag(next.bus)];
     case "KIND_RELEASE_TAG": return buildTagRelease(next.id, next.holder, session);
-    case "KIND_REPORT_REPAIR": return [buildRepairReport(next.bus, true)];
+    case "KIND_REPORT_REPAIR": return [buildRepairReport([next.bus, ...next.moreBuses], true)];
     case "KIND_RELEASE_HOLD": return [buildHoldRelease(next.bus, next.switch || next.bus)];
     case "KIND_APPROVE_PLAN": return [buildDecision(next.id, next.version, "Approve"), buildDecision(next.id, next.version, "Reject")];
     case "KIND_ABORT_PLAN": return [buildDecision(next.id, next.version, "Abort")];

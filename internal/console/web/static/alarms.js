@@ -14,8 +14,9 @@ function getAlarmRoute({ feeder, incident, segment, switch: switchId, kind }) {
 }
 
 /** @param {Repair} repair */
-function renderRepair({ rank, restoredKw, pairedSegment }) {
-  return node("span.repair", null, renderChip("rank", `Repair ${rank}`), `restores ${formatCount(restoredKw)} kW`, pairedSegment && ` together with ${pairedSegment}`);
+function renderRepair({ rank, restoredKw, restoredWeight, pairedSegment }) {
+  return node("span.repair", null, renderChip("rank", `Repair ${rank}`), `restores ${formatCount(restoredKw)} kW`,
+    restoredWeight > restoredKw + 1 && ", with priority load", pairedSegment && `, together with ${pairedSegment}`);
 }
 
 /** @param {Context} context @param {Alarm} alarm */
