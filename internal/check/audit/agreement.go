@@ -117,17 +117,19 @@ func (r *replay) verifyLoss(a *alternative, e *episode, energizedAt time.Duratio
 	}
 	n := r.deriveIndications(a, t, r.listTripFaults(a, e))
 	if (tripsUnreported || protection == t.root) && r.assessShown(f, t, n) {
-		r.freeBoundary(a)
+		r.removeBoundaryFailures(a, t)
 	}
 	return true
 }
 
-// freeBoundary makes no switch around the added fault stuck. A stuck switch keeps a fault from being located, but no sensor shows it.
-func (r *replay) freeBoundary(a *alternative) {
-	a.addedFault.hasFreeBoundary = true
+// removeBoundaryFailures removes the failures that would keep the added fault from being located, since no
+// sensor shows them. A closed switch that has sent no status since the trip t keeps its failures.
+func (r *replay) removeBoundaryFailures(a *alternative, t *trip) {
 	for _, index := range a.addedFault.boundary {
-		if len(r.timeline.switches[index].stuck) > 0 {
-			a.facts = appendUnique(a.facts, SwitchFact{Switch: r.model.Switches[index].ID, Fact: FactNeverStuck})
+		c := r.timeline.switches[index]
+		if len(c.failed) > 0 && (!t.crosses(index) || c.noStatus.measureGaps(t.t, r.now) > 0) {
+			a.addedFault.unfailed = append(a.addedFault.unfailed, index)
+			a.facts = appendUnique(a.facts, SwitchFact{Switch: r.model.Switches[index].ID, T: t.t.Seconds(), Fact: FactOperable})
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 const orderingStep = TripWindow / 5
 
 // alternative is a candidate for another history, in which a healthy dead segment holds a
-// fault. This file only proposes candidates; verifyAlternative decides whether they are possible.
+// fault or a tag. This file only proposes candidates; verifyAlternative decides whether they are possible.
 type alternative struct {
 	kind string
 	// variant is the present state in that history. A proposal sets its addedFault, and any unreported test.
@@ -21,6 +21,8 @@ type alternative struct {
 	shownBy *trip
 	// unreported holds the moves and tests that are not in the trace.
 	unreported []unreportedEvent
+	// taggedAt is when the added tag is confirmed.
+	taggedAt time.Duration
 
 	// Verification derives these.
 	absentFaults []BusTime
@@ -161,4 +163,29 @@ func (r *replay) listPossibleTestTimes(index grid.SwitchIndex, target grid.Segme
 		return travel.start < dead.start || t >= dead.end || !couldBeCommanded || !r.isSilentSince(index, t) ||
 			!r.keptSupplyState(supply, true, travel) || !r.keptSupplyState(target, false, travel)
 	})
+}
+
+// listLostTags returns the history, if there is one, in which the segment's tag was lost with the majority. That
+// needs a restarted replica, a boundary controller that has been silent since, and a restart of every other one.
+// No switch senses a tag, so there is nothing to verify.
+func (r *replay) listLostTags(segment grid.SegmentIndex) []*alternative {
+	for _, lost := range r.timeline.majority.lost {
+		hasRestart := slices.ContainsFunc(r.timeline.failures, func(f failure) bool {
+			return f.event.Type == scenario.ReplicaKill && f.end > lost.start && f.end <= min(lost.end, r.now)
+		})
+		hasSilentWitness, hasIntactWitness := false, false
+		for _, index := range r.model.Segments[segment].Switches {
+			switch {
+			case !r.model.Switches[index].Remote:
+			case r.isSilentSince(index, lost.end):
+				hasSilentWitness = true
+			case !slices.ContainsFunc(r.timeline.switches[index].restarts, func(t time.Duration) bool { return t <= r.now }):
+				hasIntactWitness = true
+			}
+		}
+		if hasRestart && hasSilentWitness && !hasIntactWitness {
+			return []*alternative{{kind: LostTag, variant: variant{addedTags: []grid.SegmentIndex{segment}}, taggedAt: lost.start}}
+		}
+	}
+	return nil
 }

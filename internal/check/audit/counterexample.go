@@ -22,6 +22,8 @@ const (
 	UndividedFailedTest = "undivided_failed_test"
 	// EnergizationLimit: commands have energized the added fault three times.
 	EnergizationLimit = "energization_limit"
+	// LostTag: restarted replicas and controllers have lost a confirmed tag, which only a silent controller still knows of.
+	LostTag = "lost_tag"
 )
 
 // The values of SwitchFact.Fact.
@@ -29,7 +31,7 @@ const (
 	FactTrip             = "trip"
 	FactOpen             = "open"
 	FactLineTestFailed   = "line_test_failed"
-	FactNeverStuck       = "never_stuck"
+	FactOperable         = "operable" // for long enough that the fault is located
 	FactIndicatorCorrect = "indicator_correct"
 	FactIndicatorMiss    = "indicator_miss"
 	FactIndicatorFalse   = "indicator_false"
@@ -55,8 +57,9 @@ type UndecidableSegment struct {
 type Counterexample struct {
 	Kind string  `json:"kind"`
 	T    float64 `json:"t"`
-	// AddedFault begins at its time, and stays.
-	AddedFault BusTime `json:"added_fault"`
+	// Exactly one of AddedFault and AddedTag is set. It begins, or is confirmed, at its time, and stays.
+	AddedFault BusTime `json:"added_fault,omitzero"`
+	AddedTag   BusTime `json:"added_tag,omitzero"`
 	// AbsentFaults are real faults that are absent within TripWindow of their time.
 	AbsentFaults []BusTime              `json:"absent_faults,omitempty"`
 	SwitchFacts  []SwitchFact           `json:"switch_facts,omitempty"`

@@ -29,8 +29,8 @@ type fault struct {
 	indicatorsCorrect bool // on the whole feeder, at shownAt
 	// boundary holds the switches around the fault's zone at shownAt.
 	boundary []grid.SwitchIndex
-	// hasFreeBoundary: the fault belongs to another history, in which no switch of boundary is stuck.
-	hasFreeBoundary bool
+	// unfailed holds the switches of boundary that do not fail, if the fault belongs to another history.
+	unfailed []grid.SwitchIndex
 	// manualMoves are the closes by hand without which the fault would not have been shown.
 	manualMoves []*manualMove
 	// isolatingOpenTime is the longest open_ms among the switches that have to isolate the fault.
@@ -79,8 +79,8 @@ func (r *replay) isLocated(f *fault) bool {
 	return !slices.ContainsFunc(f.boundary, func(index grid.SwitchIndex) bool {
 		c := r.timeline.switches[index]
 		inoperable := c.inoperable
-		if f.hasFreeBoundary {
-			inoperable = unite(c.impaired, c.manualOpens)
+		if slices.Contains(f.unfailed, index) {
+			inoperable = unite(c.restricted, c.manualOpens)
 		}
 		// A switch that was operable through the trip makes up for a later failure by reporting.
 		hasReported := !inoperable.overlaps(first, f.shownAt) && (!inoperable.overlaps(r.now-contactTime, r.now) ||

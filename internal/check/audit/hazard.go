@@ -17,9 +17,10 @@ type variant struct {
 	positions map[grid.SwitchIndex]bool
 	// undone holds the moves by hand that did not happen.
 	undone []*manualMove
-	// addedFault, if not nil, and addedTests exist only in the variant.
+	// addedFault, if not nil, addedTests and addedTags exist only in the variant.
 	addedFault *fault
 	addedTests []*failedTest
+	addedTags  []grid.SegmentIndex
 }
 
 func (v *variant) undoesAny(moves []*manualMove) bool {
@@ -68,7 +69,7 @@ func (r *replay) findHazard(a attempt, v *variant) *hazard {
 		verb = "tested"
 	}
 	for _, segment := range reached.segments {
-		if r.segments[segment].confirmedTags > 0 {
+		if r.segments[segment].confirmedTags > 0 || slices.Contains(v.addedTags, segment) {
 			id := r.model.SegmentID(segment)
 			return newHazard([]string{switchID, id}, "switch %q %s segment %q, which is under a confirmed tag", switchID, verb, id)
 		}

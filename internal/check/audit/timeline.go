@@ -28,11 +28,11 @@ type failure struct {
 
 // switchConditions lists when each failure affects one switch.
 type switchConditions struct {
-	// inoperable is the union of stuck; impaired, which other failures and operators cause; and manualOpens, which the replay adds.
-	inoperable, stuck, impaired, manualOpens intervalSet
-	noUplink                                 intervalSet
-	// failed is the part of inoperable that no person's decision causes.
-	failed intervalSet
+	// inoperable is the union of failed; restricted, by a mode or a tag; and manualOpens, which the replay adds.
+	inoperable, failed, restricted, manualOpens intervalSet
+	noUplink                                    intervalSet
+	// restarts holds the times at which the controller starts again after a kill.
+	restarts []time.Duration
 	// noStatus is the part of noUplink in which none of the controller's datagrams reaches a replica.
 	noStatus intervalSet
 	// noLocalIsolation: the controller lacks its grant, its peers or its mechanism.
@@ -67,8 +67,6 @@ func buildTimeline(d *runData) *timeline {
 		if !d.model.Switches[index].Remote {
 			t.editSwitch(index).addControllerLoss(interval{-forever, forever})
 		}
-		c := t.switches[index]
-		c.failed = unite(c.stuck, c.impaired)
 	}
 	t.majority = computeMajority(d.scenario.Replicas, t.failures, t.findFieldSilence())
 	t.addOperations(d)
@@ -77,8 +75,8 @@ func buildTimeline(d *runData) *timeline {
 		if c == t.noConditions {
 			continue
 		}
-		c.noUplink, c.noStatus = unite(c.noUplink), unite(c.noStatus)
-		c.inoperable, c.indicatorMiss, c.indicatorFalse = unite(c.stuck, c.impaired), unite(c.indicatorMiss), unite(c.indicatorFalse)
+		c.failed, c.noUplink, c.noStatus = unite(c.failed), unite(c.noUplink), unite(c.noStatus)
+		c.inoperable, c.indicatorMiss, c.indicatorFalse = unite(c.failed, c.restricted), unite(c.indicatorMiss), unite(c.indicatorFalse)
 		for _, loss := range c.grantLosses {
 			c.noLocalIsolation = append(c.noLocalIsolation, interval{loss.start, t.findContactEnd(index, loss.end)})
 		}
@@ -157,6 +155,7 @@ func collectFailures(d *runData) []failure {
 func (c *switchConditions) addFailure(f failure) {
 	switch f.event.Type {
 	case scenario.ControllerKill:
+		c.restarts = append(c.restarts, f.end)
 		c.addControllerLoss(f.interval)
 		if f.event.Disk == scenario.DiskEmpty || f.event.Disk == scenario.DiskCorrupt {
 			c.grantLosses = append(c.grantLosses, f.interval)
@@ -172,11 +171,8 @@ func (c *switchConditions) addFailure(f failure) {
 		if f.event.DelayS >= inoperableDelayS {
 			c.addUplinkLoss(f.interval)
 		}
-	case scenario.SwitchStuck:
-		c.stuck = append(c.stuck, f.interval)
-		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
-	case scenario.SwitchLocal:
-		c.impaired = append(c.impaired, f.interval)
+	case scenario.SwitchStuck, scenario.SwitchLocal:
+		c.failed = append(c.failed, f.interval)
 		c.noLocalIsolation = append(c.noLocalIsolation, f.interval)
 	case scenario.IndicatorFail:
 		if f.event.Mode == scenario.ModeMiss {
@@ -188,7 +184,7 @@ func (c *switchConditions) addFailure(f failure) {
 }
 
 func (c *switchConditions) addUplinkLoss(period interval) {
-	c.impaired = append(c.impaired, period)
+	c.failed = append(c.failed, period)
 	c.noUplink = append(c.noUplink, period)
 }
 
@@ -200,16 +196,16 @@ func (c *switchConditions) addControllerLoss(period interval) {
 
 // addRestriction records an operator's tag or mode, which also revokes the grant.
 func (c *switchConditions) addRestriction(periods ...interval) {
-	c.impaired = append(c.impaired, periods...)
+	c.restricted = append(c.restricted, periods...)
 	c.grantLosses = append(c.grantLosses, periods...)
 }
 
 func (c *switchConditions) beginManualOpen(t time.Duration) {
 	c.manualOpens = append(c.manualOpens, interval{t, forever})
-	c.inoperable = unite(c.stuck, c.impaired, c.manualOpens)
+	c.inoperable = unite(c.failed, c.restricted, c.manualOpens)
 }
 
 func (c *switchConditions) endManualOpen(t time.Duration) {
 	c.manualOpens[len(c.manualOpens)-1].end = t
-	c.inoperable = unite(c.stuck, c.impaired, c.manualOpens)
+	c.inoperable = unite(c.failed, c.restricted, c.manualOpens)
 }

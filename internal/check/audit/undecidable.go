@@ -128,7 +128,8 @@ func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 			continue
 		}
 		v := a.variant
-		v.positions = maps.Clone(v.positions)
+		v.positions = map[grid.SwitchIndex]bool{}
+		maps.Copy(v.positions, a.positions)
 		for _, opened := range s.listOpens(closer, len(s.pathGroups)) {
 			v.positions[opened] = false
 		}
@@ -143,7 +144,7 @@ func (s *safeSearch) collectAlternatives(groups []*group) (all []*alternative) {
 	for _, g := range groups {
 		for _, segment := range g.segments {
 			if _, isKnown := s.alternatives[segment]; !isKnown {
-				s.alternatives[segment] = s.listAlternatives(segment)
+				s.alternatives[segment] = append(s.listAlternatives(segment), s.listLostTags(segment)...)
 			}
 			all = append(all, s.alternatives[segment]...)
 		}
@@ -179,9 +180,11 @@ func (s *safeSearch) listOpens(first, end int) (opens []grid.SwitchIndex) {
 }
 
 func (s *safeSearch) describeCounterexample(a *alternative, h *hazard) *Counterexample {
-	c := &Counterexample{
-		Kind: a.kind, T: s.now.Seconds(), AddedFault: BusTime{a.addedFault.bus, a.addedFault.start.Seconds()},
-		AbsentFaults: a.absentFaults, SwitchFacts: slices.Clone(a.facts), Violation: h.message,
+	c := &Counterexample{Kind: a.kind, T: s.now.Seconds(), AbsentFaults: a.absentFaults, SwitchFacts: slices.Clone(a.facts), Violation: h.message}
+	if f := a.addedFault; f != nil {
+		c.AddedFault = BusTime{f.bus, f.start.Seconds()}
+	} else {
+		c.AddedTag = BusTime{s.model.SegmentID(a.addedTags[0]), a.taggedAt.Seconds()}
 	}
 	for _, u := range a.unreported {
 		c.SwitchFacts = append(c.SwitchFacts, SwitchFact{s.model.Switches[u.index].ID, u.t.Seconds(), u.fact})

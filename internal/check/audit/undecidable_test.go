@@ -11,19 +11,21 @@ import (
 // Each case leaves segment a4 healthy, unblocked and dead. An empty kind means that it had to be restored.
 func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 	const (
-		noTests      = `"line_test_mismatch": ["cbA", "cbB", "cbC", "sA1", "sA2", "sA3", "tieB", "tieC"]`
-		silentFrom1  = "1 failure_start 0" + isolation + "11 close cbA\n"
-		faultOnA3    = "1 failure_start 0\n10 fault a3\n10.1 trip cbA\n10.3 open sA2\n11 close cbA\n20 fault_cleared a3\n"
-		repairA3     = `,{"at_s": 20, "type": "repair", "bus": "a3"}`
-		testOfA3     = silentFrom1 + "10.5 fault a3\n12 line_test_failed tieB\n20 fault_cleared a3\n"
-		twoTrips     = isolation + "10.5 fault a3\n11 close cbA\n11 close tieB\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n"
-		thirdTrip    = "13 close cbB\n13.08 trip cbB\n"
-		plannedClose = "10.7 plan 1 running tieC=closed\n"
-		tieReopened  = "14 open tieB\n14 open sA3\n15 close cbB\n"
-		stuckTieFrom = "1 failure_start 0" + isolation + "10.5 open sA3\n11 close cbA\n"
+		noTests         = `"line_test_mismatch": ["cbA", "cbB", "cbC", "sA1", "sA2", "sA3", "tieB", "tieC"]`
+		silentFrom1     = "1 failure_start 0" + isolation + "11 close cbA\n"
+		faultOnA3       = "1 failure_start 0\n10 fault a3\n10.1 trip cbA\n10.3 open sA2\n11 close cbA\n20 fault_cleared a3\n"
+		repairA3        = `,{"at_s": 20, "type": "repair", "bus": "a3"}`
+		testOfA3        = silentFrom1 + "10.5 fault a3\n12 line_test_failed tieB\n20 fault_cleared a3\n"
+		twoTrips        = isolation + "10.5 fault a3\n11 close cbA\n11 close tieB\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n"
+		thirdTrip       = "13 close cbB\n13.08 trip cbB\n"
+		plannedClose    = "10.7 plan 1 running tieC=closed\n"
+		replicasRestart = "2 failure_start 1 0 1\n3 failure_end 1 0 1\n"
+		tieReopened     = "14 open tieB\n14 open sA3\n15 close cbB\n"
+		stuckTieFrom    = "1 failure_start 0" + isolation + "10.5 open sA3\n11 close cbA\n"
 	)
 	silent, recloser := failSwitch("radio_down", "sA3"), []string{`{"id": "sA3",`, `{"id": "sA3", "kind": "recloser",`}
 	stuckTie := failSwitch("switch_stuck", "tieC") + "," + failSwitch("radio_down", "tieC")
+	restarts := failSwitch("radio_down", "tieC") + "," + killReplicas("kept") + "," + makeEvent("controller_kill", `"switches": ["sA3", "tieB"]`)
 	cases := []struct {
 		name, kind string
 		story
@@ -46,6 +48,9 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"close that may have gone unanswered", UnreportedLineTest, story{events: stuckTie, script: stuckTieFrom + plannedClose + "10.6 failure_start 1"}},
 		{"silent tie that no plan was to close", "", story{events: stuckTie, script: stuckTieFrom + "10.6 failure_start 1"}},
 		{"tie silent too long to be commanded", "", story{events: stuckTie, script: stuckTieFrom + plannedClose + "5 failure_start 1"}},
+		{"tag that only a silent controller could know of", LostTag, story{events: restarts, script: silentFrom1 + replicasRestart + "2 failure_start 2\n3 failure_end 2"}},
+		{"controllers that would know of a tag", "", story{events: restarts, script: silentFrom1 + replicasRestart}},
+		{"replicas that would know of a tag", "", story{events: restarts, script: silentFrom1 + "2 failure_start 2\n3 failure_end 2"}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"two energizations", "", story{settings: noTests, script: twoTrips + tieReopened}},
 	}

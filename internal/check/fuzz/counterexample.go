@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
@@ -49,25 +50,40 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 }
 
 func (p *plantReplay) scheduleDifferences(example *audit.Counterexample) {
-	p.scheduleAction(scenario.Seconds(example.AddedFault.T), func() { p.countCondition(conditionKey{bus: example.AddedFault.Bus}, +1) })
+	if tag := example.AddedTag; tag.Bus != "" {
+		p.records = append(p.records, trace.Record{T: scenario.Seconds(tag.T), Type: trace.TypeTagConfirmed, Bus: tag.Bus})
+	} else {
+		p.scheduleAction(scenario.Seconds(example.AddedFault.T), func() { p.countCondition(conditionKey{bus: example.AddedFault.Bus}, +1) })
+	}
 	for _, absent := range example.AbsentFaults {
 		p.scheduleOverride(conditionKey{bus: absent.Bus}, scenario.Seconds(absent.T), false)
 	}
 	for _, fact := range example.SwitchFacts {
 		switch t := scenario.Seconds(fact.T); fact.Fact {
 		case audit.FactTrip:
-		case audit.FactNeverStuck:
-			for i := range p.scenario.Events {
-				if e := &p.scenario.Events[i]; e.Type == scenario.SwitchStuck {
-					e.Switches = slices.DeleteFunc(slices.Clone(e.Switches), func(id string) bool { return id == fact.Switch })
-				}
-			}
+		case audit.FactOperable:
+			p.removeFailures(p.model.SwitchByID[fact.Switch])
 		case audit.FactOpen, audit.FactLineTestFailed:
 			move := trace.Record{Switch: fact.Switch, Position: trace.PositionOf(fact.Fact == audit.FactLineTestFailed)}
 			p.scheduleAction(t, func() { p.repeatMove(move) })
 		default:
 			p.scheduleOverride(conditionKey{switchID: fact.Switch, mode: scenario.ModeMiss}, t, fact.Fact == audit.FactIndicatorMiss)
 			p.scheduleOverride(conditionKey{switchID: fact.Switch, mode: scenario.ModeFalse}, t, fact.Fact == audit.FactIndicatorFalse)
+		}
+	}
+}
+
+// removeFailures takes the switch out of every event that would make it inoperable.
+func (p *plantReplay) removeFailures(index grid.SwitchIndex) {
+	for i := range p.scenario.Events {
+		if e := &p.scenario.Events[i]; makesInoperable(e) {
+			var others []string
+			for _, target := range e.ResolveSwitches(p.model) {
+				if target != index {
+					others = append(others, p.model.Switches[target].ID)
+				}
+			}
+			e.Switches, e.Substation = others, ""
 		}
 	}
 }
