@@ -33,7 +33,7 @@ func (e *Estimate) getClocks() *eventorder.Clocks {
 	if !e.isStarted {
 		e.isStarted = true
 		e.clocks.AddClock(true)
-		e.present = e.clocks.AddInstant()
+		e.present = eventorder.Stamp{Clock: e.clocks.AddClock(true)}
 	}
 	pending := e.unrelated
 	e.unrelated = nil

@@ -77,7 +77,11 @@ func (e *Estimate) ListMissingReports(segment grid.SegmentIndex) (missing []grid
 // isRepaired reports a repair that provably followed the start of any fault that caused l.
 func (e *Estimate) isRepaired(l *loss) bool {
 	repairedAt := e.records.GetSegmentRecord(l.segment.index).RepairedAt
-	return repairedAt != 0 && e.isBeforeBy(e.getLossStamp(l), getLogStamp(repairedAt), -e.settings.MinTripTime)
+	if repairedAt == 0 || e.isBeforeBy(e.getLossStamp(l), getLogStamp(repairedAt), -e.settings.MinTripTime) {
+		return repairedAt != 0
+	}
+	delay, isBounded := e.clocks.GetMinDelay(e.getLossStamp(l), getLogStamp(repairedAt))
+	return isBounded && delay >= -e.settings.MinTripTime
 }
 
 func (e *Estimate) judgeLoss(l *loss) *finding {

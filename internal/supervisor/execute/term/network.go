@@ -68,19 +68,21 @@ func (t *Term) ReissueGrants(sw grid.SwitchIndex) {
 
 // IsTagLossExcluded reports that isChecked holds for enough boundary controllers of
 // segment, each of which has witnessed any tag confirmed on it. One that cannot
-// have forgotten its witness is enough. Otherwise all of them are needed, or a proof that no entry was lost.
+// have forgotten its witness is enough. Otherwise all of them are needed, or all that answer and a proof that no entry was lost.
 func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.SwitchIndex) bool) bool {
-	isEveryChecked := true
+	isEveryChecked, isAnyChecked, isEveryOtherSilent := true, false, true
 	for _, sw := range t.Model.Segments[segment].Switches {
 		switch record := t.Draft.Switch(sw); {
 		case !t.Model.Switches[sw].Remote:
 		case !isChecked(sw):
-			isEveryChecked = false
+			isEveryChecked, isEveryOtherSilent = false, isEveryOtherSilent && t.Contacts.IsSilent(sw)
 		case !record.WitnessInDoubt && record.Boot == t.Links.Link(sw).Status.Boot:
 			return true
+		default:
+			isAnyChecked = true
 		}
 	}
-	return isEveryChecked || t.IsLogProvedComplete()
+	return isEveryChecked || isAnyChecked && isEveryOtherSilent && t.IsLogProvedComplete()
 }
 
 // IsLogProvedComplete reports that the unproved elections lost no entry. With at most a
