@@ -37,7 +37,11 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 	hasLineTest := e.getSwitch(sw).HasLineTest
 	var checked []*FailedSet
 	for _, segment := range segments {
-		if verdict := e.GetVerdict(segment); verdict != Clear && (!hasLineTest || !verdict.AllowsLineTest()) {
+		isOnPath := func(s *switchState) bool {
+			path, _ := e.findPath(segments, segment, grid.None)
+			return slices.Contains(path, s)
+		}
+		if verdict := e.getVerdictThrough(segment, isOnPath); verdict != Clear && (!hasLineTest || !verdict.AllowsLineTest()) {
 			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
 		}
 		for _, set := range e.ListFailedSets(segment) {
@@ -53,5 +57,21 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 
 // NeedsLineTest reports that no switch without a line test may energize segment.
 func (e *Estimate) NeedsLineTest(segment grid.SegmentIndex) bool {
-	return e.GetVerdict(segment) != Clear || slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool { return set.IsOpen() && set.isSuspect(segment) })
+	return e.getVerdictThrough(segment, func(*switchState) bool { return true }) != Clear || slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool { return set.IsOpen() && set.isSuspect(segment) })
+}
+
+// findPath returns the switches through which a close onto segments, the adjacent one first, reaches target, if `open` is open.
+func (e *Estimate) findPath(segments []grid.SegmentIndex, target grid.SegmentIndex, open grid.SwitchIndex) (path []*switchState, isReached bool) {
+	parents := map[grid.SegmentIndex]terminal{}
+	reached, _ := e.walk(segments[0], func(t terminal) bool {
+		conducts := t.index != open && slices.Contains(segments, t.getFarSegment()) && t.mayBeClosed()
+		if conducts {
+			parents[t.getFarSegment()] = t
+		}
+		return conducts
+	})
+	for t, ok := parents[target]; ok; t, ok = parents[t.device.Segments[t.side]] {
+		path = append(path, t.switchState)
+	}
+	return path, containsSegment(reached, target)
 }

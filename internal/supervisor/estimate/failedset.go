@@ -151,26 +151,22 @@ func (e *Estimate) mayRepeat(set *FailedSet, segments []grid.SegmentIndex) bool 
 	if set.IsVoid || !isSubset(set.Reached, segments) || !slices.ContainsFunc(segments, set.isSuspect) {
 		return false
 	}
-	parents := map[grid.SegmentIndex]terminal{}
-	reached, _ := e.walk(segments[0], func(t terminal) bool {
-		// A test that failed left its switch open.
-		isTester := t.index == set.Switch && set.IsUnanswered && !t.isKnownClosed()
-		conducts := !isTester && slices.Contains(segments, t.getFarSegment()) && t.mayBeClosed()
-		if conducts {
-			parents[t.getFarSegment()] = t
-		}
-		return conducts
-	})
-	if !containsSegment(reached, set.Segments[0]) {
+	// A test that failed left its switch open.
+	tester := grid.SwitchIndex(grid.None)
+	if set.IsUnanswered && !e.getSwitch(set.Switch).isKnownClosed() {
+		tester = set.Switch
+	}
+	path, isReached := e.findPath(segments, set.Segments[0], tester)
+	if !isReached {
 		return false
 	}
-	var path []grid.SwitchIndex
-	for t, ok := parents[set.Segments[0]]; ok; t, ok = parents[t.device.Segments[t.side]] {
-		if !e.mayHaveClosedSince(t.switchState, set.moment) {
-			path = append(path, t.index)
+	var closed []grid.SwitchIndex
+	for _, s := range path {
+		if !e.mayHaveClosedSince(s, set.moment) {
+			closed = append(closed, s.index)
 		}
 	}
-	tested := e.listReached(set, path)
+	tested := e.listReached(set, closed)
 	return isSubset(tested, segments) && !slices.ContainsFunc(tested, set.isRepaired)
 }
 

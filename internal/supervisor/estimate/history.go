@@ -114,6 +114,7 @@ func (e *Estimate) readReport(b *border, phase int) {
 		b.passages = e.listPassages(b, first, index)
 	}
 	if !b.conducts {
+		b.hasFalseFlag = b.isFinal && b.Events[index].Passage != switchio.NoPassage && len(b.passages) == 0
 		return
 	}
 	b.hasSag, b.hasOpened, b.hasTripped = group.HasSag, group.HasOpened, group.HasTripped

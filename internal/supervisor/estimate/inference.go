@@ -92,14 +92,27 @@ func (e *Estimate) wasLiveBetween(s *switchState, live *segmentState, start, end
 	return false
 }
 
-// hasEnergizedNothing reports that the target of a close has stayed, until the close could no longer happen, in the outage that the switch last reported.
+// hasEnergizedNothing reports that a close in doubt cannot have happened, since it brings voltage to one side from the other.
 func (e *Estimate) hasEnergizedNothing(s *switchState) bool {
-	if s.isKnownClosed() || s.Command == nil || s.Command.Target == grid.None {
+	if s.isKnownClosed() || len(s.Events) == 0 {
 		return false
 	}
-	target := e.getSegment(s.Command.Target)
-	phase := terminal{s, s.device.SideOf(target.index)}.getLastPhase()
-	return isDeadPhase(phase) && phase >= target.firstPhase && e.followsLastClose(s, e.getPhaseStart(target, phase+1))
+	for side, target := range s.device.Segments {
+		supply := terminal{s, grid.Side(side).Opposite()}
+		isPossibleTarget := !e.isSource(target) && (s.Command.Target == grid.None || s.Command.Target == target)
+		hadNoSupply := isDeadPhase(supply.getLastPhase()) && !e.mayHaveReturned(supply)
+		if isPossibleTarget && !hadNoSupply && e.mayHaveReturned(terminal{s, grid.Side(side)}) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveReturned reports whether voltage may have returned to a terminal after the end of its record, while its switch could still close.
+func (e *Estimate) mayHaveReturned(t terminal) bool {
+	s := e.getSegment(t.device.Segments[t.side])
+	nextLive := t.getLastPhase() | 1 + 1
+	return nextLive <= s.firstPhase || !e.followsLastClose(t.switchState, e.getPhaseStart(s, min(nextLive, s.phase+1)))
 }
 
 // wouldJoinSupplies reports that a switch in doubt would close a loop with switches that have reported since. No leader admitted a loop.

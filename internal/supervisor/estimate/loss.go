@@ -32,6 +32,8 @@ type border struct {
 	conducts                                    bool
 	hasSag, hasOpened, hasTripped, hasCutSupply bool
 	passages                                    []passage
+	// hasFalseFlag means that the switch was open, and yet flagged a passage with this loss.
+	hasFalseFlag bool
 	// farPhase is the dead phase that the switch saw begin on its other side at the same time, or 0.
 	farPhase int
 	// isUnmatched means that the switch cannot tell whether its other side lost voltage too.

@@ -81,7 +81,7 @@ type Command struct {
 	CanClose, CanOpen bool
 	// CanInterrupt means that the open may happen under load.
 	CanInterrupt bool
-	// Target is the segment that a close energizes, or grid.None if it may end with both sides dead.
+	// Target is the segment that a close energizes, or grid.None if it may be either.
 	Target grid.SegmentIndex
 	// The contacts can move only from the log time ReleasedAt to SettledAt.
 	ReleasedAt, SettledAt time.Duration

@@ -40,6 +40,8 @@ type finding struct {
 	verdict Verdict
 	// awaited lists the switches in contact whose reports could change it.
 	awaited []grid.SwitchIndex
+	// trippers, unless empty, lists unreported switches of which one must have tripped if a fault was shown.
+	trippers []*switchState
 }
 
 // maxBriefSupplies is how often a segment may be energized into a trip before it needs a line test.
@@ -47,6 +49,12 @@ const maxBriefSupplies = 3
 
 // GetVerdict returns the most restrictive verdict of the outages that neither a repair nor a lasting supply has followed.
 func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
+	return e.getVerdictThrough(segment, func(*switchState) bool { return false })
+}
+
+// getVerdictThrough is GetVerdict for a supply that reaches segment only through the switches for which isOnPath holds. If one of
+// those has tripped, the supply stops there, so a fault that needs such a trip to have been shown is no obstacle.
+func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	record := e.records.GetSegmentRecord(segment)
 	verdict, supplyCount := record.CarriedVerdict, -1
 	for index, l := range e.getMatchedSegment(segment).losses {
@@ -56,7 +64,10 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 		if supplyCount++; supplyCount == 0 && index > 0 && !l.segment.losses[index-1].isProved {
 			supplyCount++ // The repair was followed by a brief supply.
 		}
-		verdict = max(verdict, e.judgeLoss(l).verdict)
+		f := e.judgeLoss(l)
+		if f.verdict != Unproved || len(f.trippers) == 0 || slices.ContainsFunc(f.trippers, func(s *switchState) bool { return !isOnPath(s) }) {
+			verdict = max(verdict, f.verdict)
+		}
 	}
 	if supplyCount >= maxBriefSupplies {
 		return max(verdict, Unproved)
@@ -123,6 +134,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		l.finding.verdict = Pending
 	case hasEnded:
 		l.finding.verdict = Doubtful
+	case slices.ContainsFunc(l.borders, func(b border) bool { return b.hasFalseFlag }):
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:
@@ -152,10 +164,20 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 		slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag }) {
 		return false
 	}
-	return slices.ContainsFunc(e.listSupplyPaths(l), func(path []*border) bool {
+	var trippers []*switchState
+	for _, path := range e.listSupplyPaths(l) {
 		entry := slices.IndexFunc(path, func(b *border) bool { return slices.Contains(boundary, b) })
-		return (entry < 0 || !path[entry].isIndicated()) && e.mayHaveTrippedNearest(l, path)
-	})
+		if entry >= 0 && path[entry].isIndicated() || !e.mayHaveTrippedNearest(l, path) {
+			continue
+		}
+		nearest := slices.IndexFunc(path, func(b *border) bool { return b.device.IsProtective() })
+		if nearest < 0 || !path[nearest].IsSilent || !path[nearest].isKnownClosed() || path[nearest].Command != nil || path[nearest].Sighting != nil {
+			return true
+		}
+		trippers = append(trippers, path[nearest].switchState)
+	}
+	l.finding.trippers = trippers
+	return len(trippers) > 0
 }
 
 // mayHaveTrippedNearest reports whether the first protective switch on a supply path of l may have tripped.
@@ -190,7 +212,7 @@ func (e *Estimate) countPassages(boundary []*border) (f flow) {
 		for _, b := range boundary {
 			before := f
 			for _, p := range b.passages {
-				if p.age > counted {
+				if p.age > counted && (!b.hasTripped || f != before || p.age > 2*sense) {
 					break
 				}
 				if window = max(window, p.age+2*sense); p.isEntry {
@@ -265,7 +287,9 @@ func (e *Estimate) isContradicted(l *loss) bool {
 	}
 	return slices.ContainsFunc(trip, func(member *loss) bool {
 		_, boundary := e.collectZone(member, func(b *border) bool { return !b.device.Remote && !b.device.IsProtective() })
-		if slices.ContainsFunc(boundary, func(b *border) bool { return b.hasTripped && !b.HasBadIndicator && len(b.passages) == 0 }) {
+		if slices.ContainsFunc(member.borders, func(b border) bool {
+			return b.hasFalseFlag || b.hasTripped && !b.HasBadIndicator && len(b.passages) == 0
+		}) {
 			return true
 		}
 		f := e.countPassages(boundary)

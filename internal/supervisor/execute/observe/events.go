@@ -2,6 +2,7 @@ package observe
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/planted"
@@ -66,8 +67,21 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 // putObservation logs observation with the anchors of the newest status.
 func (o *Observer) putObservation(sw grid.SwitchIndex, observation estimate.Observation, replaces bool) {
 	o.StampLogTime()
+	// The local clock may have stopped since, unless the wall clock has measured the same time.
+	if then, ok := o.unanchored[sw]; ok {
+		elapsed := max(o.Now-then.local, time.Duration(o.Draft.WallMS()-then.wallMS)*time.Millisecond)
+		cabinetTime := o.Links.Link(sw).GetClockBound(o.Now) - telemetry.Lengthen(elapsed)
+		observation.Anchors = append(observation.Anchors, estimate.Anchor{LogTime: then.logTime, CabinetTime: max(0, cabinetTime), IsArrival: true})
+		delete(o.unanchored, sw)
+	}
 	observation.Anchors = o.AppendStatusAnchors(observation.Anchors, sw, o.Now)
 	o.Draft.PutObservation(sw, observation, replaces)
+}
+
+// moment is one time on the leader's three clocks.
+type moment struct {
+	local, logTime time.Duration
+	wallMS         int64
 }
 
 // AnchorClocks logs a lower bound on the clock of each switch around segment, so that
@@ -76,6 +90,8 @@ func (o *Observer) AnchorClocks(segment grid.SegmentIndex) {
 	for _, sw := range o.Model.Segments[segment].Switches {
 		if link := o.Links.Link(sw); link.IsHeard() && link.Status.Cabinet == o.Draft.Switch(sw).Cabinet {
 			o.putObservation(sw, estimate.Observation{}, false)
+		} else if o.Model.Switches[sw].Remote {
+			o.unanchored[sw] = moment{o.Now, o.Draft.LogTime(o.Now), o.Draft.WallMS()}
 		}
 	}
 }

@@ -36,11 +36,13 @@ type Observer struct {
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration
 	compactions term.Timers[grid.SwitchIndex]
+	// unanchored holds the time of the last repair report beside each switch that had not been heard by then.
+	unanchored map[grid.SwitchIndex]moment
 }
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
-	return &Observer{Term: t, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}}
+	return &Observer{Term: t, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex]moment{}}
 }
 
 // Resume takes in what arrived before the term, and marks what the previous leader may have left unfinished.

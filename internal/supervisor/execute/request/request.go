@@ -54,7 +54,7 @@ func (h *Handler) ReportRepair(segment grid.SegmentIndex) {
 // ApprovePlan approves the plan's present steps.
 func (h *Handler) ApprovePlan(active *statepb.Plan) { h.releaser.ApprovePlan(active) }
 
-// AbortPlan cancels a plan, and holds the segments that it served so that it is not made again.
+// AbortPlan cancels a plan, and holds the segments that wait for it so that it is not made again.
 // Isolation continues under a hold, and grants may already have done it, so a plan with only opens left runs on.
 func (h *Handler) AbortPlan(active *statepb.Plan, reason string) {
 	if active.Purpose != statepb.Purpose_PURPOSE_RESTORATION || active.State != statepb.PlanState_PLAN_STATE_RUNNING ||
@@ -63,15 +63,32 @@ func (h *Handler) AbortPlan(active *statepb.Plan, reason string) {
 		}) {
 		h.releaser.CancelPlan(active.Id, reason)
 	}
-	h.setHeld(slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), func(segment grid.SegmentIndex) bool {
-		return !h.Draft.IsDead(segment)
-	}), true)
+	h.setHeld(h.listWaitingSegments(active), true)
 	if active.Purpose != statepb.Purpose_PURPOSE_RETURN_TO_NORMAL {
 		return
 	}
 	for _, step := range active.Steps {
 		h.releaser.CancelReturn(grid.SwitchIndex(step.Switch))
 	}
+}
+
+// listWaitingSegments returns the dead segments of a plan that lie around its unfinished steps, short of a known fault.
+func (h *Handler) listWaitingSegments(active *statepb.Plan) []grid.SegmentIndex {
+	isServed := func(segment grid.SegmentIndex) bool {
+		return h.Draft.IsDead(segment) && slices.Contains(active.Segments, int32(segment)) && (active.NeedsApproval || !h.Draft.HoldsKnownFault(segment))
+	}
+	if active.Purpose == statepb.Purpose_PURPOSE_TRANSFER {
+		return slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), func(segment grid.SegmentIndex) bool { return !isServed(segment) })
+	}
+	var sides []grid.SegmentIndex
+	for _, step := range active.Steps {
+		for _, side := range h.Model.Switches[step.Switch].Segments {
+			if state.IsUnfinished(step) && isServed(side) {
+				sides = append(sides, side)
+			}
+		}
+	}
+	return h.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return isServed(far) }, sides...).Segments
 }
 
 func (h *Handler) setHeld(segments []grid.SegmentIndex, isHeld bool) {

@@ -3,6 +3,8 @@ package restore
 import (
 	"slices"
 
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
@@ -78,9 +80,9 @@ func (v *planView) planPickups(options plan.Options) plan.Result {
 	return plan.Result{}
 }
 
-// findRefusedClose returns the first switch among steps whose close would repeat a failed test, or grid.None.
+// findRefusedClose returns the first switch among steps whose close the estimator would refuse, or grid.None.
 func (v *planView) findRefusedClose(steps []plan.Step) grid.SwitchIndex {
-	if len(v.failedSets) == 0 {
+	if len(v.failedSets) == 0 && !slices.ContainsFunc(v.segments, func(s segmentView) bool { return s.verdict == estimate.Unproved }) {
 		return grid.None
 	}
 	positions := map[grid.SwitchIndex]bool{}
