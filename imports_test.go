@@ -42,8 +42,8 @@ func TestImportRules(t *testing.T) {
 	}{
 		{
 			"the product never sees the plant or the auditor",
-			[]string{"./api/...", "./cmd/fenmark-controller", "./internal/server/...", "./internal/supervisor/...", "./internal/replica/...", "./internal/replication/...", "./internal/importer/...", "./internal/study"},
-			[]string{"internal/sim", "internal/check/audit", "internal/runfile/trace", "internal/cli"},
+			[]string{"./api/...", "./cmd/fenmark-controller", "./cmd/fenmark-gateway", "./cmd/fenmark-replica", "./internal/server/...", "./internal/supervisor/...", "./internal/replica/...", "./internal/replication/...", "./internal/importer/...", "./internal/study"},
+			[]string{"internal/sim", "internal/check", "internal/runfile", "internal/cli"},
 		},
 		{
 			"the replica's state machine does not depend on its runtime or its views",
@@ -59,6 +59,11 @@ func TestImportRules(t *testing.T) {
 			"a controller knows only its own switch",
 			[]string{"./cmd/fenmark-controller"},
 			[]string{"internal/grid", "internal/powerflow", "internal/supervisor"},
+		},
+		{
+			"a gateway knows neither the grid nor the cluster's keys",
+			[]string{"./cmd/fenmark-gateway"},
+			[]string{"internal/grid", "internal/cluster", "internal/supervisor", "internal/controller"},
 		},
 		{
 			"the auditor shares no logic with the supervisor or the plant",

@@ -81,3 +81,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot write its history. Its log gives the cause."
+      - alert: FenmarkGatewaySilent
+        expr: fenmark_gateways_silent > 0 and fenmark_leader == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: A substation has lost one of its two gateways. fenmark alarms names it.

@@ -2,6 +2,7 @@ package deploy_test
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"strings"
 	"testing"
@@ -89,7 +90,7 @@ func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
 	d.run("fenmark status --wait replicas; fenmark admin rotate-certificate 2; fenmark closing resume")
 	d.killReplicas(0)
 	d.run("fenmark replica --dir machine-0 --check")
-	d.expect("cp old.pem machine-0/identity.pem; fenmark replica --dir machine-0", 2, "does not accept")
+	d.expect("cp old.pem machine-0/identity.pem; fenmark-replica --dir machine-0", 2, "does not accept")
 }
 
 // reissueCertificatesAt gives the stopped replicas an authority and certificates that were issued at a past time.
@@ -193,6 +194,9 @@ func TestCommandIsObeyedDuringAFlood(t *testing.T) {
 	f := startField(t)
 	directory, err := cluster.Open(f.joinPath("cluster"))
 	check(t, err)
+	flooder, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	check(t, err)
+	defer flooder.Close()
 	// Controller 1 floods with its own key, and forges the datagrams of controller 0.
 	key := directory.Keyring().ControllerKey(fieldlink.ControllerAddress(1))
 	for replica, member := range directory.Manifest.Replicas {
@@ -205,7 +209,7 @@ func TestCommandIsObeyedDuringAFlood(t *testing.T) {
 		go func() {
 			for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
 				for _, data := range datagrams {
-					_, _ = f.gateway.WriteToUDPAddrPort(data, netip.MustParseAddrPort(member.Endpoints.Field))
+					_, _ = flooder.WriteToUDPAddrPort(data, netip.MustParseAddrPort(member.Endpoints.Field))
 				}
 			}
 		}()
@@ -223,7 +227,7 @@ func TestEveryReplicaIsReplacedInTurn(t *testing.T) {
 	f.run("mv machine-2 stolen")
 	f.runBlock(page, "Replace a replica", 0)
 	f.installReplicas(2)
-	f.runBlock(page, "Replace a replica", 1)
+	f.run("fenmark status --wait replicas")
 	for index := range 2 {
 		f.killReplicas(index)
 		f.run(fmt.Sprint("fenmark admin replace-replica ", index))

@@ -4,24 +4,24 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"os/exec"
+	"strings"
 	"sync"
 	"testing"
 
-	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// field stands in for a utility's own equipment: a gateway with no delay, and
-// switches that move at once and always see voltage. Its controllers are real.
+// field stands in for a utility's own equipment: switches that move at
+// once and always see voltage. Its gateways and controllers are real.
 type field struct {
 	*deployment
 	model       *grid.Model
-	gateway     *net.UDPConn
+	gatewayList string
+	gateways    []*exec.Cmd
 	controllers map[int]*exec.Cmd
 
 	mutex    sync.Mutex
@@ -30,22 +30,17 @@ type field struct {
 
 // startField starts a cluster and its controllers as the documentation does.
 func startField(t *testing.T) *field {
-	gateway, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	check(t, err)
-	t.Cleanup(func() { _ = gateway.Close() })
-	f := &field{deployment: startDeployment(t, gateway.LocalAddr().String()), gateway: gateway, controllers: map[int]*exec.Cmd{}}
+	gateways := clustertest.Reserve(t).Field + "," + clustertest.Reserve(t).Field
+	f := &field{deployment: startDeployment(t, gateways), gatewayList: gateways, controllers: map[int]*exec.Cmd{}}
+	for address := range strings.SplitSeq(gateways, ",") {
+		f.gateways = append(f.gateways, f.startProcess("fenmark-gateway", "--listen", address, "--replicas", f.run("fenmark admin field-addresses")))
+	}
+	var err error
 	f.model, err = grid.Load(f.joinPath("network.json"))
 	check(t, err)
 	for _, s := range f.model.Switches {
 		f.readings = append(f.readings, switchio.Reading{Cabinet: 1, Event: switchio.Event{Closed: !s.NormallyOpen, Live: [2]bool{true, true}}})
 	}
-	directory, err := cluster.Open(f.joinPath("cluster"))
-	check(t, err)
-	routes := map[fieldlink.Address]netip.AddrPort{}
-	for index, member := range directory.Manifest.Replicas {
-		routes[fieldlink.ReplicaAddress(index)] = netip.MustParseAddrPort(member.Endpoints.Field)
-	}
-	go f.forwardDatagrams(routes)
 	listener, err := net.Listen("unix", f.joinPath("io"))
 	check(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -58,20 +53,6 @@ func startField(t *testing.T) *field {
 	f.installKeys("keys")
 	f.runBlock("deployment.md", "Run the controllers", 1)
 	return f
-}
-
-func (f *field) forwardDatagrams(routes map[fieldlink.Address]netip.AddrPort) {
-	buffer := make([]byte, fieldlink.MaxDatagramBytes)
-	for {
-		size, source, err := f.gateway.ReadFromUDPAddrPort(buffer)
-		if err != nil {
-			return
-		}
-		if from, to, ok := fieldlink.ParseHeader(buffer[:size]); ok {
-			routes[from] = source
-			_, _ = f.gateway.WriteToUDPAddrPort(buffer[:size], routes[to]) // fails for a controller not yet heard
-		}
-	}
 }
 
 func (f *field) serveSwitch(connection net.Conn) {
@@ -118,7 +99,7 @@ func (f *field) installKeys(keyDirectory string) {
 			killProcess(running)
 		}
 		f.controllers[index] = f.startProcess("fenmark-controller",
-			"--keys", machine+"/key", "--state", machine, "--gateway", f.gateway.LocalAddr().String(), "--switch", "io", "--replicas", "3")
+			"--keys", machine+"/key", "--state", machine, "--gateway", f.gatewayList, "--switch", "io", "--replicas", "3")
 	}
 }
 

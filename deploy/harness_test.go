@@ -42,14 +42,14 @@ func TestMain(m *testing.M) {
 
 // deployment is an administrator's working directory and the processes started from it.
 type deployment struct {
-	t           *testing.T
-	path        string
-	environment []string
-	replicas    [replicaCount]*exec.Cmd
+	t                 *testing.T
+	path, clusterPath string
+	environment       []string
+	replicas          [replicaCount]*exec.Cmd
 }
 
-// startDeployment initializes and starts a cluster as the documentation does.
-func startDeployment(t *testing.T, gateway string) *deployment {
+// newDeployment returns an empty working directory, whose cluster directory will be clusterName.
+func newDeployment(t *testing.T, clusterName string) *deployment {
 	t.Parallel()
 	for _, program := range []string{"bash", "curl", "jq"} {
 		if _, err := exec.LookPath(program); err != nil {
@@ -57,10 +57,16 @@ func startDeployment(t *testing.T, gateway string) *deployment {
 		}
 	}
 	d := &deployment{t: t, path: t.TempDir()}
-	d.environment = append(os.Environ(), "GATEWAY="+gateway,
-		"FENMARK_CLUSTER="+d.joinPath("cluster"), "FENMARK_PROFILE="+d.joinPath("cluster/profiles/admin.json"))
-	d.run("fenmark generate network --feeders 2 --switches 8 -o network.json")
-	d.runBlock("deployment.md", "Initialize a cluster", 0)
+	d.clusterPath = d.joinPath(clusterName)
+	d.environment = append(os.Environ(), "FENMARK_CLUSTER="+d.clusterPath, "FENMARK_PROFILE="+d.clusterPath+"/profiles/admin.json")
+	return d
+}
+
+// startDeployment initializes and starts a cluster as the documentation does.
+func startDeployment(t *testing.T, gateway string) *deployment {
+	d := newDeployment(t, "cluster")
+	d.environment = append(d.environment, "GATEWAY="+gateway)
+	d.run(`fenmark generate network --feeders 2 --switches 8 -o network.json; fenmark init --network network.json --gateway "$GATEWAY"`)
 	d.reservePorts(gateway)
 	d.installReplicas(0, 1, 2)
 	d.runBlock("deployment.md", "Run the replicas", 0)
@@ -70,7 +76,7 @@ func startDeployment(t *testing.T, gateway string) *deployment {
 // reservePorts moves the replicas to ports that are held until the test ends. `init` picks
 // ephemeral ports and releases them, so another test could bind one while its replica is down.
 func (d *deployment) reservePorts(gateway string) {
-	directory, err := cluster.Open(d.joinPath("cluster"))
+	directory, err := cluster.Open(d.clusterPath)
 	check(d.t, err)
 	spec := cluster.Spec{Gateway: gateway}
 	for range replicaCount {
@@ -114,14 +120,25 @@ func (d *deployment) run(script string, fragments ...string) string {
 
 func (d *deployment) waitForOutput(script, fragment string) {
 	d.t.Helper()
+	var output string
+	defer func() {
+		if !strings.Contains(output, fragment) {
+			d.t.Logf("the last output was:\n%s", output)
+		}
+	}()
 	clustertest.WaitUntil(d.t, fmt.Sprintf("`%s` prints %q", script, fragment), func() bool {
-		output, _ := d.tryScript(script)
+		output, _ = d.tryScript(script)
 		return strings.Contains(output, fragment)
 	})
 }
 
 // runBlock runs the sh block with that index, counted from a heading of a page in docs/.
 func (d *deployment) runBlock(page, heading string, index int, fragments ...string) string {
+	d.t.Helper()
+	return d.run(d.readBlock(page, heading, index), fragments...)
+}
+
+func (d *deployment) readBlock(page, heading string, index int) string {
 	d.t.Helper()
 	text, err := os.ReadFile(filepath.Join("../docs", page))
 	check(d.t, err)
@@ -131,7 +148,7 @@ func (d *deployment) runBlock(page, heading string, index int, fragments ...stri
 	if index >= len(blocks) {
 		d.t.Fatalf("%s: section %q has no block %d", page, heading, index)
 	}
-	return d.run(blocks[index][1], fragments...)
+	return blocks[index][1]
 }
 
 // startProcess logs the process's output if the test fails.
@@ -139,7 +156,7 @@ func (d *deployment) startProcess(program string, arguments ...string) *exec.Cmd
 	var output strings.Builder
 	command := exec.Command(program, arguments...)
 	command.Dir, command.Env, command.Stdout, command.Stderr = d.path, d.environment, &output, &output
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	check(d.t, command.Start())
 	d.t.Cleanup(func() {
 		killProcess(command)
@@ -150,10 +167,12 @@ func (d *deployment) startProcess(program string, arguments ...string) *exec.Cmd
 	return command
 }
 
-// killProcess does nothing to a process that has ended.
+// killProcess kills the process and its children. It does nothing if the process was waited for.
 func killProcess(command *exec.Cmd) {
-	_ = command.Process.Kill()
-	_ = command.Wait()
+	if command.ProcessState == nil {
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+		_ = command.Wait()
+	}
 }
 
 // installReplicas moves each replica's directory to an empty machine, and starts it.
@@ -165,7 +184,7 @@ func (d *deployment) installReplicas(indexes ...int) {
 }
 
 func (d *deployment) startReplica(index int) {
-	d.replicas[index] = d.startProcess("fenmark", "replica", "--dir", fmt.Sprintf("machine-%d", index))
+	d.replicas[index] = d.startProcess("fenmark-replica", "--dir", fmt.Sprintf("machine-%d", index))
 }
 
 func (d *deployment) killReplicas(indexes ...int) {

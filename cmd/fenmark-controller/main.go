@@ -9,17 +9,13 @@ import (
 	"net/netip"
 	"os"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	"fenmark.example/fenmark/internal/controller/host"
+	"fenmark.example/fenmark/internal/exitstatus"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/posix"
-)
-
-// The exit statuses, as for fenmark itself.
-const (
-	statusUsage   = 2
-	statusFailure = 3
 )
 
 // singleGCPercent lowers the heap size that first triggers a collection from
@@ -32,30 +28,33 @@ const maxSenseMS = 3_600_000
 func main() {
 	config := host.Config{Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))}
 	keyFile := flag.String("keys", "", "key `file`: one line for each controller, with its switch index and its key (required)")
-	flag.TextVar(&config.Gateway, "gateway", netip.AddrPort{}, "`IP:port` of the radio, which carries all datagrams (required)")
+	flag.Func("gateway", "`IP:port` of the radio or gateway that carries all datagrams; with two, separated by a comma, each datagram goes to both (required)", func(list string) (err error) {
+		config.Gateways, err = parseGateways(list)
+		return err
+	})
 	flag.StringVar(&config.SwitchSocket, "switch", "", "`path` of the Unix socket of the switch (required)")
 	flag.StringVar(&config.StateDirectory, "state", "", "`directory` for each controller's state file (required)")
 	flag.IntVar(&config.ReplicaCount, "replicas", 3, "`number` of supervisor replicas")
 	senseMS := flag.Float64("sense-ms", 40, "the longest delay, in `milliseconds`, with which a switch senses a change")
 	isControlled := flag.Bool("control", false, "take stop, start, pause and resume commands from the socket on standard input, and exit when it closes")
 	flag.Parse()
-	if *keyFile == "" || !config.Gateway.IsValid() || config.SwitchSocket == "" || config.StateDirectory == "" || flag.NArg() > 0 {
-		exitOnError(statusUsage, errors.New("expected --keys, --gateway, --switch and --state, and no other arguments; see --help"))
+	if *keyFile == "" || config.Gateways == nil || config.SwitchSocket == "" || config.StateDirectory == "" || flag.NArg() > 0 {
+		exitstatus.ExitOnError(exitstatus.BadInput, errors.New("expected --keys, --gateway, --switch and --state, and no other arguments; see --help"))
 	}
 	if config.ReplicaCount < 1 || config.ReplicaCount > fieldlink.MaxReplicas {
-		exitOnError(statusUsage, fmt.Errorf("--replicas is %d, expected 1 to %d", config.ReplicaCount, fieldlink.MaxReplicas))
+		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--replicas is %d, expected 1 to %d", config.ReplicaCount, fieldlink.MaxReplicas))
 	}
 	if !(*senseMS >= 0 && *senseMS <= maxSenseMS) {
-		exitOnError(statusUsage, fmt.Errorf("--sense-ms is %g, expected 0 to %d", *senseMS, maxSenseMS))
+		exitstatus.ExitOnError(exitstatus.BadInput, fmt.Errorf("--sense-ms is %g, expected 0 to %d", *senseMS, maxSenseMS))
 	}
 	config.SenseTime = time.Duration(*senseMS * float64(time.Millisecond))
 	var err error
 	config.Controllers, err = host.LoadKeyFile(*keyFile)
-	exitOnError(statusUsage, err)
+	exitstatus.ExitOnError(exitstatus.BadInput, err)
 	if len(config.Controllers) == 1 {
 		debug.SetGCPercent(singleGCPercent)
 	}
-	exitOnError(statusFailure, runHost(config, *isControlled))
+	exitstatus.ExitOnError(exitstatus.Failure, runHost(config, *isControlled))
 }
 
 func runHost(config host.Config, isControlled bool) error {
@@ -78,9 +77,13 @@ func runHost(config host.Config, isControlled bool) error {
 	return err
 }
 
-func exitOnError(status int, err error) {
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "fenmark-controller:", err)
-		os.Exit(status)
+func parseGateways(list string) (gateways []netip.AddrPort, err error) {
+	for text := range strings.SplitSeq(list, ",") {
+		address, err := netip.ParseAddrPort(strings.TrimSpace(text))
+		if err != nil {
+			return nil, err
+		}
+		gateways = append(gateways, address)
 	}
+	return gateways, nil
 }

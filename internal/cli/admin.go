@@ -23,6 +23,7 @@ type adminCommand struct {
 	Authority         authorityCommand         `cmd:"" help:"Rotate the certificate authority."`
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
+	FieldAddresses    fieldAddressesCommand    `cmd:"" help:"Print the replicas' field addresses, for fenmark-gateway --replicas."`
 	Sync              syncCommand              `cmd:"" help:"Send the manifest to the replicas again."`
 	Model             modelCommand             `cmd:"" help:"Export, compare or replace the network model."`
 	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`

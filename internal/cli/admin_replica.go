@@ -127,3 +127,14 @@ func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err 
 		return session.sendManifest(ctx)
 	})
 }
+
+type fieldAddressesCommand struct{ clusterFlag }
+
+func (c *fieldAddressesCommand) Run(_ context.Context, console *Console) error {
+	directory, err := cluster.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(console.Out, directory.Manifest.JoinFieldAddresses())
+	return err
+}

@@ -19,8 +19,8 @@ type initCommand struct {
 	Dir        string            `required:"" env:"FENMARK_CLUSTER" placeholder:"DIR" help:"The cluster directory to create."`
 	Network    string            `required:"" placeholder:"FILE" help:"The network file."`
 	Replica    []string          `placeholder:"HOST:PORT" help:"Each replica's API address. Its peer and field ports are the next two. Default: three replicas on free loopback ports."`
-	Gateway    string            `placeholder:"HOST:PORT" help:"The UDP address of the radio gateway."`
-	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The gateway of one substation, instead of --gateway."`
+	Gateway    string            `placeholder:"HOST:PORT" help:"The UDP address of the gateway, or of two with a comma between them."`
+	Substation map[string]string `placeholder:"ID=HOST:PORT" help:"The gateway, or the two gateways, of one substation, instead of --gateway."`
 	CloseMS    float64           `name:"close-ms" default:"400" help:"The longest time that a switch takes to close."`
 	SenseMS    float64           `name:"sense-ms" default:"40" help:"The longest delay with which a switch senses a change."`
 }

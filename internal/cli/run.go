@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
@@ -19,11 +20,25 @@ type layoutFlag struct {
 	Layout string `enum:"process,packed" default:"packed" help:"process: each controller, switch and feeder is a process. packed: a process hosts many."`
 }
 
+// gatewayFlags are shared by the commands that play a scenario on real processes.
+type gatewayFlags struct {
+	Gateways      int           `enum:"0,1,2" default:"0" help:"Gateway processes between the radios and the replicas. With 0, each radio is its own gateway."`
+	GatewayOutage time.Duration `placeholder:"DURATION" help:"Kill the gateways in turn, each for this long, and run all for as long in between."`
+}
+
+func (f *gatewayFlags) buildGateways() (launch.Gateways, error) {
+	if f.GatewayOutage < 0 || f.GatewayOutage > 0 && f.Gateways == 0 {
+		return launch.Gateways{}, usageError("--gateway-outage is %v and --gateways is %d, expected a positive time and 1 or 2", f.GatewayOutage, f.Gateways)
+	}
+	return launch.Gateways{Count: f.Gateways, OutageS: f.GatewayOutage.Seconds()}, nil
+}
+
 // workloadFlags are shared by the commands that define a run on real processes.
 type workloadFlags struct {
 	Network  string `required:"" placeholder:"FILE" help:"Network file."`
 	Scenario string `required:"" placeholder:"FILE" help:"Scenario file."`
 	layoutFlag
+	gatewayFlags
 	Seed *uint64 `placeholder:"N" help:"Seed of the radio's draws and the client's queries (default: random)."`
 }
 
@@ -33,6 +48,9 @@ func (f *workloadFlags) loadWorkload() (launch.Workload, error) {
 		workload.Seed = *f.Seed
 	}
 	var err error
+	if workload.Gateways, err = f.buildGateways(); err != nil {
+		return workload, err
+	}
 	if workload.Model, err = grid.Load(f.Network); err == nil {
 		workload.Scenario, err = scenario.Load(f.Scenario, workload.Model)
 	}

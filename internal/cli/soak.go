@@ -22,6 +22,7 @@ type soakCommand struct {
 	Seed      *uint64       `placeholder:"N" help:"Seed of the network, the storm and the failures (default: random)."`
 	CheckOnly bool          `xor:"mode" help:"Start nothing, and check the recording in DIR again."`
 	Placement string        `xor:"mode" placeholder:"FILE" help:"Start nothing, and write into DIR the bundle of a soak test on these hosts."`
+	gatewayFlags
 }
 
 // Run implements the command.
@@ -55,6 +56,9 @@ func (c *soakCommand) recordOrPrepare(ctx context.Context, console *Console) err
 	workload, err := soak.BuildWorkload(options)
 	if err != nil {
 		return usageError("%w", err)
+	}
+	if workload.Gateways, err = c.buildGateways(); err != nil {
+		return err
 	}
 	fmt.Fprintf(console.Err, "%d feeders, %d events in %v, seed %d\n", c.Feeders, len(workload.Scenario.Events), workload.Scenario.Duration(), options.Seed)
 	if c.Placement != "" {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/grid"
@@ -35,11 +37,32 @@ func (f *listenFlag) serveConsole(console *Console, environment *launch.Environm
 		if err != nil {
 			return err
 		}
-		stop = server.Close
+		urlPath := filepath.Join(environment.OutputDirectory, consoleFile)
+		stop = func() {
+			server.Close()
+			os.Remove(urlPath)
+		}
+		if err := cluster.WriteSecret(urlPath, []byte(server.URL+"\n")); err != nil {
+			return err
+		}
 		_, err = fmt.Fprintf(console.Out, "console: %s\nprofile: %s\nPress Ctrl-C to stop.\n", server.URL, session.Cluster.ProfilePath(cluster.AdminName))
 		return err
 	}
 	return func() { stop() }, nil
+}
+
+// serveLasting calls run with an environment that has its state in directory, and serves the console.
+func (f *listenFlag) serveLasting(console *Console, directory string, run func(launch.Environment) error) error {
+	environment, err := createEnvironment(console, directory)
+	if err != nil {
+		return err
+	}
+	stop, err := f.serveConsole(console, &environment)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	return run(environment)
 }
 
 type upCommand struct {
@@ -60,14 +83,7 @@ func (c *upCommand) Run(ctx context.Context, console *Console) error {
 	if err := conditions.Validate(model); err != nil {
 		return err
 	}
-	environment, err := createEnvironment(console, c.Dir)
-	if err != nil {
-		return err
-	}
-	stop, err := c.serveConsole(console, &environment)
-	if err != nil {
-		return err
-	}
-	defer stop()
-	return launch.Serve(ctx, launch.Workload{Model: model, Scenario: conditions, Seed: rand.Uint64(), Packed: c.Layout == "packed"}, environment)
+	return c.serveLasting(console, c.Dir, func(environment launch.Environment) error {
+		return launch.Serve(ctx, launch.Workload{Model: model, Scenario: conditions, Seed: rand.Uint64(), Packed: c.Layout == "packed"}, environment)
+	})
 }

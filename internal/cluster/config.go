@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -14,6 +16,9 @@ import (
 
 // ConfigFormat is the value of Config.Format.
 const ConfigFormat = "fenmark-replica/1"
+
+// MaxGateways is the number of gateways that a substation can have.
+const MaxGateways = 2
 
 const maxHistoryDays = 36_500
 
@@ -70,8 +75,8 @@ type Config struct {
 	// Peers overrides the addresses at which this replica dials the others, by
 	// index. An empty string keeps the manifest's address.
 	Peers []string `json:"peers,omitempty"`
-	// Gateways maps a substation's id to the UDP address of its radio gateway.
-	// Gateway serves the substations that are not listed.
+	// Gateways maps a substation's id to the UDP address of its gateway, or to two
+	// with a comma between them. Gateway serves the substations that are not listed.
 	Gateway  string            `json:"gateway,omitempty"`
 	Gateways map[string]string `json:"gateways,omitempty"`
 	Settings Settings          `json:"settings"`
@@ -88,6 +93,15 @@ func (c *Config) GetGateway(substationID string) string {
 		return address
 	}
 	return c.Gateway
+}
+
+// LoadConfig reads the cluster directory's template of a replica's configuration.
+func (d *Directory) LoadConfig() (*Config, error) {
+	model, err := grid.Load(d.NetworkPath())
+	if err != nil {
+		return nil, err
+	}
+	return loadConfig(filepath.Join(d.Path, configFile), model, len(d.Manifest.Replicas))
 }
 
 func loadConfig(path string, model *grid.Model, replicaCount int) (*Config, error) {
@@ -117,12 +131,12 @@ func (c *Config) check(problems *input.Error, model *grid.Model, replicaCount in
 	for index, address := range c.Peers {
 		checkAddress(problems, fmt.Sprintf("peers[%d]", index), address)
 	}
-	checkAddress(problems, "gateway", c.Gateway)
+	checkGateways(problems, "gateway", c.Gateway)
 	for _, id := range slices.Sorted(maps.Keys(c.Gateways)) {
 		if _, ok := model.SubstationByID[id]; !ok {
 			problems.Addf("gateways: the network has no substation %q", id)
 		}
-		checkAddress(problems, fmt.Sprintf("gateways[%q]", id), c.Gateways[id])
+		checkGateways(problems, fmt.Sprintf("gateways[%q]", id), c.Gateways[id])
 	}
 	for _, substation := range model.Substations {
 		if c.GetGateway(substation.ID) == "" {
@@ -159,6 +173,16 @@ func (e Endpoints) check(problems *input.Error, field string) {
 	checkAddress(problems, field+".api", e.API)
 	checkAddress(problems, field+".peer", e.Peer)
 	checkAddress(problems, field+".field", e.Field)
+}
+
+func checkGateways(problems *input.Error, field, list string) {
+	addresses := strings.Split(strings.ReplaceAll(list, " ", ""), ",")
+	if len(addresses) > MaxGateways || len(addresses) > 1 && (slices.Contains(addresses, "") || addresses[0] == addresses[1]) {
+		problems.Addf("%s is %q, expected HOST:PORT, or two different ones with a comma between them", field, list)
+	}
+	for _, address := range addresses {
+		checkAddress(problems, field, address)
+	}
 }
 
 // checkAddress accepts an empty address, which stands for the default.

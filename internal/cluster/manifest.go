@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -82,6 +83,15 @@ func (m *Manifest) FindReplica(certificate *x509.Certificate) (int, bool) {
 	serial := FormatSerial(certificate)
 	index := slices.IndexFunc(m.Replicas, func(member Member) bool { return slices.Contains(member.Certificates, serial) })
 	return index, index >= 0
+}
+
+// JoinFieldAddresses returns the replicas' field addresses in order, with commas between them.
+func (m *Manifest) JoinFieldAddresses() string {
+	var addresses []string
+	for _, member := range m.Replicas {
+		addresses = append(addresses, member.Endpoints.Field)
+	}
+	return strings.Join(addresses, ",")
 }
 
 // Marshal returns the contents of manifest.json.

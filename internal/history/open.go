@@ -13,7 +13,8 @@ const openRetryDelay = 10 * time.Second
 
 // openIfDue opens the database if it is not open, and replaces it if it was found damaged.
 func (s *Store) openIfDue() {
-	d, err := s.getDatabase()
+	d, _ := s.getDatabase()
+	var err error
 	switch {
 	case s.failure.Err() != nil:
 		return

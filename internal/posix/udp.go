@@ -62,6 +62,9 @@ func NewUDP(socket *os.File) (*UDP, error) {
 	return &UDP{fd: fd, epoll: os.NewFile(uintptr(epoll), "epoll")}, nil
 }
 
+// GetDescriptor returns the socket's descriptor, for batched sends.
+func (u *UDP) GetDescriptor() int { return u.fd }
+
 // Send sends one datagram without waiting; to is invalid for a socket from
 // DialUDP. A datagram that cannot be sent is lost.
 func (u *UDP) Send(data []byte, to netip.AddrPort) {

@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 )
 
 const (
@@ -18,10 +19,18 @@ const (
 // listAlarms returns the conditions of the runtime that need an administrator.
 func (s *Server) listAlarms() []*fenmarkv1.Alarm {
 	alarms := s.listCertificateAlarms()
+	for _, address := range s.field.ListSilentGateways() {
+		alarms = append(alarms, &fenmarkv1.Alarm{
+			Id: fmt.Sprint("gateway/", address), Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: "gateway_silent",
+			Text:       fmt.Sprintf("The gateway at %s is silent, so a substation depends on its other gateway.", address),
+			NextAction: advice.Advise("Restart that gateway, or repair its network."),
+		})
+	}
 	if problem := s.recorder.Store.GetProblem(); problem != nil {
 		alarms = append(alarms, &fenmarkv1.Alarm{
 			Id: "history", Priority: fenmarkv1.Alarm_PRIORITY_LOW, Kind: "history_not_written",
-			Text: fmt.Sprintf("Replica %d cannot write its history: %v", s.directory.Config.Index, problem),
+			Text:       fmt.Sprintf("Replica %d cannot write its history: %v", s.directory.Config.Index, problem),
+			NextAction: advice.Advise("Check that replica's disk. Restoration is not affected."),
 		})
 	}
 	return alarms
@@ -39,7 +48,8 @@ func (s *Server) listCertificateAlarms() (alarms []*fenmarkv1.Alarm) {
 		}
 		alarms = append(alarms, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("certificate/", index), Priority: priority, Kind: "certificate_expiry",
-			Text: fmt.Sprintf("The certificate of replica %d %s on %s. Run `fenmark admin renew-certificates`.", index, verb, expiry.Format(time.DateOnly)),
+			Text:       fmt.Sprintf("The certificate of replica %d %s on %s.", index, verb, expiry.Format(time.DateOnly)),
+			NextAction: advice.Advise("Run `fenmark admin renew-certificates`."),
 		})
 	}
 	return alarms
@@ -53,7 +63,7 @@ func (s *Server) logAlarms(ctx context.Context) {
 		for _, alarm := range s.listAlarms() {
 			if active[alarm.Id] = loggedAt[alarm.Id]; time.Since(active[alarm.Id]) > alarmLogInterval {
 				active[alarm.Id] = time.Now()
-				s.logger.Warn("alarm", "kind", alarm.Kind, "text", alarm.Text)
+				s.logger.Warn("alarm", "kind", alarm.Kind, "text", alarm.Text, "action", alarm.NextAction.Text)
 			}
 		}
 		loggedAt = active

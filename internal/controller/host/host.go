@@ -26,8 +26,8 @@ type Config struct {
 	ReplicaCount int
 	// SenseTime is the longest delay with which a switch senses a change.
 	SenseTime time.Duration
-	// Gateway is the radio, which routes every datagram by its header.
-	Gateway        netip.AddrPort
+	// Each of Gateways gets every datagram, and routes it by its header.
+	Gateways       []netip.AddrPort
 	SwitchSocket   string
 	StateDirectory string
 	Logger         *slog.Logger
@@ -36,7 +36,7 @@ type Config struct {
 // Host runs controllers.
 type Host struct {
 	config    Config
-	radio     *posix.UDP
+	radios    []*posix.UDP
 	sendMutex sync.Mutex
 	link      *switchLink
 	diskSlots chan struct{}
@@ -59,18 +59,25 @@ func Start(config Config) (*Host, error) {
 	for _, identity := range config.Controllers {
 		h.slots[identity.Switch] = &slot{identity: identity}
 	}
-	socket, err := posix.DialUDP(config.Gateway)
-	if err != nil {
-		return nil, err
+	for _, gateway := range config.Gateways {
+		socket, err := posix.DialUDP(gateway)
+		if err != nil {
+			return nil, err
+		}
+		radio, err := posix.NewUDP(socket)
+		if err != nil {
+			return nil, err
+		}
+		h.radios = append(h.radios, radio)
 	}
-	if h.radio, err = posix.NewUDP(socket); err != nil {
-		return nil, err
-	}
+	var err error
 	if h.link, err = dialSwitchLink(config.SwitchSocket, h.deliverFrame); err != nil {
 		return nil, err
 	}
 	go func() { h.reportFailure(fmt.Errorf("switch link %s: %w", config.SwitchSocket, h.link.receiveFrames())) }()
-	go func() { h.reportFailure(h.radio.ReceiveDatagrams(fieldlink.MaxDatagramBytes+1, h.deliverDatagram)) }()
+	for _, radio := range h.radios {
+		go func() { h.reportFailure(radio.ReceiveDatagrams(fieldlink.MaxDatagramBytes+1, h.deliverDatagram)) }()
+	}
 	for _, s := range h.slots {
 		h.startController(s)
 	}
@@ -125,7 +132,9 @@ func (h *Host) deliverFrame(frame switchio.SwitchFrame) {
 func (h *Host) sendDatagram(data []byte) {
 	h.sendMutex.Lock()
 	defer h.sendMutex.Unlock()
-	h.radio.Send(data, netip.AddrPort{})
+	for _, radio := range h.radios {
+		radio.Send(data, netip.AddrPort{})
+	}
 }
 
 func (h *Host) deliverDatagram(data []byte, _ netip.AddrPort) {

@@ -1,20 +1,22 @@
 // Package fieldnet is a replica's UDP socket. It authenticates, rate-limits and
 // sorts incoming datagrams before they reach the event loop, and sends outgoing
-// ones to their substation's gateway. Both directions use batched system calls.
+// ones to a gateway of their substation. Both directions use batched system calls.
 package fieldnet
 
 import (
 	"bytes"
 	"context"
 	"expvar"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/gateway"
+	"fenmark.example/fenmark/internal/udpbatch"
 )
 
 const (
@@ -23,9 +25,8 @@ const (
 	// The queue of acknowledgements holds only this share of that increment, about a
 	// quarter of a second of them, since a late one proves little to its controller.
 	acknowledgementQueueDivisor = 8
-	// A read that empties the socket is followed by a pause of readInterval, so that
-	// one wake-up serves many datagrams. It delays a report by half of that on average.
-	readInterval = time.Millisecond
+	// sendBatchSize bounds the datagrams that a command can find ahead of it.
+	sendBatchSize = 256
 )
 
 // Socket is a replica's field endpoint.
@@ -35,14 +36,15 @@ type Socket struct {
 	Urgent, Routine chan []byte
 
 	replica *cluster.Replica
-	udp     *udpSocket
+	udp     udpbatch.Socket
+	address *net.UDPAddr
 	// urgentOutbound holds commands and polls, and routineOutbound acknowledgements and grants.
 	urgentOutbound, routineOutbound chan fieldlink.Datagram
 	filter                          *filter
 	counters                        *expvar.Map
-	// routes holds each controller's gateway, by address.
-	routes           atomic.Pointer[[]*gateway]
-	resolvedGateways sync.Map // HOST:PORT to *gateway
+	start                           time.Time
+	routes                          atomic.Pointer[routingTable]
+	resolvedLists                   sync.Map // a list of gateways to []netip.AddrPort
 }
 
 // Listen binds the replica's field address and resolves its gateways. The caller must call Run.
@@ -53,12 +55,12 @@ func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 		Urgent: make(chan []byte, capacity), Routine: make(chan []byte, capacity),
 		urgentOutbound:  make(chan fieldlink.Datagram, capacity),
 		routineOutbound: make(chan fieldlink.Datagram, baseQueueCapacity+switchCount/acknowledgementQueueDivisor),
-		replica:         replica, counters: counters,
+		replica:         replica, counters: counters, start: time.Now(),
 		filter: newFilter(replica.Config.Index, replica.Manifest().FieldKeys, switchCount),
 	}
 	err := s.SetModel(replica.Model, nil)
 	if err == nil {
-		s.udp, err = listenUDP(replica.GetListenEndpoints().Field)
+		s.udp, s.address, err = gateway.Listen(replica.GetListenEndpoints().Field)
 	}
 	if err != nil {
 		return nil, err
@@ -68,7 +70,7 @@ func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 
 // Run receives and sends until ctx ends, then closes the socket.
 func (s *Socket) Run(ctx context.Context) {
-	defer s.udp.close()
+	defer s.udp.Close()
 	var group sync.WaitGroup
 	group.Go(func() { s.sendDatagrams(ctx) })
 	s.receiveDatagrams(ctx)
@@ -81,7 +83,7 @@ func (s *Socket) Send(datagram fieldlink.Datagram) {
 	if len(datagram.Data) == 0 {
 		return // the controller is revoked
 	}
-	if s.getRoute(datagram.To.Index()) == nil {
+	if s.getRoute(datagram.To) == nil {
 		s.counters.Add("datagrams_dropped_no_gateway", 1)
 		return
 	}
@@ -108,95 +110,99 @@ func (s *Socket) ListKeyGenerations() []uint32 {
 }
 
 func (s *Socket) receiveDatagrams(ctx context.Context) {
-	messages := new(batch)
-	for i := range batchSize {
-		// The extra byte reveals an oversized datagram, which the kernel truncates.
-		messages.setBuffer(i, make([]byte, fieldlink.MaxDatagramBytes+1))
-	}
 	var keys *fieldlink.Keyring
-	start := time.Now()
-	for ctx.Err() == nil {
-		count, err := s.udp.transferMessages(unix.SYS_RECVMMSG, messages.headers[:])
-		if err != nil {
-			s.counters.Add("datagram_receive_errors", 1)
-		}
-		if count == 0 {
-			s.udp.waitFor(unix.POLLIN)
-			continue
-		}
+	s.udp.ReceivePackets(ctx, func(packets []udpbatch.Packet) {
 		if current := s.replica.Manifest().FieldKeys; current != keys {
 			keys = current
 			s.filter.endpoint.SetKeys(keys)
 		}
-		s.counters.Add("datagrams_received", int64(count))
-		now := time.Since(start)
-		for i := range count {
-			s.enqueueDatagram(now, messages.getReceived(i))
+		now, datagramCount := time.Since(s.start), 0
+		for _, packet := range packets {
+			for data := range udpbatch.SplitPacket(packet.Data) {
+				datagramCount++
+				if dropReason := s.enqueueDatagram(now, &packet, data); dropReason != "" {
+					s.counters.Add("datagrams_dropped_"+dropReason, 1)
+				}
+			}
 		}
-		if count < batchSize {
-			time.Sleep(readInterval)
-		}
-	}
+		s.counters.Add("field_packets_received", int64(len(packets)))
+		s.counters.Add("datagrams_received", int64(datagramCount))
+	}, func(error) { s.counters.Add("datagram_receive_errors", 1) })
 }
 
-func (s *Socket) enqueueDatagram(now time.Duration, data []byte) {
+// enqueueDatagram takes a datagram of packet. It discards the second gateway's copy without a reason.
+func (s *Socket) enqueueDatagram(now time.Duration, packet *udpbatch.Packet, data []byte) (dropReason string) {
+	from, _, _ := fieldlink.ParseHeader(data) // The filter reports an invalid header.
+	route, gatewayIndex := s.getRoute(from), -1
+	if route != nil {
+		gatewayIndex = slices.Index(route.substation.addresses, packet.Source)
+	}
+	if gatewayIndex >= 0 && route.recordSecondCopy(gatewayIndex, data, udpbatch.IsBundle(packet.Data)) {
+		return ""
+	}
 	urgent, dropReason := s.filter.classifyDatagram(now, data)
-	if dropReason == "" {
-		queue := s.Routine
-		if dropReason = "routine_queue_full"; urgent {
-			queue, dropReason = s.Urgent, "urgent_queue_full"
-		}
-		select {
-		case queue <- bytes.Clone(data):
-			return
-		default:
-		}
+	if dropReason != "" {
+		return dropReason
 	}
-	s.counters.Add("datagrams_dropped_"+dropReason, 1)
+	if gatewayIndex >= 0 {
+		route.recordDelivery(now, gatewayIndex, data, udpbatch.IsBundle(packet.Data))
+	}
+	queue, dropReason := s.Routine, "routine_queue_full"
+	if urgent {
+		queue, dropReason = s.Urgent, "urgent_queue_full"
+	}
+	select {
+	case queue <- bytes.Clone(data):
+		return ""
+	default:
+		return dropReason
+	}
 }
 
-// sendDatagrams fills each batch from the urgent queue first, so that a command
-// waits for at most one batch of acknowledgements.
+// sendDatagrams fills each batch from the urgent queue first. After it has emptied the
+// queues, it lets routine datagrams gather for udpbatch.GatherTime, or until an urgent one comes.
 func (s *Socket) sendDatagrams(ctx context.Context) {
-	messages, count := new(batch), 0
-	add := func(datagram fieldlink.Datagram) {
-		messages.setBuffer(count, datagram.Data)
-		messages.setDestination(count, s.getRoute(datagram.To.Index()))
-		count++
-	}
-	for ctx.Err() == nil {
-		if len(s.urgentOutbound)+len(s.routineOutbound) == 0 {
+	sender, gathering := udpbatch.NewSender(s.udp), time.NewTimer(0)
+	defer gathering.Stop()
+	batch := make([]fieldlink.Datagram, 0, sendBatchSize)
+	for routine := s.routineOutbound; ctx.Err() == nil; batch = batch[:0] {
+		if len(s.urgentOutbound)+len(routine) == 0 {
 			select {
 			case datagram := <-s.urgentOutbound:
-				add(datagram)
-			case datagram := <-s.routineOutbound:
-				add(datagram)
+				batch = append(batch, datagram)
+			case datagram := <-routine:
+				batch = append(batch, datagram)
+			case <-gathering.C:
 			case <-ctx.Done():
-				return
 			}
 		}
 		for _, queue := range []chan fieldlink.Datagram{s.urgentOutbound, s.routineOutbound} {
-			for range min(len(queue), batchSize-count) {
-				add(<-queue)
+			for range min(len(queue), sendBatchSize-len(batch)) {
+				batch = append(batch, <-queue)
 			}
 		}
-		s.sendBatch(ctx, messages.headers[:count])
-		count = 0
+		s.sendBatch(sender, batch)
+		if routine = s.routineOutbound; len(batch) > 0 && len(batch) < sendBatchSize {
+			routine = nil
+			gathering.Reset(udpbatch.GatherTime)
+		}
 	}
 }
 
-func (s *Socket) sendBatch(ctx context.Context, pending []messageHeader) {
-	for len(pending) > 0 && ctx.Err() == nil {
-		switch sentCount, err := s.udp.transferMessages(unix.SYS_SENDMMSG, pending); {
-		case err != nil:
-			// One unreachable gateway must not cost the rest of the batch.
-			s.counters.Add("datagrams_dropped_send_error", 1)
-			pending = pending[1:]
-		case sentCount == 0:
-			s.udp.waitFor(unix.POLLOUT)
-		default:
-			s.counters.Add("datagrams_sent", int64(sentCount))
-			pending = pending[sentCount:]
+func (s *Socket) sendBatch(sender *udpbatch.Sender, batch []fieldlink.Datagram) {
+	now := time.Since(s.start)
+	for _, datagram := range batch {
+		route := s.getRoute(datagram.To)
+		index := route.chooseGateway(now, datagram.IsUrgent)
+		if address := route.substation.addresses[index]; route.substation.acceptsBundles[index].Load() {
+			sender.AddToBundle(address, datagram.Data)
+		} else {
+			sender.AddDatagram(address, datagram.Data)
 		}
+	}
+	sentCount, droppedCount := sender.Flush()
+	s.counters.Add("datagrams_sent", int64(sentCount))
+	if droppedCount > 0 {
+		s.counters.Add("datagrams_dropped_send_error", int64(droppedCount))
 	}
 }

@@ -3,6 +3,7 @@ package fieldnet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"expvar"
 	"net"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/gateway"
+	"fenmark.example/fenmark/internal/udpbatch"
 )
 
 var check = clustertest.Check
@@ -47,7 +50,7 @@ func runSocket(t testing.TB, socket *Socket) {
 func startSocket(t testing.TB) (*Socket, *net.UDPConn, net.Addr) {
 	socket, gateway := openSocket(t)
 	runSocket(t, socket)
-	return socket, gateway, socket.udp.address
+	return socket, gateway, socket.address
 }
 
 func readDatagram(t *testing.T, connection *net.UDPConn) string {
@@ -101,26 +104,10 @@ func TestCommandOvertakesFullQueueOfAcknowledgements(t *testing.T) {
 	}
 }
 
-func TestDestinationIsEncodedForEitherAddressFamily(t *testing.T) {
-	for _, ip := range []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback} {
-		t.Run(ip.String(), func(t *testing.T) {
-			receiver, err := net.ListenUDP("udp", &net.UDPAddr{IP: ip})
-			if err != nil {
-				t.Skipf("this machine has no such loopback address: %v", err)
-			}
-			defer receiver.Close()
-			sender, err := listenUDP(net.JoinHostPort(ip.String(), "0"))
-			check(t, err)
-			defer sender.close()
-			messages := new(batch)
-			messages.setBuffer(0, []byte("poll"))
-			messages.setDestination(0, newGateway(receiver.LocalAddr().(*net.UDPAddr)))
-			_, err = sender.transferMessages(unix.SYS_SENDMMSG, messages.headers[:1])
-			check(t, err)
-			if received := readDatagram(t, receiver); received != "poll" {
-				t.Errorf("received %q, expected %q", received, "poll")
-			}
-		})
+func TestSecondReplicaCannotBindTheFieldPort(t *testing.T) {
+	socket, _, _ := startSocket(t)
+	if _, err := Listen(socket.replica, new(expvar.Map)); !errors.Is(err, unix.EADDRINUSE) {
+		t.Errorf("the second Listen returned %v, expected %v", err, unix.EADDRINUSE)
 	}
 }
 
@@ -153,20 +140,21 @@ func TestFloodLimitsOnlyItsSource(t *testing.T) {
 // BenchmarkReceive includes the kernel's loopback path and authentication. The
 // rate limit drops most of these datagrams, after their cost has been paid.
 func BenchmarkReceive(b *testing.B) {
-	socket, _, address := startSocket(b)
-	sender, err := listenUDP("127.0.0.1:0")
+	socket, _, _ := startSocket(b)
+	source, _, err := gateway.Listen("127.0.0.1:0")
 	check(b, err)
-	defer sender.close()
-	messages := new(batch)
-	for i := range batchSize {
-		messages.setBuffer(i, sealStatus(b, socket.replica.Manifest().FieldKeys, i%32, newReport(1e6, 0)))
-		messages.setDestination(i, newGateway(address.(*net.UDPAddr)))
+	defer source.Close()
+	sender, datagrams := udpbatch.NewSender(source), make([][]byte, 128)
+	for i := range datagrams {
+		datagrams[i] = sealStatus(b, socket.replica.Manifest().FieldKeys, i%32, newReport(1e6, 0))
 	}
 	socket.counters.Add("datagrams_received", 0)
 	received := socket.counters.Get("datagrams_received").(*expvar.Int)
 	for b.Loop() {
-		_, err := sender.transferMessages(unix.SYS_SENDMMSG, messages.headers[:])
-		check(b, err)
+		for _, data := range datagrams {
+			sender.AddToBundle(socket.address.AddrPort(), data)
+		}
+		sender.Flush()
 	}
 	b.ReportMetric(float64(received.Value())/b.Elapsed().Seconds(), "datagrams/s")
 }

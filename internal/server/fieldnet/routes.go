@@ -4,29 +4,49 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
+	"net/netip"
 	"slices"
 
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/gateway"
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// resolveGateways returns the gateway of each substation, or nil for those in the
-// error. The config's entry for a substation comes first, then logged, then the
-// config's default. Each name is resolved once in the life of the socket.
-func (s *Socket) resolveGateways(model *grid.Model, logged map[string]string) (gateways []*gateway, problems error) {
-	gateways = make([]*gateway, len(model.Substations))
+// routingTable holds the routes of one model.
+type routingTable struct {
+	controllers []controllerRoute // by address
+	substations []*substationRoute
+}
+
+// resolveList returns the addresses of a substation's gateways. Each list is resolved once in the life of the socket.
+func (s *Socket) resolveList(list string) ([]netip.AddrPort, error) {
+	if resolved, exists := s.resolvedLists.Load(list); exists {
+		return resolved.([]netip.AddrPort), nil
+	}
+	addresses, err := gateway.ResolveAddresses(list)
+	if len(addresses) > cluster.MaxGateways {
+		return nil, fmt.Errorf("expected at most %d addresses", cluster.MaxGateways)
+	}
+	if err == nil {
+		s.resolvedLists.Store(list, addresses)
+	}
+	return addresses, err
+}
+
+// resolveGateways returns the route of each substation, or nil for those in the error. The
+// config's entry for a substation comes first, then logged, then the config's default.
+func (s *Socket) resolveGateways(model *grid.Model, logged map[string]string) (routes []*substationRoute, problems error) {
+	routes = make([]*substationRoute, len(model.Substations))
 	for index, substation := range model.Substations {
-		name := cmp.Or(s.replica.Config.Gateways[substation.ID], logged[substation.ID], s.replica.Config.Gateway)
-		if resolved, exists := s.resolvedGateways.Load(name); exists {
-			gateways[index] = resolved.(*gateway)
-		} else if address, err := net.ResolveUDPAddr("udp", name); err != nil || address.Port == 0 {
-			problems = errors.Join(problems, fmt.Errorf("gateway of substation %q is %q: %w", substation.ID, name, cmp.Or(err, errors.New("expected HOST:PORT"))))
+		list := cmp.Or(s.replica.Config.Gateways[substation.ID], logged[substation.ID], s.replica.Config.Gateway)
+		if addresses, err := s.resolveList(list); err != nil {
+			problems = errors.Join(problems, fmt.Errorf("gateway of substation %q is %q: %w", substation.ID, list, err))
 		} else {
-			gateways[index] = newGateway(address)
-			s.resolvedGateways.Store(name, gateways[index])
+			routes[index] = &substationRoute{addresses: addresses}
 		}
 	}
-	return gateways, problems
+	return routes, problems
 }
 
 // CheckGateways returns the error that SetModel would.
@@ -39,26 +59,39 @@ func (s *Socket) CheckGateways(model *grid.Model, logged map[string]string) erro
 // were committed with it. An error names the substations that keep their earlier
 // routes, if any. Only the goroutine that calls Send may call it.
 func (s *Socket) SetModel(model *grid.Model, logged map[string]string) error {
-	gateways, err := s.resolveGateways(model, logged)
-	// A removed controller keeps its route, since a datagram for it may still be queued.
-	var routes []*gateway
-	if earlier := s.routes.Load(); earlier != nil {
-		routes = slices.Clone(*earlier)
+	substations, err := s.resolveGateways(model, logged)
+	earlier := cmp.Or(s.routes.Load(), &routingTable{}).controllers
+	controllers := make([]controllerRoute, max(model.GetAddressCount(), len(earlier)))
+	for address := range earlier { // A removed controller keeps its route, since a datagram for it may still be queued.
+		controllers[address].substation = earlier[address].substation
 	}
-	routes = append(routes, make([]*gateway, max(0, model.GetAddressCount()-len(routes)))...)
 	for sw := range model.Switches {
-		address := model.GetAddress(grid.SwitchIndex(sw))
-		routes[address] = cmp.Or(gateways[model.Switches[sw].Substation], routes[address])
+		route := &controllers[model.GetAddress(grid.SwitchIndex(sw))]
+		route.substation = cmp.Or(substations[model.Switches[sw].Substation], route.substation)
 	}
-	s.routes.Store(&routes)
-	s.filter.growSenders(len(routes))
+	s.routes.Store(&routingTable{controllers, slices.DeleteFunc(substations, func(route *substationRoute) bool { return route == nil })})
+	s.filter.growSenders(len(controllers))
 	return err
 }
 
-// getRoute returns the gateway of the controller with that address, or nil.
-func (s *Socket) getRoute(address int) *gateway {
-	if routes := *s.routes.Load(); address < len(routes) {
-		return routes[address]
+// getRoute returns the route of a controller, or nil.
+func (s *Socket) getRoute(address fieldlink.Address) *controllerRoute {
+	if routes := s.routes.Load().controllers; !address.IsReplica() && address.Index() < len(routes) && routes[address.Index()].substation != nil {
+		return &routes[address.Index()]
 	}
 	return nil
+}
+
+// ListSilentGateways returns, in order, the gateways that have for some seconds delivered
+// none of the datagrams of a substation whose other gateway has.
+func (s *Socket) ListSilentGateways() (silent []netip.AddrPort) {
+	for _, route := range s.routes.Load().substations {
+		for index, address := range route.addresses {
+			if route.getLag(index) > alarmLag {
+				silent = append(silent, address)
+			}
+		}
+	}
+	slices.SortFunc(silent, netip.AddrPort.Compare)
+	return slices.Compact(silent)
 }

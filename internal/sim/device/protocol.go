@@ -54,6 +54,8 @@ type RadioSetup struct {
 	Addresses []netip.AddrPort
 	Shard     int32
 	Replicas  []netip.AddrPort
+	// Gateways, unless nil, holds the gateways of each substation, which then replace Replicas.
+	Gateways [][]netip.AddrPort
 }
 
 // Command is an instruction from the launcher. Each process uses the fields that concern it.

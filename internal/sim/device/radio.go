@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/sim/radio"
+	"fenmark.example/fenmark/internal/udpbatch"
 )
 
 // radioProcess is one shard of the field network. It emulates the uplinks of its
@@ -17,7 +18,7 @@ type radioProcess struct {
 	*Loop
 	setup   RadioSetup
 	machine *radio.Radio
-	socket  *posix.UDP
+	sender  *udpbatch.Sender
 	// controllers holds the address from which each controller last sent.
 	controllers map[fieldlink.Address]netip.AddrPort
 	hasTimeZero bool
@@ -34,17 +35,22 @@ func RunRadio(l *Loop) error {
 	if err != nil {
 		return err
 	}
-	if p.socket, err = posix.NewUDP(inherited); err != nil {
+	socket, err := posix.NewUDP(inherited)
+	if err != nil {
 		return err
 	}
-	p.machine = radio.New(p.setup.Config)
-	go func() { l.stopLoop(p.socket.ReceiveDatagrams(fieldlink.MaxDatagramBytes+1, p.queueDatagram)) }()
+	p.machine, p.sender = radio.New(p.setup.Config), udpbatch.NewSender(udpbatch.Socket(socket.GetDescriptor()))
+	go func() { l.stopLoop(socket.ReceiveDatagrams(udpbatch.MaxBundleBytes+1, p.queuePacket)) }()
 	return l.runMachine(p.handleCommand, p.flushMachine)
 }
 
-func (p *radioProcess) queueDatagram(data []byte, source netip.AddrPort) {
-	data = bytes.Clone(data)
-	p.inputs <- func(now time.Duration) { p.handleDatagram(now, source, data) }
+func (p *radioProcess) queuePacket(packet []byte, source netip.AddrPort) {
+	packet = bytes.Clone(packet)
+	p.inputs <- func(now time.Duration) {
+		for data := range udpbatch.SplitPacket(packet) {
+			p.handleDatagram(now, source, data)
+		}
+	}
 }
 
 func (p *radioProcess) isLocal(controller fieldlink.Address) bool {
@@ -66,20 +72,23 @@ func (p *radioProcess) handleDatagram(now time.Duration, source netip.AddrPort, 
 	}
 }
 
+// routeDatagram queues a datagram until the next flush. Like a real collector, it gives
+// each gateway a plain copy. Without gateways, it bundles for the replicas as one would.
 func (p *radioProcess) routeDatagram(to fieldlink.Address, data []byte) {
-	var address netip.AddrPort
 	switch {
+	case to.IsReplica() && p.setup.Gateways != nil:
+		from, _, _ := fieldlink.ParseHeader(data) // The radio has accepted the header.
+		for _, gateway := range p.setup.Gateways[p.setup.Config.Substations[from.Index()]] {
+			p.sender.AddDatagram(gateway, data)
+		}
 	case to.IsReplica():
 		if to.Index() < len(p.setup.Replicas) {
-			address = p.setup.Replicas[to.Index()]
+			p.sender.AddToBundle(p.setup.Replicas[to.Index()], data)
 		}
-	case p.isLocal(to):
-		address = p.controllers[to]
-	default:
-		address = p.setup.Addresses[p.setup.Shards[to.Index()]]
-	}
-	if address.IsValid() {
-		p.socket.Send(data, address)
+	case !p.isLocal(to):
+		p.sender.AddToBundle(p.setup.Addresses[p.setup.Shards[to.Index()]], data)
+	case p.controllers[to].IsValid():
+		p.sender.AddDatagram(p.controllers[to], data)
 	}
 }
 
@@ -103,5 +112,6 @@ func (p *radioProcess) flushMachine(now time.Duration) time.Duration {
 	for _, datagram := range p.machine.Flush(now) {
 		p.routeDatagram(datagram.To, datagram.Data)
 	}
+	p.sender.Flush()
 	return p.machine.NextDeadline()
 }

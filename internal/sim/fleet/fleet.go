@@ -64,6 +64,8 @@ type Config struct {
 	// on loopback and free ports.
 	Hosts     []Host
 	HostIndex int
+	// Gateways, unless nil, holds for each substation the gateways to which its collector sends.
+	Gateways [][]netip.AddrPort
 	// Token is a secret that all hosts share. One host needs none.
 	Token string
 	// OnRecord receives the plant's trace records, on any goroutine and in no fixed order.

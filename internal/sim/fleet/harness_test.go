@@ -18,6 +18,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/sim/generate"
+	"fenmark.example/fenmark/internal/udpbatch"
 )
 
 const conditionTimeout = 3 * time.Minute
@@ -72,31 +73,37 @@ type mockReplica struct {
 }
 
 func (r *mockReplica) serveStatuses() {
-	buffer := make([]byte, fieldlink.MaxDatagramBytes)
+	buffer := make([]byte, udpbatch.MaxBundleBytes)
 	endpoint := fieldlink.NewReplicaEndpoint(0, testKeys)
 	for {
 		size, err := r.socket.Read(buffer)
 		if err != nil {
 			return
 		}
-		from, payload, err := endpoint.Open(buffer[:size])
-		var report fieldlink.Report
-		if err != nil || report.Decode(payload, &fieldlink.Status{}) != nil {
-			continue
+		for data := range udpbatch.SplitPacket(buffer[:size]) {
+			r.handleStatus(endpoint, data)
 		}
-		index, status := grid.SwitchIndex(from.Index()), &report.Status
-		r.mutex.Lock()
-		r.statusCount++
-		if r.statuses[index] == nil || status.IsAfter(r.statuses[index]) {
-			r.statuses[index] = status
-		}
-		r.mutex.Unlock()
-		downlink := &fieldlink.Downlink{}
-		if status.GrantVersion == 0 {
-			downlink.Grant = &fieldpb.Grant{Version: 1}
-		}
-		r.sendDownlink(endpoint, index, downlink)
 	}
+}
+
+func (r *mockReplica) handleStatus(endpoint *fieldlink.ReplicaEndpoint, data []byte) {
+	from, payload, err := endpoint.Open(data)
+	var report fieldlink.Report
+	if err != nil || report.Decode(payload, &fieldlink.Status{}) != nil {
+		return
+	}
+	index, status := grid.SwitchIndex(from.Index()), &report.Status
+	r.mutex.Lock()
+	r.statusCount++
+	if r.statuses[index] == nil || status.IsAfter(r.statuses[index]) {
+		r.statuses[index] = status
+	}
+	r.mutex.Unlock()
+	downlink := &fieldlink.Downlink{}
+	if status.GrantVersion == 0 {
+		downlink.Grant = &fieldpb.Grant{Version: 1}
+	}
+	r.sendDownlink(endpoint, index, downlink)
 }
 
 func (r *mockReplica) sendDownlink(endpoint *fieldlink.ReplicaEndpoint, index grid.SwitchIndex, downlink *fieldlink.Downlink) {

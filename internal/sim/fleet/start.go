@@ -123,7 +123,7 @@ func (f *Fleet) readReports(p *process, final *device.Report) {
 }
 
 func (f *Fleet) startRadios(replicas []netip.AddrPort) error {
-	setup := device.RadioSetup{Config: radio.NewConfig(f.config.Model, f.config.Scenario, 0), Shards: f.layout.shardOfSwitch, Replicas: replicas}
+	setup := device.RadioSetup{Config: radio.NewConfig(f.config.Model, f.config.Scenario, 0), Shards: f.layout.shardOfSwitch, Replicas: replicas, Gateways: f.config.Gateways}
 	for _, s := range f.layout.shards {
 		setup.Addresses = append(setup.Addresses, s.address)
 	}

@@ -26,9 +26,10 @@ const (
 
 // bundleSettings is the content of settingsFile.
 type bundleSettings struct {
-	Format string `json:"format" input:"required"`
-	Seed   string `json:"seed" input:"required"`
-	Packed bool   `json:"packed"`
+	Format   string   `json:"format" input:"required"`
+	Seed     string   `json:"seed" input:"required"`
+	Packed   bool     `json:"packed"`
+	Gateways Gateways `json:"gateways,omitzero"`
 	// Token authenticates the hosts, and the plant's processes, to each other.
 	Token string `json:"token" input:"required"`
 }
@@ -52,7 +53,7 @@ func Prepare(path string, workload Workload, placement *Placement) error {
 	if err := workload.writeInputs(path); err != nil {
 		return err
 	}
-	settings := bundleSettings{Format: bundleFormat, Seed: fmt.Sprint(workload.Seed), Packed: workload.Packed, Token: rand.Text()}
+	settings := bundleSettings{Format: bundleFormat, Seed: fmt.Sprint(workload.Seed), Packed: workload.Packed, Gateways: workload.Gateways, Token: rand.Text()}
 	_, err := workload.initializeCluster(filepath.Join(path, clusterDirectory), placement.listReplicaEndpoints(workload.Scenario.Replicas))
 	return errors.Join(err,
 		os.WriteFile(filepath.Join(path, placementFile), input.EncodeJSON(placement), 0o644),
@@ -67,7 +68,7 @@ func OpenBundle(path string) (*Bundle, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &Bundle{path: path, token: settings.Token, Workload: Workload{Packed: settings.Packed}}
+	b := &Bundle{path: path, token: settings.Token, Workload: Workload{Packed: settings.Packed, Gateways: settings.Gateways}}
 	if _, err := fmt.Sscan(settings.Seed, &b.Seed); err != nil || settings.Format != bundleFormat {
 		return nil, input.Errorf(settingsPath, "format is %.80q and seed is %.80q, expected %q and an integer", settings.Format, settings.Seed, bundleFormat)
 	}

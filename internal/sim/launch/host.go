@@ -43,6 +43,10 @@ type host struct {
 	lasting bool
 	// isRejoining is set if the host started after time 0.
 	isRejoining bool
+	// gatewayAddresses holds the gateways of each substation. It is nil if the radios send straight to the replicas.
+	gatewayAddresses [][]netip.AddrPort
+	// attachedAddress is this machine's, if it runs only the field of a deployed cluster.
+	attachedAddress netip.Addr
 
 	timeZero     atomic.Pointer[time.Time]
 	inbox        chan func(*player)
@@ -54,6 +58,7 @@ type host struct {
 	exchange     *exchange
 	fleet        *fleet.Fleet
 	replicas     map[int]*replicaProcess
+	gateways     []*process
 	relays       []*relay
 	recorder     *recorder
 	resources    Resources
@@ -92,6 +97,9 @@ func (h *host) startProcesses(ctx context.Context) (err error) {
 	if h.api, err = client.Open(h.cluster.ProfilePath(cmp.Or(h.ClientName, cluster.AdminName))); err != nil {
 		return err
 	}
+	if err := h.prepareGateways(ctx); err != nil {
+		return err
+	}
 	if err := h.listenFleet(ctx); err != nil {
 		return err
 	}
@@ -119,7 +127,10 @@ func (h *host) listenFleet(ctx context.Context) (err error) {
 	config := fleet.Config{
 		Model: h.Model, Scenario: h.Scenario, Seed: h.Seed, Keys: h.cluster.Keyring(),
 		Directory: filepath.Join(h.stateDirectory, "field"), BinaryDirectory: h.BinaryDirectory,
-		Packed: h.Packed, Persistent: h.lasting, OnRecord: h.handlePlantRecord,
+		Packed: h.Packed, Persistent: h.lasting, OnRecord: h.handlePlantRecord, Gateways: h.gatewayAddresses,
+	}
+	if h.attachedAddress.IsValid() {
+		h.configureAttachedFleet(&config)
 	}
 	if h.placement != nil {
 		config.HostIndex, config.Token = h.placement.findHost(h.share.Name), h.token
@@ -151,8 +162,8 @@ func (h *host) configureReplica(index int) (*replicaProcess, error) {
 		Format: cluster.ConfigFormat, Index: index, Peers: make([]string, len(members)), Gateways: map[string]string{},
 		Settings: h.buildSettings(),
 	}
-	for substation, gateway := range h.fleet.Gateways() {
-		config.Gateways[h.Model.Substations[substation].ID] = gateway.String()
+	for substation, gateways := range h.listReplicaGateways() {
+		config.Gateways[h.Model.Substations[substation].ID] = gateways
 	}
 	for peer, member := range members {
 		if peer != index && (h.hasEvent(scenario.ReplicaPartition) || h.hasEvent(scenario.ReplicaDelay)) {
@@ -164,15 +175,12 @@ func (h *host) configureReplica(index int) (*replicaProcess, error) {
 			config.Peers[peer] = r.listener.Addr().String()
 		}
 	}
-	replica := &replicaProcess{
-		index: index, directory: directory,
+	replica := &replicaProcess{index: index, directory: directory, process: process{
+		name:      fmt.Sprint("replica ", index),
 		logPath:   filepath.Join(h.OutputDirectory, logDirectory, fmt.Sprintf("replica-%d.log", index)),
-		arguments: []string{filepath.Join(h.BinaryDirectory, "fenmark"), "replica", "--dir", directory},
+		arguments: []string{filepath.Join(h.BinaryDirectory, "fenmark-replica"), "--dir", directory},
 		onExit:    func(err error) { h.replicaExits <- err },
-	}
-	if h.hasEvent(scenario.ReplicaDiskSlow) {
-		replica.arguments = append(replica.arguments, "--simulate-disk-slow")
-	}
+	}}
 	if h.hasEvent(scenario.ReplicaDiskFull) {
 		replica.arguments = append(replica.arguments, "--simulate-disk-full")
 	}
@@ -212,11 +220,14 @@ func (h *host) stopProcesses(isComplete bool) (err error) {
 			replica.stopProcess()
 		}
 	}
+	for _, gateway := range h.gateways {
+		gateway.stopProcess()
+	}
 	for _, r := range h.relays {
 		r.close()
 	}
 	if h.fleet != nil {
-		processCount := h.fleet.ProcessCount() + len(h.replicas)
+		processCount := h.fleet.ProcessCount() + len(h.replicas) + len(h.gateways)
 		reportCount, stopErr := h.fleet.Stop()
 		h.resources.Radio, h.resources.MaxTripDelayS = h.fleet.GetRadioCounters(), roundFigure(h.fleet.GetMaxTripDelay().Seconds())
 		// After the end, a device may fail because its peers on other hosts have stopped.

@@ -23,7 +23,7 @@ import (
 
 const loopbackAddress = "127.0.0.1"
 
-var programs = []string{"fenmark", "fenmark-controller", "fenmark-feeder", "fenmark-radio", "fenmark-switch"}
+var programs = []string{"fenmark-controller", "fenmark-feeder", gatewayProgram, "fenmark-radio", "fenmark-replica", "fenmark-switch"}
 
 // Workload is what every host of a run must agree on.
 type Workload struct {
@@ -32,7 +32,8 @@ type Workload struct {
 	// Seed determines the radio's draws and the client's queries.
 	Seed uint64
 	// Packed selects the layout in which one process hosts many devices.
-	Packed bool
+	Packed   bool
+	Gateways Gateways
 	// TokenRoles maps the name of each further API token of a new cluster to its role.
 	TokenRoles map[string]string
 	// ClientName names the token with which the scenario is played. The default is the administrator's.

@@ -50,7 +50,7 @@ func (h *host) playScenario(ctx context.Context) error {
 		p.startedAt, p.failure = h.getTime(), loadFailure(h.stateDirectory)
 		h.printProgress("rejoining the run at %.1f s", p.startedAt.Seconds())
 	} else {
-		h.printProgress("ready with %d processes", h.fleet.ProcessCount()+len(h.replicas))
+		h.printProgress("ready with %d processes", h.fleet.ProcessCount()+len(h.replicas)+len(h.gateways))
 	}
 	sleepFor(ctx, -h.getTime())
 	p.startWorkers(ctx)
@@ -74,6 +74,7 @@ func (p *player) startWorkers(ctx context.Context) {
 	if p.lasting {
 		return
 	}
+	p.workers.Go(func() { p.killGateways(ctx) })
 	p.workers.Go(func() { p.samplePrograms(ctx) })
 	p.resources.Replicas = make([]ReplicaResources, len(p.share.Replicas))
 	for position, index := range p.share.Replicas {

@@ -39,6 +39,9 @@ func (s *Session) InjectEvent(event scenario.Event) error {
 	if slices.Contains(preparedTypes, added.Type) || added.Disk == scenario.DiskOld || added.After != nil {
 		return input.Errorf("event", "%s, an old disk and after need a scenario file", strings.Join(preparedTypes, ", "))
 	}
+	if s.host.attachedAddress.IsValid() && len(added.Replicas) > 0 {
+		return input.Errorf("event", "%s acts on replicas, and an attached field runs none: stop or cut off the replica itself", added.Type)
+	}
 	if err := (&Workload{Scenario: single}).checkEvents(); err != nil {
 		return err
 	}
@@ -59,25 +62,30 @@ func (s *Session) GetLeader() int { return s.host.statuses.getLeader() }
 // Serve runs a utility until ctx ends. All of its state is in the output
 // directory, and a later Serve on that directory resumes it.
 func Serve(ctx context.Context, workload Workload, environment Environment) error {
-	directory := environment.OutputDirectory
-	if err := os.MkdirAll(directory, 0o755); err != nil {
+	h := &host{Workload: workload, Environment: environment, stateDirectory: filepath.Join(environment.OutputDirectory, clusterDirectory)}
+	return h.runLasting(func() error {
+		if saved, err := os.ReadFile((&cluster.Directory{Path: h.stateDirectory}).NetworkPath()); err == nil && !bytes.Equal(saved, workload.Model.Network().Marshal()) {
+			return input.Errorf(h.OutputDirectory, "it holds a utility with another network; give that network, or a new directory")
+		}
+		return h.runAlone(ctx)
+	})
+}
+
+// runLasting makes h a lasting host, and calls run with the output directory locked. An interrupt is its normal end.
+func (h *host) runLasting(run func() error) error {
+	if err := os.MkdirAll(h.OutputDirectory, 0o755); err != nil {
 		return err
 	}
-	lock, err := os.Open(directory)
+	lock, err := os.Open(h.OutputDirectory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("%s is in use by another running utility: %w", directory, err)
+		return fmt.Errorf("%s is in use by another running utility: %w", h.OutputDirectory, err)
 	}
-	state := filepath.Join(directory, clusterDirectory)
-	if saved, err := os.ReadFile((&cluster.Directory{Path: state}).NetworkPath()); err == nil && !bytes.Equal(saved, workload.Model.Network().Marshal()) {
-		return input.Errorf(directory, "it holds a utility with another network; give that network, or a new directory")
-	}
-	workload.Scenario.DurationS, workload.Scenario.QueriesPerS = lastingDurationS, 0
-	h := &host{Workload: workload, Environment: environment, stateDirectory: state, lasting: true}
-	if err := h.runAlone(ctx); !errors.Is(err, errInterrupted) {
+	h.lasting, h.Scenario.DurationS, h.Scenario.QueriesPerS = true, lastingDurationS, 0
+	if err := run(); !errors.Is(err, errInterrupted) {
 		return err
 	}
 	return nil

@@ -1,0 +1,125 @@
+package deploy_test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster/clustertest"
+)
+
+// These tests open what the first release stored when it was stopped in a storm.
+// testdata/first-release/record.sh describes the state of each feeder.
+
+const listOutages = `fenmark outages --json | jq -r '"[" + ([.segments[] | "\(.id)=\(.cause)"] | sort | join(" ")) + "]"'`
+
+// storedOutages lists the dead segments of every feeder but i, whose fault followed the backup.
+const storedOutages = "[a2=faulted b2=faulted b3=faulted c2=faulted c3=faulted d3=held e3=tagged f1=awaiting_approval f2=faulted f3=awaiting_approval g2=faulted"
+
+func extractFirstRelease(t *testing.T) *deployment {
+	d := newDeployment(t, "up/cluster")
+	archive, err := os.ReadFile("testdata/first-release/fixture.tar.gz")
+	check(t, err)
+	check(t, os.WriteFile(d.joinPath("fixture.tar.gz"), archive, 0o600))
+	d.run("tar --no-same-owner -xzf fixture.tar.gz")
+	return d
+}
+
+// resumeUtility also gives the authority a validity period that includes the present.
+func (d *deployment) resumeUtility() *exec.Cmd {
+	redateAuthority(d.t, d.joinPath("up/cluster"), time.Now())
+	utility := d.startProcess("fenmark", "up", "--network", "network.json", "--dir", "up")
+	d.waitForOutput("cat up/console.url", "http")
+	return utility
+}
+
+// expectStoredState checks all that both the backup and the replicas' logs hold.
+func (d *deployment) expectStoredState() {
+	d.t.Helper()
+	d.waitForOutput(listOutages, storedOutages)
+	d.waitForOutput(`fenmark tags --json | jq -c '[.tags[] | [.id, .bus + .switch, .holder, .reason, .confirmed]]'`,
+		`[["10","e3","ana","crew 7 on the line",true],["1000011","e-1","admin","cracked insulator",true]]`)
+	d.run(`fenmark plans --json | jq -r '.plans[] | " \(.id)=\(.state)"'`,
+		" 1=STATE_APPLIED", " 2=STATE_APPLIED", " 5=STATE_APPLIED", " 7=STATE_FAILED", " 1000015=STATE_FAILED")
+	d.waitForOutput(`fenmark plans --json | jq -r '.plans[] | select(.id == "1000018").state'`, "STATE_APPLIED")
+	d.run("fenmark mode | tr -s ' '; fenmark forecast", "f advisory", "h disabled", "0.8")
+	d.run("fenmark switches --switch h-1", "bad indicator")
+	d.run("fenmark admin model diff changed.json", "0 differences")
+	for _, id := range []string{"a-1", "b-tie", "c-tie", "e-tie"} {
+		d.expect("fenmark switches close "+id, 3, "failed_precondition")
+	}
+	d.expect("fenmark switches open e-1", 3, "failed_precondition")
+	// history.json also has the events of the two entries that followed the backup.
+	d.waitForOutput(`fenmark history --json --limit 10000 | jq -c --slurpfile stored history.json \
+		'($stored[0].events | map(select((.version | tonumber) <= 1886843502067799))) as $old | ($old[0] | keys) as $fields |
+		[($old | length), $old - [.events[] | with_entries(select(.key | IN($fields[])))]]'`, "[84,[]]")
+}
+
+// expectWorkContinues ends the stored tag, hold, proposal and one fault, and stops the utility.
+// The plant's trace must then have no other close, and no failed line test, outside feeder i.
+func (d *deployment) expectWorkContinues(utility *exec.Cmd) {
+	d.t.Helper()
+	d.run(`fenmark tags release 10 --profile up/cluster/profiles/ana.json
+		fenmark outages release-hold d3
+		fenmark inject --dir up repair a2`)
+	// The proposal lacks the tie until its controller has been heard again.
+	d.waitForOutput(`fenmark plans approve $(fenmark plans --json |
+		jq -r '.plans[] | select(.state == "STATE_PROPOSED" and any(.steps[]; .switch == "f-tie")) | "\(.id) --version \(.version)"')`, "committed")
+	d.waitForOutput(listOutages, "[b2=faulted b3=faulted c2=faulted c3=faulted f2=faulted g2=faulted")
+	check(d.t, utility.Process.Signal(os.Interrupt))
+	check(d.t, utility.Wait())
+	output := d.run(`jq -r 'select(.type == "line_test_failed" or .position == "closed") | "\(.switch) \(.type)"' up/trace-local.jsonl`, "f-tie switch")
+	for line := range strings.Lines(output) {
+		if isExpected := strings.HasSuffix(line, " switch\n") && strings.Contains("adef", line[:1]); !isExpected && line[0] != 'i' {
+			d.t.Errorf("the plant recorded: %s", line)
+		}
+	}
+	if log := d.run("cat up/cluster/field/field/field.log"); log != "" {
+		d.t.Errorf("the controllers logged a problem with their stored state:\n%s", log)
+	}
+}
+
+// expectInterruptedPlanFinished checks feeder i, whose closes were under way at the stop.
+func (d *deployment) expectInterruptedPlanFinished(utility *exec.Cmd) {
+	d.t.Helper()
+	d.waitForOutput(listOutages, storedOutages+" i2=faulted]")
+	d.expectWorkContinues(utility)
+	d.expect("grep line_test_failed up/trace-local.jsonl", 1)
+}
+
+func TestFirstReleaseUtilityResumes(t *testing.T) {
+	d := extractFirstRelease(t)
+	d.run("fenmark-replica --dir up/cluster/replica-0 --check; fenmark admin token list", "is valid", "ana")
+	utility := d.resumeUtility()
+	d.expectStoredState()
+	// A restore cancels unfinished plans and makes new ones, but a restart keeps them.
+	d.run(`fenmark plans --json | jq -r '.plans[] | select(.id == "1000013").state'`, "STATE_PROPOSED")
+	d.expectInterruptedPlanFinished(utility)
+}
+
+func (d *deployment) restoreUtility(backup string) *exec.Cmd {
+	d.reservePorts(clustertest.Reserve(d.t).Field) // A restore dials the replicas, and the recorded ports may belong to another program.
+	if output := d.run("rm -r up/cluster/replica-?; fenmark admin restore " + backup); strings.Contains(output, "warning") {
+		d.t.Error(output)
+	}
+	utility := d.resumeUtility()
+	d.run("fenmark status; fenmark closing resume", "STOPPED")
+	return utility
+}
+
+func TestFirstReleaseBackupIsRestored(t *testing.T) {
+	d := extractFirstRelease(t)
+	utility := d.restoreUtility("storm.backup")
+	d.expectStoredState()
+	d.expectWorkContinues(utility)
+}
+
+func TestFirstReleaseLogIsBackedUpOffline(t *testing.T) {
+	d := extractFirstRelease(t)
+	d.run("fenmark admin offline-backup --dir up/cluster/replica-1 -o offline.backup")
+	utility := d.restoreUtility("offline.backup")
+	d.expectStoredState()
+	d.expectInterruptedPlanFinished(utility)
+}

@@ -1,0 +1,90 @@
+// Package gateway connects radio collectors to the replicas.
+//
+// A gateway holds no key and no stored state. It routes each datagram by its
+// cleartext header, and learns a controller's address from what that controller sends.
+// Replicas and controllers authenticate each other, so it can lose a datagram but not forge one.
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/udpbatch"
+)
+
+const (
+	// maxControllerCount bounds the table of learned addresses. A full table is
+	// emptied, and the controllers' next heartbeats fill it again.
+	maxControllerCount = 1 << 21
+	logInterval        = time.Minute
+)
+
+// counters counts datagrams since the start.
+type counters struct {
+	Forwarded int `json:"forwarded"`
+	Malformed int `json:"dropped_malformed"`
+	// NoRoute counts those for an unknown replica, or a controller that has not been heard.
+	NoRoute   int `json:"dropped_no_route"`
+	SendError int `json:"dropped_send_error"`
+	// ReceiveErrors counts failed reads.
+	ReceiveErrors int `json:"receive_errors"`
+}
+
+type router struct {
+	replicas    []netip.AddrPort
+	controllers map[fieldlink.Address]netip.AddrPort
+	sender      *udpbatch.Sender
+	counters    counters
+}
+
+// Run forwards datagrams until ctx ends. replicas holds each replica's field address, by index.
+func Run(ctx context.Context, socket udpbatch.Socket, replicas []netip.AddrPort, logger *slog.Logger) {
+	r := &router{replicas: replicas, controllers: map[fieldlink.Address]netip.AddrPort{}, sender: udpbatch.NewSender(socket)}
+	loggedAt := time.Now()
+	logCounters := func() {
+		loggedAt = time.Now()
+		logger.Info("traffic", "controllers", len(r.controllers), "datagrams", r.counters)
+	}
+	defer logCounters()
+	socket.ReceivePackets(ctx, func(packets []udpbatch.Packet) {
+		r.forwardPackets(packets)
+		if time.Since(loggedAt) > logInterval {
+			logCounters()
+		}
+	}, func(error) { r.counters.ReceiveErrors++ })
+}
+
+func (r *router) forwardPackets(packets []udpbatch.Packet) {
+	for _, packet := range packets {
+		for datagram := range udpbatch.SplitPacket(packet.Data) {
+			r.routeDatagram(packet.Source, datagram)
+		}
+	}
+	sentCount, droppedCount := r.sender.Flush()
+	r.counters.Forwarded += sentCount
+	r.counters.SendError += droppedCount
+}
+
+func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
+	from, to, ok := fieldlink.ParseHeader(datagram)
+	if !ok || from.IsReplica() && to.IsReplica() {
+		r.counters.Malformed++
+		return
+	}
+	if !from.IsReplica() {
+		if len(r.controllers) >= maxControllerCount {
+			clear(r.controllers)
+		}
+		r.controllers[from] = source
+	}
+	if to.IsReplica() && to.Index() < len(r.replicas) {
+		r.sender.AddToBundle(r.replicas[to.Index()], datagram)
+	} else if address, isKnown := r.controllers[to]; isKnown {
+		r.sender.AddDatagram(address, datagram)
+	} else {
+		r.counters.NoRoute++
+	}
+}

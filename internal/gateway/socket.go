@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"fenmark.example/fenmark/internal/udpbatch"
+)
+
+// socketBufferBytes is a request. The kernel caps it at net.core.rmem_max.
+const socketBufferBytes = 4 << 20
+
+// Listen binds the UDP socket of a gateway or a replica to HOST:PORT, and returns it with its address.
+func Listen(address string) (udpbatch.Socket, *net.UDPAddr, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return controlSocket(raw, func(descriptor int) error {
+			return errors.Join(
+				// SO_REUSEADDR shares the port with a cluster.Reservation.
+				unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
+				unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes),
+				unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferBytes))
+		})
+	}}
+	connection, err := config.ListenPacket(context.Background(), "udp", address)
+	if err != nil {
+		return -1, nil, err
+	}
+	defer connection.Close() // This removes the socket from the poller; the duplicate stays bound.
+	raw, err := connection.(*net.UDPConn).SyscallConn()
+	if err != nil {
+		return -1, nil, err
+	}
+	duplicate := -1
+	err = controlSocket(raw, func(descriptor int) (err error) {
+		// Linux shares a port only if all its sockets have the option, so no later one can take the datagrams.
+		if err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 0); err == nil {
+			duplicate, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		}
+		return err
+	})
+	return udpbatch.Socket(duplicate), connection.LocalAddr().(*net.UDPAddr), err
+}
+
+func controlSocket(raw syscall.RawConn, control func(descriptor int) error) error {
+	var controlErr error
+	err := raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })
+	return errors.Join(err, controlErr)
+}
+
+// ResolveAddresses resolves a comma-separated list of distinct HOST:PORT addresses,
+// to the form in which they appear as the source of a udpbatch.Packet.
+func ResolveAddresses(list string) (addresses []netip.AddrPort, err error) {
+	for name := range strings.SplitSeq(list, ",") {
+		resolved, err := net.ResolveUDPAddr("udp", strings.TrimSpace(name))
+		if err != nil {
+			return nil, err
+		}
+		if resolved.IP == nil || resolved.Port == 0 {
+			return nil, fmt.Errorf("the address is %q, expected HOST:PORT", name)
+		}
+		if resolved.Zone != "" {
+			if device, err := net.InterfaceByName(resolved.Zone); err == nil {
+				resolved.Zone = strconv.Itoa(device.Index)
+			}
+		}
+		address := netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(resolved.Port))
+		if slices.Contains(addresses, address) {
+			return nil, fmt.Errorf("the address %s is listed twice", address)
+		}
+		addresses = append(addresses, address)
+	}
+	return addresses, nil
+}

@@ -1,0 +1,111 @@
+package fieldnet
+
+import (
+	"cmp"
+	"hash/maphash"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"fenmark.example/fenmark/internal/cluster"
+)
+
+// Both gateways of a substation get every uplink datagram, so a working one is never far behind
+// the other, and no probe is needed. A downlink datagram takes only one, since the radio is narrow.
+const (
+	// failoverLag is how far a gateway may be behind the other and still be used.
+	failoverLag = 50 * time.Millisecond
+	// alarmLag is how far it may be behind before it is reported.
+	alarmLag = 5 * time.Second
+	// maxEvidenceAge is how long after the last delivery both gateways are tried again.
+	maxEvidenceAge = 10 * time.Second
+)
+
+// gatewaySet has a bit for each gateway of a substation.
+type gatewaySet = uint32
+
+const bothGateways gatewaySet = 1<<cluster.MaxGateways - 1
+
+var hashSeed = maphash.MakeSeed()
+
+// substationRoute describes the gateways of a substation, by index.
+type substationRoute struct {
+	addresses []netip.AddrPort
+	// lastDeliveryAt is when any of them last delivered an authentic datagram.
+	lastDeliveryAt atomic.Int64
+	// behindSince is when the other first delivered one after this gateway's last, or 0.
+	behindSince [cluster.MaxGateways]atomic.Int64
+	// acceptsBundles is whether this gateway's last delivery was in a bundle.
+	acceptsBundles [cluster.MaxGateways]atomic.Bool
+}
+
+// getLag returns for how long only the other gateway has delivered.
+func (r *substationRoute) getLag(index int) time.Duration {
+	if since := r.behindSince[index].Load(); since != 0 {
+		return time.Duration(r.lastDeliveryAt.Load() - since)
+	}
+	return 0
+}
+
+// controllerRoute chooses among the gateways of a controller's substation.
+type controllerRoute struct {
+	substation *substationRoute
+	// deliverers holds the gateways that delivered the controller's last datagram, and so know its address.
+	deliverers atomic.Uint32
+	// lastHash is that datagram's. It belongs to the receiving goroutine.
+	lastHash uint64
+	// The gateways of the last urgent and routine datagrams belong to the sending goroutine.
+	urgentGateway, routineGateway uint8
+}
+
+// recordSecondCopy reports whether data is the controller's last datagram, from the
+// gateway that had not yet delivered it. If so, it records that delivery.
+func (r *controllerRoute) recordSecondCopy(index int, data []byte, isBundled bool) bool {
+	if r.deliverers.Load() != bothGateways&^(1<<index) || maphash.Bytes(hashSeed, data) != r.lastHash {
+		return false
+	}
+	r.deliverers.Store(bothGateways)
+	r.substation.behindSince[index].Store(0)
+	r.substation.acceptsBundles[index].Store(isBundled)
+	return true
+}
+
+// recordDelivery notes that the gateway with that index delivered an authentic datagram.
+func (r *controllerRoute) recordDelivery(now time.Duration, index int, data []byte, isBundled bool) {
+	if accepts := &r.substation.acceptsBundles[index]; accepts.Load() != isBundled {
+		accepts.Store(isBundled)
+	}
+	if len(r.substation.addresses) == 1 {
+		return
+	}
+	r.lastHash = maphash.Bytes(hashSeed, data)
+	r.deliverers.Store(1 << index)
+	r.substation.behindSince[index].Store(0)
+	r.substation.behindSince[1-index].CompareAndSwap(0, int64(now))
+	r.substation.lastDeliveryAt.Store(int64(now))
+}
+
+// chooseGateway returns the index of the gateway for the next datagram. Between two that
+// work it alternates, so that a retransmission avoids one that fails only toward the field.
+func (r *controllerRoute) chooseGateway(now time.Duration, isUrgent bool) int {
+	if len(r.substation.addresses) == 1 {
+		return 0
+	}
+	usable := bothGateways
+	if now-time.Duration(r.substation.lastDeliveryAt.Load()) < maxEvidenceAge {
+		for index := range r.substation.addresses {
+			if r.substation.getLag(index) > failoverLag {
+				usable &^= 1 << index
+			}
+		}
+		usable = cmp.Or(usable&r.deliverers.Load(), usable)
+	}
+	last := &r.routineGateway
+	if isUrgent {
+		last = &r.urgentGateway
+	}
+	if other := 1 - *last; usable&(1<<other) != 0 {
+		*last = other
+	}
+	return int(*last)
+}
