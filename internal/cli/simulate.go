@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -19,6 +20,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/memory"
 	"fenmark.example/fenmark/internal/sim/runreport"
 	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 const (
@@ -44,7 +46,7 @@ type simulateCommand struct {
 
 // Run implements the command.
 func (c *simulateCommand) Run(ctx context.Context, console *Console) error {
-	options := virtual.Options{Seed: c.Seed, Perturb: c.Perturb, LogDatagrams: c.Datagrams}
+	options := virtual.Options{Seed: c.Seed, Perturb: c.Perturb, LogDatagrams: c.Datagrams, Workers: workers.Pool(runtime.GOMAXPROCS(0))}
 	var err error
 	if options.Pacing, err = parsePacing(c.Pacing); err != nil {
 		return usageError("--pacing: %w", err)

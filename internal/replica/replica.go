@@ -20,6 +20,7 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // never is the deadline of a timer that is not set.
@@ -42,6 +43,8 @@ type Config struct {
 	Logger *slog.Logger
 	// SnapshotEntries overrides replication.DefaultSnapshotEntries.
 	SnapshotEntries int
+	// Workers runs the parts of a call that are independent. Its size changes no result.
+	Workers workers.Pool
 	// Observer may be nil.
 	Observer Observer
 }
@@ -90,7 +93,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.gateway = &gateway{Replica: r, endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(config.Index), config.Keys)}
 	r.supervisor = supervisor.New(supervisor.Config{
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
-		MinRecoveryTime: replication.WitnessWindow,
+		MinRecoveryTime: replication.WitnessWindow, Workers: config.Workers,
 	}, now)
 	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}
 	r.health = &healthExchange{Replica: r, peers: make([]*relaypb.Health, config.Count), delays: make([]peerDelay, config.Count)}

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ import (
 	"fenmark.example/fenmark/internal/server/fieldnet"
 	"fenmark.example/fenmark/internal/server/peernet"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // Server is one replica's runtime.
@@ -84,6 +86,7 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 		Seed:         rand.Uint64(),
 		Settings:     convertSettings(directory.Config.Settings),
 		Logger:       logger,
+		Workers:      workers.Pool(runtime.GOMAXPROCS(0)),
 		Observer:     s.recorder,
 	}, s.readClock())
 	if err != nil {

@@ -94,7 +94,7 @@ func appendUnique[T comparable](values []T, value T) []T {
 
 // findSupplier returns the feeder that supplies segment now, or grid.None.
 func (s *Supervisor) findSupplier(segment grid.SegmentIndex) grid.FeederIndex {
-	if component := s.tools.Walker.WalkClosed(s.Committed.IsClosed, segment); component.IsSupplied() && !s.Committed.IsDead(segment) {
+	if component := s.tools[0].Walker.WalkClosed(s.Committed.IsClosed, segment); component.IsSupplied() && !s.Committed.IsDead(segment) {
 		return s.Committed.Model.Switches[component.Breakers[0]].Heads
 	}
 	return grid.None

@@ -128,7 +128,7 @@ func (s *Supervisor) replaceState(now time.Duration, index uint64, snapshot *sta
 		return err
 	}
 	if model != s.Committed.Model {
-		s.tools, s.Links = term.NewTools(model), s.Links.Convert(model)
+		s.tools, s.Links = term.NewTools(model, s.config.Workers), s.Links.Convert(model)
 		s.Counters["model_changed"]++
 		s.config.Logger.Info("model changed", "index", index, "digest", migrate.FormatDigest(snapshot.ModelDigest))
 	}

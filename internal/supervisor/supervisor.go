@@ -16,6 +16,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // Settings describes the utility's equipment and load behaviour.
@@ -37,9 +38,10 @@ type Config struct {
 	Model    *grid.Model
 	Settings Settings
 	// Clock identifies this boot's monotonic clock; it is random and nonzero.
-	Clock  uint32
-	Field  contact.Field
-	Logger *slog.Logger
+	Clock   uint32
+	Field   contact.Field
+	Logger  *slog.Logger
+	Workers workers.Pool
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
 }
@@ -47,7 +49,7 @@ type Config struct {
 // Supervisor holds one replica's state.
 type Supervisor struct {
 	config Config
-	tools  *term.Tools
+	tools  []*term.Tools
 	grants grantCount
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel migrate.Version
@@ -68,7 +70,7 @@ type Supervisor struct {
 func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
-		config: config, tools: term.NewTools(config.Model), Counters: map[string]uint64{},
+		config: config, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{},
 		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
 }
@@ -126,7 +128,7 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 // Lead starts a term as leader.
 func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool) {
 	s.Leader = execute.NewLeader(execute.Config{
-		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Tools: s.tools, Field: s.config.Field,
+		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Workers: s.config.Workers, WorkerTools: s.tools, Field: s.config.Field,
 		Counters: s.Counters, Logger: s.config.Logger, Number: term, UnprovedElection: unprovedElection,
 		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime,
 	}, now)

@@ -72,6 +72,7 @@ func (s *simulation) startReplica(node *replicaNode) {
 		AdvanceClock:    func(lag time.Duration) { node.clock.anchorLocal += lag },
 		Seed:            s.random.Uint64(),
 		Settings:        s.createSettings(),
+		Workers:         s.Workers,
 		SnapshotEntries: s.tuning.snapshotEntries,
 		Logger:          s.logger.With("node", node.index),
 	}, node.clock.anchorLocal)

@@ -21,6 +21,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
 	"fenmark.example/fenmark/internal/sim/schedule"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 const (
@@ -41,6 +42,8 @@ type Options struct {
 	// Perturb draws from the seed what should not matter: batching, the delay
 	// between replicas, the snapshot interval, and forged or replayed datagrams.
 	Perturb bool
+	// Workers is replica.Config.Workers.
+	Workers workers.Pool
 	// Log, if set, receives every node's debug log, stamped with virtual time.
 	Log io.Writer
 	// OmitDebugLog leaves out of Log the records below level Info.

@@ -87,3 +87,17 @@ func (r *Restorer) wakeCompetitors() {
 	}
 	r.FreedSources = r.FreedSources[:0]
 }
+
+// findJointArea returns the area of d and those with which it competes, or nil if it is to be planned by itself.
+// Capacity that no released close holds yet then goes to the outage that needs it most.
+func (r *Restorer) findJointArea(d *decision) []grid.SegmentIndex {
+	if !d.isLimited || r.isBacklogged() || len(d.area) >= maxJointSegments || slices.ContainsFunc(d.area, func(segment grid.SegmentIndex) bool { return !r.Draft.IsDead(segment) }) {
+		return nil
+	}
+	if competitors := r.findCompetitors(d.backups, d.area); len(competitors) > 0 {
+		if area := r.findArea(append(competitors, d.area...)); len(area) > len(d.area) && len(area) <= maxJointSegments {
+			return area
+		}
+	}
+	return nil
+}

@@ -2,6 +2,7 @@ package restore
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/planted"
@@ -46,6 +47,8 @@ type planView struct {
 // segmentView is what the estimate allows for one segment of the area.
 type segmentView struct {
 	verdict estimate.Verdict
+	// lostAfter is the new value of term.SegmentTimes.LostAfter.
+	lostAfter time.Duration
 	// holdsFault means that it is, or lies in, the zone of a known fault.
 	holdsFault, needsLineTest, isExcluded bool
 }
@@ -57,13 +60,14 @@ func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
 	}
 	for index, segment := range area {
 		v.segments[index] = v.readSegment(segment)
-		v.Times[segment].LostAfter = v.BoundLossTime(v.estimate, segment)
+		v.segments[index].lostAfter = v.BoundLossTime(v.estimate, segment)
 		for _, id := range v.Draft.PlansServing(segment) {
 			if v.Draft.ActivePlan(id).Purpose == statepb.Purpose_PURPOSE_RESTORATION && !slices.Contains(v.ownPlans, id) {
 				v.ownPlans = append(v.ownPlans, id)
 			}
 		}
 	}
+	v.GetLossTime = v.getLossTime
 	slices.Sort(v.ownPlans)
 	v.excludeUnsettled()
 	return v
@@ -77,6 +81,13 @@ func (v *planView) readSegment(segment grid.SegmentIndex) segmentView {
 		}
 	}
 	return segmentView{verdict: verdict, holdsFault: verdict >= estimate.InZone || v.estimate.HasFailedAlone(segment), needsLineTest: v.estimate.NeedsLineTest(segment)}
+}
+
+func (v *planView) getLossTime(segment grid.SegmentIndex) time.Duration {
+	if index, isInArea := slices.BinarySearch(v.area, segment); isInArea {
+		return v.segments[index].lostAfter
+	}
+	return v.Times[segment].LostAfter
 }
 
 func (v *planView) contains(segment grid.SegmentIndex) bool {

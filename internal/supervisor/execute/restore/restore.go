@@ -16,10 +16,13 @@ import (
 )
 
 const (
-	// maxWorkPerStep bounds the planning in one step to a few milliseconds, in the planner's unit of
-	// work, so that Raft's heartbeats go out under any backlog. Each area counts as at least minWorkPerArea.
+	// A step starts no further round once it has done maxWorkPerStep, a few milliseconds in the planner's unit
+	// of work, so that Raft's heartbeats go out under any backlog. Estimating a segment counts as workPerSegment.
 	maxWorkPerStep = plan.DefaultWorkLimit / 2
-	minWorkPerArea = maxWorkPerStep / 16
+	workPerSegment = 500
+	// A round takes no further area once it has maxSegmentsPerRound, or has left maxDeferredPerRound overlapping areas to the next.
+	maxSegmentsPerRound = 2048
+	maxDeferredPerRound = 32
 	// The pause after planning an area is a few times the typical cost of doing so.
 	pausePerSegment  = 50 * time.Microsecond
 	pausePerWorkUnit = 50 * time.Nanosecond
@@ -58,13 +61,31 @@ func (r *Restorer) Step() {
 	r.wakeCompetitors()
 	r.pauseFailedTransfers()
 	r.workInStep = 0
-	hasBudget := func() bool {
-		r.workInStep += minWorkPerArea
-		return r.workInStep <= maxWorkPerStep
+	for isFirst := true; r.workInStep < maxWorkPerStep && min(r.DueAreas.GetDeadline(), r.reviews.GetDeadline()) <= r.Now; isFirst = false {
+		r.reconcileAreas(r.collectAreas(isFirst))
 	}
-	r.DueAreas.RunDue(r.Now, hasBudget, r.reconcileArea)
-	reviewCount := 0
-	r.reviews.RunDue(r.Now, func() bool { reviewCount++; return reviewCount == 1 || hasBudget() }, r.reconcileArea)
+}
+
+// collectAreas returns a round of the due areas. With needsReview, it has a due review even if it is full.
+func (r *Restorer) collectAreas(needsReview bool) *round {
+	current := &round{}
+	var deferred []grid.SegmentIndex
+	addSeed := func(seed grid.SegmentIndex) {
+		if r.Draft.IsDead(seed) && !r.addArea(current, r.findArea([]grid.SegmentIndex{seed})) {
+			deferred = append(deferred, seed)
+		}
+	}
+	hasRoom := func() bool {
+		return len(current.isClaimed) < maxSegmentsPerRound && len(deferred) < maxDeferredPerRound
+	}
+	r.DueAreas.RunDue(r.Now, hasRoom, addSeed)
+	r.reviews.RunDue(r.Now, func() bool { return needsReview || hasRoom() }, func(seed grid.SegmentIndex) {
+		needsReview = false
+		addSeed(seed)
+	})
+	r.wakeArea(slices.DeleteFunc(deferred, func(seed grid.SegmentIndex) bool { return current.isClaimed[seed] }))
+	r.workInStep += workPerSegment * len(current.isClaimed)
+	return current
 }
 
 // NextDeadline returns when Step is next due.
@@ -75,30 +96,32 @@ func (r *Restorer) NextDeadline() time.Duration {
 	return min(r.DueAreas.GetDeadline(), r.reviews.GetDeadline())
 }
 
-// reconcileArea brings the plan of the dead area around seed up to date.
-func (r *Restorer) reconcileArea(seed grid.SegmentIndex) {
-	if !r.Draft.IsDead(seed) {
-		return
-	}
-	d := r.decide(r.findArea([]grid.SegmentIndex{seed}))
-	if d.isLimited && !r.isBacklogged() {
-		// Capacity that no released close holds yet goes to the outage that needs it most.
-		if area := r.findArea(slices.Concat(d.area, r.findCompetitors(d.backups, d.area))); len(area) > len(d.area) && len(area) <= maxJointSegments {
-			r.workInStep += d.work
-			d = r.decide(area)
+// reconcileAreas brings the plans of the areas of a round up to date.
+func (r *Restorer) reconcileAreas(current *round) {
+	var final, contested []*decision
+	for _, d := range r.decideAreas(current) {
+		if r.findJointArea(d) == nil {
+			final = append(final, d)
+		} else {
+			contested = append(contested, d)
 		}
 	}
-	r.applyDecision(d)
+	r.applyDecisions(final)
+	joint := &round{}
+	for _, d := range contested {
+		if area := r.findJointArea(d); area == nil || !r.addArea(joint, area) {
+			r.wakeArea(slices.DeleteFunc(d.area, func(segment grid.SegmentIndex) bool { return joint.isClaimed[segment] }))
+		}
+	}
+	r.applyDecisions(r.decideAreas(joint))
 }
 
 // applyDecision logs a decision, and schedules the next one for its area.
 func (r *Restorer) applyDecision(d *decision) {
-	r.workInStep += d.work
-	r.Counters["planner_run"] += uint64(d.plannerRunCount)
 	notBefore := r.Now + time.Duration(len(d.area))*pausePerSegment + time.Duration(d.work)*pausePerWorkUnit
-	for _, segment := range d.area {
+	for index, segment := range d.area {
 		r.MarkPlanned(segment, notBefore)
-		r.reviews.Cancel(segment)
+		r.Times[segment].LostAfter = d.segments[index].lostAfter
 		delete(r.explanations, segment)
 		r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))
 	}
@@ -106,9 +129,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		d.logArea()
 	}
 	if r.observer.RecordSurvey(&d.survey); d.survey.ChangesInputs() {
-		for _, segment := range d.area {
-			r.WakeSegment(segment)
-		}
+		r.wakeArea(d.area)
 		return
 	}
 	r.releaser.AmendPlans(d.ownPlans, d.listProposals())

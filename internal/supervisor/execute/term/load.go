@@ -17,11 +17,13 @@ type LoadView struct {
 	// logTime decides which forecast steps and cold loads are past.
 	logTime   time.Duration
 	PeakScale float64
+	// GetLossTime, if not nil, replaces SegmentTimes.LostAfter.
+	GetLossTime func(grid.SegmentIndex) time.Duration
 }
 
 // NewLoadView returns the view that bounds the load from a local time on.
 func (t *Term) NewLoadView(since time.Duration) LoadView {
-	view := LoadView{t, t.Draft.LogTime(since), t.Settings.PeakScale}
+	view := LoadView{t, t.Draft.LogTime(since), t.Settings.PeakScale, nil}
 	if scales := view.ForecastScales(); len(scales) > 0 {
 		view.PeakScale = slices.Max(scales)
 	}
@@ -74,6 +76,14 @@ func (v LoadView) getHeldColdFactor(segment grid.SegmentIndex) float64 {
 // GetDeadTime returns an upper bound on how long a dead segment has been so.
 func (t *Term) GetDeadTime(segment grid.SegmentIndex) time.Duration {
 	return telemetry.Lengthen(t.Now - t.Times[segment].LostAfter)
+}
+
+// GetDeadTime is Term.GetDeadTime by the view's loss times.
+func (v LoadView) GetDeadTime(segment grid.SegmentIndex) time.Duration {
+	if v.GetLossTime == nil {
+		return v.Term.GetDeadTime(segment)
+	}
+	return telemetry.Lengthen(v.Now - v.GetLossTime(segment))
 }
 
 // BoundLossTime returns the value of SegmentTimes.LostAfter that an estimate proves.

@@ -17,6 +17,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/supervisor/topology"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // Config connects a term to its replica.
@@ -24,8 +25,10 @@ type Config struct {
 	Settings  Settings
 	Committed *state.State
 	Links     *telemetry.Table
-	Tools     *Tools
-	Field     contact.Field
+	Workers   workers.Pool
+	// WorkerTools has the Tools of each worker. The first are also those of the leader's own goroutine.
+	WorkerTools []*Tools
+	Field       contact.Field
 	// Counters counts rare events by name.
 	Counters map[string]uint64
 	Logger   *slog.Logger
@@ -64,10 +67,13 @@ type Tools struct {
 	Solver    *powerflow.Solver
 }
 
-// NewTools returns the work areas for model.
-func NewTools(model *grid.Model) *Tools {
-	checker := limits.NewChecker(model)
-	return &Tools{topology.NewWalker(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model)}
+// NewTools returns the work areas of each worker of pool.
+func NewTools(model *grid.Model, pool workers.Pool) (tools []*Tools) {
+	for range max(1, pool) {
+		checker := limits.NewChecker(model)
+		tools = append(tools, &Tools{topology.NewWalker(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model)})
+	}
+	return tools
 }
 
 // Term is the state that the leader's parts share.
@@ -103,7 +109,7 @@ type SegmentTimes struct {
 func New(config Config, now time.Duration) *Term {
 	model, settings := config.Committed.Model, config.Settings
 	t := &Term{
-		Config: config, Tools: config.Tools, Model: model, Draft: state.NewDraft(config.Committed), Now: now, Since: now, steadySince: now,
+		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed), Now: now, Since: now, steadySince: now,
 		Times:  slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)),
 		Agenda: Agenda{areas: make([]areaPace, len(model.Segments))},
 	}
