@@ -1,38 +1,47 @@
 #!/usr/bin/env bash
-# Checks close.pml exhaustively, and requires a counterexample for each removed
+# Checks each model exhaustively, and requires a counterexample for each removed
 # safeguard. Needs spin and a C compiler.
 set -euo pipefail
 
-model="$(cd "$(dirname "$0")" && pwd)/close.pml"
+model_directory="$(cd "$(dirname "$0")" && pwd)"
 work_directory="$(mktemp -d)"
 trap 'rm -rf "$work_directory"' EXIT
-export model work_directory
+export model_directory work_directory
 
-# Each line gives the macro to define, the property that must then fail, and how many commands that takes.
+# Each line gives the model, the macro to define, the property that must then fail, and how many commands that takes.
 counterexamples="
-WITHOUT_LOG_BEFORE_ACT RATING 2
-WITHOUT_LOG_BEFORE_ACT MAJORITY 2
-WITHOUT_FENCING FENCING 2
-WITHOUT_ISOLATION_READ_BACK FAULT 2
-WITHOUT_BOOT_ID FENCING 2
-WITHOUT_EXPIRY RATING 2
-WITHOUT_EXPIRY_IN_SWITCH MAJORITY 2
-WITHOUT_FIXED_DEADLINE MAJORITY 2
-WITHOUT_DOUBT_AFTER_TIMEOUT RATING 2
-WITHOUT_DOUBT_AFTER_FAILOVER RATING 2
-WITHOUT_IDLE_MECHANISM RATING 2
-WITHOUT_TRAVEL_MARGIN RATING 2
-WITHOUT_READING_ORDER RATING 2
-WITHOUT_RESERVATION RATING 2
-WITHOUT_OPEN_READ_BACK RATING 3
-WITHOUT_SERIAL_ADMISSION RATING 2
-WITHOUT_OWN_TERM_ENTRY RATING 2
-ALL_SAFEGUARDS REACHABILITY 2"
+close WITHOUT_LOG_BEFORE_ACT RATING 2
+close WITHOUT_LOG_BEFORE_ACT MAJORITY 2
+close WITHOUT_FENCING FENCING 2
+close WITHOUT_ISOLATION_READ_BACK FAULT 2
+close WITHOUT_BOOT_ID FENCING 2
+close WITHOUT_EXPIRY RATING 2
+close WITHOUT_EXPIRY_IN_SWITCH MAJORITY 2
+close WITHOUT_FIXED_DEADLINE MAJORITY 2
+close WITHOUT_DOUBT_AFTER_TIMEOUT RATING 2
+close WITHOUT_DOUBT_AFTER_FAILOVER RATING 2
+close WITHOUT_IDLE_MECHANISM RATING 2
+close WITHOUT_TRAVEL_MARGIN RATING 2
+close WITHOUT_READING_ORDER RATING 2
+close WITHOUT_RESERVATION RATING 2
+close WITHOUT_OPEN_READ_BACK RATING 3
+close WITHOUT_SERIAL_ADMISSION RATING 2
+close WITHOUT_OWN_TERM_ENTRY RATING 2
+close ALL_SAFEGUARDS REACHABILITY 2
+wait ALL_SAFEGUARDS ALL 2
+wait WITHOUT_SUPPLY_SIDE DIRECTION 1
+wait WITHOUT_EXPIRY_WHILE_WAITING MAJORITY 1
+wait WITHOUT_EXPIRY_WHILE_WAITING DOUBT 1
+wait WITHOUT_MOVING_WHILE_WAITING DOUBT 1
+wait WITHOUT_CANCELLATION_READ_BACK DOUBT 1
+wait WITHOUT_CANCELLATION_FENCE DOUBT 1
+wait WITHOUT_STAMP_LOWER_BOUND MAJORITY 1
+wait ALL_SAFEGUARDS REACHABILITY 2"
 
-# check_variant MACRO PROPERTY COMMAND_COUNT: with the property ALL, no error is expected.
+# check_variant MODEL MACRO PROPERTY COMMAND_COUNT: with the property ALL, no error is expected.
 check_variant() {
-	local macro="$1" property="$2" directory="$work_directory/$1-$2"
-	local defines=("-D$macro" "-DCOMMAND_COUNT=$3") optimization=-O2 hash_bits=25 expected='errors: 0' verdict=holds
+	local model="$model_directory/$1.pml" macro="$2" property="$3" directory="$work_directory/$1-$2-$3"
+	local defines=("-D$macro" "-DCOMMAND_COUNT=$4") optimization=-O2 hash_bits=25 expected='errors: 0' verdict=holds
 	if [[ "$property" != ALL ]]; then
 		defines+=("-DONLY=$property")
 		optimization=-O1 hash_bits=22 expected='assertion violated' verdict='has a counterexample'
@@ -45,12 +54,12 @@ check_variant() {
 		./pan "-w$hash_bits" >output 2>&1
 	if ! grep -q "^pan:1: $expected\|^State-vector.*$expected" output ||
 		{ [[ "$property" == ALL ]] && grep -q 'Search not completed\|search depth too small\|MEMLIM' output; }; then
-		echo "FAIL $macro: expected that $property $verdict"
+		echo "FAIL $1 $macro: expected that $property $verdict"
 		tail -n 30 output
 		return 1
 	fi
-	echo "ok   $macro: $property $verdict ($(awk '/states, stored/ { print $1 }' output) states)"
+	echo "ok   $1 $macro: $property $verdict ($(awk '/states, stored/ { print $1 }' output) states)"
 }
 export -f check_variant
 
-echo "ALL_SAFEGUARDS ALL 3 $counterexamples" | xargs -n 3 -P "${JOB_COUNT:-4}" bash -c 'check_variant "$@"' check_variant
+echo "close ALL_SAFEGUARDS ALL 3 $counterexamples" | xargs -n 4 -P "${JOB_COUNT:-4}" bash -c 'check_variant "$@"' check_variant
