@@ -7,6 +7,15 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
+// urgency tells how much a restoration can depend on a change.
+type urgency uint8
+
+const (
+	urgencyRoutine  urgency = iota
+	urgencyEvidence         // a loss of voltage that helps to locate the fault, or is at an open switch; a completed close
+	urgencyMove             // any other move or result
+)
+
 // changeReport schedules the reports of the changes that the leader has not acknowledged.
 type changeReport struct {
 	// dueAt is the time of the next report, or Never if the heartbeats carry the changes.
@@ -14,7 +23,7 @@ type changeReport struct {
 	// settledAt is when every effect of the latest change has been sensed. An earlier report would need a second one.
 	settledAt time.Duration
 	sentCount int
-	isUrgent  bool
+	urgency   urgency
 }
 
 func (r *changeReport) getDeadline() time.Duration { return max(r.dueAt, r.settledAt) }
@@ -36,19 +45,62 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	}
 	switch {
 	case hasMoved:
-		c.scheduleReport(now, true)
-	case hasLost || s.Local != previous.Local:
-		c.scheduleReport(now, false)
+		c.scheduleReport(now, c.getMoveUrgency())
+	case hasLost && !s.Event.Closed:
+		c.scheduleReport(now, urgencyEvidence)
+	case hasLost && s.isDead() && c.isEvidenceNeeded():
+		c.scheduleReport(now, urgencyEvidence)
+	case hasLost:
+		span := time.Duration(p.DeferSize) * c.uplink.schedule.AirTime
+		c.scheduleReport(now+c.drawDelay(span/4, span), urgencyRoutine)
+	case s.Local != previous.Local:
+		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:
-		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter), false)
+		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+time.Duration(p.ReturnSize)*c.uplink.schedule.AirTime), urgencyRoutine)
 	}
 }
 
+// getMoveUrgency returns the urgency of the latest move or result.
+func (c *Controller) getMoveUrgency() urgency {
+	if event := &c.sensor.Event; event.Closed && event.Cause == switchio.CauseCommand && c.actuator.result == fieldlink.ResultDone {
+		return urgency(c.pacing.CloseUrgency)
+	}
+	return urgencyMove
+}
+
+// isEvidenceNeeded reports that fault current is known to have entered an adjacent segment.
+func (c *Controller) isEvidenceNeeded() bool {
+	isFromEntered, _, _ := c.sumEvidence(fromSide)
+	isToEntered, _, _ := c.sumEvidence(toSide)
+	return isFromEntered || isToEntered
+}
+
+// promoteLossReport sends a deferred report of a loss of voltage at once if a peer's report has made it evidence.
+func (c *Controller) promoteLossReport(now time.Duration) {
+	if r := &c.changes; r.dueAt != Never && r.sentCount == 0 && r.urgency == urgencyRoutine && c.isEvidenceNeeded() {
+		r.dueAt, r.urgency = now, urgencyEvidence
+	}
+}
+
+// getChangeDetourCount returns through how many peers the report of the changes is copied.
+func (c *Controller) getChangeDetourCount() int {
+	count := int(c.uplink.schedule.DetourCount)
+	switch r := &c.changes; {
+	case r.sentCount > 1:
+		return min(count, c.pacing.RetryDetours)
+	case r.urgency == urgencyEvidence:
+		return min(count, c.pacing.EvidenceDetours)
+	case r.urgency == urgencyRoutine:
+		return min(count, c.pacing.RoutineDetours)
+	}
+	return count
+}
+
 // scheduleReport merges a change with those that are unacknowledged. The earlier time and the higher urgency apply.
-func (c *Controller) scheduleReport(at time.Duration, isUrgent bool) {
+func (c *Controller) scheduleReport(at time.Duration, u urgency) {
 	r := &c.changes
 	c.counters.add(reports)
-	r.dueAt, r.isUrgent, r.sentCount = min(r.dueAt, at), r.isUrgent || isUrgent, 0
+	r.dueAt, r.urgency, r.sentCount = min(r.dueAt, at), max(r.urgency, u), 0
 }
 
 // advanceChangeTimer reports whether a report of the changes is due, and schedules its retry.
@@ -71,7 +123,7 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 func (c *Controller) getRetryWait() time.Duration {
 	r, p, roundTrip := &c.changes, c.pacing, c.uplink.schedule.RoundTrip
 	switch {
-	case !r.isUrgent:
+	case r.urgency < urgencyMove:
 		return (time.Duration(p.RoutineRoundTrips)*roundTrip + time.Duration(p.BurstSize)*c.uplink.schedule.AirTime) << (r.sentCount - 1)
 	case r.sentCount < p.UrgentCopies:
 		return p.CopyGap

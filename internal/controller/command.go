@@ -134,8 +134,8 @@ func (c *Controller) endCommand(now time.Duration, result fieldlink.Result) {
 }
 
 func (c *Controller) recordResult(now time.Duration, result fieldlink.Result) {
-	c.scheduleReport(now, true)
 	c.actuator.result = result
+	c.scheduleReport(now, c.getMoveUrgency())
 	c.counters.results[result]++
 	c.logger.Debug("command finished", "epoch", c.durable.epoch, "result", result)
 }

@@ -59,6 +59,9 @@ type Controller struct {
 	endpoint     fieldlink.ControllerEndpoint
 	random       rand.PCG
 	output       Output
+	// envelopes holds other nodes' datagrams until the next Flush.
+	envelopes []fieldlink.Datagram
+	gathering gathering
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
 
@@ -97,6 +100,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		sensor:       sensor{senseTime: config.SenseTime},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
+		gathering:    gathering{dueAt: Never},
 		pacing:       &defaultPacing,
 		logger:       config.Logger,
 	}
@@ -137,12 +141,17 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 
 // HandleDatagram takes a datagram from the radio. It does not retain data.
 func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
-	if !c.sensor.isAttached {
-		return
+	if c.sensor.isAttached {
+		fieldlink.UnpackDatagram(data, func(sealed []byte) { c.handleSealedDatagram(now, sealed) })
 	}
+}
+
+func (c *Controller) handleSealedDatagram(now time.Duration, data []byte) {
 	from, payload, err := c.endpoint.Open(data)
 	switch {
 	case err != nil:
+	case fieldlink.IsForward(data):
+		c.handleForward(now, from, payload)
 	case !from.IsReplica():
 		var report fieldlink.PeerReport
 		if err = report.Decode(payload); err == nil {
@@ -179,6 +188,7 @@ func (c *Controller) Flush(now time.Duration) *Output {
 	// loss of voltage is not. A finished move is, and no evidence is due then.
 	c.sendPeerReports(now)
 	c.sendReport(now)
+	c.sendEnvelopes(now)
 	return &c.output
 }
 
@@ -187,7 +197,7 @@ func (c *Controller) NextDeadline() time.Duration {
 	if !c.sensor.isAttached {
 		return Never
 	}
-	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
+	return min(c.getUplinkDeadline(), c.gathering.dueAt, c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink.Downlink) {
@@ -202,21 +212,21 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 		return
 	}
 	c.observeWitness(now, m)
-	isAnswer, hasCommand := c.followLeader(now, replica, m), m.Command.Epoch != 0
-	isNewGrant := m.Grant != nil && c.acceptGrant(now, m.Grant)
-	if isAnswer && !hasCommand {
+	u, hasCommand := &c.uplink, m.Command.Epoch != 0
+	if c.followLeader(now, replica, m) && !hasCommand {
 		c.isolation.isGrantUnchecked = false
 	}
-	// The copies that follow a command at once need no reply of their own.
-	needsCommandReply := hasCommand && (m.Command.Epoch != c.durable.epoch || now >= c.uplink.commandReplyAfter)
-	if needsCommandReply {
-		c.uplink.commandReplyAfter = now + c.pacing.CommandReplyGap
-	}
+	isNewGrant, isNewCommand := m.Grant != nil && c.acceptGrant(now, m.Grant), m.Command.Boot == c.boot && m.Command.Epoch > c.durable.epoch
 	if hasCommand {
 		c.handleCommand(now, &m.Command)
 	}
-	if m.Poll || needsCommandReply || isNewGrant {
-		c.uplink.replyTo |= 1 << replica
+	// One reply answers every copy of a message, and every earlier message.
+	if asked := newReceivedStamp(now, m); isNewGrant || (m.Poll || hasCommand) && (asked.clock != u.asked.clock || asked.stamp > u.asked.stamp) {
+		replyAt := max(now, u.replyAfter)
+		if isNewCommand {
+			replyAt += c.pacing.CommandReplyDelay + time.Duration(c.pacing.CommandReplySize)*u.schedule.AirTime
+		}
+		u.asked, u.replyAt, u.replyUsesDetours = asked, min(u.replyAt, replyAt), m.UsesDetours
 	}
 }
 

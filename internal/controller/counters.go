@@ -15,6 +15,7 @@ const (
 	commandsOfOtherBoot
 	grantsRejected
 	grantOpens
+	datagramsForwarded
 	peerReportsSent
 	peerReportsStale
 	corruptRecords
@@ -33,6 +34,7 @@ var counterNames = [counterCount]string{
 	commandsOfOtherBoot: "commands_of_other_boot",
 	grantsRejected:      "grants_rejected",
 	grantOpens:          "grant_opens",
+	datagramsForwarded:  "datagrams_forwarded",
 	peerReportsSent:     "peer_reports_sent",
 	peerReportsStale:    "peer_reports_stale",
 	corruptRecords:      "corrupt_records",

@@ -131,6 +131,7 @@ func (c *Controller) handlePeerReport(now time.Duration, from fieldlink.Address,
 		for i := range view.peers {
 			if view.segment == report.Segment && view.peers[i].address == from {
 				c.observePeer(now, side, &view.peers[i], report)
+				c.promoteLossReport(now)
 			}
 		}
 	}

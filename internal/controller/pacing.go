@@ -26,8 +26,16 @@ type Pacing struct {
 	ReturnDelay, ReturnJitter time.Duration
 	// ReplyGap is the least time between two replies to polls or commands.
 	ReplyGap time.Duration
-	// CommandReplyGap is the least time between two replies to copies of one command.
-	CommandReplyGap time.Duration
+	// The reply to a new command waits CommandReplyDelay, plus the air time of CommandReplySize reports, so that the result can serve as it.
+	CommandReplyDelay time.Duration
+	CommandReplySize  int
+	// The report of a loss of voltage that is no evidence waits up to the air time of DeferSize reports, and that of a return ReturnSize.
+	DeferSize, ReturnSize int
+	// These limit the detours of a report that tells of no move.
+	EvidenceDetours, RoutineDetours, RetryDetours, ReplyDetours int
+	CloseUrgency                                                int
+	// GatherTime is how long a controller collects its peers' routine reports, or 0.
+	GatherTime time.Duration
 
 	// PeerCopies reports, CopyGap apart, go to each peer at a loss of voltage.
 	PeerCopies int
@@ -56,7 +64,10 @@ func DefaultPacing() Pacing {
 		ReturnDelay:         1500 * time.Millisecond,
 		ReturnJitter:        300 * time.Millisecond,
 		ReplyGap:            20 * time.Millisecond,
-		CommandReplyGap:     80 * time.Millisecond,
+		EvidenceDetours:     1,
+		RetryDetours:        1,
+		ReplyDetours:        1,
+		CloseUrgency:        2,
 		PeerCopies:          2,
 		PeerRetry:           110 * time.Millisecond,
 		RadioKbitS:          64,

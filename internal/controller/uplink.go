@@ -1,8 +1,8 @@
 package controller
 
 import (
-	"math"
-	"math/bits"
+	"maps"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -31,10 +31,12 @@ type uplink struct {
 	heartbeatAt     time.Duration
 	hasSagged       bool
 
-	replyTo    uint32 // bit i: replica i is owed a reply
+	// The leader's message with the stamp asked is owed a reply at replyAt, which is Never once it has one.
+	asked            receivedStamp
+	replyAt          time.Duration
+	replyUsesDetours bool
+	// replyAfter limits the rate of replies.
 	replyAfter time.Duration
-	// commandReplyAfter is when a repeat of the current command is next answered.
-	commandReplyAfter time.Duration
 	// leaderlessPolls holds the stamp of each replica that has polled with no term, and is owed a reply.
 	leaderlessPolls map[int]receivedStamp
 	// sampleAfter keeps status timestamps strictly increasing.
@@ -49,6 +51,7 @@ func (c *Controller) startUplink(now time.Duration) {
 		cursor:      first,
 		schedule:    fieldlink.Schedule{Heartbeat: c.pacing.Heartbeat, RoundTrip: c.pacing.RoundTrip},
 		heartbeatAt: now + c.pacing.BootJitter + c.drawDelay(0, c.pacing.Heartbeat),
+		replyAt:     Never,
 		sampleAfter: now + time.Millisecond,
 	}
 }
@@ -87,13 +90,12 @@ func (c *Controller) queueLeaderlessReply(now time.Duration, replica int, m *fie
 		c.uplink.leaderlessPolls = map[int]receivedStamp{}
 	}
 	c.uplink.leaderlessPolls[replica] = newReceivedStamp(now, m)
-	c.uplink.replyTo |= 1 << replica
 }
 
 func (c *Controller) getUplinkDeadline() time.Duration {
 	u := &c.uplink
-	deadline := min(u.heartbeatAt, c.changes.getDeadline())
-	if u.replyTo != 0 {
+	deadline := min(u.heartbeatAt, c.changes.getDeadline(), u.replyAt)
+	if len(u.leaderlessPolls) > 0 {
 		deadline = min(deadline, u.replyAfter)
 	}
 	return max(deadline, u.sampleAfter)
@@ -107,17 +109,36 @@ func (c *Controller) sendReport(now time.Duration) {
 	}
 	u.sampleAfter = now.Truncate(time.Millisecond) + time.Millisecond
 	var (
-		report  fieldlink.Report
-		replica int
+		report               fieldlink.Report
+		replica, detourCount int
 	)
-	if isChange, isHeartbeat := c.advanceChangeTimer(now), u.advanceHeartbeatTimer(now); isChange || isHeartbeat {
-		report, replica = c.buildScheduledReport(now)
-	} else {
-		report, replica = c.buildReply(now)
+	switch isChange, isHeartbeat := c.advanceChangeTimer(now), u.advanceHeartbeatTimer(now); {
+	case isChange || isHeartbeat:
+		if report, replica = c.buildScheduledReport(now); isChange {
+			detourCount = c.getChangeDetourCount()
+		}
+	case now >= u.replyAt:
+		report, replica = c.sampleReport(now, u.echo), u.leader
+	default:
+		replica = slices.Min(slices.Collect(maps.Keys(u.leaderlessPolls)))
+		report, u.replyAfter = c.sampleReport(now, u.leaderlessPolls[replica]), now+c.pacing.ReplyGap
+		report.Flags |= fieldlink.FlagReply | fieldlink.AllGroups
+		delete(u.leaderlessPolls, replica)
+	}
+	if u.replyAt != Never && !report.Flags.Has(fieldlink.FlagReply) { // Any report that echoes the leader serves as the reply.
+		report.Flags |= fieldlink.FlagReply | fieldlink.FlagWitnessSaved.If(c.storage.saveAt == Never)
+		if u.replyAt, u.replyAfter = Never, now+c.pacing.ReplyGap; u.replyUsesDetours {
+			detourCount = max(detourCount, min(int(u.schedule.DetourCount), c.pacing.ReplyDetours), 1)
+		}
 	}
 	report.Flags |= fieldlink.FlagSag.If(u.hasSagged)
 	u.hasSagged = false
-	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
+	if datagram := c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report); c.isGathered(report.Flags) && u.unansweredCount == 1 && c.changes.urgency < urgencyEvidence {
+		c.sendGathered(now, datagram)
+	} else {
+		c.transmit(now, datagram)
+	}
+	c.sendDetours(now, &report, replica, detourCount)
 	c.counters.add(statusesSent)
 }
 
@@ -132,24 +153,8 @@ func (c *Controller) buildScheduledReport(now time.Duration) (report fieldlink.R
 	if u.unansweredCount++; u.unansweredCount == 1 {
 		u.askedAt, u.askedSequence = report.Time, report.Sequence
 	}
-	report.Flags |= fieldlink.FlagNeedsAnswer | fieldlink.FlagUrgent.If(c.changes.isUrgent) | fieldlink.AllGroups.If(u.unansweredCount%fullReportInterval == 0)
+	report.Flags |= fieldlink.FlagNeedsAnswer | fieldlink.FlagUrgent.If(c.changes.urgency == urgencyMove) | fieldlink.AllGroups.If(u.unansweredCount%fullReportInterval == 0)
 	return report, c.chooseReplica()
-}
-
-// buildReply returns the reply to one of the replicas that are owed one.
-func (c *Controller) buildReply(now time.Duration) (report fieldlink.Report, replica int) {
-	u := &c.uplink
-	replica = bits.TrailingZeros32(u.replyTo)
-	if u.replyTo &^= 1 << replica; u.replyTo == 0 {
-		u.replyAfter = now + c.pacing.ReplyGap
-	}
-	echo, isLeaderless := u.leaderlessPolls[replica]
-	if delete(u.leaderlessPolls, replica); !isLeaderless {
-		echo = u.echo
-	}
-	report = c.sampleReport(now, echo)
-	report.Flags |= fieldlink.FlagReply | fieldlink.FlagWitnessSaved.If(c.storage.saveAt == Never) | fieldlink.AllGroups.If(isLeaderless)
-	return report, replica
 }
 
 // advanceHeartbeatTimer reports whether a heartbeat is due. Whole periods are skipped after a pause, which keeps the random phase.
@@ -169,14 +174,19 @@ func (c *Controller) chooseReplica() int {
 		u.cursor = u.leader
 		return u.cursor
 	}
-	eligible := u.schedule.ReachableReplicas | 1<<u.leader
-	if u.schedule.ReachableReplicas == 0 || u.unansweredCount > unansweredBeforeAllReplicas {
-		eligible = math.MaxUint32
+	eligible := u.schedule.ReachableReplicas
+	if u.unansweredCount > unansweredBeforeAllReplicas {
+		eligible = 0
 	}
-	for {
-		u.cursor = (u.cursor + 1) % c.replicaCount
-		if eligible&(1<<u.cursor) != 0 {
-			return u.cursor
+	u.cursor = c.findNextReplica(u.cursor, eligible)
+	return u.cursor
+}
+
+// findNextReplica returns the first replica after previous that leads or has a bit in eligible. With no bit, every replica is eligible.
+func (c *Controller) findNextReplica(previous int, eligible uint32) int {
+	for next := (previous + 1) % c.replicaCount; ; next = (next + 1) % c.replicaCount {
+		if eligible == 0 || eligible&(1<<next) != 0 || next == c.uplink.leader {
+			return next
 		}
 	}
 }

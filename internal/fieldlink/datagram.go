@@ -29,7 +29,11 @@ const (
 	// MaxReplicas is the number of replica addresses.
 	MaxReplicas = 32
 
-	formatVersion  = 2
+	// The first byte gives the format. 0 is reserved for gateways, and 1 was the previous version.
+	kindPlain    = 2
+	kindForward  = 3
+	kindEnvelope = 4
+
 	tagBytes       = 8
 	maxHeaderBytes = 1 + 3*binary.MaxVarintLen32
 )
@@ -116,10 +120,13 @@ func splitDatagram(data []byte) (header, []byte, error) {
 		return header{}, nil, ErrOversized
 	case len(data) <= tagBytes:
 		return header{}, nil, ErrMalformed
-	case data[0] != formatVersion:
+	case data[0] < kindPlain || data[0] > kindEnvelope:
 		return header{}, nil, ErrVersion
 	}
-	rest := data[1 : len(data)-tagBytes]
+	rest := data[1:]
+	if data[0] != kindEnvelope {
+		rest = rest[:len(rest)-tagBytes]
+	}
 	var fields [3]uint32
 	for i := range fields {
 		value, size := binary.Uvarint(rest)

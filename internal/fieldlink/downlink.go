@@ -39,6 +39,8 @@ type Schedule struct {
 	RoundTrip time.Duration
 	// AirTime is how long one report occupies the collector.
 	AirTime time.Duration
+	// DetourCount is the number of peers through which an urgent report is copied.
+	DetourCount uint8
 	// ReachableReplicas has bit i set if the leader is in contact with replica i.
 	ReachableReplicas uint32
 }
@@ -60,6 +62,8 @@ type Downlink struct {
 	WitnessTerm, WitnessIndex uint64
 	// Poll asks for a report at once. With SaveWitness, the controller first saves its witness.
 	Poll, SaveWitness bool
+	// UsesDetours has the reply copied through peers, as the message was.
+	UsesDetours bool
 	// Without HasAcknowledgement, the controller's next reports are full.
 	HasAcknowledgement bool
 	Acknowledgement    Acknowledgement
@@ -72,13 +76,13 @@ type Downlink struct {
 // Append appends the encoded message to data.
 func (m *Downlink) Append(data []byte) []byte {
 	s, c := &m.Schedule, &m.Command
-	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil)))
+	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil, m.UsesDetours)))
 	data = appendUvarints(appendUint32s(data, m.Clock), ToMilliseconds(m.Stamp), m.WitnessTerm, m.WitnessIndex)
 	if m.HasAcknowledgement {
 		data = appendUvarints(appendUint32s(data, m.Acknowledgement.TimeMS), m.Acknowledgement.Sequence)
 	}
 	if s.Heartbeat != 0 {
-		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/roundTripUnit), uint64(s.AirTime/airTimeUnit), uint64(s.ReachableReplicas))
+		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/roundTripUnit), uint64(s.AirTime/airTimeUnit), uint64(s.DetourCount), uint64(s.ReachableReplicas))
 	}
 	if c.Epoch != 0 {
 		data = appendUvarints(appendUint32s(data, c.Boot), c.Epoch, c.Plan, ToMilliseconds(c.Time),
@@ -103,13 +107,13 @@ func (m *Downlink) Decode(payload []byte) error {
 	}
 	var hasSchedule, hasCommand, hasGrant bool
 	*m = Downlink{}
-	unpackBits(uint64(d.readFixed(1)), &m.Poll, &m.SaveWitness, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant)
+	unpackBits(uint64(d.readFixed(1)), &m.Poll, &m.SaveWitness, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant, &m.UsesDetours)
 	m.Clock, m.Stamp, m.WitnessTerm, m.WitnessIndex = d.readFixed(4), d.readDuration(), d.readUvarint(), d.readUvarint()
 	if m.HasAcknowledgement {
 		m.Acknowledgement = Acknowledgement{d.readFixed(4), d.readUvarint()}
 	}
 	if hasSchedule {
-		m.Schedule = Schedule{readMultiple(HeartbeatUnit), readMultiple(roundTripUnit), readMultiple(airTimeUnit), uint32(d.readUvarint())}
+		m.Schedule = Schedule{readMultiple(HeartbeatUnit), readMultiple(roundTripUnit), readMultiple(airTimeUnit), uint8(d.readUvarint()), uint32(d.readUvarint())}
 	}
 	if c := &m.Command; hasCommand {
 		c.Boot, c.Epoch, c.Plan, c.Time = d.readFixed(4), d.readUvarint(), d.readUvarint(), d.readDuration()

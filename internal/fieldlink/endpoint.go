@@ -35,7 +35,7 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 	if err != nil {
 		return 0, nil, err
 	}
-	if h.to != e.self || h.from.IsReplica() {
+	if h.to != e.self || h.from.IsReplica() || data[0] != kindPlain {
 		return 0, nil, ErrMisaddressed
 	}
 	cached := e.getLinkKey(h.from)
@@ -58,6 +58,10 @@ func (e *ReplicaEndpoint) Open(data []byte) (from Address, payload []byte, err e
 // Seal returns the datagram for a controller. For a revoked controller Data is
 // nil, which every receiver and gateway drops as malformed.
 func (e *ReplicaEndpoint) Seal(to Address, m *Downlink) Datagram {
+	return e.seal(kindPlain, to, m.Append(make([]byte, 0, usualPayloadBytes)))
+}
+
+func (e *ReplicaEndpoint) seal(kind byte, to Address, payload []byte) Datagram {
 	key := e.getLinkKey(to)
 	if key.generation == 0 {
 		generation := e.keys.findOldestGeneration(to, to)
@@ -67,7 +71,7 @@ func (e *ReplicaEndpoint) Seal(to Address, m *Downlink) Datagram {
 		key = e.deriveLinkKey(to, generation)
 		e.setLinkKey(to, key)
 	}
-	return key.seal(e.self, to, m.Append(make([]byte, 0, usualPayloadBytes)))
+	return key.seal(kind, e.self, to, payload)
 }
 
 // PrefetchKey starts to load the key of a controller into the cache.
@@ -168,14 +172,18 @@ func (e *ControllerEndpoint) findKey(h header) linkKey {
 
 // SealReport returns the datagram for a replica.
 func (e *ControllerEndpoint) SealReport(to Address, m *Report) Datagram {
-	return e.uplink.seal(e.self, to, m.Append(make([]byte, 0, usualPayloadBytes)))
+	return e.uplink.seal(kindPlain, e.self, to, m.Append(make([]byte, 0, usualPayloadBytes)))
 }
 
 // SealPeerReport returns the datagram for a peer, or false if there is no link to it.
 func (e *ControllerEndpoint) SealPeerReport(to Address, m *PeerReport) (Datagram, bool) {
+	return e.sealForPeer(kindPlain, to, m.Append(make([]byte, 0, usualPayloadBytes)))
+}
+
+func (e *ControllerEndpoint) sealForPeer(kind byte, to Address, payload []byte) (Datagram, bool) {
 	key, isKnown := e.peers[to]
 	if !isKnown {
 		return Datagram{}, false
 	}
-	return key.seal(e.self, to, m.Append(make([]byte, 0, usualPayloadBytes))), true
+	return key.seal(kind, e.self, to, payload), true
 }

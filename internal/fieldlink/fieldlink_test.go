@@ -53,7 +53,7 @@ func expectOpen(t *testing.T, name string, receiver opener, data []byte, expecte
 }
 
 func sealEmpty(key linkKey, from, to Address) []byte {
-	return key.seal(from, to, nil).Data
+	return key.seal(kindPlain, from, to, nil).Data
 }
 
 func TestHMACMatchesStandardLibrary(t *testing.T) {

@@ -15,8 +15,8 @@ func (k *linkKey) verifyTag(data []byte) bool {
 }
 
 // seal frames payload, which it does not retain.
-func (k *linkKey) seal(from, to Address, payload []byte) Datagram {
-	header := append(make([]byte, 0, maxHeaderBytes), formatVersion)
+func (k *linkKey) seal(kind byte, from, to Address, payload []byte) Datagram {
+	header := append(make([]byte, 0, maxHeaderBytes), kind)
 	header = appendUvarints(header, uint64(k.generation), uint64(from), uint64(to))
 	data := append(append(make([]byte, 0, len(header)+len(payload)+tagBytes), header...), payload...)
 	sum := k.mac.computeSum(data)

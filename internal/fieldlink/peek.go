@@ -1,8 +1,11 @@
 package fieldlink
 
-// PeekPayload returns the unauthenticated payload of a datagram, or nil. It is
+// PeekPayload returns the unauthenticated payload of a plain datagram, or nil. It is
 // for observers that hold no key, and nothing may act on the result.
 func PeekPayload(data []byte) []byte {
+	if len(data) == 0 || data[0] != kindPlain {
+		return nil
+	}
 	_, payload, _ := splitDatagram(data)
 	return payload
 }

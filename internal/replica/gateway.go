@@ -28,6 +28,10 @@ type gateway struct {
 // HandleDatagram takes a datagram from the field. It does not retain data.
 func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
 	r.now = now
+	fieldlink.UnpackDatagram(data, r.handleSealedDatagram)
+}
+
+func (r *Replica) handleSealedDatagram(data []byte) {
 	from, payload, err := r.gateway.endpoint.Open(data)
 	if err != nil {
 		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
@@ -94,7 +98,7 @@ func (r *Replica) checkStoredWitnesses() {
 }
 
 // Send implements contact.Field.
-func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink) {
+func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...grid.SwitchIndex) {
 	message.Clock, message.Stamp = g.supervisor.Links.Clocks.Local, g.now
 	message.Schedule.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
@@ -104,6 +108,12 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink) {
 			g.fieldCheck.observeRequest()
 		}
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
+		for _, via := range detours {
+			if forward := g.endpoint.SealForward(g.getAddress(via), datagram.Data); forward.Data != nil {
+				forward.IsUrgent = datagram.IsUrgent
+				g.output.Datagrams = append(g.output.Datagrams, forward)
+			}
+		}
 	}
 }
 

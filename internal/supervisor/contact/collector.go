@@ -3,6 +3,7 @@ package contact
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 )
@@ -31,8 +32,6 @@ const (
 	heartbeatBytes = 58
 	reportBytes    = 68
 	// Heartbeats use at most heartbeatShare of a collector.
-	heartbeatShare = 0.5
-	minHeartbeat   = 2 * time.Second
 	// maxBacklog is the transmission time that the leader lets a collector's queue hold ahead of a message.
 	maxBacklog = 5 * time.Millisecond
 	// The replies to polls that are not urgent use at most pollShare of a collector, in bursts of up to pollBurst of that rate.
@@ -41,6 +40,11 @@ const (
 	// The polls of all silent controllers together are at least silentPollGap apart on average, in bursts of up to silentPollBurst.
 	silentPollGap   = 200 * time.Microsecond
 	silentPollBurst = time.Second
+)
+
+var (
+	heartbeatShare = float64(experiment.GetInt("HEARTBEAT_PERCENT", 50)) / 100
+	minHeartbeat   = experiment.GetDuration("HEARTBEAT_MS", 2000)
 )
 
 // tokenBucket limits a rate. Its tokens are measured in time.

@@ -83,10 +83,14 @@ func startFixture(t *testing.T, change func(*scenario.Radio)) *fixture {
 	return f
 }
 
-func (f *fixture) Send(sw grid.SwitchIndex, message *fieldlink.Downlink) {
+func (f *fixture) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...grid.SwitchIndex) {
 	message.Clock, message.Stamp = localClock, f.clock
 	f.sent = append(f.sent, *message)
-	f.radio.Send(f.clock, f.endpoint.Seal(fieldlink.ControllerAddress(int(sw)), message).Data)
+	data := f.endpoint.Seal(fieldlink.ControllerAddress(int(sw)), message).Data
+	f.radio.Send(f.clock, data)
+	for _, via := range detours {
+		f.radio.Send(f.clock, f.endpoint.SealForward(fieldlink.ControllerAddress(int(via)), data).Data)
+	}
 }
 
 func (f *fixture) GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer {
@@ -113,7 +117,7 @@ func (f *fixture) runField() {
 		switch from, to, _ := fieldlink.ParseHeader(datagram.Data); {
 		case f.isDropped != nil && f.isDropped(from, to):
 		case to.IsReplica():
-			f.receiveDatagram(datagram.Data)
+			fieldlink.UnpackDatagram(datagram.Data, f.receiveDatagram)
 		default:
 			f.controllers[to.Index()].HandleDatagram(f.clock, datagram.Data)
 		}

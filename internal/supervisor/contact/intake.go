@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -11,7 +12,7 @@ import (
 )
 
 // activityHold is how long after an event every heartbeat of its collector is answered, so that a failed downlink is found early.
-const activityHold = time.Minute
+var activityHold = experiment.GetDuration("ACTIVITY_MS", 60_000)
 
 // discardUnprovedCabinet drops a status from other electronics than the logged ones, unless it was sampled in
 // this term. It could be a replay, or date from before a replacement that an earlier leader has logged.

@@ -23,8 +23,8 @@ const noDeadline = time.Duration(math.MaxInt64)
 
 // Field is the radio link to the controllers.
 type Field interface {
-	// Send transmits message, after adding the replica's clock. It does not retain it.
-	Send(grid.SwitchIndex, *fieldlink.Downlink)
+	// Send transmits message, after adding the replica's clock, and a copy through each of detours. It retains neither.
+	Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...grid.SwitchIndex)
 	// GetPeer returns how holder addresses and authenticates peer.
 	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
 }
@@ -109,7 +109,8 @@ type Manager struct {
 	busyCollectors []*collector
 	drainAt        time.Duration
 	// silentPolls bounds the polls of all silent controllers together.
-	silentPolls tokenBucket
+	silentPolls  tokenBucket
+	detourCursor int
 
 	received, news, due []grid.SwitchIndex
 	timers              timerHeap

@@ -3,6 +3,7 @@ package contact
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
@@ -13,7 +14,6 @@ import (
 const (
 	// The silence timeout is the longer of these.
 	minSilenceTimeout = 400 * time.Millisecond
-	silenceRoundTrips = 4
 	// maxAnswerDelay is the slowest answer that shows a usable link, unless the silence timeout is longer.
 	maxAnswerDelay = 1500 * time.Millisecond
 
@@ -22,6 +22,11 @@ const (
 	maxPollsPerSweep = 10_000
 	// stallTime without a Begin means that the leader was paused or busy.
 	stallTime = sweepInterval * 5 / 2
+)
+
+var (
+	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 400)
+	silenceAirTimes = experiment.GetInt("SILENCE_AIR_TIMES", 0)
 )
 
 // IsSilent reports that plans should go around the controller of sw, or that it has none. It changes only in Begin.
@@ -48,7 +53,7 @@ func (m *Manager) getReplyTimeout(sw grid.SwitchIndex) time.Duration {
 }
 
 func (m *Manager) getSilenceTimeout(sw grid.SwitchIndex) time.Duration {
-	return max(minSilenceTimeout, silenceRoundTrips*m.Links.RoundTrip(sw)) + m.inputDelay
+	return max(minSilenceTimeout, time.Duration(silencePercent)*m.Links.RoundTrip(sw)/100) + time.Duration(silenceAirTimes)*reportBytes*m.getCollector(sw).byteTime + m.inputDelay
 }
 
 func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {

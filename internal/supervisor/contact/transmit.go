@@ -3,6 +3,7 @@ package contact
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -19,6 +20,11 @@ const (
 	minAskInterval = 60 * time.Millisecond
 	// A silent controller that is needed is asked every silentAskInterval.
 	silentAskInterval = 200 * time.Millisecond
+)
+
+var (
+	askPercent  = experiment.GetInt("ASK_PERCENT", 75)
+	askAirTimes = experiment.GetInt("ASK_AIR_TIMES", 0)
 )
 
 // sendMessage sends one message with all that is due to the controller of sw.
@@ -53,7 +59,22 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	m.addWitness(sw, message)
 	c.needsAnswer, c.sentAt = false, m.now
 	collector.downlink.spendTokens(m.now, time.Duration(byteCount)*collector.byteTime)
-	m.Field.Send(sw, message)
+	var detours []grid.SwitchIndex
+	if count := m.getAskDetourCount(sw, command != nil); isAsking && count > 0 && message.Grant == nil {
+		message.UsesDetours, detours = true, m.chooseDetours(sw, count, byteCount)
+	}
+	m.Field.Send(sw, message, detours...)
+}
+
+// getAskDetourCount returns through how many neighbours the poll or the command that was just counted is copied.
+func (m *Manager) getAskDetourCount(sw grid.SwitchIndex, isCommand bool) int {
+	switch c := &m.contacts[sw]; {
+	case c.askCount == 1 && (isCommand || c.isUrgent):
+		return m.getDetourCount(sw)
+	case c.askCount%2 == 0:
+		return min(1, maxDetours)
+	}
+	return 0
 }
 
 // recordAsk starts the silence timeout, charges the reply to the budgets, and schedules the next attempt.
@@ -68,7 +89,7 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 	if !isCommand || c.isSilent {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
-	interval := max(minAskInterval, m.Links.RoundTrip(sw)*3/4) + m.inputDelay
+	interval := max(minAskInterval, m.Links.RoundTrip(sw)*time.Duration(askPercent)/100) + time.Duration(askAirTimes)*reportBytes*collector.byteTime + m.inputDelay
 	if c.isSilent {
 		m.silentPolls.spendTokens(m.now, silentPollGap)
 		if interval = max(interval, silentAskInterval); m.now >= c.neededUntil {

@@ -1,0 +1,73 @@
+package controller
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+)
+
+// maxForwardBacklog is the transmission time in the radio's queue from which other nodes' datagrams are dropped.
+const maxForwardBacklog = 100 * time.Millisecond
+
+// handleForward queues the datagrams of a forward. A replica's go to controllers, and a peer's own go to replicas.
+func (c *Controller) handleForward(now time.Duration, sender fieldlink.Address, payload []byte) {
+	for inner := range fieldlink.SplitDatagrams(payload) {
+		from, to, ok := fieldlink.ParseHeader(inner)
+		if !ok || from != sender || from.IsReplica() == to.IsReplica() {
+			c.counters.countDrop(fieldlink.ErrMisaddressed)
+			continue
+		}
+		if flags, _, _ := fieldlink.PeekReport(fieldlink.PeekPayload(inner)); to.IsReplica() && c.isGathered(flags) {
+			c.gathering.headUntil = now + time.Minute
+			c.gatherDatagram(now, to, inner)
+			continue
+		}
+		c.envelopes = append(c.envelopes, fieldlink.BuildEnvelope(c.storage.address, to, fieldlink.AppendDatagram(nil, inner)))
+	}
+}
+
+func (c *Controller) sendEnvelopes(now time.Duration) {
+	if now >= c.gathering.dueAt {
+		c.closeGathering()
+	}
+	for _, envelope := range c.envelopes {
+		if c.linkIdleAt-now < maxForwardBacklog {
+			c.transmit(now, envelope)
+			c.counters.add(datagramsForwarded)
+		}
+	}
+	c.envelopes = nil
+}
+
+// sendDetours sends copies of a report that went to replica through up to count peers, each to the next reachable replica.
+func (c *Controller) sendDetours(now time.Duration, report *fieldlink.Report, replica, count int) {
+	if count == 0 {
+		return
+	}
+	for _, via := range c.chooseDetours(count) {
+		replica = c.findNextReplica(replica, c.uplink.schedule.ReachableReplicas)
+		if forward, hasLink := c.endpoint.SealForward(via, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), report).Data); hasLink {
+			c.transmit(now, forward)
+		}
+	}
+}
+
+// chooseDetours returns up to count peers, from a random start. Those that have reported the present outage come first.
+func (c *Controller) chooseDetours(count int) (chosen []fieldlink.Address) {
+	var candidates []*peer
+	for side := range c.isolation.sides {
+		for i := range c.isolation.sides[side].peers {
+			candidates = append(candidates, &c.isolation.sides[side].peers[i])
+		}
+	}
+	start := int(c.random.Uint64() >> 48)
+	for _, isHeard := range []bool{true, false} {
+		for offset := range candidates {
+			if p := candidates[(start+offset)%len(candidates)]; len(chosen) < count && (p.evidence != nil) == isHeard && !slices.Contains(chosen, p.address) {
+				chosen = append(chosen, p.address)
+			}
+		}
+	}
+	return chosen
+}
