@@ -56,7 +56,7 @@ func TestModelChanges(t *testing.T) {
 	f.environment = append(f.environment, "SWITCH=added")
 	f.runBlock(modelPage, "Add a controller", 0, "8.key")
 	f.mutex.Lock()
-	f.readings = append(f.readings, switchio.Reading{Closed: true, Terminals: [2]switchio.Terminal{{Live: true}, {Live: true}}})
+	f.readings = append(f.readings, switchio.Reading{Cabinet: 1, Event: switchio.Event{Closed: true, Live: [2]bool{true, true}}})
 	f.mutex.Unlock()
 	f.model.Switches = append(f.model.Switches, grid.Switch{ID: "added"}) // The field's switches are in order of address.
 	f.installKeys("new-keys")

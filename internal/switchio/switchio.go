@@ -57,59 +57,28 @@ const (
 	OutcomeCancelled              // a Cancel or an attachment ended that wait
 )
 
-// Terminal is the voltage sensing on one side of the switch.
-type Terminal struct {
-	Live bool
-	// LossNumber is the Reading.Number at which this side last lost voltage, or 0.
-	LossNumber uint64
-	// LossTime is the cabinet clock at that loss.
-	LossTime time.Duration
-	// OutageDuration is how long the side was dead when its voltage last returned.
-	OutageDuration time.Duration
-}
-
 // Reading is the state of the switch. All of it outlives the controller.
 type Reading struct {
 	// Number increases with every change to a field other than CurrentA and InhibitVersion.
 	Number uint64
 	// Cabinet is nonzero, and changes whenever Number, the events or the cabinet clock restart.
 	Cabinet uint32
-	// Event is the latest event. Each event is delivered in a reading of its own.
+	// Event is the latest event, and so holds the position and the voltages. Each event is delivered in a reading of its own.
 	Event Event
 	// IsReplay marks a reading that only delivers an earlier Event after an attachment.
-	IsReplay  bool
-	Closed    bool
-	Moving    bool
-	Local     bool
-	LineTest  bool // the switch tests the line before it closes
-	Cause     Cause
-	Terminals [2]Terminal // `from`, then `to`
-	CurrentA  float32
-	// Passage is latched until the next passage replaces it. The loss of voltage
-	// that belongs to it has a LossNumber of at least PassageNumber, and a
-	// LossTime at most sense_ms after PassageTime.
-	Passage       Direction
-	PassageNumber uint64
-	// PassageTime is the cabinet clock at that passage.
-	PassageTime time.Duration
-	// MoveNumber is the Reading.Number at which the contacts last moved, or 0.
-	MoveNumber uint64
-	// MoveTime is the cabinet clock at that move.
-	MoveTime time.Duration
-	// SagCount counts voltage sags. SagNumber and SagTime are the Reading.Number
-	// and the cabinet clock of the latest, which shares a reading with its passage.
-	SagCount  uint32
-	SagNumber uint64
-	SagTime   time.Duration
+	IsReplay bool
+	// Moving holds during a travel, and while a close waits for supply.
+	Moving   bool
+	Local    bool
+	LineTest bool // the switch tests the line before it closes
+	CurrentA float32
+	// SagCount counts voltage sags.
+	SagCount uint32
 	// RequestID and Outcome describe the latest request that the switch handled.
 	// A request refused as busy does not replace them. A travel ends, with its
 	// outcome, in the reading that senses the contacts.
 	RequestID uint64
 	Outcome   Outcome
-	// FailedTestEpoch is the Request.Epoch of the latest close that failed its line
-	// test, or 0, and FailedTestTime the cabinet clock at that test.
-	FailedTestEpoch uint64
-	FailedTestTime  time.Duration
 	// InhibitVersion is a retained register that only the controller writes: the
 	// version of the grant that forbids isolation, or 0.
 	InhibitVersion uint64

@@ -8,7 +8,7 @@ import (
 
 func TestFrameRoundTrip(t *testing.T) {
 	expected := SwitchFrame{Switch: 7, Attachment: 9, Reading: Reading{
-		Number: 1 << 40, Closed: true, Terminals: [2]Terminal{{Live: true}, {LossNumber: 3, LossTime: 5}}, CurrentA: 1.5, Outcome: OutcomeLive,
+		Number: 1 << 40, Event: Event{Sequence: 3, Time: 5, Closed: true, Live: [2]bool{true, false}}, CurrentA: 1.5, Outcome: OutcomeLive,
 	}}
 	var buffer bytes.Buffer
 	if err := WriteFrame(&buffer, expected); err != nil || buffer.Len() != GetFrameSize[SwitchFrame]() {

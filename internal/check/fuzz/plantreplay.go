@@ -119,13 +119,14 @@ func describeChanges(before, after switchio.Reading) (descriptions []string) {
 			descriptions = append(descriptions, fmt.Sprintf(format, arguments...))
 		}
 	}
-	addChange(before.Closed != after.Closed, "contacts %s", trace.PositionOf(after.Closed))
-	for side, terminal := range after.Terminals {
-		addChange(before.Terminals[side].Live != terminal.Live, "side %d live %t", side, terminal.Live)
+	previous, event := &before.Event, &after.Event
+	addChange(previous.Closed != event.Closed, "contacts %s", trace.PositionOf(event.Closed))
+	for side, isLive := range event.Live {
+		addChange(previous.Live[side] != isLive, "side %d live %t", side, isLive)
 	}
-	addChange(before.PassageNumber != after.PassageNumber, "passage in direction %d", after.Passage)
+	addChange(previous.Sequence != event.Sequence && event.Passage != switchio.NoPassage, "passage in direction %d", event.Passage)
 	addChange(before.SagCount != after.SagCount, "sag")
-	addChange(before.FailedTestTime != after.FailedTestTime, "failed line test")
+	addChange(previous.Sequence != event.Sequence && event.TestFailed, "failed line test")
 	return descriptions
 }
 

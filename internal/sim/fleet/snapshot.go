@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/device"
@@ -25,19 +24,21 @@ const (
 	snapshotFile   = "plant.json"
 	snapshotFormat = "fenmark-plant/1"
 	snapshotPeriod = 100 * time.Millisecond
-	// readingJump exceeds the readings that a switch can make after the last save.
-	readingJump = 4096
 )
 
 // snapshot is the part of the plant that outlives a persistent fleet.
 type snapshot struct {
 	Format string `json:"format"`
-	// HighestReading is at least every switch's reading number.
-	HighestReading uint64 `json:"highest_reading"`
-	// Switches holds, by id, those that have moved, lost voltage or seen a fault.
-	Switches map[string]switchio.Reading `json:"switches"`
+	// Switches holds, by id, those that have moved.
+	Switches map[string]savedSwitch `json:"switches"`
 	// Faults is a set of bus ids.
 	Faults map[string]bool `json:"faults"`
+}
+
+// savedSwitch is a switch's position, and the cause of its last move.
+type savedSwitch struct {
+	Closed bool
+	Cause  switchio.Cause
 }
 
 func (s *snapshot) getPositions(model *grid.Model) func(grid.SwitchIndex) bool {
@@ -62,33 +63,10 @@ func (s *snapshot) listFaults(model *grid.Model, translator *plant.Translator) m
 	return faults
 }
 
-// restoreReading adds the saved latches to a reading whose position and voltages are already set.
+// restoreReading completes a reading whose position and voltages are already set. The events are
+// not saved, and the clock may have restarted, so the switch resumes as a new cabinet.
 func (s *snapshot) restoreReading(id string, reading *switchio.Reading) {
-	saved := s.Switches[id]
-	reading.Number += s.HighestReading
-	reading.Cabinet = max(1, rand.Uint32()) // The events are not saved, and the clock may have restarted.
-	reading.Cause, reading.MoveNumber, reading.SagCount = saved.Cause, saved.MoveNumber, saved.SagCount
-	reading.Passage, reading.PassageNumber = saved.Passage, saved.PassageNumber
-	if !saved.Moving {
-		reading.RequestID, reading.Outcome = saved.RequestID, saved.Outcome
-	}
-	now := posix.ReadClock() // The monotonic clock restarts with the host.
-	reading.MoveTime = min(saved.MoveTime, now)
-	reading.PassageTime = now - time.Hour // Its age is unknown, so it must not count as recent.
-	reading.SagNumber, reading.SagTime = saved.SagNumber, reading.PassageTime
-	reading.FailedTestEpoch, reading.FailedTestTime = saved.FailedTestEpoch, min(saved.FailedTestTime, now)
-	for side, terminal := range saved.Terminals {
-		reading.Terminals[side].OutageDuration = terminal.OutageDuration
-		reading.Terminals[side].LossNumber, reading.Terminals[side].LossTime = terminal.LossNumber, min(terminal.LossTime, now)
-		// A passage or a sag before a loss of voltage keeps its distance from that loss.
-		shift := reading.Terminals[side].LossTime - terminal.LossTime
-		if saved.PassageNumber != 0 && saved.PassageNumber <= terminal.LossNumber {
-			reading.PassageTime = saved.PassageTime + shift
-		}
-		if saved.SagNumber != 0 && saved.SagNumber <= terminal.LossNumber {
-			reading.SagTime = saved.SagTime + shift
-		}
-	}
+	reading.Cabinet, reading.Event.Cause = max(1, rand.Uint32()), s.Switches[id].Cause
 }
 
 // snapshotWriter saves the plant's state shortly after each change.
@@ -105,12 +83,11 @@ type snapshotWriter struct {
 // resumeSnapshot loads the saved plant, if there is one, and starts saving.
 func (f *Fleet) resumeSnapshot() error {
 	path := filepath.Join(f.directory, snapshotFile)
-	f.saved = snapshot{Format: snapshotFormat, Switches: map[string]switchio.Reading{}, Faults: map[string]bool{}}
+	f.saved = snapshot{Format: snapshotFormat, Switches: map[string]savedSwitch{}, Faults: map[string]bool{}}
 	if content, err := os.ReadFile(path); err == nil {
 		if err := json.Unmarshal(content, &f.saved); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		f.saved.HighestReading += readingJump
 	} else if !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
@@ -127,10 +104,8 @@ func (w *snapshotWriter) applyReport(report *device.Report) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, update := range report.Readings {
-		r := update.Reading
-		w.current.HighestReading = max(w.current.HighestReading, r.Number)
-		if r.MoveNumber+r.PassageNumber+r.Terminals[grid.From].LossNumber+r.Terminals[grid.To].LossNumber > 0 {
-			w.current.Switches[w.model.Switches[update.Switch].ID] = r
+		if r := &update.Reading; r.Event.Cause != switchio.CauseNone && !r.IsReplay {
+			w.current.Switches[w.model.Switches[update.Switch].ID] = savedSwitch{r.Event.Closed, r.Event.Cause}
 		}
 	}
 	for _, record := range report.Records {

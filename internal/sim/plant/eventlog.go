@@ -9,32 +9,35 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// startEventLog makes the state in r event 0, with random loss counts, and draws a cabinet id if r has none.
+// startEventLog gives event 0 of r random loss counts, and draws a cabinet id if r has none.
 func startEventLog(r *switchio.Reading, seed uint64, index grid.SwitchIndex) {
 	random := rand.NewPCG(seed, 0x6361_6269<<32|uint64(index))
 	r.Cabinet = cmp.Or(r.Cabinet, uint32(random.Uint64()), 1)
-	r.Event = switchio.Event{Closed: r.Closed, Cause: r.Cause}
-	for side, terminal := range r.Terminals {
-		r.Event.Live[side], r.Event.LossCounts[side] = terminal.Live, uint32(random.Uint64())
-	}
+	r.Event.LossCounts = [2]uint32{uint32(random.Uint64()), uint32(random.Uint64())}
 }
 
-// recordEvent adds the event, if any, of a change that the switch's reading already shows.
+// recordEvent adds the event, if any, that a change amounts to.
 func (s *Switches) recordEvent(now time.Duration, c change) {
-	h := c.hosted
+	h, sense := c.hosted, c.sense
 	r, previous := &h.Reading, h.Reading.Event
 	event := switchio.Event{
-		Sequence: previous.Sequence + 1, Time: now, Closed: r.Closed, Cause: r.Cause, LossCounts: previous.LossCounts,
-		HasSag:     r.SagNumber != 0 && now-r.SagTime <= s.settings.SenseTime,
-		TestFailed: c.quantities[quantityContacts] && c.sense.Outcome == switchio.OutcomeLineTestFailed,
+		Sequence: previous.Sequence + 1, Time: now, Closed: previous.Closed, Cause: previous.Cause, Live: previous.Live, LossCounts: previous.LossCounts,
+		HasSag:     r.SagCount != 0 && now-h.saggedAt <= s.settings.SenseTime,
+		TestFailed: c.quantities[quantityContacts] && sense.Outcome == switchio.OutcomeLineTestFailed,
 	}
-	for side, terminal := range r.Terminals {
-		if event.Live[side] = terminal.Live; previous.Live[side] && !terminal.Live {
+	for side, q := range voltageQuantities {
+		if c.quantities[q] {
+			event.Live[side] = sense.State.Live[side]
+		}
+		if previous.Live[side] && !event.Live[side] {
 			event.LossCounts[side]++
 		}
 	}
 	if c.quantities[quantityIndicators] {
-		event.Passage = c.sense.Passage
+		event.Passage = sense.Passage
+	}
+	if c.quantities[quantityContacts] && sense.Moved != switchio.CauseNone {
+		event.Closed, event.Cause = sense.State.Closed, sense.Moved
 	}
 	hasMoved := event.Closed != previous.Closed
 	if !hasMoved && event.Live == previous.Live && event.Passage == switchio.NoPassage && !event.TestFailed {

@@ -174,8 +174,7 @@ func (x *Index) ListSwitches(feeder Feeder) []SwitchSetup {
 			OpenTime:  x.model.Switches[layout.Index].GetOpenTime(scenario.Milliseconds(x.switching.OpenMS)),
 			CloseTime: x.model.Switches[layout.Index].GetCloseTime(scenario.Milliseconds(x.switching.CloseMS)),
 			Reading: switchio.Reading{
-				Number: 1, Closed: state.Closed, LineTest: layout.LineTest,
-				Terminals: [2]switchio.Terminal{{Live: state.Live[0]}, {Live: state.Live[1]}},
+				Number: 1, LineTest: layout.LineTest, Event: switchio.Event{Closed: state.Closed, Live: state.Live},
 			},
 		}
 	}

@@ -26,7 +26,7 @@ func TestCloseNeedsItsSupplyThroughout(t *testing.T) {
 		f.advanceTime(time.Millisecond)
 		f.moveByHand(c.moved, c.second)
 		f.advanceTime(time.Second)
-		if r := f.getReading("tie"); r.Closed || r.Outcome != c.expectedOutcome || f.records[len(f.records)-1] != c.expectedRecord {
+		if r := f.getReading("tie"); r.Event.Closed || r.Outcome != c.expectedOutcome || f.records[len(f.records)-1] != c.expectedRecord {
 			t.Errorf("%s: reading is %+v and records are %q, expected %q", name, r, f.records, c.expectedRecord)
 		}
 	}

@@ -125,7 +125,7 @@ func (f *fixture) expectRecords(expected ...string) {
 func (f *fixture) expectPassages(expected map[string]switchio.Direction) {
 	f.t.Helper()
 	for id := range f.readings {
-		if actual := f.getReading(id).Passage; actual != expected[id] {
+		if actual := f.getSensedParts(id).passage.Passage; actual != expected[id] {
 			f.t.Errorf("switch %s: passage is %d, expected %d", id, actual, expected[id])
 		}
 	}
@@ -145,10 +145,10 @@ func TestRecloserTripsInOneReading(t *testing.T) {
 	f.expectRecords("0s fault a4", "80ms switch recopenprotection")
 	f.expectPassages(map[string]switchio.Direction{"cb1": switchio.Forward, "sw1": switchio.Forward, "rec": switchio.Forward, "sw2": switchio.Reverse})
 	r := f.getReading("rec")
-	if n := before + 1; r.Number != n || r.MoveNumber != n || r.PassageNumber != n || r.Terminals[grid.To].LossNumber != n || !r.Terminals[grid.From].Live {
+	if n := before + 1; r.Number != n || r.Event.Closed || r.Event.Passage != switchio.Forward || r.Event.Live != [2]bool{true, false} {
 		t.Errorf("the recloser's reading is %+v, expected the move, the passage and the loss in reading %d", r, n)
 	}
-	if tie := f.getReading("tie"); tie.Terminals[grid.To].Live || !tie.Terminals[grid.From].Live {
+	if tie := f.getReading("tie"); tie.Event.Live[grid.To] || !tie.Event.Live[grid.From] {
 		t.Errorf("the other feeder's tie reads %+v, expected only its `to` side dead", tie)
 	}
 	for id, expected := range map[string]uint32{"cb3": 1, "sw1": 1, "cb2": 0, "sw2": 1} {
@@ -202,7 +202,7 @@ func TestBackfedFaultTripsBackup(t *testing.T) {
 	f.expectCurrent("cb2", 100)
 	f.injectFaults("a3")
 	f.expectPassages(map[string]switchio.Direction{"cb2": switchio.Forward, "tie": switchio.Forward, "sw2": switchio.Forward})
-	if f.getReading("cb2").Closed || !f.getReading("cb1").Closed {
+	if f.getReading("cb2").Event.Closed || !f.getReading("cb1").Event.Closed {
 		t.Fatalf("records are %q, expected cb2 alone to trip", f.records)
 	}
 }
@@ -212,7 +212,7 @@ func TestEveryPathOfJoinedSourcesTrips(t *testing.T) {
 	f.moveByHand("tie", scenario.PositionClosed)
 	f.moveByHand("loop", scenario.PositionClosed)
 	f.injectFaults("a1")
-	if r := f.getReading("sw1"); r.Terminals[grid.From].Live {
+	if r := f.getReading("sw1"); r.Event.Live[grid.From] {
 		t.Fatalf("the fault is live after %q", f.records)
 	}
 }
@@ -248,7 +248,7 @@ func TestIsolatingOpenAbortsWhenVoltageReturns(t *testing.T) {
 	f.advanceTime(99 * time.Millisecond)
 	f.moveByHand("cb1", scenario.PositionClosed)
 	f.expectOutcome("sw1", switchio.Request{ID: 2}, switchio.OutcomeLive) // refused as busy
-	if r := f.getReading("sw1"); !r.Closed || r.RequestID != 1 {
+	if r := f.getReading("sw1"); !r.Event.Closed || r.RequestID != 1 {
 		t.Fatalf("reading is %+v, expected a closed switch and request 1", r)
 	}
 }

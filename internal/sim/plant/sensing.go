@@ -120,9 +120,8 @@ func (s *Switches) senseChanges(now time.Duration) {
 	for at := s.changes.NextDeadline(); at <= now; at = s.changes.NextDeadline() {
 		c, _ := s.changes.PopDue(at)
 		r, before := &c.hosted.Reading, c.hosted.Reading
-		if c.updateReading(at, r.Number+1); *r != before {
+		if s.updateReading(at, c); *r != before {
 			r.Number++
-			s.recordEvent(at, c)
 		}
 		if c.quantities[quantityCurrent] {
 			r.CurrentA = c.sense.State.CurrentA
@@ -134,36 +133,14 @@ func (s *Switches) senseChanges(now time.Duration) {
 	}
 }
 
-// updateReading applies the change, except for the current, as the reading with the given number.
-func (c *change) updateReading(now time.Duration, number uint64) {
-	r, sense := &c.hosted.Reading, c.sense
-	if c.quantities[quantityIndicators] && sense.Sag {
-		r.SagCount, r.SagNumber, r.SagTime = r.SagCount+1, number, now
+// updateReading applies a change, except for the current.
+func (s *Switches) updateReading(now time.Duration, c change) {
+	r := &c.hosted.Reading
+	if c.quantities[quantityIndicators] && c.sense.Sag {
+		r.SagCount, c.hosted.saggedAt = r.SagCount+1, now
 	}
-	if c.quantities[quantityIndicators] && sense.Passage != switchio.NoPassage {
-		r.Passage, r.PassageNumber, r.PassageTime = sense.Passage, number, now
+	if c.quantities[quantityContacts] && c.sense.Outcome != switchio.OutcomeNone {
+		r.Outcome, r.Moving = c.sense.Outcome, false
 	}
-	for side, q := range voltageQuantities {
-		if !c.quantities[q] {
-			continue
-		}
-		terminal := &r.Terminals[side]
-		if terminal.Live = sense.State.Live[side]; !terminal.Live {
-			terminal.LossNumber, terminal.LossTime = number, now
-		} else if terminal.LossNumber != 0 {
-			terminal.OutageDuration = now - terminal.LossTime
-		}
-	}
-	if !c.quantities[quantityContacts] {
-		return
-	}
-	if sense.Moved != switchio.CauseNone {
-		r.Closed, r.Cause, r.MoveNumber, r.MoveTime = sense.State.Closed, sense.Moved, number, now
-	}
-	if sense.Outcome != switchio.OutcomeNone {
-		r.Outcome, r.Moving = sense.Outcome, false
-	}
-	if sense.Outcome == switchio.OutcomeLineTestFailed {
-		r.FailedTestEpoch, r.FailedTestTime = c.hosted.request.Epoch, now
-	}
+	s.recordEvent(now, c)
 }

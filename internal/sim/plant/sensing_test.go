@@ -11,6 +11,30 @@ import (
 
 const seedCount = 400
 
+// sensedParts holds the latest event of each kind, or a zero event.
+type sensedParts struct {
+	passage, move switchio.Event
+	losses        [2]switchio.Event
+}
+
+func (f *fixture) getSensedParts(id string) (parts sensedParts) {
+	for index, r := range f.readings[id][1:] {
+		previous := f.readings[id][index].Event
+		if r.Event.Passage != switchio.NoPassage {
+			parts.passage = r.Event
+		}
+		if r.Event.Closed != previous.Closed {
+			parts.move = r.Event
+		}
+		for side := range parts.losses {
+			if r.Event.LossCounts[side] != previous.LossCounts[side] {
+				parts.losses[side] = r.Event
+			}
+		}
+	}
+	return parts
+}
+
 func TestTripIsSensedInSeparateReadings(t *testing.T) {
 	const tripAt, senseTime = 80 * time.Millisecond, 40 * time.Millisecond
 	var moveDelay, lossDelay time.Duration
@@ -19,19 +43,19 @@ func TestTripIsSensedInSeparateReadings(t *testing.T) {
 		f := newSeededFixture(t, testNetwork, scenario.Default(), seed)
 		f.injectFaults("a4")
 		for _, id := range []string{"rec", "sw2"} {
-			r := f.getReading(id)
-			loss := r.Terminals[grid.To]
-			if r.PassageNumber == 0 || r.PassageNumber >= loss.LossNumber || r.SagNumber != r.PassageNumber ||
-				r.MoveNumber == loss.LossNumber || r.MoveNumber == r.PassageNumber || r.Terminals[grid.From].LossNumber == loss.LossNumber {
+			r := f.getSensedParts(id)
+			loss := r.losses[grid.To]
+			if !r.passage.HasSag || r.passage.Sequence >= loss.Sequence ||
+				r.move.Sequence == loss.Sequence || r.move.Sequence == r.passage.Sequence || r.losses[grid.From].Sequence == loss.Sequence {
 				t.Fatalf("seed %d: switch %s reads %+v, expected separate readings, and the passage and the sag before the loss", seed, id, r)
 			}
-			if r.PassageTime < tripAt || r.PassageTime > loss.LossTime || max(loss.LossTime, r.MoveTime) > tripAt+senseTime+clockStep {
+			if r.passage.Time < tripAt || r.passage.Time > loss.Time || max(loss.Time, r.move.Time) > tripAt+senseTime+clockStep {
 				t.Fatalf("seed %d: switch %s reads %+v, expected every change within %v of the trip", seed, id, r, senseTime)
 			}
 		}
-		r := f.getReading("rec")
-		moveDelay, lossDelay = moveDelay+r.MoveTime-tripAt, lossDelay+r.Terminals[grid.To].LossTime-tripAt
-		if r.MoveNumber < r.Terminals[grid.To].LossNumber {
+		r := f.getSensedParts("rec")
+		moveDelay, lossDelay = moveDelay+r.move.Time-tripAt, lossDelay+r.losses[grid.To].Time-tripAt
+		if r.move.Sequence < r.losses[grid.To].Sequence {
 			moveFirstCount++
 		}
 	}
@@ -55,10 +79,10 @@ func TestChangesOfOneQuantityStayInOrder(t *testing.T) {
 		f.advanceTime(40 * time.Millisecond)
 		readings, moveCount, voltageChangeCount := f.readings["sw1"], 0, 0
 		for index, r := range readings[1:] {
-			if r.Closed != readings[index].Closed {
+			if r.Event.Closed != readings[index].Event.Closed {
 				moveCount++
 			}
-			if r.Terminals[grid.To].Live != readings[index].Terminals[grid.To].Live {
+			if r.Event.Live[grid.To] != readings[index].Event.Live[grid.To] {
 				voltageChangeCount++
 			}
 		}
@@ -75,7 +99,7 @@ func TestPassagePrecedesLossFromAnotherCause(t *testing.T) {
 		f.advanceTime(81 * time.Millisecond)
 		f.moveByHand("cb1", scenario.PositionOpen)
 		f.advanceTime(time.Second)
-		if r := f.getReading("sw1"); r.PassageNumber == 0 || r.PassageNumber >= min(r.Terminals[grid.From].LossNumber, r.Terminals[grid.To].LossNumber) {
+		if r := f.getSensedParts("sw1"); r.passage.Sequence == 0 || r.passage.Sequence >= min(r.losses[grid.From].Sequence, r.losses[grid.To].Sequence) {
 			t.Fatalf("seed %d: reading is %+v, expected the passage before both losses", seed, r)
 		}
 	}
@@ -90,12 +114,12 @@ func TestCurrentAndRefusalRevealNoUnsensedChange(t *testing.T) {
 		f.expectOutcome("loop", switchio.Request{Close: true}, switchio.OutcomeDead)
 		f.expectCurrent("cb1", 0)
 		for _, r := range f.readings["cb1"] {
-			if r.CurrentA == 0 && (r.Closed || r.Terminals[grid.To].Live) {
+			if r.CurrentA == 0 && (r.Event.Closed || r.Event.Live[grid.To]) {
 				t.Fatalf("seed %d: reading is %+v, expected the current to fall after the move and the loss", seed, r)
 			}
 		}
 		for _, r := range f.readings["loop"] {
-			if r.Outcome == switchio.OutcomeDead && (r.Terminals[grid.From].Live || r.Terminals[grid.To].Live) {
+			if r.Outcome == switchio.OutcomeDead && (r.Event.Live[grid.From] || r.Event.Live[grid.To]) {
 				t.Fatalf("seed %d: reading is %+v, expected the refusal after both losses", seed, r)
 			}
 		}

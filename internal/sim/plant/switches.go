@@ -70,6 +70,8 @@ type hostedSwitch struct {
 	sensedAt [quantityCount]time.Duration
 	// events holds the retained events, once there is one after the initial state.
 	events []switchio.Event
+	// saggedAt is when the latest sag was sensed.
+	saggedAt time.Duration
 
 	// The latest travel.
 	travelNumber uint64
@@ -92,7 +94,7 @@ func NewSwitches(settings Settings, setups []SwitchSetup) *Switches {
 	for _, setup := range setups {
 		r := &setup.Reading
 		startEventLog(r, settings.Seed, setup.Index)
-		actual := SwitchState{Closed: r.Closed, Live: [2]bool{r.Terminals[grid.From].Live, r.Terminals[grid.To].Live}}
+		actual := SwitchState{Closed: r.Event.Closed, Live: r.Event.Live}
 		s.hosted[setup.Index] = &hostedSwitch{SwitchSetup: setup, actual: actual, random: *rand.NewPCG(settings.Seed, 0x7365_6e73<<32|uint64(setup.Index))}
 	}
 	return s
@@ -138,7 +140,7 @@ func (s *Switches) startRequest(now time.Duration, h *hostedSwitch, request swit
 		r.Outcome = switchio.OutcomeLocal
 	case now > request.Deadline:
 		r.Outcome = switchio.OutcomeExpired
-	case r.Closed == request.Close:
+	case r.Event.Closed == request.Close:
 		r.Outcome = switchio.OutcomeDone
 	case request.Close && request.AwaitSupply && !request.DeadClose && !r.Event.Live[getSupplySide(&request)]:
 		r.Outcome, r.Moving, h.request = switchio.OutcomeWaiting, true, request
