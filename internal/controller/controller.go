@@ -201,6 +201,10 @@ func (c *Controller) NextDeadline() time.Duration {
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink.Downlink) {
+	if m.IsProbe {
+		c.uplink.observeProbe(now, m)
+		return
+	}
 	if m.WitnessTerm == 0 {
 		if m.Poll {
 			c.queueLeaderlessReply(now, replica, m)

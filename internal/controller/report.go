@@ -10,11 +10,11 @@ import (
 // receivedStamp is a reading of a replica's clock. A status that echoes it was sampled after that reading.
 type receivedStamp struct {
 	clock             uint32
-	stamp, receivedBy time.Duration
+	stamp, receivedAt time.Duration
 }
 
 func newReceivedStamp(now time.Duration, m *fieldlink.Downlink) receivedStamp {
-	return receivedStamp{m.Clock, m.Stamp, now.Truncate(time.Millisecond) + time.Millisecond}
+	return receivedStamp{m.Clock, m.Stamp, now}
 }
 
 // reportHistory tracks what the leader holds, so that reports can omit it.
@@ -66,7 +66,7 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		Sequence: s.Event.Sequence, LossCounts: s.Event.LossCounts, Closed: s.Event.Closed, Cause: s.Event.Cause, Live: s.Event.Live,
 		Moving: s.Moving || c.actuator.isBusy(), Local: s.Local, HasLineTest: s.LineTest, CurrentA: uint32(max(s.CurrentA, 0) + 0.5),
 		Epoch: c.durable.epoch, Result: c.actuator.result, GrantVersion: c.inhibit.effectiveVersion,
-		Clock: echo.clock, Stamp: echo.stamp, ContactTime: echo.receivedBy,
+		Clock: echo.clock, Stamp: echo.stamp, ContactTime: echo.receivedAt.Truncate(time.Millisecond) + time.Millisecond,
 		WitnessTerm: c.durable.witnessTerm, WitnessIndex: c.durable.witnessIndex,
 	}
 	c.history.recordStatus(&status)

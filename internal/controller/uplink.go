@@ -22,14 +22,16 @@ type uplink struct {
 	leader   int
 	cursor   int // the replica that got the last report that needs an answer
 	schedule fieldlink.Schedule
-	// echo is the leader's newest stamp.
-	echo receivedStamp
+	// echo is the leader's newest stamp, and probed that of the last packet pair.
+	echo, probed receivedStamp
 	// unansweredCount reports have needed an answer in vain. The first had the time askedAt and the sequence askedSequence.
 	unansweredCount int
 	askedAt         time.Duration
 	askedSequence   uint64
 	heartbeatAt     time.Duration
 	hasSagged       bool
+	// probeGap goes into the next report, unless it is 0.
+	probeGap time.Duration
 
 	// The leader's message with the stamp asked is owed a reply at replyAt, which is Never once it has one.
 	asked            receivedStamp
@@ -83,6 +85,13 @@ func (c *Controller) followLeader(now time.Duration, replica int, m *fieldlink.D
 	return true
 }
 
+// observeProbe has the gap of a packet pair reported, if its first message has arrived.
+func (u *uplink) observeProbe(now time.Duration, m *fieldlink.Downlink) {
+	if m.Clock == u.echo.clock && m.Stamp == u.echo.stamp && u.echo != u.probed {
+		u.probed, u.probeGap, u.replyAt = u.echo, max(now-u.echo.receivedAt, time.Microsecond), min(u.replyAt, max(now, u.replyAfter))
+	}
+}
+
 // queueLeaderlessReply answers a poll with no term. The reply echoes that
 // replica's own stamp, which proves it fresh, and nothing else changes.
 func (c *Controller) queueLeaderlessReply(now time.Duration, replica int, m *fieldlink.Downlink) {
@@ -131,8 +140,8 @@ func (c *Controller) sendReport(now time.Duration) {
 			detourCount = max(detourCount, min(int(u.schedule.DetourCount), c.pacing.ReplyDetours), 1)
 		}
 	}
-	report.Flags |= fieldlink.FlagSag.If(u.hasSagged)
-	u.hasSagged = false
+	report.Flags |= fieldlink.FlagSag.If(u.hasSagged) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
+	report.ProbeGap, u.probeGap, u.hasSagged = u.probeGap, 0, false
 	if datagram := c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report); c.isGathered(report.Flags) && u.unansweredCount == 1 && c.changes.urgency < urgencyEvidence {
 		c.sendGathered(now, datagram)
 	} else {

@@ -52,6 +52,12 @@ const (
 	airTimeUnit   = 250 * time.Microsecond
 )
 
+const (
+	// ProbeBytes is the size of a probe on the air.
+	ProbeBytes        = 180
+	probePaddingBytes = 128
+)
+
 // Downlink is a replica's message to a controller.
 type Downlink struct {
 	// Clock identifies the sender's boot, and Stamp is its monotonic time.
@@ -64,6 +70,9 @@ type Downlink struct {
 	Poll, SaveWitness bool
 	// UsesDetours has the reply copied through peers, as the message was.
 	UsesDetours bool
+	// IsProbe pads a message with no other content to about ProbeBytes on the air. The controller
+	// reports how long after the previous message with the same Stamp it arrived.
+	IsProbe bool
 	// Without HasAcknowledgement, the controller's next reports are full.
 	HasAcknowledgement bool
 	Acknowledgement    Acknowledgement
@@ -76,7 +85,7 @@ type Downlink struct {
 // Append appends the encoded message to data.
 func (m *Downlink) Append(data []byte) []byte {
 	s, c := &m.Schedule, &m.Command
-	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil, m.UsesDetours)))
+	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil, m.UsesDetours, m.IsProbe)))
 	data = appendUvarints(appendUint32s(data, m.Clock), ToMilliseconds(m.Stamp), m.WitnessTerm, m.WitnessIndex)
 	if m.HasAcknowledgement {
 		data = appendUvarints(appendUint32s(data, m.Acknowledgement.TimeMS), m.Acknowledgement.Sequence)
@@ -95,6 +104,9 @@ func (m *Downlink) Append(data []byte) []byte {
 		}
 		data = append(data, grant...)
 	}
+	if m.IsProbe {
+		data = append(data, make([]byte, probePaddingBytes)...)
+	}
 	return data
 }
 
@@ -107,7 +119,7 @@ func (m *Downlink) Decode(payload []byte) error {
 	}
 	var hasSchedule, hasCommand, hasGrant bool
 	*m = Downlink{}
-	unpackBits(uint64(d.readFixed(1)), &m.Poll, &m.SaveWitness, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant, &m.UsesDetours)
+	unpackBits(uint64(d.readFixed(1)), &m.Poll, &m.SaveWitness, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant, &m.UsesDetours, &m.IsProbe)
 	m.Clock, m.Stamp, m.WitnessTerm, m.WitnessIndex = d.readFixed(4), d.readDuration(), d.readUvarint(), d.readUvarint()
 	if m.HasAcknowledgement {
 		m.Acknowledgement = Acknowledgement{d.readFixed(4), d.readUvarint()}
@@ -125,6 +137,9 @@ func (m *Downlink) Decode(payload []byte) error {
 		if m.Grant.UnmarshalVT(d.data) != nil {
 			return ErrMalformed
 		}
+		d.data = nil
+	}
+	if m.IsProbe {
 		d.data = nil
 	}
 	return d.finish()

@@ -26,6 +26,7 @@ const (
 	GroupGrant                         // GrantVersion
 	FlagWitnessSaved                   // the witness is on disk
 	FlagSag                            // the voltage has sagged since the previous report
+	FlagProbeGap                       // the report carries ProbeGap
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -55,6 +56,8 @@ type Report struct {
 	Flags Flags
 	// Events is gap-free, ends with event Sequence, and needs GroupState.
 	Events []switchio.Event
+	// ProbeGap is the time between the arrivals of the latest packet pair, in whole microseconds.
+	ProbeGap time.Duration
 }
 
 const (
@@ -76,6 +79,9 @@ func (r *Report) Append(data []byte) []byte {
 		data = appendUvarints(appendUint32s(data, r.Clock), ToMilliseconds(r.Stamp), r.WitnessTerm)
 	} else {
 		data = binary.LittleEndian.AppendUint16(data, uint16(ToMilliseconds(r.Stamp)))
+	}
+	if r.Flags.Has(FlagProbeGap) {
+		data = appendUvarints(data, uint64(r.ProbeGap.Microseconds()))
 	}
 	if r.Flags.Has(GroupWitness) {
 		data = appendUvarints(data, r.WitnessIndex)
@@ -121,6 +127,9 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 	} else {
 		expected := base.Stamp + r.ContactTime - base.ContactTime
 		r.Stamp = expected + time.Duration(int16(int64(d.readFixed(2))-expected.Milliseconds()))*time.Millisecond
+	}
+	if r.ProbeGap = 0; r.Flags.Has(FlagProbeGap) {
+		r.ProbeGap = time.Duration(uint32(d.readUvarint())) * time.Microsecond
 	}
 	if r.Flags.Has(GroupWitness) {
 		r.WitnessIndex = d.readUvarint()

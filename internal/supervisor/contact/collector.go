@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // A collector is a plain FIFO. The leader therefore holds messages in its own queues, by
@@ -57,6 +58,7 @@ type collector struct {
 	// byteTime is the air time of one byte.
 	byteTime  time.Duration
 	heartbeat time.Duration
+	probedAt  time.Duration
 	// Every heartbeat is answered until activeUntil.
 	activeUntil time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.
@@ -67,7 +69,7 @@ type collector struct {
 	queues                       [priorityCount][]grid.SwitchIndex
 }
 
-func newCollectors(model *grid.Model, settings Settings, now time.Duration) []collector {
+func newCollectors(model *grid.Model, now time.Duration) []collector {
 	collectors := make([]collector, len(model.Substations))
 	for i := range model.Switches {
 		if device := &model.Switches[i]; device.Remote {
@@ -75,12 +77,15 @@ func newCollectors(model *grid.Model, settings Settings, now time.Duration) []co
 		}
 	}
 	for i := range collectors {
-		c := &collectors[i]
-		c.byteTime, c.answeredAt = time.Duration(8*float64(time.Millisecond)/settings.CollectorKbitS), now
-		period := time.Duration(float64(c.controllerCount*heartbeatBytes) * float64(c.byteTime) / heartbeatShare)
-		c.heartbeat = max(minHeartbeat, (period + fieldlink.HeartbeatUnit - 1).Truncate(fieldlink.HeartbeatUnit))
+		collectors[i].answeredAt, collectors[i].probedAt = now, state.Never
 	}
 	return collectors
+}
+
+// setByteTime sets the collector's bandwidth, and the heartbeat period that it allows.
+func (c *collector) setByteTime(byteTime time.Duration) {
+	period := time.Duration(float64(c.controllerCount*heartbeatBytes) * float64(byteTime) / heartbeatShare)
+	c.byteTime, c.heartbeat = byteTime, max(minHeartbeat, (period+fieldlink.HeartbeatUnit-1).Truncate(fieldlink.HeartbeatUnit))
 }
 
 func (m *Manager) getCollector(sw grid.SwitchIndex) *collector {

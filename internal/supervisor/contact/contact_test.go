@@ -151,3 +151,20 @@ func TestWitnessIsSavedOnRequest(t *testing.T) {
 		f.advanceTime(time.Second)
 	}
 }
+
+func TestBandwidthIsLearnedOnlyFromGapsThatAgree(t *testing.T) {
+	for coherenceMS, expectedKbitS := range map[float64]float64{100: 19.2, 0: 256} {
+		f := startFixture(t, func(r *scenario.Radio) { r.CollectorKbitS, r.CoherenceMS = 19.2, coherenceMS })
+		f.advanceTime(time.Minute)
+		if actual := 8 * float64(time.Millisecond) / float64(f.getCollector(breaker).byteTime); actual < 0.95*expectedKbitS || actual > 1.05*expectedKbitS {
+			t.Errorf("with a coherence of %g ms, the bandwidth is %.1f kbit/s, expected %g", coherenceMS, actual, expectedKbitS)
+		}
+	}
+}
+
+func TestCommandAndResultTakeADetourAroundAFailedUplink(t *testing.T) {
+	f, address := startFixture(t, removeDelayTail), fieldlink.ControllerAddress(int(sectionalizer))
+	f.isDropped = func(from, to fieldlink.Address) bool { return min(from, to).IsReplica() && max(from, to) == address }
+	f.runCommand(sectionalizer, &statepb.Command{}, fieldlink.ResultDone)
+	f.expectSilence(sectionalizer, false)
+}

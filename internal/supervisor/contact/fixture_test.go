@@ -75,7 +75,7 @@ func startFixture(t *testing.T, change func(*scenario.Radio)) *fixture {
 	f.plant.SetTimeZero(0)
 	f.Manager = NewManager(Config{
 		Model: model, Committed: state.New(model, 0), Draft: state.New(model, 0), Links: telemetry.NewTable(model, localClock), Field: f,
-		Settings: Settings{CollectorKbitS: played.Radio.CollectorKbitS, SenseTime: 40 * time.Millisecond, OpenTime: 100 * time.Millisecond, CloseTime: 400 * time.Millisecond},
+		Settings: Settings{CollectorKbitS: 256, SenseTime: 40 * time.Millisecond, OpenTime: 100 * time.Millisecond, CloseTime: 400 * time.Millisecond},
 		Counters: map[string]uint64{}, Logger: slog.New(slog.DiscardHandler), Term: 1,
 	}, 0)
 	f.advanceTime(10 * time.Second)

@@ -40,6 +40,9 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	if len(link.Events) > 0 || flags.Has(fieldlink.FlagSag) {
 		m.getCollector(sw).activeUntil = m.now + activityHold
 	}
+	if flags.Has(fieldlink.FlagProbeGap) {
+		m.updateBandwidth(sw)
+	}
 	m.checkAnswer(sw)
 	m.observeAcceptance(sw)
 	if hasChanged || link.Status.Sequence != record.Sequence {

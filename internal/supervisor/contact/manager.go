@@ -31,7 +31,7 @@ type Field interface {
 
 // Settings describes the field equipment.
 type Settings struct {
-	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
+	// CollectorKbitS is the bandwidth of one substation's radio collector, each way. A much lower measured one replaces it.
 	CollectorKbitS float64
 	// SenseTime is the longest sensing delay. OpenTime and CloseTime apply to a switch with no times of its own.
 	SenseTime, OpenTime, CloseTime time.Duration
@@ -124,11 +124,14 @@ func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
 		Config: config, now: now, since: now, resumedAt: now, sweepAt: now, drainAt: noDeadline,
-		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, config.Settings, now),
+		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, now),
 	}
 	for i := range m.contacts {
 		sw := grid.SwitchIndex(i)
 		m.discardUnprovedCabinet(sw)
+		if m.getCollector(sw).heartbeat == 0 {
+			m.updateBandwidth(sw)
+		}
 		link, record := m.Links.Link(sw), m.Draft.Switch(sw)
 		m.contacts[i] = contact{sentAt: state.Never, askedAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
 		m.overdueAt[i] = now + m.getHeartbeatGap(sw)

@@ -64,6 +64,9 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 		message.UsesDetours, detours = true, m.chooseDetours(sw, count, byteCount)
 	}
 	m.Field.Send(sw, message, detours...)
+	if message.WitnessTerm != 0 && command == nil && detours == nil && !c.isSilent {
+		m.sendProbe(sw)
+	}
 }
 
 // getAskDetourCount returns through how many neighbours the poll or the command that was just counted is copied.

@@ -14,7 +14,8 @@ func (t *Table) Convert(model *grid.Model) *Table {
 		}
 		converted.links[sw] = t.links[earlier]
 		converted.heardCount++
-		converted.roundTrips[model.Switches[sw].Substation] = t.roundTrips[t.model.Switches[earlier].Substation]
+		to, from := model.Switches[sw].Substation, t.model.Switches[earlier].Substation
+		converted.roundTrips[to], converted.bandwidths[to] = t.roundTrips[from], t.bandwidths[from]
 	}
 	return converted
 }

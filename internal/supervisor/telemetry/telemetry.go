@@ -92,6 +92,7 @@ type Table struct {
 	model      *grid.Model
 	links      []Link
 	roundTrips []roundTrip // by substation
+	bandwidths []bandwidth // by substation
 	heardCount int
 	// report is reused, so that Record does not allocate.
 	report fieldlink.Report
@@ -102,6 +103,7 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 	return &Table{
 		Clocks:     Clocks{Local: localClock},
 		model:      model,
+		bandwidths: make([]bandwidth, len(model.Substations)),
 		links:      slices.Repeat([]Link{unheardLink}, len(model.Switches)),
 		roundTrips: slices.Repeat([]roundTrip{{initialRoundTrip, initialRoundTrip, medianStepShare / 4}}, len(model.Substations)),
 	}
@@ -181,6 +183,9 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 	}
 	if contactAt != state.Never {
 		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - contactAt - (report.Time - report.ContactTime))
+	}
+	if report.Flags.Has(fieldlink.FlagProbeGap) {
+		t.bandwidths[t.model.Switches[sw].Substation].addSample(report.ProbeGap)
 	}
 	t.storeReport(now, sw, report)
 	link.SampledAfter = sampledAfter
