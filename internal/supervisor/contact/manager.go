@@ -78,6 +78,8 @@ type contact struct {
 	// askAt is when the next of them is due, and timerAt is the contact's earliest entry in the timers.
 	askAt, timerAt time.Duration
 	silentSince    time.Duration
+	// lastCountedAt is when the last of the first minAskCount attempts was sent.
+	lastCountedAt time.Duration
 	// A silent controller is asked often until neededUntil.
 	neededUntil time.Duration
 	// savedWitness is the highest log index that the controller has reported as on its disk.

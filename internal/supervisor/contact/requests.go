@@ -44,7 +44,7 @@ func (m *Manager) HandleRelease(sw grid.SwitchIndex) { m.markDue(sw) }
 // CancelCommand has the controller consume the epoch of the pending command, unless its mechanism has started. It is idempotent.
 func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
 	if c := &m.contacts[sw]; m.adoptCommand(sw) != nil && !c.isCancelled {
-		c.isCancelled, c.askAt, c.askCount = true, m.now, min(c.askCount, 1)
+		c.isCancelled, c.askAt = true, m.now
 		m.markDue(sw)
 	}
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// The silence timeout is the longer of these.
 	minSilenceTimeout = 400 * time.Millisecond
+	// It also takes minAskCount attempts, the last of them a round trip ago.
+	minAskCount = 3
 	// maxAnswerDelay is the slowest answer that shows a usable link, unless the silence timeout is longer.
 	maxAnswerDelay = 1500 * time.Millisecond
 
@@ -44,7 +46,7 @@ func (m *Manager) GetHeartbeatTimeout(sw grid.SwitchIndex) time.Duration {
 
 // getHeartbeatGap returns the time after a status at which the next heartbeat counts as lost.
 func (m *Manager) getHeartbeatGap(sw grid.SwitchIndex) time.Duration {
-	return m.getCollector(sw).heartbeat + m.Links.RoundTrip(sw)*3/2
+	return m.getCollector(sw).heartbeat + m.Links.RoundTrip(sw)*5/2
 }
 
 // getReplyTimeout returns the time after which a message or its reply has probably been lost.
@@ -63,10 +65,10 @@ func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {
 // getSilenceDeadline returns when the controller becomes silent unless it answers, or noDeadline.
 func (m *Manager) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 	c := &m.contacts[sw]
-	if c.askedAt == state.Never || c.isSilent {
+	if c.askCount < minAskCount || c.isSilent {
 		return noDeadline
 	}
-	return max(c.askedAt, m.resumedAt) + m.getSilenceTimeout(sw)
+	return max(max(c.askedAt, m.resumedAt)+m.getSilenceTimeout(sw), c.lastCountedAt+m.Links.RoundTrip(sw)+m.inputDelay)
 }
 
 func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {

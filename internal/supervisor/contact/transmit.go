@@ -23,8 +23,9 @@ const (
 )
 
 var (
-	askPercent  = experiment.GetInt("ASK_PERCENT", 75)
-	askAirTimes = experiment.GetInt("ASK_AIR_TIMES", 0)
+	spareAskPercent = experiment.GetInt("SPARE_ASK_PERCENT", 125)
+	askPercent      = experiment.GetInt("ASK_PERCENT", 75)
+	askAirTimes     = experiment.GetInt("ASK_AIR_TIMES", 0)
 )
 
 // sendMessage sends one message with all that is due to the controller of sw.
@@ -93,6 +94,12 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
 	interval := max(minAskInterval, m.Links.RoundTrip(sw)*time.Duration(askPercent)/100) + time.Duration(askAirTimes)*reportBytes*collector.byteTime + m.inputDelay
+	if !isCommand && !c.isUrgent {
+		interval += m.Links.RoundTrip(sw) * time.Duration(spareAskPercent) / 100
+	}
+	if c.askCount <= minAskCount {
+		c.lastCountedAt = m.now
+	}
 	if c.isSilent {
 		m.silentPolls.spendTokens(m.now, silentPollGap)
 		if interval = max(interval, silentAskInterval); m.now >= c.neededUntil {

@@ -39,7 +39,7 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	// A close sent over a failed downlink would stay in doubt, so it needs more recent contact than an open.
 	maxContactAge, travelTime := time.Duration(0), device.GetCloseTime(r.Settings.CloseTime)
 	if !step.Close {
-		maxContactAge, travelTime = r.Contacts.GetHeartbeatTimeout(sw), device.GetOpenTime(travelTime)
+		travelTime = device.GetOpenTime(travelTime)
 	}
 	if !r.Contacts.IsReady(sw, maxContactAge) {
 		return errAwaitingStatus
