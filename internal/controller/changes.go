@@ -35,7 +35,12 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	for side, isLive := range s.Event.Live {
 		hasLost, hasReturned = hasLost || !isLive && previous.Event.Live[side], hasReturned || isLive && !previous.Event.Live[side]
 	}
-	c.uplink.hasSagged = c.uplink.hasSagged || s.SagCount != previous.SagCount
+	if u := &c.uplink; s.SagCount != previous.SagCount {
+		if span := time.Duration(p.SagBursts) * u.schedule.BurstTime; !u.hasSagged {
+			u.quietUntil = now + c.drawDelay(span/2, span)
+		}
+		u.hasSagged = true
+	}
 	hasMoved := s.Event.Closed != previous.Event.Closed
 	switch {
 	case hasMoved && s.isDead() && !hasLost, s.Event.Closed && s.Event.Live == [2]bool{true, true}:
@@ -51,12 +56,12 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	case hasLost && s.isDead() && c.isEvidenceNeeded():
 		c.scheduleReport(now, urgencyEvidence)
 	case hasLost:
-		span := time.Duration(p.DeferSize) * c.uplink.schedule.AirTime
+		span := time.Duration(p.DeferSize) * c.uplink.schedule.BurstTime / 100
 		c.scheduleReport(now+c.drawDelay(span/4, span), urgencyRoutine)
 	case s.Local != previous.Local:
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:
-		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+time.Duration(p.ReturnSize)*c.uplink.schedule.AirTime), urgencyRoutine)
+		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+time.Duration(p.ReturnSize)*c.uplink.schedule.BurstTime/100), urgencyRoutine)
 	}
 }
 
@@ -70,6 +75,9 @@ func (c *Controller) getMoveUrgency() urgency {
 
 // isEvidenceNeeded reports that fault current is known to have entered an adjacent segment.
 func (c *Controller) isEvidenceNeeded() bool {
+	if sides := &c.isolation.sides; c.pacing.PathDefer > 0 && (sides[fromSide].own.isIn || sides[toSide].own.isIn) {
+		return c.isFaulted(fromSide) || c.isFaulted(toSide)
+	}
 	isFromEntered, _, _ := c.sumEvidence(fromSide)
 	isToEntered, _, _ := c.sumEvidence(toSide)
 	return isFromEntered || isToEntered
@@ -86,6 +94,8 @@ func (c *Controller) promoteLossReport(now time.Duration) {
 func (c *Controller) getChangeDetourCount() int {
 	count := int(c.uplink.schedule.DetourCount)
 	switch r := &c.changes; {
+	case r.sentCount > 1 && r.urgency == urgencyMove:
+		return max(min(count, c.pacing.RetryDetours), min(r.sentCount-2, 1))
 	case r.sentCount > 1:
 		return min(count, c.pacing.RetryDetours)
 	case r.urgency == urgencyEvidence:
@@ -121,14 +131,14 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 
 // getRetryWait returns how long the report that was just sent waits for its acknowledgement.
 func (c *Controller) getRetryWait() time.Duration {
-	r, p, roundTrip := &c.changes, c.pacing, c.uplink.schedule.RoundTrip
+	r, p, roundTrip, burstTime := &c.changes, c.pacing, c.uplink.schedule.RoundTrip, c.uplink.schedule.BurstTime
 	switch {
 	case r.urgency < urgencyMove:
-		return (time.Duration(p.RoutineRoundTrips)*roundTrip + time.Duration(p.BurstSize)*c.uplink.schedule.AirTime) << (r.sentCount - 1)
+		return (time.Duration(p.RoutineRoundTrips)*roundTrip + time.Duration(p.RoutineBursts)*burstTime) << (r.sentCount - 1)
 	case r.sentCount < p.UrgentCopies:
-		return p.CopyGap
+		return max(p.CopyGap, burstTime)
 	}
-	return roundTrip << (r.sentCount - p.UrgentCopies)
+	return (roundTrip + burstTime) << (r.sentCount - p.UrgentCopies)
 }
 
 // endChangeReport stops the retries once the leader holds the present state, and has committed every event.

@@ -142,7 +142,11 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 // HandleDatagram takes a datagram from the radio. It does not retain data.
 func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 	if c.sensor.isAttached {
+		echo := c.uplink.echo
 		fieldlink.UnpackDatagram(data, func(sealed []byte) { c.handleSealedDatagram(now, sealed) })
+		if c.uplink.echo != echo {
+			c.uplink.lastHop, _, _ = fieldlink.ParseHeader(data)
+		}
 	}
 }
 
@@ -228,7 +232,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 	if asked := newReceivedStamp(now, m); isNewGrant || (m.Poll || hasCommand) && (asked.clock != u.asked.clock || asked.stamp > u.asked.stamp) {
 		replyAt := max(now, u.replyAfter)
 		if isNewCommand {
-			replyAt += c.pacing.CommandReplyDelay + time.Duration(c.pacing.CommandReplySize)*u.schedule.AirTime
+			replyAt += c.pacing.CommandReplyDelay + time.Duration(c.pacing.CommandReplySize)*u.schedule.BurstTime/100
 		}
 		u.asked, u.replyAt, u.replyUsesDetours = asked, min(u.replyAt, replyAt), m.UsesDetours
 	}

@@ -45,6 +45,7 @@ func (c *Controller) sendDetours(now time.Duration, report *fieldlink.Report, re
 	if count == 0 {
 		return
 	}
+	report.Flags |= fieldlink.FlagDetour
 	for _, via := range c.chooseDetours(count) {
 		replica = c.findNextReplica(replica, c.uplink.schedule.ReachableReplicas)
 		if forward, hasLink := c.endpoint.SealForward(via, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), report).Data); hasLink {
@@ -53,13 +54,17 @@ func (c *Controller) sendDetours(now time.Duration, report *fieldlink.Report, re
 	}
 }
 
-// chooseDetours returns up to count peers, from a random start. Those that have reported the present outage come first.
+// chooseDetours returns up to count peers, from a random start. First come the one that has
+// delivered the leader's newest message, and those that have reported the present outage.
 func (c *Controller) chooseDetours(count int) (chosen []fieldlink.Address) {
 	var candidates []*peer
 	for side := range c.isolation.sides {
 		for i := range c.isolation.sides[side].peers {
 			candidates = append(candidates, &c.isolation.sides[side].peers[i])
 		}
+	}
+	if !c.uplink.lastHop.IsReplica() {
+		chosen = append(chosen, c.uplink.lastHop)
 	}
 	start := int(c.random.Uint64() >> 48)
 	for _, isHeard := range []bool{true, false} {

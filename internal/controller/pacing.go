@@ -19,8 +19,8 @@ type Pacing struct {
 	// The retries then start after one round trip, and each waits twice as long.
 	UrgentCopies int
 	CopyGap      time.Duration
-	// The first retry of any other change waits RoutineRoundTrips, plus the air time of BurstSize reports.
-	RoutineRoundTrips, BurstSize int
+	// The first retry of any other change waits RoutineRoundTrips, plus RoutineBursts.
+	RoutineRoundTrips, RoutineBursts int
 	// A return of voltage is reported after ReturnDelay plus up to ReturnJitter,
 	// which is after the next round of a search for a hidden fault, unless a heartbeat comes first.
 	ReturnDelay, ReturnJitter time.Duration
@@ -33,7 +33,9 @@ type Pacing struct {
 	DeferSize, ReturnSize int
 	// These limit the detours of a report that tells of no move.
 	EvidenceDetours, RoutineDetours, RetryDetours, ReplyDetours int
-	CloseUrgency                                                int
+	// A heartbeat waits until SagBursts after a sag. With PathDefer, a passage that a peer has seen leave is no evidence.
+	SagBursts, PathDefer int
+	CloseUrgency         int
 	// GatherTime is how long a controller collects its peers' routine reports, or 0.
 	GatherTime time.Duration
 
@@ -60,13 +62,17 @@ func DefaultPacing() Pacing {
 		UrgentCopies:        2,
 		CopyGap:             110 * time.Millisecond,
 		RoutineRoundTrips:   3,
-		BurstSize:           60,
+		RoutineBursts:       4,
 		ReturnDelay:         1500 * time.Millisecond,
 		ReturnJitter:        300 * time.Millisecond,
 		ReplyGap:            20 * time.Millisecond,
 		EvidenceDetours:     1,
 		RetryDetours:        1,
 		ReplyDetours:        1,
+		CommandReplyDelay:   150 * time.Millisecond,
+		CommandReplySize:    50,
+		DeferSize:           400,
+		ReturnSize:          600,
 		CloseUrgency:        2,
 		PeerCopies:          2,
 		PeerRetry:           110 * time.Millisecond,
@@ -80,7 +86,7 @@ func (p *Pacing) Validate() error {
 	if min(p.Heartbeat, p.CopyGap, p.RoundTrip, p.PeerRetry, p.ReplyGap) < time.Millisecond {
 		return fmt.Errorf("pacing fields Heartbeat, CopyGap, RoundTrip, PeerRetry and ReplyGap must be at least 1ms, got %+v", *p)
 	}
-	if min(p.UrgentCopies, p.PeerCopies, p.RoutineRoundTrips, p.BurstSize, p.HeartbeatsPerAnswer) < 1 || !(p.RadioKbitS > 0) || p.RadioBacklog < 0 {
+	if min(p.UrgentCopies, p.PeerCopies, p.RoutineRoundTrips, p.RoutineBursts, p.HeartbeatsPerAnswer) < 1 || !(p.RadioKbitS > 0) || p.RadioBacklog < 0 {
 		return fmt.Errorf("pacing counts must be at least 1, RadioKbitS above 0 and RadioBacklog at least 0, got %+v", *p)
 	}
 	return nil

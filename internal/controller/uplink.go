@@ -24,6 +24,10 @@ type uplink struct {
 	schedule fieldlink.Schedule
 	// echo is the leader's newest stamp, and probed that of the last packet pair.
 	echo, probed receivedStamp
+	// lastHop delivered that stamp first.
+	lastHop fieldlink.Address
+	// quietUntil delays the heartbeat.
+	quietUntil time.Duration
 	// unansweredCount reports have needed an answer in vain. The first had the time askedAt and the sequence askedSequence.
 	unansweredCount int
 	askedAt         time.Duration
@@ -103,7 +107,7 @@ func (c *Controller) queueLeaderlessReply(now time.Duration, replica int, m *fie
 
 func (c *Controller) getUplinkDeadline() time.Duration {
 	u := &c.uplink
-	deadline := min(u.heartbeatAt, c.changes.getDeadline(), u.replyAt)
+	deadline := min(max(u.heartbeatAt, u.quietUntil), c.changes.getDeadline(), u.replyAt)
 	if len(u.leaderlessPolls) > 0 {
 		deadline = min(deadline, u.replyAfter)
 	}
@@ -168,7 +172,7 @@ func (c *Controller) buildScheduledReport(now time.Duration) (report fieldlink.R
 
 // advanceHeartbeatTimer reports whether a heartbeat is due. Whole periods are skipped after a pause, which keeps the random phase.
 func (u *uplink) advanceHeartbeatTimer(now time.Duration) bool {
-	if now < u.heartbeatAt {
+	if now < max(u.heartbeatAt, u.quietUntil) {
 		return false
 	}
 	u.heartbeatAt += ((now-u.heartbeatAt)/u.schedule.Heartbeat + 1) * u.schedule.Heartbeat

@@ -16,7 +16,7 @@ func (f *fixture) acknowledgeHeartbeat(reachable uint32) {
 	for range 2 {
 		f.advanceTime(f.uplink.heartbeatAt - f.now + ms)
 		answer := f.buildAnswer()
-		answer.Schedule = fieldlink.Schedule{Heartbeat: testHeartbeat, RoundTrip: 150 * ms, AirTime: 2 * ms, ReachableReplicas: reachable}
+		answer.Schedule = fieldlink.Schedule{Heartbeat: testHeartbeat, RoundTrip: 150 * ms, BurstTime: 60 * ms, ReachableReplicas: reachable}
 		f.sendDownlink(answer)
 	}
 	f.statuses = nil

@@ -37,8 +37,8 @@ type Schedule struct {
 	Heartbeat time.Duration
 	// RoundTrip is the typical time from a report to its acknowledgement.
 	RoundTrip time.Duration
-	// AirTime is how long one report occupies the collector.
-	AirTime time.Duration
+	// BurstTime is how long the reports of one large outage occupy the collector.
+	BurstTime time.Duration
 	// DetourCount is the number of peers through which an urgent report is copied.
 	DetourCount uint8
 	// ReachableReplicas has bit i set if the leader is in contact with replica i.
@@ -48,8 +48,7 @@ type Schedule struct {
 // The resolutions of the fields of a Schedule.
 const (
 	HeartbeatUnit = 100 * time.Millisecond
-	roundTripUnit = 10 * time.Millisecond
-	airTimeUnit   = 250 * time.Microsecond
+	delayUnit     = 10 * time.Millisecond
 )
 
 const (
@@ -91,7 +90,7 @@ func (m *Downlink) Append(data []byte) []byte {
 		data = appendUvarints(appendUint32s(data, m.Acknowledgement.TimeMS), m.Acknowledgement.Sequence)
 	}
 	if s.Heartbeat != 0 {
-		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/roundTripUnit), uint64(s.AirTime/airTimeUnit), uint64(s.DetourCount), uint64(s.ReachableReplicas))
+		data = appendUvarints(data, uint64(s.Heartbeat/HeartbeatUnit), uint64(s.RoundTrip/delayUnit), uint64(s.BurstTime/delayUnit), uint64(s.DetourCount), uint64(s.ReachableReplicas))
 	}
 	if c.Epoch != 0 {
 		data = appendUvarints(appendUint32s(data, c.Boot), c.Epoch, c.Plan, ToMilliseconds(c.Time),
@@ -125,7 +124,7 @@ func (m *Downlink) Decode(payload []byte) error {
 		m.Acknowledgement = Acknowledgement{d.readFixed(4), d.readUvarint()}
 	}
 	if hasSchedule {
-		m.Schedule = Schedule{readMultiple(HeartbeatUnit), readMultiple(roundTripUnit), readMultiple(airTimeUnit), uint8(d.readUvarint()), uint32(d.readUvarint())}
+		m.Schedule = Schedule{readMultiple(HeartbeatUnit), readMultiple(delayUnit), readMultiple(delayUnit), uint8(d.readUvarint()), uint32(d.readUvarint())}
 	}
 	if c := &m.Command; hasCommand {
 		c.Boot, c.Epoch, c.Plan, c.Time = d.readFixed(4), d.readUvarint(), d.readUvarint(), d.readDuration()

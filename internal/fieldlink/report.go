@@ -27,6 +27,7 @@ const (
 	FlagWitnessSaved                   // the witness is on disk
 	FlagSag                            // the voltage has sagged since the previous report
 	FlagProbeGap                       // the report carries ProbeGap
+	FlagDetour                         // this copy goes through a peer
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )

@@ -38,7 +38,7 @@ func (r *Replica) handleSealedDatagram(data []byte) {
 		return
 	}
 	flags, _, _ := fieldlink.PeekReport(payload)
-	if flags.Has(fieldlink.FlagReply) {
+	if flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour) {
 		r.fieldCheck.observeReply(uint32(from.Index()))
 	}
 	if r.takeStatus(uint32(from.Index()), payload) {

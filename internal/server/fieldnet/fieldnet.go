@@ -120,9 +120,11 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 		for _, packet := range packets {
 			for data := range udpbatch.SplitPacket(packet.Data) {
 				datagramCount++
-				if dropReason := s.enqueueDatagram(now, &packet, data); dropReason != "" {
-					s.counters.Add("datagrams_dropped_"+dropReason, 1)
-				}
+				fieldlink.UnpackDatagram(data, func(sealed []byte) {
+					if dropReason := s.enqueueDatagram(now, &packet, sealed); dropReason != "" {
+						s.counters.Add("datagrams_dropped_"+dropReason, 1)
+					}
+				})
 			}
 		}
 		s.counters.Add("field_packets_received", int64(len(packets)))

@@ -38,10 +38,16 @@ func (s *simulation) logDatagram(data []byte) {
 	if !s.LogDatagrams || s.driver == nil {
 		return
 	}
-	from, to, _ := fieldlink.ParseHeader(data)
-	if kind, text := describePayload(from, to, fieldlink.PeekPayload(data)); text != "" {
-		s.logger.Debug(kind, "from", s.nameNode(from), "to", s.nameNode(to), "payload", text)
-	}
+	lastHop, _, _ := fieldlink.ParseHeader(data)
+	fieldlink.UnpackDatagram(data, func(sealed []byte) {
+		from, to, _ := fieldlink.ParseHeader(sealed)
+		if kind, text := describePayload(from, to, fieldlink.PeekPayload(sealed)); text != "" {
+			if from != lastHop {
+				text += " via=" + s.nameNode(lastHop)
+			}
+			s.logger.Debug(kind, "from", s.nameNode(from), "to", s.nameNode(to), "payload", text)
+		}
+	})
 }
 
 func (s *simulation) nameNode(address fieldlink.Address) string {

@@ -30,9 +30,9 @@ const (
 
 const (
 	// Typical sizes on the air.
-	heartbeatBytes = 58
-	reportBytes    = 68
-	// Heartbeats use at most heartbeatShare of a collector.
+	reportBytes = 68
+	// Heartbeats use usualHeartbeatShare of a collector, or more if that keeps the states fresh.
+	usualHeartbeatShare = 0.15
 	// maxBacklog is the transmission time that the leader lets a collector's queue hold ahead of a message.
 	maxBacklog = 5 * time.Millisecond
 	// The replies to polls that are not urgent use at most pollShare of a collector, in bursts of up to pollBurst of that rate.
@@ -44,7 +44,8 @@ const (
 )
 
 var (
-	heartbeatShare = float64(experiment.GetInt("HEARTBEAT_PERCENT", 50)) / 100
+	heartbeatShare = float64(experiment.GetInt("HEARTBEAT_PERCENT", 25)) / 100
+	burstSize      = experiment.GetInt("BURST", 32)
 	minHeartbeat   = experiment.GetDuration("HEARTBEAT_MS", 2000)
 )
 
@@ -56,9 +57,9 @@ func (b *tokenBucket) spendTokens(now, cost time.Duration) { b.fullAt = max(b.fu
 // collector is the leader's model of one substation's radio collector.
 type collector struct {
 	// byteTime is the air time of one byte.
-	byteTime  time.Duration
-	heartbeat time.Duration
-	probedAt  time.Duration
+	byteTime             time.Duration
+	heartbeat, burstTime time.Duration
+	probedAt             time.Duration
 	// Every heartbeat is answered until activeUntil.
 	activeUntil time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.
@@ -84,7 +85,12 @@ func newCollectors(model *grid.Model, now time.Duration) []collector {
 
 // setByteTime sets the collector's bandwidth, and the heartbeat period that it allows.
 func (c *collector) setByteTime(byteTime time.Duration) {
-	period := time.Duration(float64(c.controllerCount*heartbeatBytes) * float64(byteTime) / heartbeatShare)
+	airTime := float64(c.controllerCount*fieldlink.HeartbeatBytes) * float64(byteTime)
+	period := min(time.Duration(airTime/usualHeartbeatShare), fieldlink.MaxFreshHeartbeat)
+	if airTime > fieldlink.MaxHeartbeatShare*float64(period) {
+		period = time.Duration(airTime / heartbeatShare)
+	}
+	c.burstTime = time.Duration(burstSize) * reportBytes * byteTime
 	c.byteTime, c.heartbeat = byteTime, max(minHeartbeat, (period+fieldlink.HeartbeatUnit-1).Truncate(fieldlink.HeartbeatUnit))
 }
 
@@ -152,4 +158,9 @@ func (m *Manager) getAllowedTime(collector *collector, p priority) time.Duration
 		return max(allowedAt, collector.polls.fullAt-pollBurst/2, m.silentPolls.fullAt-silentPollBurst)
 	}
 	return allowedAt
+}
+
+// GetBurstTime returns how long the reports of one large outage occupy the collector of sw, and so may delay another.
+func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
+	return m.getCollector(sw).burstTime
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/experiment"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -38,9 +39,9 @@ func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chos
 		}
 	}
 	m.detourCursor++
-	for offset := 0; offset < len(candidates) && len(chosen) < min(count, maxDownDetours); offset++ {
-		via := candidates[(m.detourCursor+offset)%len(candidates)]
-		if via == sw || m.IsSilent(via) || slices.Contains(chosen, via) {
+	for offset := 0; offset < 2*len(candidates) && len(chosen) < min(count, maxDownDetours); offset++ {
+		via, isFirstPass := candidates[(m.detourCursor+offset)%len(candidates)], offset < len(candidates)
+		if via == sw || m.IsSilent(via) || slices.Contains(chosen, via) || isFirstPass && m.isUplinkInDoubt(via) {
 			continue
 		}
 		if collector := m.getCollector(via); collector.downlink.fullAt-m.now < maxDetourBacklog {
@@ -49,4 +50,9 @@ func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chos
 		}
 	}
 	return chosen
+}
+
+// isUplinkInDoubt reports that the newest status of sw came first by a detour, or that a repeated poll is unanswered.
+func (m *Manager) isUplinkInDoubt(sw grid.SwitchIndex) bool {
+	return m.Links.Link(sw).Flags.Has(fieldlink.FlagDetour) || m.contacts[sw].askCount > 1
 }

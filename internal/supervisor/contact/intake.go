@@ -12,7 +12,7 @@ import (
 )
 
 // activityHold is how long after an event every heartbeat of its collector is answered, so that a failed downlink is found early.
-var activityHold = experiment.GetDuration("ACTIVITY_MS", 60_000)
+var activityHold = experiment.GetDuration("ACTIVITY_MS", 0)
 
 // discardUnprovedCabinet drops a status from other electronics than the logged ones, unless it was sampled in
 // this term. It could be a replay, or date from before a replacement that an earlier leader has logged.
@@ -42,6 +42,9 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	}
 	if flags.Has(fieldlink.FlagProbeGap) {
 		m.updateBandwidth(sw)
+	}
+	if hasChanged && c.isRequested && !c.isSilent && record.Pending == nil && !c.needsWitness {
+		c.askedAt = state.Never // The awaited report has come, whether or not the poll has.
 	}
 	m.checkAnswer(sw)
 	m.observeAcceptance(sw)

@@ -27,8 +27,8 @@ const (
 )
 
 var (
-	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 400)
-	silenceAirTimes = experiment.GetInt("SILENCE_AIR_TIMES", 0)
+	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 300)
+	silenceAirTimes = experiment.GetInt("SILENCE_BURST_PERCENT", 150)
 )
 
 // IsSilent reports that plans should go around the controller of sw, or that it has none. It changes only in Begin.
@@ -46,16 +46,16 @@ func (m *Manager) GetHeartbeatTimeout(sw grid.SwitchIndex) time.Duration {
 
 // getHeartbeatGap returns the time after a status at which the next heartbeat counts as lost.
 func (m *Manager) getHeartbeatGap(sw grid.SwitchIndex) time.Duration {
-	return m.getCollector(sw).heartbeat + m.Links.RoundTrip(sw)*5/2
+	return m.getCollector(sw).heartbeat + max(m.Links.RoundTrip(sw)*5/2, m.GetBurstTime(sw))
 }
 
 // getReplyTimeout returns the time after which a message or its reply has probably been lost.
 func (m *Manager) getReplyTimeout(sw grid.SwitchIndex) time.Duration {
-	return 2*m.Links.RoundTrip(sw) + m.inputDelay
+	return 2*m.Links.RoundTrip(sw) + m.GetBurstTime(sw) + m.inputDelay
 }
 
 func (m *Manager) getSilenceTimeout(sw grid.SwitchIndex) time.Duration {
-	return max(minSilenceTimeout, time.Duration(silencePercent)*m.Links.RoundTrip(sw)/100) + time.Duration(silenceAirTimes)*reportBytes*m.getCollector(sw).byteTime + m.inputDelay
+	return max(minSilenceTimeout, time.Duration(silencePercent)*m.Links.RoundTrip(sw)/100) + time.Duration(silenceAirTimes)*m.GetBurstTime(sw)/100 + m.inputDelay
 }
 
 func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {
@@ -68,7 +68,7 @@ func (m *Manager) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 	if c.askCount < minAskCount || c.isSilent {
 		return noDeadline
 	}
-	return max(max(c.askedAt, m.resumedAt)+m.getSilenceTimeout(sw), c.lastCountedAt+m.Links.RoundTrip(sw)+m.inputDelay)
+	return max(max(c.askedAt, m.resumedAt)+m.getSilenceTimeout(sw), c.lastCountedAt+m.Links.RoundTrip(sw)+m.GetBurstTime(sw)+m.inputDelay)
 }
 
 func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {

@@ -23,9 +23,10 @@ const (
 )
 
 var (
-	spareAskPercent = experiment.GetInt("SPARE_ASK_PERCENT", 125)
-	askPercent      = experiment.GetInt("ASK_PERCENT", 75)
-	askAirTimes     = experiment.GetInt("ASK_AIR_TIMES", 0)
+	firstRepeatDelay = experiment.GetDuration("FIRST_REPEAT_MS", 0)
+	spareAskPercent  = experiment.GetInt("SPARE_ASK_PERCENT", 125)
+	askPercent       = experiment.GetInt("ASK_PERCENT", 75)
+	askAirTimes      = experiment.GetInt("ASK_BURST_PERCENT", 75)
 )
 
 // sendMessage sends one message with all that is due to the controller of sw.
@@ -45,7 +46,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	} else {
 		message.Poll, message.Grant = isAsking, m.buildMissingGrant(sw)
 		message.Schedule = fieldlink.Schedule{
-			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, AirTime: reportBytes * collector.byteTime,
+			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, BurstTime: collector.burstTime, DetourCount: uint8(m.getDetourCount(sw)),
 		}
 		byteCount += message.Grant.SizeVT()
 	}
@@ -93,7 +94,10 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 	if !isCommand || c.isSilent {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
-	interval := max(minAskInterval, m.Links.RoundTrip(sw)*time.Duration(askPercent)/100) + time.Duration(askAirTimes)*reportBytes*collector.byteTime + m.inputDelay
+	interval := max(minAskInterval, m.Links.RoundTrip(sw)*time.Duration(askPercent)/100) + time.Duration(askAirTimes)*collector.burstTime/100 + m.inputDelay
+	if isCommand && c.askCount == 1 && m.getDetourCount(sw) > 0 {
+		interval += firstRepeatDelay
+	}
 	if !isCommand && !c.isUrgent {
 		interval += m.Links.RoundTrip(sw) * time.Duration(spareAskPercent) / 100
 	}

@@ -3,6 +3,7 @@ package restore
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
@@ -12,6 +13,8 @@ import (
 
 // A report that holds up nothing is polled for after spareRoundTrips.
 const spareRoundTrips = 4
+
+var blockingPercent = experiment.GetInt("BLOCKING_PERCENT", 150)
 
 // pollArea asks for the statuses that the restoration of a planned area needs.
 // It returns when a timeout changes what the area can be planned with, or term.NoDeadline.
@@ -51,9 +54,9 @@ func (r *Restorer) pollArea(d *decision) time.Duration {
 
 // pollEvidence asks sw about the outage of segment, once its own report is overdue.
 func (r *Restorer) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, isBlocking bool) {
-	timeout := r.Links.RoundTrip(sw) * 3 / 2
+	timeout := r.Links.RoundTrip(sw)*time.Duration(blockingPercent)/100 + r.Contacts.GetBurstTime(sw)/2
 	if !isBlocking {
-		timeout = r.Links.RoundTrip(sw) * spareRoundTrips
+		timeout = r.Links.RoundTrip(sw)*spareRoundTrips + 5*r.Contacts.GetBurstTime(sw)
 	}
 	r.Contacts.RequestStatus(sw, max(0, r.Times[segment].LostAfter+r.Links.RoundTrip(sw)/2+timeout-r.Now), isBlocking)
 }
