@@ -56,6 +56,7 @@ type fixture struct {
 
 	statuses    []sentStatus
 	peerReports []fieldlink.Datagram
+	forwarded   []fieldlink.Datagram // to replicas
 	requests    []switchio.Request
 }
 
@@ -97,6 +98,10 @@ func (f *fixture) collectOutput() {
 	for _, datagram := range output.Datagrams {
 		if !datagram.To.IsReplica() {
 			f.peerReports = append(f.peerReports, datagram)
+			continue
+		}
+		if fieldlink.PeekPayload(datagram.Data) == nil {
+			f.forwarded = append(f.forwarded, datagram)
 			continue
 		}
 		status := &fieldlink.Report{}

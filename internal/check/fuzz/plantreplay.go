@@ -162,7 +162,7 @@ func (p *plantReplay) repeatMove(record trace.Record) {
 			request.Cause = switchio.CauseGrant
 		}
 		index := p.model.SwitchByID[record.Switch]
-		if p.readings[index].Terminals[grid.To].Live {
+		if p.readings[index].Event.Live[grid.To] {
 			request.SupplySide = uint8(grid.To)
 		}
 		p.plant.Request(p.now, index, request)

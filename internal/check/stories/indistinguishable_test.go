@@ -31,13 +31,14 @@ func playEvents(t *testing.T, model *grid.Model, events string, seed uint64) (*a
 	return audit.Check(model, played, result.Records), statuses
 }
 
-// The tie ab loses its uplink just before its close. If it is stuck, promise 6 requires a close of a45 once a4 is repaired.
+// The tie ab loses its uplink just before its close, and its peers just after the command. If it is stuck, promise 6 requires a close of a45 once a4 is repaired.
 // If its line test failed, promise 1 forbids that close. The replicas receive the same, and must wait in both cases.
 func TestStuckTieIsIndistinguishableFromFailedTest(t *testing.T) {
 	const (
 		seedCount    = 3
 		commonEvents = `{"at_s": 1, "type": "fault", "bus": "a4"},
 			{"at_s": 0, "after": {"switch": "a45", "position": "open"}, "type": "uplink_down", "switches": ["ab"], "direction": "up"},
+			{"at_s": 0.15, "after": {"switch": "a45", "position": "open"}, "type": "radio_down", "switches": ["ab"]},
 			{"at_s": 10, "type": "repair", "bus": "a4"}, `
 	)
 	model, err := grid.Load("testdata/networks/two-feeders.json")

@@ -66,7 +66,7 @@ func TestTraceDependsOnSeedAndNotOnLogging(t *testing.T) {
 	if reflect.DeepEqual(first.Records, runSimulation(t, model, storm, Options{Seed: 8, Perturb: true}).Records) {
 		t.Error("seeds 7 and 8 give the same trace")
 	}
-	for _, expected := range []string{`t=boot+`, "msg=command", "FLAG_TRIPPED", `msg="peer report"`} {
+	for _, expected := range []string{`t=boot+`, "msg=command", "passage=1", `msg="peer report"`} {
 		if !strings.Contains(log.String(), expected) {
 			t.Errorf("the log lacks %q", expected)
 		}

@@ -133,6 +133,7 @@ func TestOwnDelaysAreNotSilence(t *testing.T) {
 			f.advanceTime(100 * time.Millisecond)
 			delay(f)
 			f.expectSilence(sectionalizer, false)
+			f.SetDelays(0, 0)
 			f.advanceTime(time.Second)
 			f.expectSilence(sectionalizer, true)
 		})

@@ -117,7 +117,7 @@ func (m *Manager) pollOverdueHeartbeats() {
 				continue
 			}
 			m.sweepStart = span[0] + offset
-			m.overdueAt[m.sweepStart] = noDeadline
+			m.overdueAt[m.sweepStart], m.contacts[m.sweepStart].neededUntil = noDeadline, max(m.contacts[m.sweepStart].neededUntil, m.now+neededTime)
 			m.startPolling(grid.SwitchIndex(m.sweepStart), 0)
 			if pollCount++; pollCount == maxPollsPerSweep {
 				return
