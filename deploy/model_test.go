@@ -65,7 +65,7 @@ func TestModelChanges(t *testing.T) {
 	for _, address := range []grid.SwitchIndex{8, f.model.Feeders[0].Breaker} {
 		f.expectCommandIsObeyed(address)
 		f.mutex.Lock()
-		if f.readings[address].Closed {
+		if f.readings[address].Event.Closed {
 			t.Errorf("the switch at address %d is closed, expected the command to reach it", address)
 		}
 		f.mutex.Unlock()

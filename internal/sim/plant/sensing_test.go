@@ -131,10 +131,10 @@ func TestSwitchesDrawIndependently(t *testing.T) {
 	changed.moveByHand("cb3", scenario.PositionOpen)
 	plain.injectFaults("a4")
 	changed.injectFaults("a4")
-	if plain.getReading("rec") != changed.getReading("rec") {
-		t.Errorf("a move on another feeder changes the reading %+v to %+v", plain.getReading("rec"), changed.getReading("rec"))
+	if plain.getSensedParts("rec") != changed.getSensedParts("rec") {
+		t.Errorf("a move on another feeder changes the reading %+v to %+v", plain.getSensedParts("rec"), changed.getSensedParts("rec"))
 	}
-	if first, second := plain.getReading("cb1"), plain.getReading("sw1"); first.PassageTime == second.PassageTime {
-		t.Errorf("two switches both sense the passage at %v, expected different times", first.PassageTime)
+	if first, second := plain.getSensedParts("cb1"), plain.getSensedParts("sw1"); first.passage.Time == second.passage.Time {
+		t.Errorf("two switches both sense the passage at %v, expected different times", first.passage.Time)
 	}
 }
