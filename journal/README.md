@@ -64,7 +64,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [auditor](auditor.md) | Computing blocked time without the planner, and the auditor's own errors. |
 | [randomized-simulation](randomized-simulation.md) | What the fuzzer draws, and what counts as caught. |
 | [simulation-speed](simulation-speed.md) | Huge pages and prefetching, and what gained nothing. |
-| [baseline](baseline.md) | The first commit that did the main job, and its figures. |
+| [baseline](baseline.md) | The two commits that later speed is compared with, and their figures. |
+| [late-sensors](late-sensors.md) | Grouping the readings of one trip, untested closes, holds, modes, and log time without a leader. |
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
 | [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |

@@ -1,9 +1,91 @@
-# The baseline
+# The baselines
+
+Later speed is measured against the second baseline. The first ran on an ideal plant, so its figures are not comparable.
+
+## The second baseline
+
+`888ad76` is the supervisor of `238b796` made to work on a plant that behaves like real equipment, before its redesign.
+[late-sensors.md](late-sensors.md) has the changes. Every figure below comes from that commit's binaries, its auditor included.
+The machines were 8-core AMD EPYC virtual machines, whose speed can differ by a factor of two.
+
+### Real processes
+
+`fenmark bench leader-kill --runs 1 --seed N` ran with seeds 71001 to 71006, each on its own machine. None had a violation or stranded load.
+The pooled `restore_s` of their 17,067 samples has a p50 of 0.86, a **p99 of 3.42**, a p99.9 of 5.47 and a maximum of 20.1.
+The runs' own p99 are 3.42, 4.26, 3.17, 3.02, 3.02 and 3.37.
+
+`run --layout process` on 100 feeders (1,704 processes, 30 faults in a minute, seed 72001) had no violation and no stranded load.
+
+### Virtual time
+
+The command is `fenmark bench WORKLOAD --mode simulate --runs N --seed 70001`. Percentiles are pooled. Collector traffic and energized
+faults are means for a run, and stranded load is that of the worst run. A row with fewer than 24 runs is noisier than the others.
+
+| workload | runs | `restore_s` p50 | p99 | p99.9 | `outage_s` p99 | operations a fault | collector MB | faults energized | stranded kW | violations, in runs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak` | 24 | 0.84 | 3.21 | 5.32 | 22.2 | 6.89 | 150 | 0.0 | 0 | none |
+| `leader-kill` | 24 | 0.84 | 3.24 | 5.45 | 22.3 | 6.87 | 151 | 0.0 | 0 | none |
+| `min-passage` | 24 | 0.83 | 3.07 | 4.70 | 26.3 | 4.81 | 149 | 0.0 | 0 | none |
+| `burst` | 24 | 0.86 | 3.67 | 6.25 | 23.6 | 6.65 | 152 | 0.0 | 0 | none |
+| `ice-storm` | 8 | 0.84 | 2.61 | 4.81 | 20.8 | 5.63 | 5,326 | 0.0 | 0 | none |
+| `queries` | 24 | 0.84 | 3.17 | 5.05 | 22.2 | 6.88 | 150 | 0.0 | 0 | none |
+| `steady` | 3 | - | - | - | - | - | 1,753 | 0.0 | 0 | none |
+| `slow-mesh` | 24 | 2.52 | 12.86 | 20.23 | 29.6 | 6.67 | 139 | 0.0 | 4,609 | 11 in 11 |
+| `collector-64` | 24 | 1.29 | 8.21 | 13.02 | 25.0 | 6.65 | 119 | 0.0 | 0 | none |
+| `collector-19` | 24 | 4.75 | 38.48 | 59.82 | 48.0 | 6.29 | 51 | 0.0 | 2,032 | 19 in 14 |
+| `crowded-collector` | 24 | 0.93 | 5.50 | 7.21 | 20.6 | 6.97 | 4 | 0.0 | 0 | 24 in 24 |
+| `sparse` | 24 | 1.17 | 11.31 | 102.28 | 27.6 | 8.51 | 154 | 8.5 | 6,054 | 364 in 23 |
+| `no-line-tests` | 24 | 0.93 | 37.63 | 118.36 | 22.8 | 4.67 | 153 | 22.1 | 16,502 | 552 in 24 |
+| `protective-line-tests` | 24 | 0.90 | 52.11 | 126.49 | 23.8 | 5.30 | 153 | 12.1 | 20,196 | 651 in 24 |
+| `slow-switches` | 24 | 8.24 | 26.34 | 40.75 | 41.8 | 6.17 | 192 | 0.0 | 0 | 2 in 1 |
+| `large` | 6 | 0.84 | 3.18 | 6.00 | 26.6 | 7.22 | 6,279 | 0.0 | 0 | none |
+| `large-steady` | 3 | - | - | - | - | - | 1,152 | 0.0 | 0 | none |
+| `six-faults` | 24 | 0.85 | 3.64 | 7.04 | 20.2 | 4.39 | 1 | 0.0 | 0 | none |
+| `six-faults`, on one imported large feeder | 24 | 3.87 | 22.83 | 27.54 | 38.5 | 34.39 | 6 | 0.0 | 0 | none |
+
+Virtual time charges nothing for CPU, so no row shows the leader's limit. `million` was not run.
+
+A row with violations is no valid speed result. It only records where that workload stood.
+
+- `slow-mesh` and `collector-19` break promise 4, and strand load in some runs. `collector-19` also answers `unknown` for 44% of the states.
+- `crowded-collector` breaks promise 7 in every run, with 22% of the states unknown.
+- `sparse`, `no-line-tests` and `protective-line-tests` break only promise 6. A segment that is never restored counts with its whole wait, and that
+  sets their tails. In `no-line-tests` with seed 70001, 35 of the 45 stranded segments needed a line test.
+- `slow-switches` exceeds a time limit twice in one run.
+
+### Randomized simulation
+
+`fenmark fuzz --single-fault --seed 60000001 --seeds 20000` fails one seed, 60002129. On the slow mesh, a breaker's result is lost for 3 s, its close is
+inferred from a neighbour's voltage, and the plan is reported as failed, since another silent switch might have been closed by hand. That breaks promise 4.
+
+`fenmark fuzz --seed 50000001 --seeds 60000` fails 107 seeds.
+
+| promise | seeds | finding | example |
+| --- | --- | --- | --- |
+| 6 | 45 | A healthy segment is stranded as `faulted`. | 50002703 |
+| 6 | 6 | It is stranded as `unproved`. | 50001903 |
+| 6 | 4 | It is stranded as `no_path` (2), `failed_line_test` or `unreported_line_test`. | 50001481 |
+| 6 | 15 | A segment passes its time limit and is never restored. | 50004575 |
+| 6 | 3 | A fault is isolated late. | 50044530 |
+| 1 | 15 | A line test fails against a located fault. | 50001014 |
+| 1 | 1 | A close energizes a shown fault. | 50034213 |
+| 7 | 10 | A majority refuses more than 5% of the queries. | 50005906 |
+| 7 | 2 | Too many states are unknown, or the version does not rise with a position. | 50000483, 50037237 |
+| 4 | 4 | A plan whose steps were reached is reported as failed (3), or as applied too late. | 50023079 |
+| none | 2 | A plan closes a switch that was opened by hand. | 50020054 |
+
+In 393 seeds it excuses stranded load by the cause that the supervisor states: `unproved` in 208, `held` in 141, `unheard` in 27, `faulted` in 19 and
+`switch_in_doubt` in 2. A seed can have two causes. Later commits excuse nothing in that way, so compare their failures with both counts.
+
+Ten regression cases were on the list of open failures. Three tests failed at this commit besides: the quick fuzz set at seed 13 (the refusals above),
+`measured-load-of-unseen-closed-tie` under the reference conditions, and two stories of a mode change whose own timing raced, which `2cf6baa` corrects.
+
+## The first baseline
 
 `fcc1918`, tagged `baseline`, is the first commit that plays a storm from start to finish on real processes
-and in virtual time, and audits it. All later speed is measured against it.
+and in virtual time, and audits it.
 
-## Its figures
+### Its figures
 
 On an 8-core AMD EPYC virtual machine, with 1,500 feeders, 12,000 switches and the default storm, which kills the leader.
 
@@ -19,7 +101,7 @@ On an 8-core AMD EPYC virtual machine, with 1,500 feeders, 12,000 switches and t
 
 The simulation took 9 min 55 s, and two runs gave identical traces.
 
-## Later commits on the same storms
+### Later commits on the same storms
 
 Each ran after the baseline, on the same machine. None had a violation or stranded load.
 
@@ -32,7 +114,7 @@ Each ran after the baseline, on the same machine. None had a violation or strand
 
 The median was near the floor from the start. [hidden-faults.md](hidden-faults.md) has the changes to the tail.
 
-## The benchmark on earlier commits
+### The benchmark on earlier commits
 
 `fenmark bench` on real processes, on 8-core machines: the p99 of three runs, and the first seed. None had a violation or stranded load.
 The last two commits differ by one small change, so their difference shows how much a set of three runs varies.
