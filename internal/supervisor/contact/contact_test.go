@@ -169,3 +169,15 @@ func TestCommandAndResultTakeADetourAroundAFailedUplink(t *testing.T) {
 	f.runCommand(sectionalizer, &statepb.Command{}, fieldlink.ResultDone)
 	f.expectSilence(sectionalizer, false)
 }
+
+func TestPollBeforeTheCommitDoesNotDelayTheCommand(t *testing.T) {
+	f := startFixture(t, nil)
+	f.isLogStalled = true
+	f.RequestStatus(sectionalizer, 0, false)
+	f.releaseCommand(sectionalizer, &statepb.Command{})
+	f.advanceTime(4 * time.Millisecond)
+	f.commitSwitch(sectionalizer)
+	if f.advanceTime(4 * time.Millisecond); !slices.ContainsFunc(f.sent, func(m fieldlink.Downlink) bool { return m.Command.Epoch != 0 }) {
+		t.Errorf("the messages are %+v, expected the command at its commit", f.sent)
+	}
+}

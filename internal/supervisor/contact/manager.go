@@ -86,9 +86,9 @@ type contact struct {
 	savedWitness uint64
 	// answeredSequence is the sequence of the last acknowledgement.
 	answeredSequence uint64
-	// epoch is the command being sent.
-	epoch                   uint64
-	isAccepted, isCancelled bool
+	// epoch is the command being sent, and cancelledEpoch the last that was cancelled.
+	epoch, cancelledEpoch uint64
+	isAccepted            bool
 }
 
 // Manager runs the exchanges of one term.

@@ -43,8 +43,8 @@ func (m *Manager) HandleRelease(sw grid.SwitchIndex) { m.markDue(sw) }
 
 // CancelCommand has the controller consume the epoch of the pending command, unless its mechanism has started. It is idempotent.
 func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
-	if c := &m.contacts[sw]; m.adoptCommand(sw) != nil && !c.isCancelled {
-		c.isCancelled, c.askAt = true, m.now
+	if c, pending := &m.contacts[sw], m.Draft.Switch(sw).Pending; pending != nil && c.cancelledEpoch != pending.Epoch {
+		c.cancelledEpoch, c.askAt = pending.Epoch, m.now
 		m.markDue(sw)
 	}
 }
@@ -62,21 +62,15 @@ func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
 	m.markDue(sw)
 }
 
-// adoptCommand returns the draft's pending command for sw, or nil. It restarts the contact's schedule for a new one.
-func (m *Manager) adoptCommand(sw grid.SwitchIndex) *statepb.Command {
-	c, pending := &m.contacts[sw], m.Draft.Switch(sw).Pending
-	if epoch := pending.GetEpoch(); epoch != c.epoch {
-		c.epoch, c.isAccepted, c.isCancelled = epoch, false, false
-		c.askAt, c.askCount, c.neededUntil = m.now, 0, m.now+neededTime
-	}
-	return pending
-}
-
-// getSendableCommand returns the pending command of sw if it has committed, or nil.
+// getSendableCommand returns the pending command of sw if it has committed, or nil. It restarts the contact's schedule for a new one.
 func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
-	pending := m.adoptCommand(sw)
-	if m.Committed.Version < pending.GetEpoch() && !planted.IsActive(planted.ActBeforeCommit) {
+	c, pending := &m.contacts[sw], m.Draft.Switch(sw).Pending
+	if pending == nil || m.Committed.Version < pending.Epoch && !planted.IsActive(planted.ActBeforeCommit) {
+		c.isAccepted = false
 		return nil
+	}
+	if pending.Epoch != c.epoch {
+		c.epoch, c.isAccepted, c.askAt, c.askCount, c.neededUntil = pending.Epoch, false, m.now, 0, m.now+neededTime
 	}
 	return pending
 }
@@ -84,11 +78,8 @@ func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
 // observeAcceptance postpones the next copy of a command that the controller holds, until its result is overdue.
 func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
 	c, status := &m.contacts[sw], &m.Links.Link(sw).Status
-	if pending := m.Draft.Switch(sw).Pending; pending == nil || pending.Epoch != status.Epoch {
-		return
-	}
-	pending := m.adoptCommand(sw)
-	if c.isAccepted && !pending.AwaitsSupply || c.isCancelled && c.askedAt != state.Never {
+	pending := m.getSendableCommand(sw)
+	if pending == nil || pending.Epoch != status.Epoch || c.isAccepted && !pending.AwaitsSupply || c.cancelledEpoch == pending.Epoch {
 		return
 	}
 	travelTime := m.Model.Switches[sw].GetOpenTime(m.Settings.OpenTime)

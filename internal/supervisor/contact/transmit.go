@@ -42,7 +42,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 		if c.askCount == 0 && !c.isAccepted {
 			m.Logger.Info(MessageCommandSent, "switch", m.Model.Switches[sw].ID, "epoch", command.Epoch)
 		}
-		message.Command, byteCount = encodeCommand(command, c.isCancelled), byteCount+commandBytes
+		message.Command, byteCount = encodeCommand(command, c.cancelledEpoch == command.Epoch), byteCount+commandBytes
 	} else {
 		message.Poll, message.Grant = isAsking, m.buildMissingGrant(sw)
 		message.Schedule = fieldlink.Schedule{
