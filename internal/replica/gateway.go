@@ -1,13 +1,14 @@
 package replica
 
 import (
-	"errors"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // A recovering replica polls one controller of every substation at each interval,
@@ -23,75 +24,43 @@ type gateway struct {
 	endpoint      *fieldlink.ReplicaEndpoint
 	witnessPollAt time.Duration
 	witnessRound  int
+	outboxes      []outbox // by telemetry shard
 }
 
-// HandleDatagram takes a datagram from the field. It does not retain data.
-func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
-	r.now = now
-	fieldlink.UnpackDatagram(data, r.handleSealedDatagram)
+// outbox holds the datagrams of one shard until the end of a Flush.
+type outbox struct {
+	datagrams []fieldlink.Datagram
+	// requestCount counts the shard's messages that ask for a reply.
+	requestCount int
+	_            cpu.CacheLinePad
 }
 
-func (r *Replica) handleSealedDatagram(data []byte) {
-	from, payload, err := r.gateway.endpoint.Open(data)
-	if err != nil {
-		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
-		return
-	}
-	flags, _, _ := fieldlink.PeekReport(payload)
-	if flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour) {
-		r.fieldCheck.observeReply(uint32(from.Index()))
-	}
-	if r.takeStatus(uint32(from.Index()), payload) {
-		r.relay.add(uint32(from.Index()), payload, !flags.IsHeartbeat())
+// reserveShards prepares for concurrent calls of Send under the present model.
+func (g *gateway) reserveShards() {
+	g.endpoint.ReserveLinks(g.Model().GetAddressCount())
+	for len(g.outboxes) < g.supervisor.Links.ShardCount {
+		g.outboxes = append(g.outboxes, outbox{})
 	}
 }
 
-// takeStatus records an authenticated report, whether it came directly or through
-// another replica. It reports whether the report may be new to the other replicas.
-func (r *Replica) takeStatus(address uint32, payload []byte) bool {
-	sw, err := r.Model().FindSwitchAt(int(address)), fieldlink.ErrMisaddressed
-	if sw != grid.None && r.Model().Switches[sw].Remote {
-		err = r.supervisor.Links.Record(r.now, sw, payload)
-	}
-	switch {
-	case err == nil:
-		r.observeStatus(sw)
-	case errors.Is(err, telemetry.ErrStale):
-		r.supervisor.Counters["datagram_replayed"]++
-		return false
-	case errors.Is(err, fieldlink.ErrNoBase):
-		r.supervisor.Counters["report_incomplete"]++
-		r.relay.requestFullStatus(address)
-	default:
-		r.supervisor.Counters["datagram_invalid_status"]++
-		return false
-	}
-	if leader := r.supervisor.Leader; leader != nil {
-		leader.HandleStatus(sw)
-		r.inputsPending = true
-	}
-	return true
-}
-
-// observeStatus drops the committed events of a new status, and passes its witness to the replication layer.
-func (r *Replica) observeStatus(sw grid.SwitchIndex) {
-	link := r.supervisor.Links.Link(sw)
-	status := &link.Status
-	if record := r.supervisor.Committed.Switch(sw); len(link.Events) > 0 && record.Cabinet == status.Cabinet {
-		r.supervisor.Links.DiscardEvents(sw, record.Sequence)
-	}
-	// Only a status provably sampled after this boot can vouch for what was committed before it.
-	if link.SampledAfter >= r.bootedAt {
-		r.node.ObserveWitness(r.now, status.WitnessTerm, status.WitnessIndex)
-	} else {
-		r.node.CheckWitness(status.WitnessTerm, status.WitnessIndex)
+// collectDatagrams puts the shards' datagrams behind the commands in the output.
+func (g *gateway) collectDatagrams() {
+	for index := range g.outboxes {
+		box := &g.outboxes[index]
+		g.output.Datagrams, box.datagrams = append(g.output.Datagrams, box.datagrams...), box.datagrams[:0]
+		for ; box.requestCount > 0; box.requestCount-- {
+			g.fieldCheck.observeRequest()
+		}
 	}
 }
 
 // checkStoredWitnesses compares the statuses that arrived before this replica led with its log.
 func (r *Replica) checkStoredWitnesses() {
-	for sw := range r.Model().Switches {
-		status := &r.supervisor.Links.Link(grid.SwitchIndex(sw)).Status
+	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
+		status := &r.supervisor.Links.Link(sw).Status
+		return r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex)
+	}) {
+		status := &r.supervisor.Links.Link(sw).Status
 		r.node.CheckWitness(status.WitnessTerm, status.WitnessIndex)
 	}
 	r.status = r.node.Status()
@@ -104,8 +73,13 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
 		// A grant always carries a poll, and a new key or model sends one to every controller.
 		datagram.IsUrgent = message.Command.Epoch != 0 || message.Poll && message.Grant == nil
+		box := &g.outboxes[g.supervisor.Links.GetShard(sw)]
 		if datagram.IsUrgent {
-			g.fieldCheck.observeRequest()
+			box.requestCount++
+		}
+		if message.Command.Epoch == 0 && len(detours) == 0 {
+			box.datagrams = append(box.datagrams, datagram)
+			return
 		}
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
 		for _, via := range detours {

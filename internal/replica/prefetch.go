@@ -11,14 +11,17 @@ import (
 func (r *Replica) PrefetchSender(data []byte) {
 	if from, _, ok := fieldlink.ParseHeader(data); ok {
 		r.gateway.endpoint.PrefetchKey(from)
-		r.prefetchSwitch(from.Index())
+		if sw := r.Model().FindSwitchAt(from.Index()); sw != grid.None {
+			r.prefetchSwitch(sw)
+		}
 	}
 }
 
-// prefetchSwitch starts to load what takeStatus reads.
-func (r *Replica) prefetchSwitch(address int) {
-	if sw := r.Model().FindSwitchAt(address); sw != grid.None {
-		prefetch.LoadObject(&r.Model().Switches[sw])
-		prefetch.LoadObject(r.supervisor.Links.Link(sw))
+// prefetchSwitch starts to load what takeReport reads.
+func (r *Replica) prefetchSwitch(sw grid.SwitchIndex) {
+	prefetch.LoadObject(&r.Model().Switches[sw])
+	prefetch.LoadObject(r.supervisor.Links.Link(sw))
+	if leader := r.supervisor.Leader; leader != nil {
+		leader.Contacts.PrefetchContact(sw)
 	}
 }

@@ -1,23 +1,25 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica/relaypb"
-	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 const (
 	// relayInterval batches heartbeats. Events and replies are relayed at once.
 	relayInterval = 200 * time.Millisecond
-	// maxRelayBatch bounds the time that a receiver spends on one message.
-	maxRelayBatch    = 256
-	reachableTimeout = 3 * relayInterval
+	// A batch is sent early once it has relayBatchBytes, and a control message once it has maxIncompleteCount addresses.
+	relayBatchBytes    = 32 << 10
+	maxIncompleteCount = 1024
+	reachableTimeout   = 3 * relayInterval
 )
 
 // peerClock is the newest stamp received from another replica.
@@ -33,12 +35,12 @@ type relay struct {
 	*Replica
 	peers []peerClock
 	// urgent holds events and replies, and routine the other statuses, which are due at flushAt.
-	urgent, routine relaypb.Relay
+	urgent, routine fieldlink.ReportBatch
 	flushAt         time.Duration
 	// resentTerm is the last term whose leader got the statuses of resendPending.
 	resentTerm uint64
-	// receivedStatuses is the array that decoding reuses.
-	receivedStatuses [][]byte
+	// incomplete holds the addresses whose full statuses the next control message requests.
+	incomplete []uint32
 }
 
 func newRelay(replica *Replica) *relay {
@@ -49,23 +51,17 @@ func newRelay(replica *Replica) *relay {
 	return r
 }
 
-func (r *relay) add(index uint32, payload []byte, isUrgent bool) {
-	batch, kind := &r.routine, kindRoutineRelay
-	if isUrgent {
-		batch, kind = &r.urgent, kindUrgentRelay
-	} else if !r.status.Leading {
-		r.flushAt = r.now // A follower cannot acknowledge, so the controller waits for the leader to get it.
+func (r *relay) addReports(urgent, routine fieldlink.ReportBatch) {
+	if r.urgent = append(r.urgent, urgent...); len(r.urgent) >= relayBatchBytes {
+		r.sendBatch(&r.urgent, kindUrgentRelay)
 	}
-	count := len(batch.Statuses)
-	batch.Switches, batch.Statuses = append(batch.Switches, index), slices.Grow(batch.Statuses, 1)[:count+1]
-	batch.Statuses[count] = append(batch.Statuses[count][:0], payload...) // reuses an earlier batch's buffer
-	if len(batch.Switches) == maxRelayBatch {
-		r.sendBatch(batch, kind)
+	if r.routine = append(r.routine, routine...); len(r.routine) >= relayBatchBytes {
+		r.sendBatch(&r.routine, kindRoutineRelay)
 	}
 }
 
 func (r *relay) getDeadline() time.Duration {
-	if len(r.urgent.Switches)+len(r.output.Messages) > 0 {
+	if len(r.urgent)+len(r.output.Messages) > 0 {
 		return r.now
 	}
 	return r.flushAt
@@ -78,22 +74,25 @@ func (r *relay) resendPending() {
 		return
 	}
 	r.resentTerm = r.status.AppliedTerm
-	for i := range r.Model().Switches {
-		sw := grid.SwitchIndex(i)
-		link := r.supervisor.Links.Link(sw)
+	if r.status.Leading {
+		return
+	}
+	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
 		record := r.supervisor.Committed.Switch(sw)
-		if !r.status.Leading && (record.Pending != nil || link.Status.Sequence > record.Sequence) {
-			r.addStoredStatus(sw, true)
-		}
+		return record.Pending != nil || r.supervisor.Links.Link(sw).Status.Sequence > record.Sequence
+	}) {
+		r.addReports(r.encodeStoredStatus(nil, sw), nil)
 	}
 }
 
-// addStoredStatus relays the stored status of sw, if there is one, as a full report.
-func (r *relay) addStoredStatus(sw grid.SwitchIndex, isUrgent bool) {
+// encodeStoredStatus appends the stored status of sw, if there is one, to batch as a full report.
+func (r *relay) encodeStoredStatus(batch fieldlink.ReportBatch, sw grid.SwitchIndex) fieldlink.ReportBatch {
 	if link := r.supervisor.Links.Link(sw); link.IsHeard() {
+		var buffer [128]byte
 		report := link.BuildReport()
-		r.add(uint32(r.Model().GetAddress(sw)), report.Append(nil), isUrgent)
+		batch.AddReport(fieldlink.BatchedReport{SenderIndex: uint32(r.Model().GetAddress(sw)), Payload: report.Append(buffer[:0])})
 	}
+	return batch
 }
 
 // requestFullStatus has a follower ask the leader for the base of a report. The leader asks the controller instead.
@@ -101,48 +100,51 @@ func (r *relay) requestFullStatus(address uint32) {
 	if r.status.Leading {
 		return
 	}
-	if r.routine.Incomplete = append(r.routine.Incomplete, address); len(r.routine.Incomplete) == maxRelayBatch {
-		r.sendBatch(&r.routine, kindRoutineRelay)
+	if r.incomplete = append(r.incomplete, address); len(r.incomplete) == maxIncompleteCount {
+		r.sendControl()
 	}
 }
 
 func (r *relay) flush() {
 	r.resendPending()
-	if len(r.urgent.Switches) > 0 {
-		r.sendBatch(&r.urgent, kindUrgentRelay)
+	r.sendBatch(&r.urgent, kindUrgentRelay)
+	if r.now >= r.flushAt || !r.status.Leading { // A follower cannot acknowledge, so the controller waits for the leader to get it.
+		r.sendBatch(&r.routine, kindRoutineRelay)
 	}
 	if r.now >= r.flushAt {
 		r.flushAt = r.now + relayInterval
-		r.sendBatch(&r.routine, kindRoutineRelay)
+		r.sendControl()
 	}
 }
 
-func (r *relay) sendBatch(batch *relaypb.Relay, kind byte) {
-	batch.Clock, batch.StampMs = r.supervisor.Links.Clocks.Local, uint64(r.now.Milliseconds())
-	for to, peer := range r.peers {
-		if to == r.config.Index {
-			continue
-		}
-		batch.EchoClock, batch.EchoMs = peer.clock, 0
-		if peer.clock != 0 {
-			batch.EchoMs = uint64((peer.stamp + telemetry.Shorten(r.now.Truncate(time.Millisecond)-peer.receivedAt)).Milliseconds())
-		}
-		data := make([]byte, batch.SizeVT()+1)
-		if _, err := batch.MarshalToSizedBufferVT(data[:len(data)-1]); err == nil {
-			data[len(data)-1] = kind
-			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
-		}
+// sendBatch sends batch, unless it is empty, to every other replica, and empties it.
+func (r *relay) sendBatch(batch *fieldlink.ReportBatch, kind byte) {
+	if len(*batch) > 0 {
+		r.sendData(math.MaxUint32, slices.Concat(*batch, []byte{kind}))
+		*batch = (*batch)[:0]
 	}
-	batch.Switches, batch.Statuses, batch.Incomplete = batch.Switches[:0], batch.Statuses[:0], batch.Incomplete[:0]
+}
+
+func (r *relay) sendControl() {
+	for to, peer := range r.peers {
+		message := relaypb.Relay{Clock: r.supervisor.Links.Clocks.Local, StampMs: uint64(r.now.Milliseconds()), EchoClock: peer.clock}
+		if peer.clock != 0 {
+			message.EchoMs = uint64((peer.stamp + telemetry.Shorten(r.now.Truncate(time.Millisecond)-peer.receivedAt)).Milliseconds())
+		}
+		if to == r.status.Leader {
+			message.Incomplete = r.incomplete
+		}
+		r.sendToPeers(1<<to, kindRelayControl, &message)
+	}
+	r.incomplete = r.incomplete[:0]
 }
 
 func (r *relay) handleMessage(from int, data []byte) {
-	message := relaypb.Relay{Statuses: r.receivedStatuses[:0]}
-	if message.UnmarshalVTUnsafe(data) != nil || len(message.Switches) != len(message.Statuses) { // Statuses alias data.
+	var message relaypb.Relay
+	if message.UnmarshalVTUnsafe(data) != nil {
 		r.supervisor.Counters["peer_message_malformed"]++
 		return
 	}
-	r.receivedStatuses = message.Statuses
 	stamp, echo := fieldlink.FromMilliseconds(message.StampMs), fieldlink.FromMilliseconds(message.EchoMs)
 	if message.Clock != r.peers[from].clock {
 		r.flushAt = r.now // The restarted replica can prove nothing until it has an echo.
@@ -151,16 +153,14 @@ func (r *relay) handleMessage(from int, data []byte) {
 	if clocks := &r.supervisor.Links.Clocks; message.EchoClock == clocks.Local && echo <= r.now {
 		clocks.Relate(message.Clock, stamp, echo)
 	}
-	for _, index := range message.Switches {
-		r.prefetchSwitch(int(index))
-	}
-	for i, index := range message.Switches {
-		r.takeStatus(index, message.Statuses[i])
-	}
+	var statuses fieldlink.ReportBatch
 	for _, address := range message.Incomplete {
 		if sw := r.Model().FindSwitchAt(int(address)); sw != grid.None && r.status.Leading {
-			r.addStoredStatus(sw, false)
+			statuses = r.encodeStoredStatus(statuses, sw)
 		}
+	}
+	if len(statuses) > 0 {
+		r.sendData(1<<from, append(statuses, kindRoutineRelay))
 	}
 }
 

@@ -70,6 +70,7 @@ type Replica struct {
 	relay      *relay
 	fieldCheck *fieldCheck
 	health     *healthExchange
+	intake     intake
 	requests   requests
 	reads      reads
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
@@ -109,6 +110,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		return nil, err
 	}
 	r.node, r.status = node, node.Status()
+	r.gateway.reserveShards()
 	return r, r.failure
 }
 
@@ -145,11 +147,13 @@ func (m machine) Restore(index uint64, data []byte) error {
 // The last byte of a message between replicas tells its kind.
 const (
 	kindRaft byte = iota + 1
-	kindRoutineRelay
-	kindUrgentRelay
+	kindRelayControl
+	_ // The first release sends statuses of an older format.
 	kindBusy
 	kindHealth
 	kindProbes
+	kindRoutineRelay
+	kindUrgentRelay
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
@@ -166,7 +170,12 @@ func EncodeBusyNotice() []byte { return []byte{kindBusy} }
 // sendToPeers sends message to the other replicas that have a bit in mask.
 func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ MarshalVT() ([]byte, error) }) {
 	data, err := message.MarshalVT()
-	r.failure, data = cmp.Or(r.failure, err), append(data, kind)
+	r.failure = cmp.Or(r.failure, err)
+	r.sendData(mask, append(data, kind))
+}
+
+// sendData is sendToPeers for an encoded message.
+func (r *Replica) sendData(mask uint32, data []byte) {
 	for to := range r.config.Count {
 		if to != r.config.Index && mask&(1<<to) != 0 {
 			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
@@ -183,6 +192,8 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 	case data[last] == kindRaft:
 		r.node.HandleMessage(now, from, data[:last])
 	case data[last] == kindRoutineRelay || data[last] == kindUrgentRelay:
+		r.queueReports(data[:last], true)
+	case data[last] == kindRelayControl:
 		r.relay.handleMessage(from, data[:last])
 	case data[last] == kindHealth:
 		r.health.handleMessage(from, data[:last])
@@ -208,10 +219,12 @@ func (r *Replica) SetInputDelay(delay time.Duration) { r.inputDelay = delay }
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.now = now
+	r.takeReports()
 	r.discardMisdatedState()
 	if err := r.flushNode(); err != nil {
 		return nil, err
 	}
+	r.gateway.reserveShards()
 	if leader := r.getActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
@@ -232,6 +245,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.serveModelRequests()
 	r.gateway.pollWitnesses()
 	r.fieldCheck.runChecks()
+	r.gateway.collectDatagrams()
 	r.health.sendHealth()
 	r.relay.flush()
 	r.released = r.output

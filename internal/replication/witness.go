@@ -36,9 +36,7 @@ func (n *Node) CheckWitness(term, index uint64) {
 	if r := &n.recovery; !r.isTrusted && r.provedFrom == never {
 		r.committed.advanceTo(witness)
 	}
-	// A leader's log holds every entry committed in its own or an earlier term.
-	isMissing := n.status.Leading && term < n.log.term && index > n.log.commit
-	if !isMissing && !n.log.contradictsCommitted(witness) {
+	if !n.contradictsLog(witness) {
 		return
 	}
 	n.reportHistoryConflict("controller", witness)
@@ -47,6 +45,17 @@ func (n *Node) CheckWitness(term, index uint64) {
 		n.log.term, n.log.vote, n.disk.isDirty = term, toRaftID(n.config.Index), true
 		n.restartRaft()
 	}
+}
+
+// IsWitnessRelevant reports whether ObserveWitness or CheckWitness would change anything. Concurrent calls of it are safe.
+func (n *Node) IsWitnessRelevant(term, index uint64) bool {
+	return !n.recovery.isTrusted && n.recovery.provedFrom == never || n.contradictsLog(position{term, index})
+}
+
+func (n *Node) contradictsLog(witness position) bool {
+	// A leader's log holds every entry committed in its own or an earlier term.
+	isMissing := n.status.Leading && witness.term < n.log.term && witness.index > n.log.commit
+	return isMissing || n.log.contradictsCommitted(witness)
 }
 
 func (n *Node) openWitnessWindow() {

@@ -1,6 +1,10 @@
 package server
 
-import "time"
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+)
 
 // queueAge bounds how long the head of a first-in, first-out queue has waited, with no timestamp on its items.
 type queueAge struct {
@@ -22,16 +26,16 @@ func (q *queueAge) measureAge(now time.Duration, removedCount, length int) time.
 // inputDelay measures the wait of urgent statuses, whether they come directly or through another replica.
 type inputDelay struct {
 	datagrams, relays queueAge
-	datagramCount     int
+	batchCount        int
 }
 
-func (s *Server) handleUrgentDatagram(data []byte) {
-	s.inputDelay.datagramCount++
-	s.handleDatagram(data)
+func (s *Server) handleUrgentReports(batch fieldlink.ReportBatch) {
+	s.inputDelay.batchCount++
+	s.handleReports(batch)
 }
 
 func (s *Server) measureInputDelay(now time.Duration) time.Duration {
 	d := &s.inputDelay
-	return max(d.datagrams.measureAge(now, d.datagramCount, len(s.field.Urgent)),
+	return max(d.datagrams.measureAge(now, d.batchCount, len(s.field.Urgent)),
 		d.relays.measureAge(now, s.urgentRelays.removedCount, len(s.urgentRelays.messages)))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/server/peernet"
 )
@@ -14,16 +15,10 @@ const (
 	// Each turn of the loop takes at most this much from each queue, so that no
 	// queue starves another and timers stay on time.
 	peerBatchSize     = 1024
-	datagramBatchSize = 256
-	relayBatchBytes   = 16 << 10
+	urgentBatchBytes  = 128 << 10
+	routineBatchBytes = 1 << 20
 	writeBatchSize    = 64
 	readBatchSize     = 8
-
-	// While statuses are still queued, a turn takes more of them, for catchUpRatio times the duration of
-	// the last Flush and at most maxCatchUpTime. Otherwise a backlog of planning would delay them until
-	// their controllers counted as silent, and the polls for those would keep the queues full.
-	catchUpRatio   = 3
-	maxCatchUpTime = 15 * time.Millisecond
 
 	// A queue of relayed statuses holds baseRelayQueueBytes, and about half a status for each switch.
 	baseRelayQueueBytes      = 256 << 10
@@ -31,7 +26,7 @@ const (
 
 	// routineInterval is the longest time for which heartbeats are held. Batching them
 	// saves a Flush, and a relay message to each peer, for every heartbeat.
-	routineInterval = 5 * time.Millisecond
+	routineInterval = 10 * time.Millisecond
 	// maxIdleTime bounds the delay until the core learns of new field keys.
 	maxIdleTime = 100 * time.Millisecond
 )
@@ -43,7 +38,6 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	s.urgentRelays.maxByteCount = baseRelayQueueBytes + relayQueueBytesPerSwitch*len(s.core.Model().Switches)
 	s.routineRelays.maxByteCount = s.urgentRelays.maxByteCount
 	var routineDue time.Duration // 0 while no heartbeat is held
-	var flushTime time.Duration
 	for {
 		routine := s.field.Routine
 		if routineDue > 0 {
@@ -57,14 +51,14 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 			s.finishSave(err)
 		case message := <-s.peers.Inbound:
 			s.handlePeerMessage(message)
-		case data := <-s.field.Urgent:
-			s.handleUrgentDatagram(data)
+		case batch := <-s.field.Urgent:
+			s.handleUrgentReports(batch)
 		case work := <-s.writes:
 			s.runTask(work)
 		case work := <-s.reads:
 			s.runTask(work)
-		case data := <-routine:
-			s.handleDatagram(data)
+		case batch := <-routine:
+			s.handleReports(batch)
 			routineDue = s.readClock() + routineInterval
 		}
 		turnStart := s.readClock()
@@ -72,20 +66,17 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		manifest = s.applyManifest(manifest)
 		drainQueue(s.saver.results, 1, s.finishSave)
 		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
-		drainQueue(s.field.Urgent, datagramBatchSize, s.handleUrgentDatagram)
-		s.urgentRelays.drain(relayBatchBytes, s.handleCoreMessage)
+		drainReports(s.field.Urgent, urgentBatchBytes, s.handleUrgentReports)
+		s.urgentRelays.drain(urgentBatchBytes, s.handleCoreMessage)
 		drainQueue(s.writes, writeBatchSize, s.runTask)
 		if routineDue > 0 && turnStart >= routineDue {
-			switch drainQueue(s.field.Routine, datagramBatchSize, s.handleDatagram) {
-			case 0:
+			if drainReports(s.field.Routine, routineBatchBytes, s.handleReports) == 0 {
 				routineDue = 0
-			case datagramBatchSize: // more are waiting, so the next turn is due at once
-			default:
+			} else if len(s.field.Routine) <= 1 { // Otherwise the next turn is due at once.
 				routineDue = turnStart + routineInterval
 			}
 		}
-		s.routineRelays.drain(relayBatchBytes, s.handleCoreMessage)
-		s.drainBacklog(turnStart + min(catchUpRatio*flushTime, maxCatchUpTime))
+		s.routineRelays.drain(routineBatchBytes, s.handleCoreMessage)
 		drainQueue(s.reads, readBatchSize, s.runTask)
 		flushStart := s.readClock()
 		s.core.SetInputDelay(s.measureInputDelay(flushStart))
@@ -93,7 +84,6 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 			return err
 		}
 		now := s.endTurn(flushStart)
-		flushTime = now - flushStart
 		deadline := min(s.core.NextDeadline(), now+maxIdleTime)
 		if routineDue > 0 {
 			deadline = min(deadline, routineDue)
@@ -105,20 +95,14 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	}
 }
 
-// drainBacklog handles statuses until no queue holds a full batch, or until deadline.
-func (s *Server) drainBacklog(deadline time.Duration) {
-	for s.readClock() < deadline {
-		switch {
-		case len(s.field.Urgent) >= datagramBatchSize:
-			drainQueue(s.field.Urgent, datagramBatchSize, s.handleUrgentDatagram)
-		case s.urgentRelays.byteCount >= relayBatchBytes:
-			s.urgentRelays.drain(relayBatchBytes, s.handleCoreMessage)
-		case len(s.field.Routine) >= datagramBatchSize:
-			drainQueue(s.field.Routine, datagramBatchSize, s.handleDatagram)
-		default:
-			return
-		}
+// drainReports handles queued batches until their sizes reach byteLimit, and returns that sum.
+func drainReports(queue chan fieldlink.ReportBatch, byteLimit int, handle func(fieldlink.ReportBatch)) (byteCount int) {
+	for byteCount < byteLimit && len(queue) > 0 {
+		batch := <-queue
+		byteCount += len(batch)
+		handle(batch)
 	}
+	return byteCount
 }
 
 func drainQueue[T any](queue chan T, limit int, handle func(T)) int {
@@ -154,7 +138,9 @@ func (s *Server) handleCoreMessage(message peernet.Message) {
 	s.core.HandlePeer(s.readClock(), message.From, message.Data)
 }
 
-func (s *Server) handleDatagram(data []byte) { s.core.HandleDatagram(s.readClock(), data) }
+func (s *Server) handleReports(batch fieldlink.ReportBatch) {
+	s.core.HandleReports(s.readClock(), batch)
+}
 
 func (s *Server) runTask(work task) {
 	if work.ctx.Err() == nil {

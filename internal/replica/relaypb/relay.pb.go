@@ -10,7 +10,7 @@ import (
 	io "io"
 )
 
-// Relay passes controllers' statuses between replicas, and relates their clocks.
+// Relay relates the clocks of two replicas, and requests statuses. Those travel as a fieldlink.ReportBatch.
 type Relay struct {
 	unknownFields []byte
 	// The sender's clock and its reading.
@@ -19,9 +19,6 @@ type Relay struct {
 	// A lower bound on the receiver's clock at stamp_ms.
 	EchoClock uint32 `protobuf:"fixed32,3,opt,name=echo_clock,json=echoClock,proto3" json:"echoClock,omitempty"`
 	EchoMs    uint64 `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echoMs,omitempty"`
-	// statuses[i] is an encoded fieldlink.Report of the controller of switch switches[i].
-	Switches []uint32 `protobuf:"varint,5,rep,packed,name=switches,proto3" json:"switches,omitempty"`
-	Statuses [][]byte `protobuf:"bytes,6,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	// The switches whose reports the sender cannot complete. The leader relays their full statuses.
 	Incomplete []uint32 `protobuf:"varint,20,rep,packed,name=incomplete,proto3" json:"incomplete,omitempty"`
 }
@@ -58,20 +55,6 @@ func (x *Relay) GetEchoMs() uint64 {
 		return x.EchoMs
 	}
 	return 0
-}
-
-func (x *Relay) GetSwitches() []uint32 {
-	if x != nil {
-		return x.Switches
-	}
-	return nil
-}
-
-func (x *Relay) GetStatuses() [][]byte {
-	if x != nil {
-		return x.Statuses
-	}
-	return nil
 }
 
 func (x *Relay) GetIncomplete() []uint32 {
@@ -117,18 +100,6 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if len(m.Statuses) > 0 {
-		for iNdEx := len(m.Statuses) - 1; iNdEx >= 0; iNdEx-- {
-			i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Statuses[iNdEx])
-			i--
-			dAtA[i] = 0x32
-		}
-	}
-	if len(m.Switches) > 0 {
-		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Switches)
-		i--
-		dAtA[i] = 0x2a
-	}
 	if m.EchoMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EchoMs))
 		i--
@@ -162,8 +133,6 @@ func (m *Relay) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StampMs)
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoClock)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoMs)
-	n += protobuf_go_lite.SizeVarintPacked(1, m.Switches)
-	n += protobuf_go_lite.SizeBytesSlice(1, m.Statuses)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Incomplete)
 	n += len(m.unknownFields)
 	return n
@@ -229,46 +198,6 @@ func (m *Relay) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 5:
-			if wireType == 0 {
-				var v uint32
-				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				m.Switches = append(m.Switches, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
-				if elementCount != 0 && len(m.Switches) == 0 {
-					m.Switches = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					m.Switches = append(m.Switches, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Switches", wireType)
-			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Statuses", wireType)
-			}
-			var v []byte
-			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, false)
-			if err != nil {
-				return err
-			}
-			m.Statuses = append(m.Statuses, v)
 		case 20:
 			if wireType == 0 {
 				var v uint32

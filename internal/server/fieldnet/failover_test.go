@@ -36,8 +36,8 @@ func TestDownlinkFollowsTheGatewaysThatDeliver(t *testing.T) {
 	}
 	expectGateways("nothing is heard", 0, 1)
 	deliverHeartbeat(0, 0, first, second)
-	if len(socket.Routine) != 1 {
-		t.Errorf("two copies of a heartbeat gave %d inputs, expected 1", len(socket.Routine))
+	if reports := slices.Collect(socket.routineBatch.SplitReports()); len(reports) != 1 {
+		t.Errorf("two copies of a heartbeat gave %d inputs, expected 1", len(reports))
 	}
 	deliverHeartbeat(time.Second, 1, second)
 	expectGateways("one copy is late", 0, 1)

@@ -4,7 +4,6 @@
 package fieldnet
 
 import (
-	"bytes"
 	"context"
 	"expvar"
 	"net"
@@ -20,7 +19,10 @@ import (
 )
 
 const (
-	// Each queue holds this many datagrams, and one more for each switch.
+	// A batch is queued after each read of the socket, or once it has batchBytes. Each inbound queue holds inboundCapacity.
+	batchBytes      = 4 << 10
+	inboundCapacity = 4096
+	// Each outbound queue holds this many datagrams, and one more for each switch.
 	baseQueueCapacity = 4096
 	// The queue of acknowledgements holds only this share of that increment, about a
 	// quarter of a second of them, since a late one proves little to its controller.
@@ -32,8 +34,10 @@ const (
 // Socket is a replica's field endpoint.
 type Socket struct {
 	// Urgent holds events and replies, and Routine heartbeats and sag reports.
-	// A datagram that finds its queue full is dropped and counted.
-	Urgent, Routine chan []byte
+	// A batch that finds its queue full is dropped, and its datagrams are counted.
+	Urgent, Routine chan fieldlink.ReportBatch
+	// urgentBatch and routineBatch belong to the receiving goroutine.
+	urgentBatch, routineBatch fieldlink.ReportBatch
 
 	replica *cluster.Replica
 	udp     udpbatch.Socket
@@ -52,7 +56,7 @@ func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 	switchCount := len(replica.Model.Switches)
 	capacity := baseQueueCapacity + switchCount
 	s := &Socket{
-		Urgent: make(chan []byte, capacity), Routine: make(chan []byte, capacity),
+		Urgent: make(chan fieldlink.ReportBatch, inboundCapacity), Routine: make(chan fieldlink.ReportBatch, inboundCapacity),
 		urgentOutbound:  make(chan fieldlink.Datagram, capacity),
 		routineOutbound: make(chan fieldlink.Datagram, baseQueueCapacity+switchCount/acknowledgementQueueDivisor),
 		replica:         replica, counters: counters, start: time.Now(),
@@ -119,6 +123,9 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 		now, datagramCount := time.Since(s.start), 0
 		for _, packet := range packets {
 			for data := range udpbatch.SplitPacket(packet.Data) {
+				s.filter.prefetchSender(data)
+			}
+			for data := range udpbatch.SplitPacket(packet.Data) {
 				datagramCount++
 				fieldlink.UnpackDatagram(data, func(sealed []byte) {
 					if dropReason := s.enqueueDatagram(now, &packet, sealed); dropReason != "" {
@@ -126,7 +133,9 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 					}
 				})
 			}
+			s.queueBatches(batchBytes)
 		}
+		s.queueBatches(1)
 		s.counters.Add("field_packets_received", int64(len(packets)))
 		s.counters.Add("datagrams_received", int64(datagramCount))
 	}, func(error) { s.counters.Add("datagram_receive_errors", 1) })
@@ -142,23 +151,40 @@ func (s *Socket) enqueueDatagram(now time.Duration, packet *udpbatch.Packet, dat
 	if gatewayIndex >= 0 && route.recordSecondCopy(gatewayIndex, data, udpbatch.IsBundle(packet.Data)) {
 		return ""
 	}
-	urgent, dropReason := s.filter.classifyDatagram(now, data)
+	report, urgent, dropReason := s.filter.classifyDatagram(now, data)
 	if dropReason != "" {
 		return dropReason
 	}
 	if gatewayIndex >= 0 {
 		route.recordDelivery(now, gatewayIndex, data, udpbatch.IsBundle(packet.Data))
 	}
-	queue, dropReason := s.Routine, "routine_queue_full"
 	if urgent {
-		queue, dropReason = s.Urgent, "urgent_queue_full"
+		s.urgentBatch.AddReport(report)
+	} else {
+		s.routineBatch.AddReport(report)
 	}
+	return ""
+}
+
+// queueBatches passes the batches that have minBytes to the event loop.
+func (s *Socket) queueBatches(minBytes int) {
+	if len(s.urgentBatch) >= minBytes {
+		s.queueBatch(&s.urgentBatch, s.Urgent, "datagrams_dropped_urgent_queue_full")
+	}
+	if len(s.routineBatch) >= minBytes {
+		s.queueBatch(&s.routineBatch, s.Routine, "datagrams_dropped_routine_queue_full")
+	}
+}
+
+func (s *Socket) queueBatch(batch *fieldlink.ReportBatch, queue chan fieldlink.ReportBatch, dropCounter string) {
 	select {
-	case queue <- bytes.Clone(data):
-		return ""
+	case queue <- slices.Clone(*batch):
 	default:
-		return dropReason
+		for range batch.SplitReports() {
+			s.counters.Add(dropCounter, 1)
+		}
 	}
+	*batch = (*batch)[:0]
 }
 
 // sendDatagrams fills each batch from the urgent queue first. After it has emptied the

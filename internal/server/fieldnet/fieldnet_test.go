@@ -76,7 +76,10 @@ func TestDatagramsAreSortedOrDroppedAndCounted(t *testing.T) {
 		check(t, err)
 	}
 	clustertest.WaitUntil(t, "the event arrives", func() bool { return len(socket.Urgent) == 1 })
-	if len(socket.Routine) != 1 || !bytes.Equal(<-socket.Routine, heartbeat) || !bytes.Equal(<-socket.Urgent, event) {
+	var routine, urgent fieldlink.ReportBatch
+	routine.AddReport(fieldlink.BatchedReport{Generation: 1, SenderIndex: 1, Payload: fieldlink.PeekPayload(heartbeat)})
+	urgent.AddReport(fieldlink.BatchedReport{Generation: 1, SenderIndex: 2, Payload: fieldlink.PeekPayload(event)})
+	if !bytes.Equal(<-socket.Routine, routine) || !bytes.Equal(<-socket.Urgent, urgent) || len(socket.Routine) != 0 {
 		t.Error("the queues do not hold exactly the heartbeat and the event")
 	}
 	for _, reason := range []string{"forged", "misaddressed", "oversized", "malformed"} {
@@ -118,7 +121,7 @@ func TestFloodLimitsOnlyItsSource(t *testing.T) {
 	replayed, admittedCount := sealStatus(t, keys, 1, newReport(1, 0)), 0
 	for i := range uint64(1000) {
 		now := time.Duration(i) * time.Millisecond
-		if _, reason := f.classifyDatagram(now, sealStatus(t, keys, 0, newReport(i+1, 0))); reason == "" {
+		if _, _, reason := f.classifyDatagram(now, sealStatus(t, keys, 0, newReport(i+1, 0))); reason == "" {
 			admittedCount++
 		}
 		f.classifyDatagram(now, replayed)
@@ -130,7 +133,7 @@ func TestFloodLimitsOnlyItsSource(t *testing.T) {
 	for _, index := range []int{1, 2} {
 		for i := range uint64(10) {
 			data := sealStatus(t, keys, index, newReport(2+i, fieldlink.GroupState))
-			if urgent, reason := f.classifyDatagram(time.Second, data); !urgent {
+			if _, urgent, reason := f.classifyDatagram(time.Second, data); !urgent {
 				t.Fatalf("controller %d: event was dropped as %q", index, reason)
 			}
 		}

@@ -1,12 +1,12 @@
 package fieldnet
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/prefetch"
 )
 
 // A controller may send burstSize datagrams at once and 50 a second after that.
@@ -46,6 +46,7 @@ type filter struct {
 
 func newFilter(replicaIndex int, keys *fieldlink.Keyring, switchCount int) *filter {
 	f := &filter{endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(replicaIndex), keys)}
+	f.endpoint.ReserveLinks(switchCount)
 	f.senders.Store(new([]*senderState))
 	f.growSenders(switchCount)
 	return f
@@ -61,29 +62,38 @@ func (f *filter) growSenders(count int) {
 	f.senders.Store(&senders)
 }
 
-// classifyDatagram returns the datagram's priority, or the reason to drop it.
-func (f *filter) classifyDatagram(now time.Duration, data []byte) (urgent bool, dropReason string) {
+// classifyDatagram returns the datagram's report and priority, or the reason to drop it.
+func (f *filter) classifyDatagram(now time.Duration, data []byte) (report fieldlink.BatchedReport, urgent bool, dropReason string) {
 	senders := *f.senders.Load()
 	if from, _, ok := fieldlink.ParseHeader(data); ok && !from.IsReplica() && from.Index() >= len(senders) {
-		return false, fieldlink.NameError(fieldlink.ErrMisaddressed)
+		return report, false, fieldlink.NameError(fieldlink.ErrMisaddressed)
 	}
-	from, payload, err := f.endpoint.Open(data)
+	report, err := f.endpoint.OpenReport(data)
 	if err != nil {
-		return false, fieldlink.NameError(err)
+		return report, false, fieldlink.NameError(err)
 	}
-	flags, timeMS, ok := fieldlink.PeekReport(payload)
+	flags, timeMS, ok := fieldlink.PeekReport(report.Payload)
 	if !ok {
-		return false, fieldlink.NameError(fieldlink.ErrMalformed)
+		return report, false, fieldlink.NameError(fieldlink.ErrMalformed)
 	}
-	sender := senders[from.Index()]
-	generation, _ := binary.Uvarint(data[1:]) // it follows the version byte
-	sender.generation.Store(max(sender.generation.Load(), uint32(generation)))
+	sender := senders[report.SenderIndex]
+	if report.Generation > sender.generation.Load() {
+		sender.generation.Store(report.Generation)
+	}
 	tokens := &sender.repeated
 	if sender.newer == 0 || int32(timeMS-sender.timeMS) > 0 {
 		sender.timeMS, tokens = timeMS, &sender.newer
 	}
 	if !tokens.takeToken(now) {
-		return false, "rate_limited"
+		return report, false, "rate_limited"
 	}
-	return !flags.IsHeartbeat(), ""
+	return report, !flags.IsHeartbeat(), ""
+}
+
+// prefetchSender starts to load what classifyDatagram will need for data.
+func (f *filter) prefetchSender(data []byte) {
+	if from, _, ok := fieldlink.ParseHeader(data); ok && from.Index() < len(*f.senders.Load()) {
+		f.endpoint.PrefetchKey(from)
+		prefetch.LoadObject((*f.senders.Load())[from.Index()])
+	}
 }

@@ -33,7 +33,6 @@ func (m *Manager) sendProbe(sw grid.SwitchIndex) {
 	if m.now-collector.probedAt >= interval {
 		collector.probedAt = m.now
 		collector.downlink.spendTokens(m.now, fieldlink.ProbeBytes*collector.byteTime)
-		m.message = fieldlink.Downlink{IsProbe: true}
-		m.Field.Send(sw, &m.message)
+		m.Field.Send(sw, &fieldlink.Downlink{IsProbe: true})
 	}
 }

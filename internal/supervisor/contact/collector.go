@@ -104,26 +104,28 @@ func (m *Manager) queueMessage(sw grid.SwitchIndex, p priority) {
 	if p <= c.priority {
 		return
 	}
-	c.priority, collector.queues[p], m.drainAt = p, append(collector.queues[p], sw), m.now
+	s := m.getShard(sw)
+	s.queuedCount++
+	c.priority, collector.queues[p], s.drainAt = p, append(collector.queues[p], sw), m.now
 	if !collector.isBusy {
-		collector.isBusy, m.busyCollectors = true, append(m.busyCollectors, collector)
+		collector.isBusy, s.busyCollectors = true, append(s.busyCollectors, collector)
 	}
 }
 
-func (m *Manager) drainCollectors() {
-	m.drainAt = noDeadline
-	busy := m.busyCollectors[:0]
-	for _, collector := range m.busyCollectors {
-		dueAt := m.drainCollector(collector)
+func (m *Manager) drainCollectors(s *shard) {
+	s.drainAt = noDeadline
+	busy := s.busyCollectors[:0]
+	for _, collector := range s.busyCollectors {
+		dueAt := m.drainCollector(s, collector)
 		if collector.isBusy = dueAt != noDeadline; collector.isBusy {
-			busy, m.drainAt = append(busy, collector), min(m.drainAt, dueAt)
+			busy, s.drainAt = append(busy, collector), min(s.drainAt, dueAt)
 		}
 	}
-	m.busyCollectors = busy
+	s.busyCollectors = busy
 }
 
 // drainCollector sends the queued messages for which there is bandwidth. It returns when the next can leave, or noDeadline.
-func (m *Manager) drainCollector(collector *collector) time.Duration {
+func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 	dueAt := noDeadline
 	for p := priorityCommand; p > priorityNone; p-- {
 		queue := collector.queues[p]
@@ -131,7 +133,7 @@ func (m *Manager) drainCollector(collector *collector) time.Duration {
 			if m.contacts[queue[0]].priority != p {
 				continue
 			}
-			if allowedAt := m.getAllowedTime(collector, p); allowedAt > m.now {
+			if allowedAt := m.getAllowedTime(s, collector, p); allowedAt > m.now {
 				dueAt = min(dueAt, allowedAt)
 				break
 			}
@@ -147,7 +149,7 @@ func (m *Manager) drainCollector(collector *collector) time.Duration {
 }
 
 // getAllowedTime returns the earliest time at which a message of priority p may leave.
-func (m *Manager) getAllowedTime(collector *collector, p priority) time.Duration {
+func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) time.Duration {
 	allowedAt := collector.downlink.fullAt - maxBacklog
 	switch p {
 	case priorityCommand:
@@ -155,7 +157,7 @@ func (m *Manager) getAllowedTime(collector *collector, p priority) time.Duration
 	case priorityPoll, priorityOverduePoll:
 		return max(allowedAt, collector.polls.fullAt-pollBurst)
 	case prioritySilentPoll: // Half of the burst is kept for controllers that are likely to answer.
-		return max(allowedAt, collector.polls.fullAt-pollBurst/2, m.silentPolls.fullAt-silentPollBurst)
+		return max(allowedAt, collector.polls.fullAt-pollBurst/2, s.silentPolls.fullAt-silentPollBurst)
 	}
 	return allowedAt
 }

@@ -17,8 +17,8 @@ var activityHold = experiment.GetDuration("ACTIVITY_MS", 0)
 // discardUnprovedCabinet drops a status from other electronics than the logged ones, unless it was sampled in
 // this term. It could be a replay, or date from before a replacement that an earlier leader has logged.
 func (m *Manager) discardUnprovedCabinet(sw grid.SwitchIndex) {
-	link, logged := m.Links.Link(sw), m.Draft.Switch(sw).Cabinet
-	if link.IsHeard() && logged != 0 && link.Status.Cabinet != logged && link.SampledAfter < m.since {
+	link, logged := m.Links.Link(sw), m.Draft.Switch(sw)
+	if link.IsHeard() && link.SampledAfter < m.since && logged.Cabinet != 0 && link.Status.Cabinet != logged.Cabinet {
 		m.Links.DiscardLink(sw)
 	}
 }

@@ -8,6 +8,7 @@ package contact
 import (
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -16,6 +17,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // noDeadline is later than every event.
@@ -24,6 +26,7 @@ const noDeadline = time.Duration(math.MaxInt64)
 // Field is the radio link to the controllers.
 type Field interface {
 	// Send transmits message, after adding the replica's clock, and a copy through each of detours. It retains neither.
+	// Calls for different telemetry shards may be concurrent, unless they have a command or a detour. So may those of GetPeer.
 	Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...grid.SwitchIndex)
 	// GetPeer returns how holder addresses and authenticates peer.
 	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
@@ -49,6 +52,7 @@ type Config struct {
 	Counters map[string]uint64
 	Logger   *slog.Logger
 	Term     uint64
+	Workers  workers.Pool
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
 }
@@ -107,50 +111,51 @@ type Manager struct {
 	sweepAt    time.Duration
 	sweepStart int
 	collectors []collector // by substation
-	// busyCollectors have queued messages, of which the first is due at drainAt.
-	busyCollectors []*collector
-	drainAt        time.Duration
-	// silentPolls bounds the polls of all silent controllers together.
-	silentPolls  tokenBucket
-	detourCursor int
-
-	received, news, due []grid.SwitchIndex
-	timers              timerHeap
-	witnessRounds       witnessRounds
-	// message is reused, so that sending does not allocate.
-	message fieldlink.Downlink
+	shards     []shard
+	// news joins those of the shards.
+	news          []grid.SwitchIndex
+	detourCursor  int
+	witnessRounds witnessRounds
 }
 
 // NewManager starts a term. The first Begin returns every switch whose status is ahead of the log.
 func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
-		Config: config, now: now, since: now, resumedAt: now, sweepAt: now, drainAt: noDeadline,
+		Config: config, now: now, since: now, resumedAt: now, sweepAt: now,
 		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, now),
 	}
-	for i := range m.contacts {
-		sw := grid.SwitchIndex(i)
-		m.discardUnprovedCabinet(sw)
-		if m.getCollector(sw).heartbeat == 0 {
-			m.updateBandwidth(sw)
-		}
-		link, record := m.Links.Link(sw), m.Draft.Switch(sw)
-		m.contacts[i] = contact{sentAt: state.Never, askedAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
-		m.overdueAt[i] = now + m.getHeartbeatGap(sw)
-		switch {
-		case !m.Model.Switches[sw].Remote:
-			m.contacts[i].isSilent, m.contacts[i].silentSince, m.overdueAt[i] = true, state.Never, noDeadline
-		case link.IsHeard():
-			m.overdueAt[i] = link.ReceivedAt + m.getHeartbeatGap(sw)
-			if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
-				m.addNews(sw)
-				m.markDue(sw)
+	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)
+	m.Workers.RunTasks(len(m.shards), func(_, shardIndex int) {
+		for _, substation := range m.Model.Substations {
+			if switches := substation.Switches; len(switches) > 0 && m.Links.GetShard(switches[0]) == shardIndex {
+				m.updateBandwidth(switches[0])
+				for _, sw := range switches {
+					m.startContact(sw)
+				}
 			}
-		case record.Pending != nil:
+		}
+	})
+	return m
+}
+
+func (m *Manager) startContact(sw grid.SwitchIndex) {
+	m.discardUnprovedCabinet(sw)
+	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
+	*c = contact{sentAt: state.Never, askedAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
+	m.overdueAt[sw] = m.now + m.getHeartbeatGap(sw)
+	switch {
+	case !m.Model.Switches[sw].Remote:
+		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
+	case link.IsHeard():
+		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
+		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
+			m.addNews(sw)
 			m.markDue(sw)
 		}
+	case record.Pending != nil:
+		m.markDue(sw)
 	}
-	return m
 }
 
 // SetDelays gives the supervisor's own delays: from a proposal to its commit, and from
@@ -169,7 +174,8 @@ func (m *Manager) HandleStatus(sw grid.SwitchIndex) {
 		return
 	}
 	if c.flags |= link.Flags; !c.isReceived {
-		c.isReceived, m.received = true, append(m.received, sw)
+		s := m.getShard(sw)
+		c.isReceived, s.received = true, append(s.received, sw)
 	}
 }
 
@@ -187,48 +193,52 @@ func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
 		m.resumedAt = now
 	}
 	m.now, m.minMatch = now, minMatch
-	for _, sw := range m.received {
-		m.takeStatus(sw)
-	}
-	m.received = m.received[:0]
-	m.runTimers()
+	m.runShards(func(s *shard) int { return len(s.received) }, (*Manager).beginShard)
 	m.pollOverdueHeartbeats()
-	news := m.news
-	for _, sw := range news {
+	m.news = m.news[:0]
+	for index := range m.shards {
+		s := &m.shards[index]
+		m.news, s.news = append(m.news, s.news...), s.news[:0]
+	}
+	for _, sw := range m.news {
 		m.contacts[sw].hasNews = false
 	}
-	m.news = m.news[:0]
-	return news
+	return m.news
 }
 
 // Flush sends what is due.
 func (m *Manager) Flush() {
 	m.spreadWitness()
-	for i := 0; i < len(m.due); i++ {
-		m.serviceContact(m.due[i])
-		m.contacts[m.due[i]].isDue = false
+	m.runShards(func(s *shard) int { return 2 * (len(s.due) + s.queuedCount) }, (*Manager).flushShard)
+	for index := range m.shards {
+		m.finishShard(&m.shards[index])
 	}
-	m.due = m.due[:0]
-	m.drainCollectors()
 }
 
 // NextDeadline returns when Begin and Flush are next due.
 func (m *Manager) NextDeadline() time.Duration {
-	if len(m.received)+len(m.news)+len(m.due) > 0 {
-		return m.now
+	deadline := min(m.sweepAt, m.witnessRounds.getDeadline())
+	for index := range m.shards {
+		s := &m.shards[index]
+		if len(s.received)+len(s.news)+len(s.due) > 0 {
+			return m.now
+		}
+		deadline = min(deadline, s.timers.getDeadline(), s.drainAt)
 	}
-	return min(m.timers.getDeadline(), m.drainAt, m.sweepAt, m.witnessRounds.getDeadline())
+	return deadline
 }
 
 func (m *Manager) addNews(sw grid.SwitchIndex) {
 	if c := &m.contacts[sw]; !c.hasNews {
-		c.hasNews, m.news = true, append(m.news, sw)
+		s := m.getShard(sw)
+		c.hasNews, s.news = true, append(s.news, sw)
 	}
 }
 
 // markDue has the next Flush service the contact of sw.
 func (m *Manager) markDue(sw grid.SwitchIndex) {
 	if c := &m.contacts[sw]; !c.isDue && m.Model.Switches[sw].Remote {
-		c.isDue, m.due = true, append(m.due, sw)
+		s := m.getShard(sw)
+		c.isDue, s.due = true, append(s.due, sw)
 	}
 }

@@ -19,9 +19,11 @@ const (
 	// maxAnswerDelay is the slowest answer that shows a usable link, unless the silence timeout is longer.
 	maxAnswerDelay = 1500 * time.Millisecond
 
-	// Heartbeats are checked every sweepInterval. A sweep starts at most maxPollsPerSweep polls.
-	sweepInterval    = 100 * time.Millisecond
-	maxPollsPerSweep = 10_000
+	// Heartbeats are checked every sweepInterval. A sweep starts at most maxPollsPerSweep polls,
+	// unless it would then take more than maxSweepsPerRound to poll every controller, as after a failover.
+	maxSweepsPerRound = 40
+	sweepInterval     = 100 * time.Millisecond
+	maxPollsPerSweep  = 10_000
 	// stallTime without a Begin means that the leader was paused or busy.
 	stallTime = sweepInterval * 5 / 2
 )
@@ -78,7 +80,7 @@ func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
 	}
 	m.addNews(sw)
 	if c.isSilent, c.silentSince = isSilent, m.now; isSilent {
-		m.Counters["controller_silent"]++
+		m.getShard(sw).silenceCount++
 		m.getCollector(sw).silentCount++
 	} else {
 		m.getCollector(sw).silentCount--
@@ -119,7 +121,7 @@ func (m *Manager) pollOverdueHeartbeats() {
 			m.sweepStart = span[0] + offset
 			m.overdueAt[m.sweepStart], m.contacts[m.sweepStart].neededUntil = noDeadline, max(m.contacts[m.sweepStart].neededUntil, m.now+neededTime)
 			m.startPolling(grid.SwitchIndex(m.sweepStart), 0)
-			if pollCount++; pollCount == maxPollsPerSweep {
+			if pollCount++; pollCount == max(maxPollsPerSweep, count/maxSweepsPerRound) {
 				return
 			}
 		}

@@ -35,13 +35,13 @@ func (h timerHeap) getDeadline() time.Duration {
 func (m *Manager) scheduleContact(sw grid.SwitchIndex, dueAt time.Duration) {
 	if c := &m.contacts[sw]; dueAt < c.timerAt {
 		c.timerAt = dueAt
-		heap.Push(&m.timers, timer{dueAt, sw})
+		heap.Push(&m.getShard(sw).timers, timer{dueAt, sw})
 	}
 }
 
-func (m *Manager) runTimers() {
-	for m.timers.getDeadline() <= m.now {
-		if due := heap.Pop(&m.timers).(timer); due.dueAt == m.contacts[due.sw].timerAt {
+func (m *Manager) runTimers(s *shard) {
+	for s.timers.getDeadline() <= m.now {
+		if due := heap.Pop(&s.timers).(timer); due.dueAt == m.contacts[due.sw].timerAt {
 			m.contacts[due.sw].timerAt = noDeadline
 			if m.now >= m.getSilenceDeadline(due.sw) {
 				m.setSilent(due.sw, true)

@@ -36,12 +36,10 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	if !isAsking && !c.needsAnswer {
 		return
 	}
-	message, byteCount := &m.message, downlinkBytes
+	s, isFirstCopy := m.getShard(sw), isAsking && command != nil && c.askCount == 0 && !c.isAccepted
+	message, byteCount := &s.message, downlinkBytes
 	*message = fieldlink.Downlink{}
 	if isAsking && command != nil {
-		if c.askCount == 0 && !c.isAccepted {
-			m.Logger.Info(MessageCommandSent, "switch", m.Model.Switches[sw].ID, "epoch", command.Epoch)
-		}
 		message.Command, byteCount = encodeCommand(command, c.cancelledEpoch == command.Epoch), byteCount+commandBytes
 	} else {
 		message.Poll, message.Grant = isAsking, m.buildMissingGrant(sw)
@@ -61,12 +59,16 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	m.addWitness(sw, message)
 	c.needsAnswer, c.sentAt = false, m.now
 	collector.downlink.spendTokens(m.now, time.Duration(byteCount)*collector.byteTime)
-	var detours []grid.SwitchIndex
-	if count := m.getAskDetourCount(sw, command != nil); isAsking && count > 0 && message.Grant == nil {
-		message.UsesDetours, detours = true, m.chooseDetours(sw, count, byteCount)
+	detourCount := 0
+	if isAsking && message.Grant == nil {
+		detourCount = m.getAskDetourCount(sw, command != nil)
 	}
-	m.Field.Send(sw, message, detours...)
-	if message.WitnessTerm != 0 && command == nil && detours == nil && !c.isSilent {
+	if message.UsesDetours = detourCount > 0; message.UsesDetours || command != nil {
+		s.shared = append(s.shared, sharedMessage{*message, sw, detourCount, byteCount, isFirstCopy})
+		return
+	}
+	m.Field.Send(sw, message)
+	if message.WitnessTerm != 0 && !c.isSilent {
 		m.sendProbe(sw)
 	}
 }
@@ -89,7 +91,7 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 		c.askedAt = m.now
 	}
 	if !isCommand {
-		m.Counters["poll_sent"]++
+		m.getShard(sw).pollCount++
 	}
 	if !isCommand || c.isSilent {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
@@ -105,7 +107,7 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 		c.lastCountedAt = m.now
 	}
 	if c.isSilent {
-		m.silentPolls.spendTokens(m.now, silentPollGap)
+		m.getShard(sw).silentPolls.spendTokens(m.now, silentPollGap*time.Duration(len(m.shards)))
 		if interval = max(interval, silentAskInterval); m.now >= c.neededUntil {
 			interval = collector.heartbeat
 		}

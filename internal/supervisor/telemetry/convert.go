@@ -13,7 +13,6 @@ func (t *Table) Convert(model *grid.Model) *Table {
 			continue
 		}
 		converted.links[sw] = t.links[earlier]
-		converted.heardCount++
 		to, from := model.Switches[sw].Substation, t.model.Switches[earlier].Substation
 		converted.roundTrips[to], converted.bandwidths[to] = t.roundTrips[from], t.bandwidths[from]
 	}

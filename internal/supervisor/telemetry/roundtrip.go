@@ -1,6 +1,10 @@
 package telemetry
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/cpu"
+)
 
 // Round trips are tracked as a running median that starts at the reference radio's value.
 const (
@@ -17,6 +21,7 @@ type roundTrip struct {
 	recent, usual time.Duration
 	// stepShare is the present divisor of the steps of usual.
 	stepShare time.Duration
+	_         cpu.CacheLinePad // Neighbours belong to different shards.
 }
 
 func (r *roundTrip) addSample(sample time.Duration) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -93,27 +95,35 @@ type Table struct {
 	links      []Link
 	roundTrips []roundTrip // by substation
 	bandwidths []bandwidth // by substation
-	heardCount int
-	// report is reused, so that Record does not allocate.
-	report fieldlink.Report
+	// ShardCount is the number of shards, and shards holds that of each switch.
+	ShardCount int
+	shards     []uint8
+	// reports has one for each shard, which Record reuses so that it does not allocate.
+	reports []paddedReport
+}
+
+type paddedReport struct {
+	fieldlink.Report
+	_ cpu.CacheLinePad
 }
 
 // NewTable returns an empty table for a replica whose clock has the id localClock.
 func NewTable(model *grid.Model, localClock uint32) *Table {
+	shards, shardCount := assignShards(model)
 	return &Table{
+		ShardCount: shardCount,
+		shards:     shards,
+		reports:    make([]paddedReport, shardCount),
 		Clocks:     Clocks{Local: localClock},
 		model:      model,
 		bandwidths: make([]bandwidth, len(model.Substations)),
 		links:      slices.Repeat([]Link{unheardLink}, len(model.Switches)),
-		roundTrips: slices.Repeat([]roundTrip{{initialRoundTrip, initialRoundTrip, medianStepShare / 4}}, len(model.Substations)),
+		roundTrips: slices.Repeat([]roundTrip{{recent: initialRoundTrip, usual: initialRoundTrip, stepShare: medianStepShare / 4}}, len(model.Substations)),
 	}
 }
 
 // Link returns the link of the controller of sw.
 func (t *Table) Link(sw grid.SwitchIndex) *Link { return &t.links[sw] }
-
-// HeardCount returns how many controllers have sent a status.
-func (t *Table) HeardCount() int { return t.heardCount }
 
 // RoundTrip returns the median of the recent round trips through the collector of sw.
 func (t *Table) RoundTrip(sw grid.SwitchIndex) time.Duration {
@@ -138,9 +148,6 @@ func (t *Table) DiscardEvents(sw grid.SwitchIndex, throughSequence uint64) {
 
 // DiscardLink returns sw to the state before its first status.
 func (t *Table) DiscardLink(sw grid.SwitchIndex) {
-	if t.links[sw].IsHeard() {
-		t.heardCount--
-	}
 	t.links[sw] = unheardLink
 	t.links[sw].NeedsFull = true
 }
@@ -148,7 +155,7 @@ func (t *Table) DiscardLink(sw grid.SwitchIndex) {
 // Record decodes the report in payload, and stores it if it is newer than the stored status, in the switch's
 // own order. It returns ErrStale, fieldlink.ErrMalformed, or fieldlink.ErrNoBase if it has set Link.NeedsFull.
 func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) error {
-	link, report := &t.links[sw], &t.report
+	link, report := &t.links[sw], &t.reports[t.shards[sw]].Report
 	switch err := report.Decode(payload, &link.Status); {
 	case err == nil:
 	case !errors.Is(err, fieldlink.ErrNoBase):
@@ -175,7 +182,6 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		return fieldlink.ErrNoBase
 	default:
 		t.DiscardLink(sw)
-		t.heardCount++
 		link.clockBound = report.Time
 	}
 	if contactAt > link.ContactAt {

@@ -93,8 +93,8 @@ func TestRecordOrdersByTheCabinetAndNotByArrival(t *testing.T) {
 		table := newTestTable(t)
 		firstErr := recordFull(table, time.Second, fieldlink.Status{Cabinet: 1, Boot: 7, BootNumber: 7, Time: time.Second})
 		err := recordFull(table, 2*time.Second, fieldlink.Status{Cabinet: 1, Boot: c.boot, BootNumber: uint64(c.boot), Time: c.time})
-		if isStored := table.Link(0).ReceivedAt == 2*time.Second; firstErr != nil || !errors.Is(err, c.expected) || isStored != (err == nil) || table.HeardCount() != 1 {
-			t.Errorf("%s: error %v, stored %t, %d heard; expected error %v and 1 heard", name, err, isStored, table.HeardCount(), c.expected)
+		if isStored := table.Link(0).ReceivedAt == 2*time.Second; firstErr != nil || !errors.Is(err, c.expected) || isStored != (err == nil) {
+			t.Errorf("%s: error %v, stored %t; expected error %v", name, err, isStored, c.expected)
 		}
 	}
 }
@@ -115,7 +115,7 @@ func TestReplacedCabinetWinsOnlyWithAProof(t *testing.T) {
 		{"replay of the old cabinet's last status", sample(1, time.Hour+time.Second, 10*time.Second), 2},
 	} {
 		err := recordFull(table, time.Duration(10+index)*time.Second, step.status)
-		if link := table.Link(0); link.Status.Cabinet != step.expected || link.NeedsFull != (err != nil) || table.HeardCount() != 1 {
+		if link := table.Link(0); link.Status.Cabinet != step.expected || link.NeedsFull != (err != nil) {
 			t.Errorf("%s: error %v and link %+v, expected cabinet %d", step.name, err, link, step.expected)
 		}
 	}

@@ -121,7 +121,7 @@ func New(config Config, now time.Duration) *Term {
 	t.Contacts = contact.NewManager(contact.Config{
 		Model: model, Committed: config.Committed, Draft: t.Draft.State, Links: config.Links, Field: config.Field,
 		Settings: contact.Settings{CollectorKbitS: settings.CollectorKbitS, SenseTime: settings.SenseTime, OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime},
-		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime,
+		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime, Workers: config.Workers,
 	}, now)
 	return t
 }

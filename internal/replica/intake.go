@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+)
+
+// intake holds the reports since the last Flush, which takes them in on workers, shard by shard.
+type intake struct {
+	shards      []intakeShard
+	reportCount int
+	// payloads backs the reports of HandleDatagram.
+	payloads []byte
+}
+
+// intakeShard holds the reports of one telemetry shard, and then their effects on what the shards share.
+type intakeShard struct {
+	reports []queuedReport
+	// urgent and routine are to be relayed. incomplete holds the addresses of the reports that lacked a base.
+	urgent, routine fieldlink.ReportBatch
+	incomplete      []uint32
+	// witnesses holds those that may be news to the replication layer.
+	witnesses                   []witness
+	replayedCount, invalidCount int
+	_                           cpu.CacheLinePad
+}
+
+type queuedReport struct {
+	fieldlink.BatchedReport
+	sw        grid.SwitchIndex
+	isRelayed bool
+}
+
+type witness struct {
+	term, index uint64
+	// isFresh means that the status was provably sampled after this boot. Only then can it vouch for what was committed before.
+	isFresh bool
+}
+
+// HandleDatagram takes a datagram from the field. It does not retain data.
+func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
+	r.now = now
+	fieldlink.UnpackDatagram(data, r.handleSealedDatagram)
+}
+
+func (r *Replica) handleSealedDatagram(data []byte) {
+	report, err := r.gateway.endpoint.OpenReport(data)
+	if err != nil {
+		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
+		return
+	}
+	r.intake.payloads = append(r.intake.payloads, report.Payload...)
+	report.Payload = r.intake.payloads[len(r.intake.payloads)-len(report.Payload):]
+	r.queueReport(report, false)
+}
+
+// HandleReports takes datagrams from the field that the runtime has authenticated. It retains batch until the next Flush.
+func (r *Replica) HandleReports(now time.Duration, batch fieldlink.ReportBatch) {
+	r.now = now
+	r.queueReports(batch, false)
+}
+
+func (r *Replica) queueReports(batch fieldlink.ReportBatch, isRelayed bool) {
+	for report := range batch.SplitReports() {
+		r.queueReport(report, isRelayed)
+	}
+}
+
+func (r *Replica) queueReport(report fieldlink.BatchedReport, isRelayed bool) {
+	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
+	if sw == grid.None {
+		r.supervisor.Counters["datagram_invalid_status"]++
+		return
+	}
+	if !isRelayed {
+		if flags, _, _ := fieldlink.PeekReport(report.Payload); flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour) {
+			r.fieldCheck.observeReply(report.SenderIndex)
+		}
+	}
+	if links := r.supervisor.Links; len(r.intake.shards) != links.ShardCount { // The model changes only while the intake is empty.
+		r.intake.shards = make([]intakeShard, links.ShardCount)
+	}
+	shard := &r.intake.shards[r.supervisor.Links.GetShard(sw)]
+	shard.reports = append(shard.reports, queuedReport{report, sw, isRelayed})
+	r.intake.reportCount++
+	r.inputsPending = true
+}
+
+// takeReports records the queued reports, and passes their effects on in the order of the shards.
+func (r *Replica) takeReports() {
+	if r.intake.reportCount == 0 {
+		return
+	}
+	shards, pool := r.intake.shards, r.config.Workers.LimitSize(r.intake.reportCount/telemetry.StatusesPerWorker)
+	if pool > 1 {
+		pool.RunTasks(len(shards), func(_, index int) { r.takeShard(&shards[index]) })
+	}
+	for index := range shards {
+		r.takeShard(&shards[index])
+		r.finishShard(&shards[index])
+	}
+	r.intake.reportCount, r.intake.payloads = 0, r.intake.payloads[:0]
+}
+
+// prefetchDistance is how many reports ahead of the present one memory is loaded.
+const prefetchDistance = 4
+
+func (r *Replica) takeShard(shard *intakeShard) {
+	for index := range shard.reports {
+		if index+prefetchDistance < len(shard.reports) {
+			r.prefetchSwitch(shard.reports[index+prefetchDistance].sw)
+		}
+		r.takeReport(shard, &shard.reports[index])
+	}
+	clear(shard.reports)
+	shard.reports = shard.reports[:0]
+}
+
+// takeReport records a report. It changes only shard, and the state of that shard's controllers.
+func (r *Replica) takeReport(shard *intakeShard, report *queuedReport) {
+	err := fieldlink.ErrMisaddressed
+	if r.Model().Switches[report.sw].Remote {
+		r.gateway.endpoint.ObserveReport(report.BatchedReport)
+		err = r.supervisor.Links.Record(r.now, report.sw, report.Payload)
+	}
+	switch {
+	case err == nil:
+		r.observeStatus(shard, report.sw)
+	case errors.Is(err, telemetry.ErrStale):
+		shard.replayedCount++
+		return
+	case errors.Is(err, fieldlink.ErrNoBase):
+		shard.incomplete = append(shard.incomplete, report.SenderIndex)
+	default:
+		shard.invalidCount++
+		return
+	}
+	if leader := r.supervisor.Leader; leader != nil {
+		leader.HandleStatus(report.sw)
+	}
+	if report.isRelayed {
+		return
+	}
+	if flags, _, _ := fieldlink.PeekReport(report.Payload); flags.IsHeartbeat() {
+		shard.routine.AddReport(report.BatchedReport)
+	} else {
+		shard.urgent.AddReport(report.BatchedReport)
+	}
+}
+
+// observeStatus drops the committed events of a new status, and keeps its witness for the replication layer.
+func (r *Replica) observeStatus(shard *intakeShard, sw grid.SwitchIndex) {
+	link := r.supervisor.Links.Link(sw)
+	status := &link.Status
+	if record := r.supervisor.Committed.Switch(sw); len(link.Events) > 0 && record.Cabinet == status.Cabinet {
+		r.supervisor.Links.DiscardEvents(sw, record.Sequence)
+	}
+	if r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex) {
+		shard.witnesses = append(shard.witnesses, witness{status.WitnessTerm, status.WitnessIndex, link.SampledAfter >= r.bootedAt})
+	}
+}
+
+func (r *Replica) finishShard(shard *intakeShard) {
+	for _, w := range shard.witnesses {
+		if w.isFresh {
+			r.node.ObserveWitness(r.now, w.term, w.index)
+		} else {
+			r.node.CheckWitness(w.term, w.index)
+		}
+	}
+	r.relay.addReports(shard.urgent, shard.routine)
+	for _, address := range shard.incomplete {
+		r.relay.requestFullStatus(address)
+	}
+	r.addCount("report_incomplete", len(shard.incomplete))
+	r.addCount("datagram_replayed", shard.replayedCount)
+	r.addCount("datagram_invalid_status", shard.invalidCount)
+	shard.urgent, shard.routine, shard.incomplete, shard.witnesses = shard.urgent[:0], shard.routine[:0], shard.incomplete[:0], shard.witnesses[:0]
+	shard.replayedCount, shard.invalidCount = 0, 0
+}
+
+func (r *Replica) addCount(name string, count int) {
+	if count > 0 {
+		r.supervisor.Counters[name] += uint64(count)
+	}
+}
