@@ -56,7 +56,7 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	case hasLost && s.isDead() && c.isEvidenceNeeded():
 		c.scheduleReport(now, urgencyEvidence)
 	case hasLost:
-		span := time.Duration(p.DeferSize) * c.uplink.schedule.BurstTime / 100
+		span := time.Duration(p.DeferSize) * max(c.uplink.schedule.BurstTime-p.MinDeferBurst, 0) / 100
 		c.scheduleReport(now+c.drawDelay(span/4, span), urgencyRoutine)
 	case s.Local != previous.Local:
 		c.scheduleReport(now, urgencyRoutine)

@@ -10,11 +10,12 @@ import (
 // maxForwardBacklog is the transmission time in the radio's queue from which other nodes' datagrams are dropped.
 const maxForwardBacklog = 100 * time.Millisecond
 
-// handleForward queues the datagrams of a forward. A replica's go to controllers, and a peer's own go to replicas.
+// handleForward queues the datagrams of a forward. A replica's go to controllers, and a peer's go to replicas.
+// With more than fieldlink.MaxNearDetours detours, a peer's own datagram also goes on through one other peer.
 func (c *Controller) handleForward(now time.Duration, sender fieldlink.Address, payload []byte) {
 	for inner := range fieldlink.SplitDatagrams(payload) {
 		from, to, ok := fieldlink.ParseHeader(inner)
-		if !ok || from != sender || from.IsReplica() == to.IsReplica() {
+		if !ok || from.IsReplica() != sender.IsReplica() || from.IsReplica() == to.IsReplica() {
 			c.counters.countDrop(fieldlink.ErrMisaddressed)
 			continue
 		}
@@ -24,6 +25,22 @@ func (c *Controller) handleForward(now time.Duration, sender fieldlink.Address, 
 			continue
 		}
 		c.envelopes = append(c.envelopes, fieldlink.BuildEnvelope(c.storage.address, to, fieldlink.AppendDatagram(nil, inner)))
+		if from == sender && to.IsReplica() && c.uplink.schedule.DetourCount > fieldlink.MaxNearDetours {
+			c.extendDetour(sender, inner)
+		}
+	}
+}
+
+// extendDetour queues a forward of the datagram of origin to a peer on the far side of this switch.
+func (c *Controller) extendDetour(origin fieldlink.Address, data []byte) {
+	for side := range c.isolation.sides {
+		peers := c.isolation.sides[side].peers
+		if len(peers) == 0 || slices.ContainsFunc(peers, func(p peer) bool { return p.address == origin }) {
+			continue
+		}
+		if forward, hasLink := c.endpoint.SealForward(peers[c.random.Uint64()%uint64(len(peers))].address, data); hasLink {
+			c.envelopes = append(c.envelopes, forward)
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ type Pacing struct {
 	CommandReplySize  int
 	// The report of a loss of voltage that is no evidence waits up to the air time of DeferSize reports, and that of a return ReturnSize.
 	DeferSize, ReturnSize int
+	MinDeferBurst         time.Duration
 	// These limit the detours of a report that tells of no move.
 	EvidenceDetours, RoutineDetours, RetryDetours, ReplyDetours int
 	// A heartbeat waits until SagBursts after a sag. With PathDefer, a passage that a peer has seen leave is no evidence.
@@ -71,6 +72,7 @@ func DefaultPacing() Pacing {
 		ReplyDetours:        1,
 		CommandReplyDelay:   150 * time.Millisecond,
 		CommandReplySize:    50,
+		MinDeferBurst:       100 * time.Millisecond,
 		DeferSize:           400,
 		ReturnSize:          600,
 		CloseUrgency:        2,

@@ -9,6 +9,9 @@ import (
 // direct one's. The first hop is a forward, which only a replica or a granted peer can seal. The second is
 // an envelope, which needs no tag. The datagram inside stays sealed end to end, so the neighbour can only drop or delay it.
 
+// MaxNearDetours is the highest Schedule.DetourCount at which detours pass through only one controller. Above it, some pass through two.
+const MaxNearDetours = 3
+
 // IsForward reports whether the payload of a datagram that Open has accepted is a list of datagrams to pass on.
 func IsForward(data []byte) bool { return data[0] == kindForward }
 

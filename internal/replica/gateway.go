@@ -8,6 +8,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -67,7 +68,7 @@ func (r *Replica) checkStoredWitnesses() {
 }
 
 // Send implements contact.Field.
-func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...grid.SwitchIndex) {
+func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...contact.Detour) {
 	message.Clock, message.Stamp = g.supervisor.Links.Clocks.Local, g.now
 	message.Schedule.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
@@ -82,8 +83,12 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours
 			return
 		}
 		g.output.Datagrams = append(g.output.Datagrams, datagram)
-		for _, via := range detours {
-			if forward := g.endpoint.SealForward(g.getAddress(via), datagram.Data); forward.Data != nil {
+		for _, detour := range detours {
+			inner := datagram.Data
+			if detour.Next != grid.None {
+				inner = g.endpoint.SealForward(g.getAddress(detour.Next), inner).Data
+			}
+			if forward := g.endpoint.SealForward(g.getAddress(detour.Via), inner); forward.Data != nil {
 				forward.IsUrgent = datagram.IsUrgent
 				g.output.Datagrams = append(g.output.Datagrams, forward)
 			}

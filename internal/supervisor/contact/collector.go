@@ -19,6 +19,7 @@ type priority uint8
 const (
 	priorityNone priority = iota
 	prioritySilentPoll
+	priorityAnnouncement
 	priorityOverduePoll
 	priorityAnswer
 	priorityPoll

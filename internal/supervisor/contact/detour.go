@@ -16,6 +16,8 @@ var (
 	// Each detour needs a usual round trip of airTimesPerDetour reports.
 	airTimesPerDetour = experiment.GetInt("AIR_TIMES_PER_DETOUR", 14)
 	maxDetours        = experiment.GetInt("MAX_DETOURS", 2)
+	maxFarDetours     = experiment.GetInt("MAX_FAR_DETOURS", 9)
+	slowDetours       = experiment.GetInt("SLOW_DETOURS", 6)
 	maxDownDetours    = experiment.GetInt("MAX_DOWN_DETOURS", 9)
 	// A detour uses only a collector whose queue holds less than maxDetourBacklog.
 	maxDetourBacklog = experiment.GetDuration("DETOUR_BACKLOG_MS", 40)
@@ -27,26 +29,50 @@ const forwardBytes = 14
 // getDetourCount returns through how many neighbours the urgent messages to and from sw are copied.
 func (m *Manager) getDetourCount(sw grid.SwitchIndex) int {
 	airTime := max(reportBytes*m.getCollector(sw).byteTime, 1)
-	return min(int(m.Links.UsualRoundTrip(sw)/airTime)/airTimesPerDetour, maxDetours)
+	limit := maxDetours
+	if m.Links.UsualRoundTrip(sw) > 350*time.Millisecond {
+		limit = slowDetours
+	}
+	return min(int(m.Links.UsualRoundTrip(sw)/airTime)/airTimesPerDetour, limit)
 }
 
-// chooseDetours returns up to count neighbours of sw that are in contact, in rotation, and charges byteCount to their collectors.
-func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chosen []grid.SwitchIndex) {
-	var candidates []grid.SwitchIndex
+// Detour is a path to a controller: through the uplink of Via, and then through Next unless that is grid.None.
+type Detour struct{ Via, Next grid.SwitchIndex }
+
+// listNeighbours returns the switches in contact that share a segment with sw, other than a source's, from a rotating start.
+func (m *Manager) listNeighbours(sw grid.SwitchIndex) (neighbours []grid.SwitchIndex) {
 	for _, index := range m.Model.Switches[sw].Segments {
-		if segment := &m.Model.Segments[index]; segment.Source == grid.None {
-			candidates = append(candidates, segment.Switches...)
+		if segment := &m.Model.Segments[index]; segment.Source == grid.None && len(segment.Switches) <= maxGrantPeers+1 {
+			neighbours = append(neighbours, segment.Switches...)
 		}
 	}
-	m.detourCursor++
-	for offset := 0; offset < 2*len(candidates) && len(chosen) < min(count, maxDownDetours); offset++ {
-		via, isFirstPass := candidates[(m.detourCursor+offset)%len(candidates)], offset < len(candidates)
-		if via == sw || m.IsSilent(via) || slices.Contains(chosen, via) || isFirstPass && m.isUplinkInDoubt(via) {
-			continue
+	neighbours = slices.DeleteFunc(neighbours, func(other grid.SwitchIndex) bool { return other == sw || m.IsSilent(other) })
+	start := int(m.now/time.Microsecond) % max(len(neighbours), 1)
+	return slices.Concat(neighbours[start:], neighbours[:start])
+}
+
+// chooseDetours returns up to count detours to sw over different uplinks, and charges byteCount to their collectors.
+// Short ones come first, and those whose uplink is in doubt last.
+func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chosen []Detour) {
+	var candidates []Detour
+	neighbours := m.listNeighbours(sw)
+	for _, via := range neighbours {
+		candidates = append(candidates, Detour{via, grid.None})
+	}
+	for _, next := range neighbours[:min(len(neighbours), count, maxFarDetours)] {
+		for _, via := range m.listNeighbours(next) {
+			candidates = append(candidates, Detour{via, next})
 		}
-		if collector := m.getCollector(via); collector.downlink.fullAt-m.now < maxDetourBacklog {
-			collector.downlink.spendTokens(m.now, time.Duration(byteCount+forwardBytes)*collector.byteTime)
-			chosen = append(chosen, via)
+	}
+	for _, isInDoubt := range []bool{false, true} {
+		for _, detour := range candidates {
+			collector := m.getCollector(detour.Via)
+			isUsed := detour.Via == sw || slices.ContainsFunc(chosen, func(other Detour) bool { return other.Via == detour.Via })
+			if len(chosen) < min(count, maxDownDetours) && !isUsed && m.isUplinkInDoubt(detour.Via) == isInDoubt &&
+				collector.downlink.fullAt-m.now < max(maxDetourBacklog, m.Links.UsualRoundTrip(sw)/6) {
+				collector.downlink.spendTokens(m.now, time.Duration(byteCount+forwardBytes)*collector.byteTime)
+				chosen = append(chosen, detour)
+			}
 		}
 	}
 	return chosen

@@ -83,13 +83,17 @@ func startFixture(t *testing.T, change func(*scenario.Radio)) *fixture {
 	return f
 }
 
-func (f *fixture) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...grid.SwitchIndex) {
+func (f *fixture) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...Detour) {
 	message.Clock, message.Stamp = localClock, f.clock
 	f.sent = append(f.sent, *message)
 	data := f.endpoint.Seal(fieldlink.ControllerAddress(int(sw)), message).Data
 	f.radio.Send(f.clock, data)
-	for _, via := range detours {
-		f.radio.Send(f.clock, f.endpoint.SealForward(fieldlink.ControllerAddress(int(via)), data).Data)
+	for _, detour := range detours {
+		inner := data
+		if detour.Next != grid.None {
+			inner = f.endpoint.SealForward(fieldlink.ControllerAddress(int(detour.Next)), data).Data
+		}
+		f.radio.Send(f.clock, f.endpoint.SealForward(fieldlink.ControllerAddress(int(detour.Via)), inner).Data)
 	}
 }
 

@@ -27,7 +27,7 @@ const noDeadline = time.Duration(math.MaxInt64)
 type Field interface {
 	// Send transmits message, after adding the replica's clock, and a copy through each of detours. It retains neither.
 	// Calls for different telemetry shards may be concurrent, unless they have a command or a detour. So may those of GetPeer.
-	Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...grid.SwitchIndex)
+	Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...Detour)
 	// GetPeer returns how holder addresses and authenticates peer.
 	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
 }
@@ -114,7 +114,6 @@ type Manager struct {
 	shards     []shard
 	// news joins those of the shards.
 	news          []grid.SwitchIndex
-	detourCursor  int
 	witnessRounds witnessRounds
 }
 
@@ -122,7 +121,7 @@ type Manager struct {
 func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
-		Config: config, now: now, since: now, resumedAt: now, sweepAt: now,
+		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now,
 		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, now),
 	}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)
@@ -148,7 +147,9 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	case !m.Model.Switches[sw].Remote:
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
-		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
+		if m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw); announcesTerm > 0 {
+			m.overdueAt[sw] = m.now
+		}
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
 			m.addNews(sw)
 			m.markDue(sw)

@@ -91,7 +91,7 @@ func (m *Manager) finishShard(s *shard) {
 		if message.isFirstCopy {
 			m.Logger.Info(MessageCommandSent, "switch", m.Model.Switches[message.sw].ID, "epoch", message.Command.Epoch)
 		}
-		var detours []grid.SwitchIndex
+		var detours []Detour
 		if message.UsesDetours {
 			detours = m.chooseDetours(message.sw, message.detourCount, message.byteCount)
 		}

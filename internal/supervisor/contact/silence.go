@@ -29,6 +29,7 @@ const (
 )
 
 var (
+	announcesTerm   = experiment.GetInt("ANNOUNCE", 1)
 	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 300)
 	silenceAirTimes = experiment.GetInt("SILENCE_BURST_PERCENT", 150)
 )
@@ -104,7 +105,7 @@ func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
 	}
 }
 
-// pollOverdueHeartbeats polls the controllers whose heartbeat was lost. After a failover, that also redirects them.
+// pollOverdueHeartbeats polls the controllers whose heartbeat was lost.
 func (m *Manager) pollOverdueHeartbeats() {
 	if m.now < m.sweepAt {
 		return
@@ -119,11 +120,23 @@ func (m *Manager) pollOverdueHeartbeats() {
 				continue
 			}
 			m.sweepStart = span[0] + offset
-			m.overdueAt[m.sweepStart], m.contacts[m.sweepStart].neededUntil = noDeadline, max(m.contacts[m.sweepStart].neededUntil, m.now+neededTime)
-			m.startPolling(grid.SwitchIndex(m.sweepStart), 0)
+			m.handleOverdueHeartbeat(grid.SwitchIndex(m.sweepStart))
 			if pollCount++; pollCount == max(maxPollsPerSweep, count/maxSweepsPerRound) {
 				return
 			}
 		}
 	}
+}
+
+// handleOverdueHeartbeat polls sw. At the start of a term every controller is overdue at once, and is only told of its new leader.
+func (m *Manager) handleOverdueHeartbeat(sw grid.SwitchIndex) {
+	c := &m.contacts[sw]
+	if m.overdueAt[sw] = m.Links.Link(sw).ReceivedAt + m.getHeartbeatGap(sw); m.overdueAt[sw] > m.now {
+		if c.sentAt == state.Never {
+			m.queueAnswer(sw, priorityAnnouncement)
+		}
+		return
+	}
+	m.overdueAt[sw], c.neededUntil = noDeadline, max(c.neededUntil, m.now+neededTime)
+	m.startPolling(sw, 0)
 }
