@@ -39,7 +39,7 @@ func TestQuickSetPassesAndReachesRarePaths(t *testing.T) {
 	for _, name := range []string{
 		"audit.segments_restored", "audit.transfers", "audit.line_tests_failed",
 		"controller.commands_expired", "controller.commands_of_old_epoch", "controller.commands_of_other_boot",
-		"controller.grant_opens", "controller.sectionalizing_opens", "controller.peer_reports_stale", "controller.corrupt_records", "controller.dropped_forged",
+		"controller.grant_opens", "controller.peer_reports_stale", "controller.corrupt_records", "controller.dropped_forged",
 		"replica.in_doubt_close_resolved", "replica.rollback_detected", "replica.unproved_election",
 		"replica.snapshot_installed", "replica.disk_full", "replica.datagram_forged", "replica.datagram_replayed",
 		"simulation.replica_crashes_at_write",

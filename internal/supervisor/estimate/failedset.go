@@ -21,9 +21,10 @@ type FailedSet struct {
 	// Awaited lists the switches in contact whose next status may tell whether the test passed through them.
 	Awaited []grid.SwitchIndex
 
-	moment    eventorder.Stamp
-	positions map[grid.SwitchIndex]Position
-	repaired  []grid.SegmentIndex
+	mayBeExplained bool
+	moment         eventorder.Stamp
+	positions      map[grid.SwitchIndex]Position
+	repaired       []grid.SegmentIndex
 }
 
 // ListFailedSets returns the sets of the tests that may have reached segment.
@@ -63,9 +64,10 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 	// A test that fails energizes nothing.
 	hasPassed := test.IsUnanswered && !slices.ContainsFunc(set.Reached, set.isSuspect)
 	set.IsVoid = hasPassed || len(set.Suspects) == 0 || slices.ContainsFunc(set.Reached, set.isRepaired)
-	set.IsExplained = slices.ContainsFunc(set.Reached, func(member grid.SegmentIndex) bool {
-		return e.GetVerdict(member) == Faulted || slices.ContainsFunc(e.ListFailedSets(member), set.isNarrowedBy)
-	})
+	explains := func(member grid.SegmentIndex) bool {
+		return e.GetVerdict(member) >= InZone || slices.ContainsFunc(e.ListFailedSets(member), set.isNarrowedBy)
+	}
+	set.IsExplained, set.mayBeExplained = slices.ContainsFunc(set.Reached, explains), slices.ContainsFunc(set.Possible, explains)
 	return set
 }
 
@@ -139,7 +141,7 @@ func (e *Estimate) hasHadSupplySince(s *segmentState, set *FailedSet) bool {
 	return slices.ContainsFunc(s.terminals, func(t terminal) bool {
 		phase := unmeasured
 		if len(t.Events) > 0 {
-			phase = e.findLastingSupply(t)
+			phase = e.findLastingSupply(t, e.settings.MaxTripTime)
 		}
 		return phase >= s.firstPhase && phase != unmeasured && e.isBefore(getLogStamp(set.ReleasedAt), e.getPhaseStart(s, phase+1))
 	})
@@ -179,13 +181,13 @@ func (set *FailedSet) HasRepair() bool { return len(set.repaired) > 0 }
 
 // IsOpen reports that the fault which failed the test is among the suspects, and has not been found.
 func (set *FailedSet) IsOpen() bool {
-	return !set.IsUnanswered && !set.IsVoid && !set.IsExplained && !set.HasRepair()
+	return !set.IsUnanswered && !set.IsVoid && !set.mayBeExplained && !set.HasRepair()
 }
 
 // HasFailedAlone reports a failed test that reached only segment, and what switches with no controller join to it.
 func (e *Estimate) HasFailedAlone(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool {
 		node, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && t.isKnownClosed() })
-		return !set.IsUnanswered && !set.IsVoid && !set.HasRepair() && isSubset(set.Possible, listIndexes(node))
+		return !set.IsUnanswered && !set.IsVoid && !set.HasRepair() && isSubset(slices.Concat(set.Reached, set.Suspects), listIndexes(node))
 	})
 }

@@ -62,7 +62,7 @@ func (t terminal) findPhaseStart(phase int) int {
 // readHistory merges the terminals' records into the segment's phases and observed losses.
 func (e *Estimate) readHistory(s *segmentState) {
 	s.firstPhase, s.phase = unmeasured, unmeasured
-	provedPhase := unmeasured
+	provedPhase, likelyPhase := unmeasured, unmeasured
 	for _, t := range s.terminals {
 		if len(t.Events) == 0 {
 			continue
@@ -70,21 +70,22 @@ func (e *Estimate) readHistory(s *segmentState) {
 		if s.firstPhase == unmeasured || t.getPhase(0) < s.firstPhase {
 			s.firstPhase = t.getPhase(0)
 		}
-		s.phase, provedPhase = max(s.phase, t.getLastPhase()), max(provedPhase, e.findLastingSupply(t))
+		s.phase, provedPhase = max(s.phase, t.getLastPhase()), max(provedPhase, e.findLastingSupply(t, e.settings.MaxTripTime))
+		likelyPhase = max(likelyPhase, e.findLastingSupply(t, e.settings.UsualTripTime))
 	}
 	s.firstPhase = max(s.firstPhase, s.phase-maxPhases)
 	for phase := s.firstPhase | 1; phase <= s.phase && phase > 0; phase += 2 {
 		observed := e.addLoss(s, phase, nil)
-		observed.isProved = phase < provedPhase
+		observed.isProved, observed.isOutlasted = phase < provedPhase, phase < likelyPhase
 	}
 }
 
-// findLastingSupply returns the latest phase in which the terminal was live for longer than a trip takes, or unmeasured.
-func (e *Estimate) findLastingSupply(t terminal) int {
+// findLastingSupply returns the latest phase in which the terminal was live for longer than tripTime, or unmeasured.
+func (e *Estimate) findLastingSupply(t terminal, tripTime time.Duration) int {
 	until := t.CompleteUntil
 	for index := len(t.Events) - 1; index >= 0; index-- {
 		phase := t.getPhase(index)
-		if isLivePhase(phase) && until-t.Events[index].Time > e.settings.MaxTripTime+e.settings.SenseTime {
+		if isLivePhase(phase) && until-t.Events[index].Time > tripTime+e.settings.SenseTime {
 			return phase
 		}
 		if index > 0 && t.getPhase(index-1) != phase {

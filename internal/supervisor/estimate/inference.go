@@ -19,6 +19,10 @@ type Inference struct {
 	Position Position
 	// IsOnlySupply means, for a switch proved closed, that no close by hand elsewhere could explain the supply instead.
 	IsOnlySupply bool
+	// HasStayedOpen is that of Sighting.
+	HasStayedOpen bool
+	// IsByPassage means that the proof is fault current which only this switch can have cleared.
+	IsByPassage bool
 	// Sensors lists the switches in contact whose next status may give the proof.
 	Sensors []grid.SwitchIndex
 }
@@ -30,8 +34,12 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	isInDoubt := s.Command != nil && s.Command.CanClose
 	switch {
 	case sides[grid.From] == sides[grid.To]:
-	case (s.isKnownClosed() || isInDoubt) && (e.haveVoltagesDiffered(s) || e.hasEnergizedNothing(s) || e.wouldJoinSupplies(s) || e.isOnlyCut(s) || e.isOnlyTrip(s)):
+	case isInDoubt && e.hasEnergizedNothing(s):
+		return Inference{Position: Open, HasStayedOpen: s.Sighting == nil || s.Sighting.HasStayedOpen}
+	case (s.isKnownClosed() || isInDoubt) && (e.haveVoltagesDiffered(s) || e.wouldJoinSupplies(s) || e.isOnlyCut(s)):
 		return Inference{Position: Open}
+	case e.isOnlyTrip(s):
+		return Inference{Position: Open, IsByPassage: true}
 	case !s.isKnownClosed():
 		if isSupply, isOnlySupply := e.checkSupply(s); isSupply && (isInDoubt || isOnlySupply && s.device.Remote) {
 			return Inference{Position: Closed, IsOnlySupply: isOnlySupply}

@@ -20,7 +20,9 @@ type loss struct {
 	borders []border
 	// isProved means that the segment has since had supply for longer than a trip takes.
 	isProved bool
-	finding  *finding
+	// isOutlasted is isProved for the usual time of a trip.
+	isOutlasted bool
+	finding     *finding
 }
 
 // border is what one terminal tells about one loss.

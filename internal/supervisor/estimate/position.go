@@ -124,7 +124,7 @@ func (e *Estimate) getPositionAt(s *switchState, moment eventorder.Stamp, isOpen
 		position = toPosition(s.Sighting.IsClosed)
 	case e.isCompleteBeyond(s, moment):
 		return e.getRecordedPosition(s, moment)
-	case s.Sighting != nil:
+	case s.Sighting != nil && !s.Sighting.HasStayedOpen:
 		return Unknown
 	case len(s.Events) == 0:
 		position = toPosition(s.IsClosed)

@@ -20,8 +20,8 @@ type Records interface {
 type Settings struct {
 	// SenseTime is the longest that a switch takes to sense a change.
 	SenseTime time.Duration
-	// Protection clears a fault in MinTripTime to MaxTripTime.
-	MinTripTime, MaxTripTime time.Duration
+	// Protection clears a fault in MinTripTime to MaxTripTime. Once a supply has outlasted UsualTripTime, a line test may follow.
+	MinTripTime, UsualTripTime, MaxTripTime time.Duration
 }
 
 // Anchor orders one reading of a cabinet clock and one log time.
@@ -72,7 +72,9 @@ type SwitchRecord struct {
 // Sighting is a position that the neighbours' voltages proved, or that a person reported.
 type Sighting struct {
 	IsClosed, IsByPerson bool
-	LogTime              time.Duration
+	// HasStayedOpen means that a close in doubt provably never happened.
+	HasStayedOpen bool
+	LogTime       time.Duration
 }
 
 // Command is a released command with no known result.

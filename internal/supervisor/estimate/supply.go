@@ -184,7 +184,7 @@ func (e *Estimate) HasCutSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) 
 		return false
 	}
 	b := losses[len(losses)-1].findBorder(sw)
-	return b.hasCutSupply || b.isUnmatched && b.far == nil && !b.isKnownClosed()
+	return b.hasCutSupply || b.isUnmatched && !b.isKnownClosed() && !e.IsDead(b.getFarSegment())
 }
 
 // misalignmentMargin is how long after a change a switch must still lack it to count as misaligned.

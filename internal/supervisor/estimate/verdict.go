@@ -122,7 +122,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && hasUnseenEntry && isCutByUnseenTrip(boundary)
 	mayBeLocated := (flow.entryCount > 0 || hasUnseenEntry) && !e.isTraversed(l, zone) || e.hasEarlierEntry(zone, boundary)
 	switch {
-	case hasEnded && e.isContradicted(l):
+	case hasEnded && (l.isOutlasted || e.isContradicted(l)):
 		l.finding.verdict = Doubtful
 	case own.hasEnded() && len(zone) == len(node) && !isAwaited:
 		l.finding.verdict = Faulted

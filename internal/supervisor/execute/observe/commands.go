@@ -2,7 +2,6 @@ package observe
 
 import (
 	"slices"
-	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
@@ -26,6 +25,12 @@ func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 	if record.Unverified && link.SampledAfter > o.GetSettledTime(sw) && !status.Moving {
 		o.markVerified(sw)
 	}
+	// A sighting that did not show whether the command moved the switch has left its step to this report.
+	if _, step := o.Draft.FindStep(sw); step.GetState() == statepb.StepState_STEP_STATE_RELEASED && record.Pending == nil && record.Inferred == nil &&
+		!slices.ContainsFunc(o.outcomes, func(outcome Outcome) bool { return outcome.Switch == sw }) {
+		command := &statepb.Command{Epoch: step.Epoch, Close: step.Close}
+		o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, IsReached: o.hasReached(sw, command)})
+	}
 	if result, isResolved := getResult(record.Pending, status); isResolved {
 		o.resolveCommand(sw, result)
 	}
@@ -42,10 +47,6 @@ func (o *Observer) replaceSighting(sw grid.SwitchIndex, status *fieldlink.Status
 	o.putObservation(sw, estimate.Observation{CompleteUntil: status.Time}, false)
 	if status.Closed != o.Draft.IsClosed(sw) {
 		o.setPosition(sw, status.Closed, status.Cause, false)
-	}
-	if _, step := o.Draft.FindStep(sw); step.GetState() == statepb.StepState_STEP_STATE_RELEASED && o.Draft.Switch(sw).Pending == nil {
-		command := &statepb.Command{Epoch: step.Epoch, Close: step.Close}
-		o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, IsReached: o.hasReached(sw, command)})
 	}
 	o.noteChange(sw)
 }
@@ -71,7 +72,7 @@ func getResult(command *statepb.Command, status *fieldlink.Status) (result field
 // hasReached reports that sw has the position of command, or that command moved it there.
 func (o *Observer) hasReached(sw grid.SwitchIndex, command *statepb.Command) bool {
 	return o.Draft.IsClosed(sw) == command.Close || slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool {
-		return event.Closed == command.Close && (event.Epoch == command.Epoch || command.TimeMs != 0 && event.Time > term.FromMS(command.TimeMs)+o.Settings.SenseTime+time.Second)
+		return event.Closed == command.Close && (event.Epoch == command.Epoch || command.TimeMs != 0 && event.Time > term.FromMS(command.TimeMs)+o.Links.RoundTrip(sw))
 	})
 }
 

@@ -80,6 +80,9 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	case isClosed && !o.Draft.IsInDoubt(sw):
 		o.Counters["close_proved_by_supply"]++
 		cause = switchio.CauseManual
+	case inference.IsByPassage:
+		o.Counters["trip_proved_by_passage"]++
+		cause = switchio.CauseProtection
 	case !isClosed:
 		o.Counters["open_proved_by_neighbours"]++
 		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() {
@@ -89,7 +92,7 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	if isClosed != previous.Closed {
 		o.setPosition(sw, isClosed, cause, o.isOperatorCommand(previous.Pending))
 	}
-	o.putSighting(sw, false)
+	o.putSighting(sw, &statepb.Sighting{StayedOpen: inference.HasStayedOpen})
 	command := previous.Pending
 	if command.GetClose() {
 		o.Counters["in_doubt_close_resolved"]++
@@ -100,8 +103,8 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	}
 }
 
-func (o *Observer) putSighting(sw grid.SwitchIndex, byPerson bool) {
-	sighting := &statepb.Sighting{LogTimeMs: term.RoundUpMS(o.StampLogTime()), ByPerson: byPerson}
+func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) {
+	sighting.LogTimeMs = term.RoundUpMS(o.StampLogTime())
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Inferred, record.Pending, record.Unverified, record.UnverifiedUntilMs = sighting, nil, false, 0
 	})
@@ -115,7 +118,7 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, byPerson bool) {
 func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
 		o.setPosition(sw, isClosed, switchio.CauseManual, false)
-		o.putSighting(sw, true)
+		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 		o.ReissueGrants(sw)
 		o.deriveSupply()
 	}

@@ -129,6 +129,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if err != nil {
 		return err
 	}
+	if r.reachesUnansweredTest(energized) {
+		return errAwaitingClose
+	}
 	if slices.ContainsFunc(energized, r.IsStale) {
 		return errAwaitingStatus
 	}
@@ -164,6 +167,21 @@ func (r *Releaser) isUnderTest(sw grid.SwitchIndex) bool {
 			return slices.Contains(r.Draft.Switch(boundary).Pending.Energizes, int32(side))
 		})
 	})
+}
+
+// reachesUnansweredTest reports that energized, which is in breadth-first order, reaches the target of a pending close other than
+// through its switch. That close may have failed its test, which the log holds only once its controller has answered or fallen silent.
+func (r *Releaser) reachesUnansweredTest(energized []grid.SegmentIndex) bool {
+	for index, segment := range energized {
+		for _, sw := range r.Model.Segments[segment].Switches {
+			pending := r.Draft.Switch(sw).Pending
+			if pending.GetClose() && pending.Energizes[0] == int32(segment) && !slices.Contains(energized[:index], r.Model.Switches[sw].Across(segment)) &&
+				(!r.Contacts.IsSilent(sw) || r.IsUnderWay(sw)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findDeadBoundary returns the switches in and around the closed dead sections at sw.

@@ -145,11 +145,11 @@ func (v *planView) listUncheckedWitnesses(segment grid.SegmentIndex) []grid.Swit
 }
 
 // findUnexplainedSwitch returns a switch that may join a dead segment to a live
-// one, with no command in progress to explain that, or grid.None.
+// one, with no close in progress to explain that, or grid.None.
 func (v *planView) findUnexplainedSwitch(segment grid.SegmentIndex) grid.SwitchIndex {
 	for _, sw := range v.Model.Segments[segment].Switches {
 		if v.isUnexplained(sw) {
-			if _, isReserved := v.getReservedPosition(sw); !isReserved {
+			if isClosed, _ := v.getReservedPosition(sw); !isClosed && !v.releaser.IsCancelled(sw) {
 				return sw
 			}
 		}

@@ -13,7 +13,7 @@ import (
 
 // NewEstimate returns the estimate for the draft and the newest statuses. It is void once either changes.
 func (t *Term) NewEstimate() *estimate.Estimate {
-	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, MaxTripTime: t.Settings.GetMaxTripTime()}
+	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.TripTime + usualTripDelay, MaxTripTime: t.Settings.GetMaxTripTime()}
 	return estimate.New(t.Model, settings, records{t})
 }
 
@@ -33,7 +33,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), link.SampledAfter != state.Never
 	}
 	if sighting := logged.Inferred; sighting != nil {
-		record.Sighting = &estimate.Sighting{IsClosed: logged.Closed, IsByPerson: sighting.ByPerson, LogTime: FromMS(sighting.LogTimeMs)}
+		record.Sighting = &estimate.Sighting{IsClosed: logged.Closed, IsByPerson: sighting.ByPerson, HasStayedOpen: sighting.StayedOpen, LogTime: FromMS(sighting.LogTimeMs)}
 	}
 	return record
 }

@@ -44,6 +44,8 @@ const (
 	// Protection clears a fault within maxTripDelay of its shortest time, and is always allowed minTripAllowance.
 	maxTripDelay     = 300 * time.Millisecond
 	minTripAllowance = 500 * time.Millisecond
+	// usualTripDelay is the most by which protection with its shortest setting is late.
+	usualTripDelay = 250 * time.Millisecond
 	// ExpiryMargin covers clock drift and delays within a cabinet.
 	ExpiryMargin = 300 * time.Millisecond
 	// UnreachableTime is how long a controller must have been silent before a working link is ruled out.

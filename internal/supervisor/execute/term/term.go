@@ -113,6 +113,9 @@ func New(config Config, now time.Duration) *Term {
 		Times:  slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)),
 		Agenda: Agenda{areas: make([]areaPace, len(model.Segments))},
 	}
+	// Records round their times up, and those of this term must be later. An election takes longer than that.
+	t.Draft.Begin(now, time.UnixMilli(t.Draft.WallMS()), t.Draft.Version)
+	t.Draft.AdvanceLogTime(t.Draft.LogTime(now) + 2*time.Millisecond)
 	for i := range model.Switches {
 		if device := &model.Switches[i]; device.Remote {
 			t.maxCloseTime = max(t.maxCloseTime, device.GetCloseTime(settings.CloseTime))

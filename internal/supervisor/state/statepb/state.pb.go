@@ -597,6 +597,8 @@ type Sighting struct {
 	unknownFields []byte
 	LogTimeMs     uint64 `protobuf:"varint,1,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
 	ByPerson      bool   `protobuf:"varint,2,opt,name=by_person,json=byPerson,proto3" json:"byPerson,omitempty"`
+	// A close in doubt provably never happened.
+	StayedOpen bool `protobuf:"varint,3,opt,name=stayed_open,json=stayedOpen,proto3" json:"stayedOpen,omitempty"`
 }
 
 func (x *Sighting) Reset() {
@@ -615,6 +617,13 @@ func (x *Sighting) GetLogTimeMs() uint64 {
 func (x *Sighting) GetByPerson() bool {
 	if x != nil {
 		return x.ByPerson
+	}
+	return false
+}
+
+func (x *Sighting) GetStayedOpen() bool {
+	if x != nil {
+		return x.StayedOpen
 	}
 	return false
 }
@@ -1859,6 +1868,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r := new(Sighting)
 	r.LogTimeMs = m.LogTimeMs
 	r.ByPerson = m.ByPerson
+	r.StayedOpen = m.StayedOpen
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2672,6 +2682,11 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.StayedOpen {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.StayedOpen)
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ByPerson {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ByPerson)
@@ -3957,6 +3972,7 @@ func (m *Sighting) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ByPerson)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.StayedOpen)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4958,6 +4974,16 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ByPerson = bool(v)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StayedOpen", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.StayedOpen = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
