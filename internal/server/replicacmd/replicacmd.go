@@ -39,7 +39,9 @@ func (c *Flags) RunReplica(ctx context.Context, output, log io.Writer) (err erro
 			c.Dir, directory.Config.Index, len(directory.Manifest().Replicas), directory.Manifest().Version)
 		return err
 	}
-	logger := slog.New(slog.NewJSONHandler(log, &slog.HandlerOptions{Level: c.LogLevel})).With("replica", directory.Config.Index)
+	queue := startLogQueue(log)
+	defer queue.closeQueue()
+	logger := slog.New(slog.NewJSONHandler(queue, &slog.HandlerOptions{Level: c.LogLevel})).With("replica", directory.Config.Index)
 	fileSystem := vfs.Default
 	if c.SimulateDiskSlow {
 		fileSystem = slowdisk.NewFS(c.Dir)
