@@ -134,6 +134,8 @@ type Node struct {
 	status     Status
 	outbox     []Message
 	counters   map[string]uint64
+	// received and sent hold the vectors that every message reuses.
+	received, sent replicationpb.Envelope
 }
 
 // NewNode loads the store and starts recovery. now must not be negative.

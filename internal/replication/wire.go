@@ -28,15 +28,16 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		}
 		return
 	}
-	var envelope replicationpb.Envelope
+	envelope := &n.received
+	*envelope = reuseVectors(envelope)
 	if from < 0 || from >= len(n.peers) || from == n.config.Index || len(data) == 0 || envelope.UnmarshalVT(data[1:]) != nil ||
 		len(envelope.Incarnations) != len(n.peers) || len(envelope.WriteCounts) != len(n.peers) {
 		n.counters["malformed_message"]++
 		return
 	}
 	n.hasInput = true
-	n.mergeVectors(&envelope)
-	n.mergeClocks(from, &envelope)
+	n.mergeVectors(envelope)
+	n.mergeClocks(from, envelope)
 	sender := &n.peers[from]
 	sender.heardAt, sender.syncTime, sender.isVoting = n.takeStamp(), time.Duration(envelope.SyncTime), envelope.Voting
 	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
@@ -53,9 +54,9 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		n.handleDivergence(from, envelope.Divergence)
 	case !n.recovery.hasJoined || n.status.DiskFull:
 	case envelope.Raft == nil:
-		n.handleProofMessage(from, &envelope)
+		n.handleProofMessage(from, envelope)
 	default:
-		n.handleRaftMessage(from, &envelope)
+		n.handleRaftMessage(from, envelope)
 	}
 }
 
@@ -143,15 +144,15 @@ func (n *Node) sendEnvelope(to int, envelope *replicationpb.Envelope) {
 }
 
 func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message {
-	var incarnations, writeCounts [MaxReplicas]uint64
-	var clocks, clocksSince [MaxReplicas]int64
 	n.peers[n.config.Index].clock = clockBound{n.now, n.now, n.now}
+	s := &n.sent
+	*s = reuseVectors(s)
 	for replica := range n.peers {
-		clocks[replica], clocksSince[replica] = int64(n.peers[replica].clock.getReading(n.now)), int64(n.peers[replica].clock.since)
-		incarnations[replica], writeCounts[replica] = n.peers[replica].incarnation, n.peers[replica].writeCount
+		p := &n.peers[replica]
+		s.Incarnations, s.WriteCounts = append(s.Incarnations, p.incarnation), append(s.WriteCounts, p.writeCount)
+		s.Clocks, s.ClocksSince = append(s.Clocks, int64(p.clock.getReading(n.now))), append(s.ClocksSince, int64(p.clock.since))
 	}
-	envelope.Incarnations, envelope.WriteCounts = incarnations[:len(n.peers)], writeCounts[:len(n.peers)]
-	envelope.Clocks, envelope.ClocksSince = clocks[:len(n.peers)], clocksSince[:len(n.peers)]
+	envelope.Incarnations, envelope.WriteCounts, envelope.Clocks, envelope.ClocksSince = s.Incarnations, s.WriteCounts, s.Clocks, s.ClocksSince
 	envelope.DiscardedIndex, envelope.SyncTime = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now))
 	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
 	data := make([]byte, 1+envelope.SizeVT())
@@ -160,4 +161,9 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 		panic(fmt.Sprintf("marshal envelope: %v", err))
 	}
 	return Message{To: to, Data: data}
+}
+
+// reuseVectors returns an empty envelope with the capacity of old's vectors.
+func reuseVectors(old *replicationpb.Envelope) replicationpb.Envelope {
+	return replicationpb.Envelope{Incarnations: old.Incarnations[:0], WriteCounts: old.WriteCounts[:0], Clocks: old.Clocks[:0], ClocksSince: old.ClocksSince[:0]}
 }
