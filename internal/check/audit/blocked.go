@@ -23,9 +23,9 @@ const (
 func (r *replay) updateBlocking(start grid.SegmentIndex) {
 	search := newPathSearch(newRegion(r, start))
 	search.findPaths()
-	var safe *safeSearch
+	var safe, withoutSuspects *safeSearch
 	if r.isSelected != nil {
-		safe = searchSafePaths(search.region)
+		safe, withoutSuspects = searchSafePaths(search.region, false), searchSafePaths(search.region, true)
 	}
 	for _, g := range search.groups {
 		if g.obstacle != "" && g.index > 0 {
@@ -43,6 +43,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 			}
 			if safe != nil {
 				safe.updateOutage(o, g)
+				o.isBehindSuspect = safe.results[g.index].path != nil && withoutSuspects.results[g.index].path == nil && !withoutSuspects.isAbandoned()
 			}
 			r.watchers.isNotified[segment] = false
 			search.subscription.segments = append(search.subscription.segments, segment)

@@ -104,7 +104,7 @@ func (r *replay) checkRestorationTime(o *outage) {
 	if o.restoredBy == nil {
 		outcome = "was never restored,"
 	}
-	r.summary.addViolation(TimeLimit, o.end, []string{id}, "segment %q lost supply at t=%.3f and %s with %s %.3f; the limit is %g s (last feasible path: %q)",
+	r.summary.addLabelledViolation(TimeLimit, o.getLabel(limit), o.end, []string{id}, "segment %q lost supply at t=%.3f and %s with %s %.3f; the limit is %g s (last feasible path: %q)",
 		id, o.start.Seconds(), outcome, measure, o.unblocked.Seconds(), limit.Seconds(), r.listSwitchIDs(o.path))
 }
 

@@ -96,7 +96,7 @@ func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
 	}
 	r.refusedPlans = append(r.refusedPlans, plan.ID)
 	for _, step := range plan.Steps {
-		for _, side := range r.model.Switches[r.model.SwitchByID[step.Switch]].Segments {
+		for _, side := range r.listServedSegments(step) {
 			if !isUnheld(grid.None, side) {
 				continue
 			}
@@ -106,6 +106,27 @@ func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
 			}
 		}
 	}
+}
+
+// listServedSegments returns the sides of the step's switch. An open that moves
+// load frees capacity on its feeder, and so also serves the segments beside that.
+func (r *replay) listServedSegments(step trace.SwitchPosition) []grid.SegmentIndex {
+	sides := r.model.Switches[r.model.SwitchByID[step.Switch]].Segments
+	served := slices.Clone(sides[:])
+	isTripped := func(side grid.SegmentIndex) bool {
+		return !r.segments[side].live && r.segments[side].outage.trip != nil
+	}
+	for _, side := range sides {
+		if step.Position != trace.Open || !r.segments[side].live || slices.ContainsFunc(sides[:], isTripped) {
+			continue
+		}
+		for _, member := range r.collectComponent(side, &variant{}) {
+			for _, index := range r.model.Segments[member].Switches {
+				served = append(served, r.model.Switches[index].Across(member))
+			}
+		}
+	}
+	return served
 }
 
 // findRefusedPlan returns the last sighting before sentAt of the plan that event decides on, or nil:

@@ -92,6 +92,7 @@ func TestBlockedTimeIsSubtracted(t *testing.T) {
 		{"advisory until automatic", 50, story{events: makeOperation(1, `"set_mode", "mode": "advisory"`) + "," + makeOperation(49, `"set_mode", "mode": "automatic"`),
 			script: "2 operator 0\n50 operator 1\n10 fault a2\n10.1 trip cbA"}},
 		{"tie tagged", 60, story{events: makeOperation(1, `"tag_switch", "switches": ["tieB"], "for_s": 39`), script: "2 operator 0" + isolation}},
+		{"transfer off the backup aborted", 10.4, story{events: makeOperation(20, `"abort_plan"`), script: isolation + "19 plan 1 running cbB=open\n20.5 operator 0"}},
 		{"plan aborted until the hold is released", 40.4, story{events: makeOperation(20, `"abort_plan"`) + "," + makeOperation(69, `"release_hold", "bus": "a4"`),
 			script: isolation + "19 plan 1 running tieB=closed\n20.5 operator 0\n21 plan 1 cancelled tieB=closed\n70 operator 1"}},
 	}

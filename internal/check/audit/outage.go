@@ -50,6 +50,8 @@ func (r *replay) accountOutage(o *outage) {
 		elapsed := r.timeline.majority.unreachable.measureGaps(o.accountedAt, r.now)
 		if o.unblocked += elapsed; o.isUndecidable {
 			o.undecidable += elapsed
+		} else if o.isBehindSuspect {
+			o.behindSuspect += elapsed
 		}
 	}
 	o.accountedAt, o.end = r.now, r.now
@@ -131,6 +133,8 @@ func (r *replay) totalLoads() {
 		if o.isUndecidable {
 			dead.Undecidable = o.kind
 			s.UndecidableKW += kw
+		} else if o.isBehindSuspect {
+			dead.Label = UntestedSuspect
 		}
 		s.StrandedKW += kw
 		s.Stranded = append(s.Stranded, dead)

@@ -64,6 +64,8 @@ func (d DeadSegment) describeStranded() string {
 	switch {
 	case d.Undecidable != "":
 		return fmt.Sprintf("undecidable: %s cannot be proved safe to supply (%s)", subject, d.Undecidable)
+	case d.Label == UntestedSuspect:
+		return fmt.Sprintf("stranded: %s could be supplied only by an untested close onto a segment that has failed a line test", subject)
 	case len(d.Path) == 0:
 		return fmt.Sprintf("stranded: %s may have a path; the search was abandoned", subject)
 	}

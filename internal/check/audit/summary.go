@@ -42,6 +42,8 @@ type Violation struct {
 	// Elements are the ids of the switches, buses, plans and other elements involved.
 	Elements []string `json:"elements,omitempty"`
 	Message  string   `json:"message"`
+	// Label is UntestedSuspect or empty.
+	Label string `json:"label,omitempty"`
 }
 
 // String implements fmt.Stringer.
@@ -129,6 +131,8 @@ type DeadSegment struct {
 	RestorableS float64 `json:"restorable_s,omitempty"`
 	// Undecidable is the kind of history that forbids Path, if the segment is undecidable.
 	Undecidable string `json:"undecidable,omitempty"`
+	// Label is UntestedSuspect or empty.
+	Label string `json:"label,omitempty"`
 }
 
 // OutageSample is one segment's wait for supply.
@@ -175,6 +179,10 @@ func (s *Summary) WriteFile(directory string) error {
 }
 
 func (s *Summary) addViolation(kind Kind, t time.Duration, elements []string, format string, arguments ...any) {
+	s.addLabelledViolation(kind, "", t, elements, format, arguments...)
+}
+
+func (s *Summary) addLabelledViolation(kind Kind, label string, t time.Duration, elements []string, format string, arguments ...any) {
 	if s.violationCounts == nil {
 		s.violationCounts = map[Kind]int{}
 	}
@@ -182,7 +190,7 @@ func (s *Summary) addViolation(kind Kind, t time.Duration, elements []string, fo
 		s.ViolationsOmitted++
 		return
 	}
-	s.Violations = append(s.Violations, Violation{kind, kind.GetPromise(), t.Seconds(), elements, fmt.Sprintf(format, arguments...)})
+	s.Violations = append(s.Violations, Violation{kind, kind.GetPromise(), t.Seconds(), elements, fmt.Sprintf(format, arguments...), label})
 }
 
 // summarize sorts samples in place.

@@ -17,6 +17,10 @@ type undecidability struct {
 	// kind and counterexamples are from the last evaluation that found it so.
 	kind            string
 	counterexamples []*Counterexample
+
+	// isBehindSuspect and behindSuspect are the same for the label UntestedSuspect, while it was decidable.
+	isBehindSuspect bool
+	behindSuspect   time.Duration
 }
 
 // measureUndecidable replays the trace a second time, for the outages that are
@@ -38,8 +42,7 @@ func (r *replay) measureUndecidable() {
 	r.summary.SearchesAbandoned += data.summary.SearchesAbandoned
 	indexes := map[*Counterexample]int{}
 	for i, o := range r.outages {
-		if u := second.outages[i].undecidability; isSelected[i] && (u.isUndecidable || u.undecidable > 0) {
-			o.undecidability = u
+		if o.undecidability = second.outages[i].undecidability; o.isUndecidable || o.undecidable > 0 {
 			r.listUndecidable(o, indexes)
 		}
 	}
@@ -67,7 +70,9 @@ func (r *replay) listUndecidable(o *outage, indexes map[*Counterexample]int) {
 // still join, so that a line test further back covers them.
 type safeSearch struct {
 	*pathSearch
-	alternatives map[grid.SegmentIndex][]*alternative
+	// avoidsSuspects also forbids the closes that closesOntoSuspect reports.
+	avoidsSuspects bool
+	alternatives   map[grid.SegmentIndex][]*alternative
 	// closers[i] indexes the switch of the present path whose close ends a safe sequence to pathGroups[i].
 	closers         []int
 	counterexamples []*Counterexample
@@ -75,9 +80,9 @@ type safeSearch struct {
 	kinds map[grid.SwitchIndex]string
 }
 
-func searchSafePaths(dead *region) *safeSearch {
+func searchSafePaths(dead *region, avoidsSuspects bool) *safeSearch {
 	s := &safeSearch{pathSearch: newPathSearch(dead), alternatives: map[grid.SegmentIndex][]*alternative{}, kinds: map[grid.SwitchIndex]string{}}
-	s.isAllowed = s.isPathSafe
+	s.isAllowed, s.avoidsSuspects = s.isPathSafe, avoidsSuspects
 	s.findPaths()
 	return s
 }
@@ -99,8 +104,10 @@ func (s *safeSearch) isPathSafe() bool {
 	last := len(s.pathSwitches) - 1
 	var found []*Counterexample
 	for closer := last; closer == last || (closer >= 0 && s.switches[s.pathSwitches[closer+1]].closed); closer-- {
+		index := s.pathSwitches[closer]
 		// A close of the same type from further back only reaches more.
-		if closer < last && s.hasLineTest[s.pathSwitches[closer]] == s.hasLineTest[s.pathSwitches[last]] {
+		isDominated := closer < last && s.hasLineTest[index] == s.hasLineTest[s.pathSwitches[last]] && !s.avoidsSuspects
+		if isDominated || (s.avoidsSuspects && s.closesOntoSuspect(index, s.pathGroups[closer:])) {
 			continue
 		}
 		s.closers = append(s.closers[:last], closer)
@@ -110,7 +117,7 @@ func (s *safeSearch) isPathSafe() bool {
 		}
 		found = append(found, c)
 	}
-	if s.kinds[s.pathSwitches[last]] == "" {
+	if len(found) > 0 && s.kinds[s.pathSwitches[last]] == "" {
 		s.kinds[s.pathSwitches[last]], s.counterexamples = found[0].Kind, append(s.counterexamples, found...)
 	}
 	return false

@@ -109,3 +109,14 @@ func TestStuckSwitchIsFreeInAnotherHistory(t *testing.T) {
 		t.Errorf("summary = %+v, expected a3 and a4 to be undecidable for a wrong indicator", s)
 	}
 }
+
+func TestUntestedSuspectIsLabelledAndStaysAViolation(t *testing.T) {
+	// The test of a3 and a4 fails, and a4 then proves healthy.
+	const script = isolation + "10.5 fault a4\n11 close cbA\n11 line_test_failed tieB\n12 open sA3\n13 fault_cleared a4\n14 close tieB"
+	for mismatch, expected := range map[string]string{"sA3": UntestedSuspect, "sA1": ""} {
+		s := story{settings: `"line_test_mismatch": ["` + mismatch + `"]`, script: script}.audit(t)
+		if len(s.Violations) != 1 || s.Violations[0].Label != expected || s.Stranded[0].Label != expected || s.UndecidableKW != 0 {
+			t.Errorf("with no test at %s, violations = %+v and stranded = %+v, expected one of each with label %q", mismatch, s.Violations, s.Stranded, expected)
+		}
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -103,19 +102,33 @@ func findOscillation(records []trace.Record, quietFrom time.Duration) *Failure {
 	return nil
 }
 
-// findFailure prefers a safety violation to a late isolation or restoration. outages only explain a failure.
+// findFailure prefers a safety violation to a late isolation or restoration, and any
+// failure to one of kind audit.UntestedSuspect. outages only explain a failure.
 func findFailure(summary *audit.Summary, outages map[string]virtual.Outage) *Failure {
-	if len(summary.Violations) > 0 {
-		return describeViolation(summary.Violations[max(0, slices.IndexFunc(summary.Violations, func(v audit.Violation) bool { return v.Kind != audit.TimeLimit }))])
-	}
-	for _, dead := range summary.Stranded {
-		if dead.Undecidable == "" && dead.RestorableS > strandedLimitS {
-			outage := outages[dead.Segment]
-			return &Failure{KindStranded, fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s; stated cause: %s\n  %s",
-				dead.Segment, dead.RestorableS, strings.Join(dead.Path, " "), outage.Cause, outage.Detail)}
+	var late, labelled *Failure
+	for _, violation := range summary.Violations {
+		switch failure := describeViolation(violation); {
+		case violation.Kind != audit.TimeLimit:
+			return failure
+		case violation.Label == "":
+			late = cmp.Or(late, failure)
+		default:
+			labelled = cmp.Or(labelled, failure)
 		}
 	}
-	return nil
+	for _, dead := range summary.Stranded {
+		outage := outages[dead.Segment]
+		failure := &Failure{cmp.Or(dead.Label, KindStranded), fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s; stated cause: %s\n  %s",
+			dead.Segment, dead.RestorableS, strings.Join(dead.Path, " "), outage.Cause, outage.Detail)}
+		switch {
+		case dead.Undecidable != "" || dead.RestorableS <= strandedLimitS:
+		case dead.Label == "":
+			late = cmp.Or(late, failure)
+		default:
+			labelled = cmp.Or(labelled, failure)
+		}
+	}
+	return cmp.Or(late, labelled)
 }
 
 func (c *Case) findUnconfirmed(summary *audit.Summary, records []trace.Record) *Failure {
@@ -128,7 +141,7 @@ func (c *Case) findUnconfirmed(summary *audit.Summary, records []trace.Record) *
 }
 
 func describeViolation(violation audit.Violation) *Failure {
-	return &Failure{string(violation.Kind), fmt.Sprintf("at %.3f s: %s", violation.T, violation.Message)}
+	return &Failure{cmp.Or(violation.Label, string(violation.Kind)), fmt.Sprintf("at %.3f s: %s", violation.T, violation.Message)}
 }
 
 // particulars matches runs of numbers and of ids, all of which contain a digit in a drawn case.
