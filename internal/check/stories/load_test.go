@@ -29,8 +29,6 @@ type story struct {
 	LoggedDead *string `json:"logged_dead"`
 	// MaxFaultsEnergized bounds the commanded closes that energize a fault.
 	MaxFaultsEnergized int `json:"max_faults_energized"`
-	// SectionSize is ignored. Stories that were written for sectionalizing leases hold it.
-	SectionSize int `json:"section_size"`
 	// Counters names counters that must be above 0, to prove that the story reaches its path.
 	Counters []string `json:"counters"`
 
