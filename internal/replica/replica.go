@@ -101,6 +101,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
+		PrepareSnapshot: machine{r}.prepareSnapshot,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -133,6 +134,15 @@ func (m machine) Snapshot() []byte {
 	data, err := m.supervisor.Snapshot()
 	m.failure = cmp.Or(m.failure, err)
 	return data
+}
+
+// snapshotStepIndexCount keeps one step of a snapshot to about a millisecond.
+const snapshotStepIndexCount = 2048
+
+func (m machine) prepareSnapshot() bool {
+	isReady, err := m.supervisor.Committed.PrepareSnapshot(snapshotStepIndexCount)
+	m.failure = cmp.Or(m.failure, err)
+	return isReady
 }
 
 func (m machine) Restore(index uint64, data []byte) error {

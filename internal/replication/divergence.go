@@ -74,7 +74,7 @@ func (n *Node) sendDivergenceMessages() {
 			n.sendEnvelope(replica, &replicationpb.Envelope{Divergence: n.divergence})
 		}
 		if p.follower.isSnapshotDue && n.status.Leading {
-			snapshot, _ := n.log.Snapshot() // It never returns an error.
+			snapshot := n.log.takeRaftSnapshot()
 			n.deliverRaftMessage(&raftpb.Message{
 				Type: raftpb.MsgSnap.Enum(), From: new(toRaftID(n.config.Index)), To: new(toRaftID(replica)),
 				Term: new(n.log.term), Snapshot: snapshot,

@@ -41,6 +41,11 @@ type memoryLog struct {
 	// size of the entries applied after it.
 	snapshotIndex      uint64
 	bytesSinceSnapshot int
+	// snapshotBytes is the size of the latest snapshot taken or installed.
+	snapshotBytes   int
+	prepareSnapshot func() bool
+	// isPreparing means that a snapshot is needed and not yet ready.
+	isPreparing bool
 }
 
 func newLog(contents Contents, machine Machine, replicaCount int) (*memoryLog, error) {
@@ -113,12 +118,20 @@ func (l *memoryLog) installSnapshot(snapshot Snapshot) error {
 	}
 	l.base = position{snapshot.Term, snapshot.Index}
 	l.entries, l.applied, l.commit = nil, l.base, max(l.commit, snapshot.Index)
-	l.snapshotIndex, l.bytesSinceSnapshot = snapshot.Index, 0
+	l.snapshotIndex, l.bytesSinceSnapshot, l.snapshotBytes = snapshot.Index, 0, len(snapshot.Data)
 	return nil
 }
 
+// advanceSnapshot prepares more of a snapshot, and reports whether takeSnapshot would now be quick.
+func (l *memoryLog) advanceSnapshot() bool {
+	l.isPreparing = l.prepareSnapshot != nil && !l.prepareSnapshot()
+	return !l.isPreparing
+}
+
 func (l *memoryLog) takeSnapshot() Snapshot {
-	return Snapshot{Index: l.applied.index, Term: l.applied.term, Data: l.machine.Snapshot()}
+	data := l.machine.Snapshot()
+	l.snapshotBytes = len(data)
+	return Snapshot{Index: l.applied.index, Term: l.applied.term, Data: data}
 }
 
 // compactEntries records a snapshot at the applied index. It retains the
@@ -174,7 +187,14 @@ func (l *memoryLog) FirstIndex() (uint64, error) { return l.base.index + 1, nil 
 
 // Snapshot implements raft.Storage.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
+	if !l.advanceSnapshot() {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return l.takeRaftSnapshot(), nil
+}
+
+func (l *memoryLog) takeRaftSnapshot() *raftpb.Snapshot {
 	snapshot := l.takeSnapshot()
 	metadata := &raftpb.SnapshotMetadata{Index: &snapshot.Index, Term: &snapshot.Term, ConfState: l.getConfState()}
-	return &raftpb.Snapshot{Data: snapshot.Data, Metadata: metadata}, nil
+	return &raftpb.Snapshot{Data: snapshot.Data, Metadata: metadata}
 }

@@ -68,6 +68,9 @@ type Config struct {
 	// The log is compacted when the entries applied since the last snapshot reach
 	// either threshold. Zero selects the default.
 	SnapshotEntries, SnapshotBytes int
+	// PrepareSnapshot, if not nil, does a bounded part of the work of the next Machine.Snapshot, and
+	// reports whether little is left. Each Flush calls it once while a snapshot is needed.
+	PrepareSnapshot func() bool
 	// IsReplaceable reports that the Machine can do without a committed entry that the
 	// group has lost, because it can derive the content again. nil means that no entry is.
 	IsReplaceable func(data []byte) bool
@@ -173,6 +176,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	if n.log, err = newLog(contents, config.Machine, config.Count); err != nil {
 		return nil, err
 	}
+	n.log.prepareSnapshot = config.PrepareSnapshot
 	for replica, writeCount := range contents.State.WriteCounts {
 		n.peers[replica].writeCount = writeCount
 	}

@@ -73,9 +73,25 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 	return nil
 }
 
+// largeSnapshotBytes is the size from which saving a snapshot noticeably delays the writes of the log.
+const largeSnapshotBytes = 4 << 20
+
+// isCompactionDue applies the configured thresholds. A large snapshot also waits for a log of twice its size, which bounds
+// its share of the cost, and longer at each further replica, so that a majority of disks is free meanwhile.
+func (n *Node) isCompactionDue() bool {
+	l := n.log
+	if l.snapshotBytes >= largeSnapshotBytes {
+		return l.bytesSinceSnapshot >= max(2*l.snapshotBytes, n.config.SnapshotBytes)/(2*MaxReplicas)*(2*MaxReplicas+n.config.Index)
+	}
+	return l.applied.index-l.snapshotIndex >= uint64(n.config.SnapshotEntries) || l.bytesSinceSnapshot >= n.config.SnapshotBytes
+}
+
 func (n *Node) compactIfDue() {
-	entryCount := n.log.applied.index - n.log.snapshotIndex
-	if entryCount < uint64(n.config.SnapshotEntries) && n.log.bytesSinceSnapshot < n.config.SnapshotBytes {
+	isDue := n.isCompactionDue()
+	if (isDue || n.log.isPreparing) && !n.log.advanceSnapshot() {
+		n.hasInput = true
+	}
+	if !isDue || n.log.isPreparing {
 		return
 	}
 	n.disk.snapshot, n.disk.isDirty = new(n.log.takeSnapshot()), true

@@ -155,7 +155,8 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 	envelope.Incarnations, envelope.WriteCounts, envelope.Clocks, envelope.ClocksSince = s.Incarnations, s.WriteCounts, s.Clocks, s.ClocksSince
 	envelope.DiscardedIndex, envelope.SyncTime = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now))
 	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
-	data := make([]byte, 1+envelope.SizeVT())
+	size := 1 + envelope.SizeVT()
+	data := make([]byte, size, size+1) // The caller appends a byte.
 	data[0] = wireVersion
 	if _, err := envelope.MarshalToSizedBufferVT(data[1:]); err != nil {
 		panic(fmt.Sprintf("marshal envelope: %v", err))

@@ -110,7 +110,7 @@ func IsReplaceable(data []byte) bool {
 }
 
 // Snapshot encodes the committed state.
-func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.Snapshot().MarshalVT() }
+func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.EncodeSnapshot() }
 
 // Restore replaces the committed state with a snapshot taken at index.
 func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error {

@@ -34,6 +34,9 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	s.wallMS, s.lastID = entry.WallMs, entry.LastId
 	s.timeAnchor = cmp.Or(entry.TimeAnchor, s.timeAnchor)
 	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
+	if s.partial != nil {
+		s.partial.noteChanges(entry)
+	}
 	for _, record := range entry.Switches {
 		s.switches[record.Index] = *record
 	}
@@ -64,37 +67,6 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	if entry.Policy != nil {
 		s.policy = entry.Policy
 	}
-}
-
-// Snapshot returns an entry that turns a new State into this one. It shares
-// records with the State, so encode it before the next Apply.
-func (s *State) Snapshot() *statepb.Entry {
-	entry := &statepb.Entry{
-		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, LastId: s.lastID,
-		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
-		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts,
-		Model: s.modelRecord, ModelDigest: s.ModelDigest(), TimeAnchor: s.timeAnchor,
-	}
-	for i := range s.switches {
-		initial := statepb.Switch{Index: int32(i), Closed: s.switches[i].Closed}
-		if record := &s.switches[i]; record.Closed == s.Model.Switches[i].NormallyOpen || record.SizeVT() != initial.SizeVT() {
-			entry.Switches = append(entry.Switches, record)
-		}
-		if observation := s.observations[i]; len(observation.Events) > 0 {
-			entry.Observations = append(entry.Observations, EncodeObservation(grid.SwitchIndex(i), observation, true))
-		}
-	}
-	for i := range s.segments {
-		if initial := (statepb.Segment{Index: int32(i)}); s.segments[i].SizeVT() != initial.SizeVT() {
-			entry.Segments = append(entry.Segments, &s.segments[i])
-		}
-	}
-	for i := range s.feeders {
-		if initial := (statepb.Feeder{Index: int32(i)}); s.feeders[i].SizeVT() != initial.SizeVT() {
-			entry.Feeders = append(entry.Feeders, &s.feeders[i])
-		}
-	}
-	return entry
 }
 
 // Restore returns the state that snapshot describes at log index version.

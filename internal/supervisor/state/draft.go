@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // Draft is the leader's view: the committed state plus everything it has
@@ -18,8 +19,8 @@ type Draft struct {
 }
 
 // NewDraft starts from committed, which must hold the leader's whole log.
-func NewDraft(committed *State) *Draft {
-	return &Draft{State: committed.clone(), entry: &statepb.Entry{}}
+func NewDraft(committed *State, pool workers.Pool) *Draft {
+	return &Draft{State: committed.clone(pool), entry: &statepb.Entry{}}
 }
 
 // Begin sets the clocks and the log index for the changes that follow.

@@ -15,6 +15,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/workers"
 )
 
 // Never is a local time before every event.
@@ -35,6 +36,7 @@ type State struct {
 	Version uint64
 
 	modelRecord *statepb.Model
+	partial     *partialSnapshot
 
 	logTime    time.Duration
 	logTimeAt  time.Duration // the local time at which logTime was recorded
@@ -99,10 +101,9 @@ func New(model *grid.Model, now time.Duration) *State {
 }
 
 // clone copies the containers. Records behind pointers are never mutated, so they are shared.
-func (s *State) clone() *State {
+func (s *State) clone(pool workers.Pool) *State {
 	c := *s
-	c.switches, c.observations = slices.Clone(s.switches), slices.Clone(s.observations)
-	c.segments = slices.Clone(s.segments)
+	c.partial, c.switches, c.observations, c.segments = nil, cloneSlice(pool, s.switches), cloneSlice(pool, s.observations), cloneSlice(pool, s.segments)
 	c.feeders = slices.Clone(s.feeders)
 	c.finishedPlans, c.receipts = slices.Clone(s.finishedPlans), slices.Clone(s.receipts)
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
@@ -111,6 +112,12 @@ func (s *State) clone() *State {
 	c.segmentTags, c.switchTags = maps.Clone(s.segmentTags), maps.Clone(s.switchTags)
 	c.receiptByKey = maps.Clone(s.receiptByKey)
 	return &c
+}
+
+func cloneSlice[T any](pool workers.Pool, source []T) []T {
+	clone := make([]T, len(source))
+	pool.RunRanges(len(source), func(start, end int) { copy(clone[start:end], source[start:end]) })
+	return clone
 }
 
 // LogTime returns the log time at local time now.

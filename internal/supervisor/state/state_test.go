@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,11 +76,11 @@ func TestDraftAndEveryReplicaAgreeAfterEachCommit(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 2))
 		committed, follower := New(testModel, 0), New(testModel, 0)
-		changes := newGenerator(seed, NewDraft(committed))
+		changes := newGenerator(seed, NewDraft(committed, 0))
 		for index := uint64(1); index <= changeCount/4; index++ {
 			context, now := fmt.Sprintf("seed %d, entry %d", seed, index), time.Duration(index)*time.Second
 			if random.IntN(5) == 0 {
-				changes.draft = NewDraft(committed)
+				changes.draft = NewDraft(committed, 0)
 			}
 			before := describeState(committed)
 			changes.draft.Begin(now, time.UnixMilli(int64(index)), index)
@@ -105,7 +106,7 @@ func TestBatchingAndRefusedProposalsDoNotChangeTheState(t *testing.T) {
 		var expected string
 		for _, batchSize := range []int{1, 3, 40, changeCount} {
 			committed := New(testModel, 0)
-			changes := newGenerator(seed, NewDraft(committed))
+			changes := newGenerator(seed, NewDraft(committed, 0))
 			changes.draft.Begin(0, time.UnixMilli(1), 1) // One index for all entries, since plans record it.
 			for count := 1; count <= changeCount; count++ {
 				changes.makeChange()
@@ -127,7 +128,7 @@ func TestBatchingAndRefusedProposalsDoNotChangeTheState(t *testing.T) {
 func TestRetentionDropsTheOldestPlansAndReceipts(t *testing.T) {
 	const excessCount = 3
 	committed := New(testModel, 0)
-	draft := NewDraft(committed)
+	draft := NewDraft(committed, 0)
 	for index := range max(maxFinishedPlans, maxReceipts) + excessCount {
 		draft.Begin(0, time.UnixMilli(1), uint64(index+1))
 		draft.PutPlan(&statepb.Plan{Id: draft.AllocateID(), State: statepb.PlanState_PLAN_STATE_APPLIED})
@@ -146,7 +147,7 @@ func TestRetentionDropsTheOldestPlansAndReceipts(t *testing.T) {
 
 func TestLogTimeStopsWhileNoReplicaRuns(t *testing.T) {
 	committed := New(testModel, time.Hour)
-	draft := NewDraft(committed)
+	draft := NewDraft(committed, 0)
 	draft.Begin(time.Hour+7*time.Second, time.UnixMilli(1), 1)
 	commitDraft(t, draft, committed)
 	if actual := restoreSnapshot(committed, 9*time.Hour).LogTime(9*time.Hour + time.Second); actual != 8*time.Second {
@@ -175,13 +176,32 @@ func TestMostRestrictiveModeApplies(t *testing.T) {
 	feeder, other := testModel.FeederByID["f1"], testModel.FeederByID["f2"]
 	for combination := range modeCount * modeCount * modeCount {
 		system, substation, own := combination%modeCount, combination/modeCount%modeCount, combination/modeCount/modeCount
-		draft := NewDraft(New(testModel, 0))
+		draft := NewDraft(New(testModel, 0), 0)
 		draft.UpdatePolicy(func(policy *statepb.Policy) { policy.Mode, policy.SubstationModes = system, []int32{substation} })
 		draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.Mode = own })
 		restricted := max(Automatic, Mode(system), Mode(substation), Mode(own))
 		actual := [3]Mode{draft.FeederMode(feeder), draft.SwitchMode(testModel.SwitchByID["tie"]), draft.FeederMode(other)}
 		if expected := [3]Mode{restricted, restricted, max(Automatic, Mode(system))}; actual != expected {
 			t.Errorf("system %d, substation %d, feeder %d: f1, the tie and f2 have the modes %v, expected %v", system, substation, own, actual, expected)
+		}
+	}
+}
+
+func TestSnapshotInPartsHoldsTheChangesBetweenThem(t *testing.T) {
+	for seed := range uint64(seedCount) {
+		committed := New(testModel, 0)
+		changes := newGenerator(seed, NewDraft(committed, 0))
+		for index := uint64(1); index <= changeCount/4; index++ {
+			changes.draft.Begin(0, time.UnixMilli(int64(index)), index)
+			changes.makeChange()
+			changes.makeChange()
+			if commitDraft(t, changes.draft, committed); !mustSucceed(committed.PrepareSnapshot(1)) {
+				continue
+			}
+			restored := Restore(testModel, 0, index, mustSucceed(Decode(mustSucceed(committed.EncodeSnapshot()))))
+			if !slices.Equal(mustSucceed(restored.Snapshot().MarshalVT()), mustSucceed(restoreSnapshot(committed, 0).Snapshot().MarshalVT())) {
+				t.Fatalf("seed %d, entry %d:\nactual:   %s\nexpected: %s", seed, index, describeState(restored), describeState(committed))
+			}
 		}
 	}
 }

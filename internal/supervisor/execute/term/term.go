@@ -109,7 +109,7 @@ type SegmentTimes struct {
 func New(config Config, now time.Duration) *Term {
 	model, settings := config.Committed.Model, config.Settings
 	t := &Term{
-		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed), Now: now, Since: now, steadySince: now,
+		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, config.Workers), Now: now, Since: now, steadySince: now,
 		Times:  slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)),
 		Agenda: Agenda{areas: make([]areaPace, len(model.Segments))},
 	}

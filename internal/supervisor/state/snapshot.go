@@ -1,0 +1,129 @@
+package state
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Snapshot returns an entry that turns a new State into this one. It shares
+// records with the State, so encode it before the next Apply.
+func (s *State) Snapshot() *statepb.Entry {
+	entry := s.buildUnindexedRecords()
+	s.addIndexedRecords(entry, 0, s.getIndexCount())
+	return entry
+}
+
+// getIndexCount returns a bound on the indexes of switches, segments and feeders.
+func (s *State) getIndexCount() int { return max(len(s.switches), len(s.segments)) }
+
+func (s *State) buildUnindexedRecords() *statepb.Entry {
+	return &statepb.Entry{
+		Format: Format, LogTimeMs: uint64(s.logTime.Milliseconds()), WallMs: s.wallMS, LastId: s.lastID,
+		Plans: slices.Concat(s.finishedPlans, s.ActivePlans()), PrunedVersion: s.prunedVersion,
+		Tags: s.Tags(), FailedTests: sortValues(s.failedTests), Policy: s.policy, Receipts: s.receipts,
+		Model: s.modelRecord, ModelDigest: s.ModelDigest(), TimeAnchor: s.timeAnchor,
+	}
+}
+
+// addIndexedRecords adds the switches, segments and feeders with indexes from start to before end that differ from those of a new State.
+func (s *State) addIndexedRecords(entry *statepb.Entry, start, end int) {
+	for i := start; i < min(end, len(s.switches)); i++ {
+		initial := statepb.Switch{Index: int32(i), Closed: s.switches[i].Closed}
+		if record := &s.switches[i]; record.Closed == s.Model.Switches[i].NormallyOpen || record.SizeVT() != initial.SizeVT() {
+			entry.Switches = append(entry.Switches, record)
+		}
+		if observation := s.observations[i]; len(observation.Events) > 0 {
+			entry.Observations = append(entry.Observations, EncodeObservation(grid.SwitchIndex(i), observation, true))
+		}
+	}
+	for i := start; i < min(end, len(s.segments)); i++ {
+		if initial := (statepb.Segment{Index: int32(i)}); s.segments[i].SizeVT() != initial.SizeVT() {
+			entry.Segments = append(entry.Segments, &s.segments[i])
+		}
+	}
+	for i := start; i < min(end, len(s.feeders)); i++ {
+		if initial := (statepb.Feeder{Index: int32(i)}); s.feeders[i].SizeVT() != initial.SizeVT() {
+			entry.Feeders = append(entry.Feeders, &s.feeders[i])
+		}
+	}
+}
+
+// partialSnapshot is a snapshot that is encoded in parts while the state changes. Concatenated entries
+// decode as one, in which a later record replaces an earlier one, so the last part repeats what has changed.
+type partialSnapshot struct {
+	data      []byte
+	nextIndex int
+	// switches, segments and feeders hold the indexes that have changed since the first part.
+	switches, segments, feeders []int32
+}
+
+func (p *partialSnapshot) noteChanges(entry *statepb.Entry) {
+	for _, record := range entry.Switches {
+		p.switches = append(p.switches, record.Index)
+	}
+	for _, record := range entry.Observations {
+		p.switches = append(p.switches, record.Switch)
+	}
+	for _, record := range entry.Segments {
+		p.segments = append(p.segments, record.Index)
+	}
+	for _, record := range entry.Feeders {
+		p.feeders = append(p.feeders, record.Index)
+	}
+}
+
+func (p *partialSnapshot) appendEntry(entry *statepb.Entry) error {
+	start, size := len(p.data), entry.SizeVT()
+	p.data = slices.Grow(p.data, size)[:start+size]
+	_, err := entry.MarshalToSizedBufferVT(p.data[start:])
+	return err
+}
+
+// snapshotBytesPerSwitch is a little above the usual, so that the buffer of a snapshot is seldom copied.
+const snapshotBytesPerSwitch = 112
+
+// PrepareSnapshot encodes the records of indexCount more indexes, and reports whether none is left.
+// The State may change between calls, but only through Apply.
+func (s *State) PrepareSnapshot(indexCount int) (isReady bool, err error) {
+	if s.partial == nil {
+		s.partial = &partialSnapshot{data: make([]byte, 0, snapshotBytesPerSwitch*len(s.switches))}
+	}
+	var entry statepb.Entry
+	start := s.partial.nextIndex
+	s.partial.nextIndex = min(start+indexCount, s.getIndexCount())
+	s.addIndexedRecords(&entry, start, s.partial.nextIndex)
+	return s.partial.nextIndex == s.getIndexCount(), s.partial.appendEntry(&entry)
+}
+
+// EncodeSnapshot returns an encoded entry with the effect of Snapshot. It does only what PrepareSnapshot has left.
+func (s *State) EncodeSnapshot() ([]byte, error) {
+	if _, err := s.PrepareSnapshot(s.getIndexCount()); err != nil {
+		return nil, err
+	}
+	partial, entry := s.partial, s.buildUnindexedRecords()
+	s.partial = nil
+	for _, index := range listDistinct(partial.switches) {
+		observation := s.observations[index]
+		if len(observation.Events) == 0 {
+			observation = &estimate.Observation{}
+		}
+		entry.Switches = append(entry.Switches, &s.switches[index])
+		entry.Observations = append(entry.Observations, EncodeObservation(grid.SwitchIndex(index), observation, true))
+	}
+	for _, index := range listDistinct(partial.segments) {
+		entry.Segments = append(entry.Segments, &s.segments[index])
+	}
+	for _, index := range listDistinct(partial.feeders) {
+		entry.Feeders = append(entry.Feeders, &s.feeders[index])
+	}
+	err := partial.appendEntry(entry)
+	return partial.data, err
+}
+
+func listDistinct(indexes []int32) []int32 {
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
+}
