@@ -160,7 +160,7 @@ func (s *simulation) flushReplica(node *replicaNode) {
 	if status := node.core.Status(); status.Leading && status.Term > s.leaderTerm {
 		s.observeLeader(node.index, status.Term)
 	}
-	node.flushAt = node.clock.convertToGlobal(node.core.NextDeadline())
+	node.flushAt = max(node.clock.convertToGlobal(node.core.NextDeadline()), s.now+s.BatchWindow)
 	if node.flushAt > s.now {
 		node.immediateFlushes = 0
 	} else if node.immediateFlushes++; node.immediateFlushes > maxImmediateFlushes {

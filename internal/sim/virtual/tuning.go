@@ -1,6 +1,9 @@
 package virtual
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // tuning describes the machines that host the replicas.
 type tuning struct {
@@ -16,7 +19,7 @@ type tuning struct {
 
 func (s *simulation) drawTuning() {
 	s.tuning = tuning{
-		batchWindow: 500 * time.Microsecond,
+		batchWindow: cmp.Or(s.BatchWindow, 500*time.Microsecond),
 		peerDelay:   100 * time.Microsecond,
 		peerJitter:  100 * time.Microsecond,
 		apiDelay:    200 * time.Microsecond,

@@ -18,10 +18,11 @@ func (h timerHeap) Len() int           { return len(h) }
 func (h timerHeap) Less(i, j int) bool { return h[i].dueAt < h[j].dueAt }
 func (h timerHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
 func (h *timerHeap) Push(x any)        { *h = append(*h, x.(timer)) }
+
+// Pop returns nil, which saves an allocation.
 func (h *timerHeap) Pop() any {
-	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
-	return last
+	return nil
 }
 
 func (h timerHeap) getDeadline() time.Duration {
@@ -35,13 +36,16 @@ func (h timerHeap) getDeadline() time.Duration {
 func (m *Manager) scheduleContact(sw grid.SwitchIndex, dueAt time.Duration) {
 	if c := &m.contacts[sw]; dueAt < c.timerAt {
 		c.timerAt = dueAt
-		heap.Push(&m.getShard(sw).timers, timer{dueAt, sw})
+		timers := &m.getShard(sw).timers
+		*timers = append(*timers, timer{dueAt, sw})
+		heap.Fix(timers, len(*timers)-1)
 	}
 }
 
 func (m *Manager) runTimers(s *shard) {
 	for s.timers.getDeadline() <= m.now {
-		if due := heap.Pop(&s.timers).(timer); due.dueAt == m.contacts[due.sw].timerAt {
+		due := s.timers[0]
+		if heap.Pop(&s.timers); due.dueAt == m.contacts[due.sw].timerAt {
 			m.contacts[due.sw].timerAt = noDeadline
 			if m.now >= m.getSilenceDeadline(due.sw) {
 				m.setSilent(due.sw, true)

@@ -28,7 +28,9 @@ type Observer struct {
 	*term.Term
 	// inheritedVersion is the end of the log at the start of the term.
 	inheritedVersion uint64
-	outcomes         []Outcome
+	// inherited lists the switches of Resume that are yet to be examined.
+	inherited []grid.SwitchIndex
+	outcomes  []Outcome
 	// changed lists the segments whose supply must be derived again, and newlyHeld the switches that a person has just opened.
 	changed   []grid.SegmentIndex
 	newlyHeld []grid.SwitchIndex
@@ -43,25 +45,6 @@ type Observer struct {
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
 	return &Observer{Term: t, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex]moment{}}
-}
-
-// Resume takes in what arrived before the term, and marks what the previous leader may have left unfinished.
-func (o *Observer) Resume() {
-	if o.UnprovedElection {
-		o.recordUnprovedElection()
-	}
-	for i := range o.Model.Switches {
-		sw := grid.SwitchIndex(i)
-		if record := o.Draft.Switch(sw); record.Unverified && record.UnverifiedUntilMs == 0 {
-			o.markUnverified(sw)
-		}
-		o.RecordStatus(sw)
-		if len(o.Draft.Observation(sw).Events) > 1 || o.Draft.Switch(sw).Inferred != nil {
-			o.noteChange(sw)
-			o.watchForSilentTrip(sw, o.Draft.Observation(sw).Events)
-		}
-	}
-	o.changed = append(o.changed, o.Draft.DeadSegments()...)
 }
 
 // RecordStatus logs whatever the newest status of sw, or its silence, adds to the draft.
@@ -79,6 +62,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 
 // Step derives the consequences of the records so far, and returns the commands that have ended.
 func (o *Observer) Step() []Outcome {
+	o.examineInherited(inheritedCountPerStep)
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.compactions.RunDue(o.Now, nil, o.compactEvents)
@@ -90,7 +74,7 @@ func (o *Observer) Step() []Outcome {
 
 // NextDeadline returns when Step is next due.
 func (o *Observer) NextDeadline() time.Duration {
-	if len(o.changed) > 0 || len(o.outcomes) > 0 {
+	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 {
 		return o.Now
 	}
 	return min(o.inferences.GetDeadline(), o.compactions.GetDeadline())

@@ -2,7 +2,6 @@ package restore
 
 import (
 	"slices"
-	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -15,12 +14,7 @@ const (
 	// maxJointSegments bounds the area that shared plans and competition for capacity make of separate outages. In a dense
 	// blackout, each would otherwise absorb every outage that it touches. journal/runtime-overload.md has the measurements.
 	maxJointSegments = 256
-	// maxPlanningDelay is the longest that an area waits for its planning before the leader counts as overloaded.
-	maxPlanningDelay = time.Second
 )
-
-// isBacklogged reports that some area has waited long for its planning. Separate outages are then planned separately, which is faster.
-func (r *Restorer) isBacklogged() bool { return r.DueAreas.GetDeadline() < r.Now-maxPlanningDelay }
 
 // isIsolatedFault reports a known fault that open switches enclose.
 func isIsolatedFault(t *term.Term, segment grid.SegmentIndex) bool {

@@ -21,7 +21,7 @@ const (
 	maxWorkPerStep = plan.DefaultWorkLimit / 2
 	workPerSegment = 500
 	// A round takes no further area once it has maxSegmentsPerRound, or has left maxDeferredPerRound overlapping areas to the next.
-	maxSegmentsPerRound = 2048
+	maxSegmentsPerRound = 1024
 	maxDeferredPerRound = 32
 	// The pause after planning an area is a few times the typical cost of doing so.
 	pausePerSegment  = 50 * time.Microsecond
@@ -36,6 +36,9 @@ type Restorer struct {
 	*term.Term
 	observer *observe.Observer
 	releaser *release.Releaser
+	// backlog holds the due areas by rank, which is a past time.
+	backlog         term.Timers[grid.SegmentIndex]
+	backloggedUntil time.Duration
 	// reviews plans areas again in which nothing has happened. Under a backlog, the due areas come first.
 	reviews term.Timers[grid.SegmentIndex]
 	// competitors lists, for each source, dead segments that have a use for its capacity.
@@ -61,7 +64,7 @@ func (r *Restorer) Step() {
 	r.wakeCompetitors()
 	r.pauseFailedTransfers()
 	r.workInStep = 0
-	for isFirst := true; r.workInStep < maxWorkPerStep && min(r.DueAreas.GetDeadline(), r.reviews.GetDeadline()) <= r.Now; isFirst = false {
+	for isFirst := true; r.workInStep < maxWorkPerStep && r.getAreaDeadline() <= r.Now; isFirst = false {
 		r.reconcileAreas(r.collectAreas(isFirst))
 	}
 }
@@ -78,7 +81,11 @@ func (r *Restorer) collectAreas(needsReview bool) *round {
 	hasRoom := func() bool {
 		return len(current.isClaimed) < maxSegmentsPerRound && len(deferred) < maxDeferredPerRound
 	}
-	r.DueAreas.RunDue(r.Now, hasRoom, addSeed)
+	r.rankDueAreas()
+	if r.backlog.RunDue(r.Now, hasRoom, addSeed); r.hasBacklog() {
+		r.backloggedUntil = r.Now + backlogHold
+		r.Counters["planning_round_full"]++
+	}
 	r.reviews.RunDue(r.Now, func() bool { return needsReview || hasRoom() }, func(seed grid.SegmentIndex) {
 		needsReview = false
 		addSeed(seed)
@@ -93,7 +100,11 @@ func (r *Restorer) NextDeadline() time.Duration {
 	if len(r.FreedSources) > 0 {
 		return r.Now
 	}
-	return min(r.DueAreas.GetDeadline(), r.reviews.GetDeadline())
+	return r.getAreaDeadline()
+}
+
+func (r *Restorer) getAreaDeadline() time.Duration {
+	return min(r.DueAreas.GetDeadline(), max(r.backlog.GetDeadline(), r.Now), r.reviews.GetDeadline())
 }
 
 // reconcileAreas brings the plans of the areas of a round up to date.

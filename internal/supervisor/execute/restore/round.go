@@ -26,6 +26,7 @@ func (r *Restorer) addArea(current *round, area []grid.SegmentIndex) bool {
 		current.isClaimed[segment] = true
 		r.MarkPlanned(segment, r.Now)
 		r.reviews.Cancel(segment)
+		r.backlog.Cancel(segment)
 	}
 	current.areas = append(current.areas, area)
 	return true

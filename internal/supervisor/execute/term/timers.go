@@ -23,10 +23,11 @@ func (h timerHeap[K]) Less(i, j int) bool {
 }
 func (h timerHeap[K]) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
 func (h *timerHeap[K]) Push(x any)   { *h = append(*h, x.(timer[K])) }
+
+// Pop returns nil, which saves an allocation.
 func (h *timerHeap[K]) Pop() any {
-	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
-	return last
+	return nil
 }
 
 // Timers keeps the earliest due time of each key. Ties fire in scheduling order.
@@ -46,7 +47,8 @@ func (t *Timers[K]) Schedule(key K, due time.Duration) {
 	}
 	t.due[key] = due
 	t.sequence++
-	heap.Push(&t.heap, timer[K]{due, t.sequence, key})
+	t.heap = append(t.heap, timer[K]{due, t.sequence, key})
+	heap.Fix(&t.heap, len(t.heap)-1)
 }
 
 // Cancel removes key.
@@ -66,7 +68,8 @@ func (t *Timers[K]) GetDeadline() time.Duration {
 // RunDue calls handle for each key that is due, for as long as hasBudget, if not nil, allows.
 func (t *Timers[K]) RunDue(now time.Duration, hasBudget func() bool, handle func(K)) {
 	for t.GetDeadline() <= now && (hasBudget == nil || hasBudget()) {
-		key := heap.Pop(&t.heap).(timer[K]).key
+		key := t.heap[0].key
+		heap.Pop(&t.heap)
 		delete(t.due, key)
 		handle(key)
 	}

@@ -1,0 +1,21 @@
+package virtual
+
+import (
+	"reflect"
+	"testing"
+	"time"
+)
+
+// The network has two shards. With -race, this also checks that the workers share nothing that they change.
+func TestResultDoesNotDependOnTheWorkers(t *testing.T) {
+	model, storm := generateStorm(t, 1100, 150, time.Second)
+	storm.DurationS = 4
+	options := Options{Seed: 1, BatchWindow: 50 * time.Millisecond}
+	serial := runSimulation(t, model, storm, options)
+	if options.Workers = 4; !reflect.DeepEqual(serial, runSimulation(t, model, storm, options)) {
+		t.Error("the result with 4 workers differs from that with 1")
+	}
+	if serial.Counters["replica.decision_outdated"] == 0 || serial.Counters["replica.command_done"] == 0 {
+		t.Errorf("counters are %v, expected commands, and decisions of one round that conflict", serial.Counters)
+	}
+}

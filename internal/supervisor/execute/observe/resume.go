@@ -1,0 +1,64 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/contact"
+	"fenmark.example/fenmark/internal/workers"
+)
+
+// The first step of a term examines up to firstInheritedCount of the switches that have earlier events, and
+// each later one inheritedCountPerStep. So the faults of a long storm do not delay the present ones.
+const (
+	firstInheritedCount   = 512
+	inheritedCountPerStep = 16
+)
+
+// Resume takes in what arrived before the term, and marks what the previous leader may have left unfinished.
+func (o *Observer) Resume() {
+	if o.UnprovedElection {
+		o.recordUnprovedElection()
+	}
+	for _, sw := range workers.SelectIndexes(o.Workers, len(o.Model.Switches), o.mayBeUnfinished) {
+		if record := o.Draft.Switch(sw); record.Unverified && record.UnverifiedUntilMs == 0 {
+			o.markUnverified(sw)
+		}
+		o.RecordStatus(sw)
+		o.inherited = append(o.inherited, sw)
+	}
+	o.examineInherited(firstInheritedCount)
+}
+
+// mayBeUnfinished is false for a switch at rest between live segments, whose status adds nothing to the log. It changes nothing.
+func (o *Observer) mayBeUnfinished(sw grid.SwitchIndex) bool {
+	record, link := o.Draft.Switch(sw), o.Links.Link(sw)
+	if record.Pending != nil || record.Unverified || record.WitnessInDoubt || o.hasEarlierEvents(sw) ||
+		slices.ContainsFunc(o.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return o.Draft.IsDead(side) || len(o.Draft.FailedTestsOf(side)) > 0 }) {
+		return true
+	}
+	status := &link.Status
+	return link.IsHeard() &&
+		(!o.IsLogged(sw) || status.Local != record.Local || status.Boot != record.Boot || status.GrantVersion > contact.GetGrantVersion(o.Draft.State, sw))
+}
+
+func (o *Observer) hasEarlierEvents(sw grid.SwitchIndex) bool {
+	return len(o.Draft.Observation(sw).Events) > 1 || o.Draft.Switch(sw).Inferred != nil
+}
+
+// examineInherited restores what the previous leader kept outside the log for up to count switches: time bounds and timers.
+func (o *Observer) examineInherited(count int) {
+	count = min(count, len(o.inherited))
+	for _, sw := range o.inherited[:count] {
+		if o.hasEarlierEvents(sw) {
+			o.noteChange(sw)
+			o.watchForSilentTrip(sw, o.Draft.Observation(sw).Events)
+		}
+		for _, side := range o.Model.Switches[sw].Segments {
+			if o.Draft.IsDead(side) {
+				o.changed = append(o.changed, side)
+			}
+		}
+	}
+	o.inherited = o.inherited[count:]
+}

@@ -1,0 +1,36 @@
+package restore
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+)
+
+// When more areas are due than a step can plan, the outages in progress go first: the oldest, and among
+// those of about one age the heaviest. Finishing one ends its reports, polls and repeated planning.
+const (
+	// An outage counts as in progress for progressTime. An older one waits up to that long behind those.
+	progressTime = 15 * time.Second
+	// A segment of typicalWeight is ranked half of maxWeightCredit earlier than one with no load.
+	typicalWeight   = 1000
+	maxWeightCredit = time.Second
+	// backlogHold is how long the leader counts as backlogged after a round was full.
+	backlogHold = time.Second
+)
+
+// rankDueAreas moves the due areas to the backlog.
+func (r *Restorer) rankDueAreas() {
+	r.DueAreas.RunDue(r.Now, nil, func(segment grid.SegmentIndex) {
+		rank, weight := r.Now, r.Model.Segments[segment].Weight
+		if age := time.Duration(r.Draft.WallMS()-r.Draft.Segment(segment).DeadSinceWallMs) * time.Millisecond; age < progressTime || len(r.Draft.PlansServing(segment)) > 0 {
+			rank -= min(max(age, 0), progressTime) + progressTime
+		}
+		r.backlog.Schedule(segment, rank-time.Duration(float64(maxWeightCredit)*weight/(weight+typicalWeight)))
+	})
+}
+
+func (r *Restorer) hasBacklog() bool { return r.backlog.GetDeadline() != term.NoDeadline }
+
+// isBacklogged reports that areas have lately waited for their planning. Separate outages are then planned separately, which is faster.
+func (r *Restorer) isBacklogged() bool { return r.Now < r.backloggedUntil }
