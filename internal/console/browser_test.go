@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -59,7 +60,12 @@ func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *b
 
 func evaluateScript[T any](b *browser, format string, arguments ...any) T {
 	b.Helper()
-	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](fmt.Sprintf(format, arguments...), chromedp.EvalAwaitPromise))
+	script := chromedp.Evaluate[T](fmt.Sprintf(format, arguments...), chromedp.EvalAwaitPromise)
+	result, err := chromedp.Run(b.ctx, script)
+	if err != nil && strings.Contains(err.Error(), "-32000") { // A change of identity has reloaded the page meanwhile.
+		check(b, chromedp.Do(b.ctx, chromedp.Sleep(time.Second)))
+		result, err = chromedp.Run(b.ctx, script)
+	}
 	check(b, err)
 	return result
 }
@@ -89,17 +95,29 @@ func (b *browser) waitForElement(selector, text string) {
 	}
 }
 
-// clickElement clicks with the mouse, so a covered or disabled element does not react.
+// clickElement clicks with the mouse, so a covered or disabled element does not react. The page may
+// move the element between its measurement and the click; such a click is discarded and repeated.
 func (b *browser) clickElement(selector, text string) {
 	b.Helper()
-	b.waitForElement(selector, text)
-	point := evaluateScript[[2]float64](b, `{
-		const element = %s;
-		element.scrollIntoView({block: "nearest", inline: "nearest"});
-		const box = element.getBoundingClientRect();
-		[box.x + box.width / 2, box.y + box.height / 2];
-	}`, buildFinder(selector, text))
-	check(b, chromedp.Do(b.ctx, chromedp.MouseClickXY(point[0], point[1])))
+	clustertest.WaitUntil(b.T, fmt.Sprintf("a click reaches the %s with %q", selector, text), func() bool {
+		b.waitForElement(selector, text)
+		point := evaluateScript[[]float64](b, `{
+			const element = %s;
+			element?.scrollIntoView({block: "nearest", inline: "nearest"});
+			window.clickGuard?.abort();
+			Object.assign(window, {clickGuard: new AbortController(), isClickMissing: true});
+			addEventListener("click", (event) => {
+				window.isClickMissing = !(element?.closest("a") ?? element)?.contains(event.target);
+				if (isClickMissing) { event.preventDefault(); event.stopPropagation(); }
+			}, {capture: true, once: true, signal: clickGuard.signal});
+			const box = element?.getBoundingClientRect();
+			box ? [box.x + box.width / 2, box.y + box.height / 2] : [];
+		}`, buildFinder(selector, text))
+		if len(point) > 0 {
+			check(b, chromedp.Do(b.ctx, chromedp.MouseClickXY(point[0], point[1])))
+		}
+		return !evaluateScript[bool](b, "window.isClickMissing === true")
+	})
 }
 
 func (b *browser) typeText(selector, text string) {

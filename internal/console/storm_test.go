@@ -80,9 +80,9 @@ func TestStormOfTwentyFaultsIsWorkedFromTheQueue(t *testing.T) {
 		if repairCount == 2*stormFaultCount {
 			t.Fatalf("the queue still has a fault after %d repairs", repairCount)
 		}
-		// The rows move as restorations end, so a click at a position could reach another one.
-		evaluateScript[bool](b, `document.querySelector('.queue [data-key=%q] a').click(); true`, key)
+		b.clickElement(fmt.Sprintf(".queue [data-key=%q] a", key), "")
 		b.repairFault(key[len("fault/"):])
+		b.waitForElement(fmt.Sprintf("#alarms:not(:has([data-key=%q]))", key), "")
 		b.saveScreenshot(fmt.Sprint("storm-repair-", repairCount))
 	}
 	b.clickElement("nav a", "History")

@@ -71,7 +71,13 @@ func startUtility(t *testing.T, network *grid.Network) *utility {
 	}
 	u.client, err = client.Open(u.profile)
 	check(t, err)
-	t.Cleanup(u.client.Close)
+	t.Cleanup(func() {
+		u.client.Close()
+		if t.Failed() {
+			events, _ := u.buildCommand("history", "--limit", "100").CombinedOutput()
+			t.Logf("the last events:\n%s", events)
+		}
+	})
 	return u
 }
 
