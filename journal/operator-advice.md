@@ -49,3 +49,5 @@ It needs no new record type. The browser test delivers the held request after th
 - **Urgency from the age of the outage alone.** After each repair, the plan that restored the old outage showed as urgent. A new plan now has its own 10 s.
 - **Ranks beside kW.** Rank 3 restored 966 kW and rank 4 restored 3,177, because the order is by weight. The row now says when priority load is included.
 - **Counting an earlier outage in SAIFI** was considered for the report. It would count one interruption in two periods, so only its minutes are carried over.
+- **"Fault zone" for every segment that the planner left out.** One run of that storm told the operator to patrol 728 customers' healthy segment. The cause
+  is now given only where closed switches join the segment to a fault.

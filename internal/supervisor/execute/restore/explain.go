@@ -139,11 +139,25 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 	case set >= 0:
 		return causeFailedTest, v.failedSets[set].Switch
 	case s.isExcluded:
-		return causeZone, silent
+		return v.explainExclusion(segment, silent)
 	case s.needsLineTest && !v.hasLineTestsAround(segment):
 		return causeUnproved, silent
 	case held != grid.None:
 		return causeHeld, held
 	}
 	return "", grid.None
+}
+
+// explainExclusion tells a segment that is enclosed with a fault from one whose closed region awaits a report.
+func (v *planView) explainExclusion(segment grid.SegmentIndex, silent grid.SwitchIndex) (string, grid.SwitchIndex) {
+	awaited := grid.SwitchIndex(grid.None)
+	for _, member := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return v.Draft.IsDead(far) && v.IsClosed(sw)
+	}, segment).Segments {
+		if s := v.getSegment(member); s.holdsFault || s.verdict == estimate.InZone {
+			return causeZone, silent
+		}
+		awaited = max(awaited, v.findUnexplainedSwitch(member))
+	}
+	return causeLocating, awaited
 }
