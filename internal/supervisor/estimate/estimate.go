@@ -12,12 +12,12 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
 // Estimate holds the conclusions from one state of the Records. It reads only the records that a question
 // needs, and remembers the answers, so it is void once a record changes. It is not safe for concurrent use.
 type Estimate struct {
+	memory   *Memory
 	model    *grid.Model
 	settings Settings
 	records  Records
@@ -29,11 +29,7 @@ type Estimate struct {
 
 // New returns the estimate for records.
 func New(model *grid.Model, settings Settings, records Records) *Estimate {
-	settings.SenseTime = switchio.GetGroupWindow(settings.SenseTime)
-	return &Estimate{
-		model: model, settings: settings, records: records,
-		switches: map[grid.SwitchIndex]*switchState{}, segments: map[grid.SegmentIndex]*segmentState{},
-	}
+	return new(Memory).NewEstimate(model, settings, records)
 }
 
 // timeResolution is the most by which a cabinet time is truncated.
@@ -45,6 +41,8 @@ type switchState struct {
 	device *grid.Switch
 	// clock is 0 until the timeline has the switch's anchors.
 	clock eventorder.ClockID
+	// isExpanded means that the timeline has the phases of each of its segments that has been read.
+	isExpanded bool
 }
 
 // terminal is one side of a switch.
@@ -81,7 +79,8 @@ func (e *Estimate) isSource(segment grid.SegmentIndex) bool {
 func (e *Estimate) getSwitch(index grid.SwitchIndex) *switchState {
 	s := e.switches[index]
 	if s == nil {
-		s = &switchState{SwitchRecord: e.records.GetSwitchRecord(index), index: index, device: &e.model.Switches[index]}
+		s = e.memory.switches.NewValue()
+		s.SwitchRecord, s.index, s.device = e.records.GetSwitchRecord(index), index, &e.model.Switches[index]
 		e.switches[index] = s
 	}
 	return s
@@ -94,14 +93,17 @@ func (e *Estimate) getSegment(index grid.SegmentIndex) *segmentState {
 		return s
 	}
 	boundary := e.model.Segments[index].Switches
-	s = &segmentState{index: index, terminals: make([]terminal, 0, len(boundary))}
+	s = e.memory.segments.NewValue()
+	s.index, s.terminals = index, e.memory.terminals.MakeSlice(0, len(boundary))
 	for _, sw := range boundary {
 		if device := &e.model.Switches[sw]; device.Across(index) != index {
 			s.terminals = append(s.terminals, terminal{e.getSwitch(sw), device.SideOf(index)})
 		}
 	}
 	e.readHistory(s)
-	e.segments[index], e.unrelated = s, append(e.unrelated, s)
+	if e.segments[index] = s; slices.ContainsFunc(s.terminals, func(t terminal) bool { return t.isExpanded }) {
+		e.relatePhases(s)
+	}
 	return s
 }
 
@@ -111,7 +113,7 @@ func (e *Estimate) walk(start grid.SegmentIndex, conducts func(terminal) bool) (
 	if e.isSource(start) {
 		return nil, true
 	}
-	reached = append(make([]*segmentState, 0, 8), e.getSegment(start))
+	reached = e.memory.segmentLists.Append(nil, e.getSegment(start))
 	for i := 0; i < len(reached); i++ {
 		for _, t := range reached[i].terminals {
 			switch far := t.getFarSegment(); {
@@ -119,7 +121,7 @@ func (e *Estimate) walk(start grid.SegmentIndex, conducts func(terminal) bool) (
 			case e.isSource(far):
 				isSupplied = true
 			default:
-				reached = append(reached, e.getSegment(far))
+				reached = e.memory.segmentLists.Append(reached, e.getSegment(far))
 			}
 		}
 	}

@@ -148,7 +148,7 @@ func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []pas
 			break
 		}
 		if event.Passage != switchio.NoPassage && event.HasSag && (t.conducts || t.wasClosedWithin(index, e.settings.SenseTime)) {
-			passages = append(passages, passage{t.Events[lossIndex].Time - event.Time, t.isEntry(event), event.Time})
+			passages = e.memory.passages.Append(passages, passage{t.Events[lossIndex].Time - event.Time, t.isEntry(event), event.Time})
 		}
 	}
 	return slices.Clip(passages)

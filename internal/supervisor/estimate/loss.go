@@ -54,7 +54,8 @@ func (l *loss) findBorder(sw grid.SwitchIndex) *border {
 
 // addLoss appends a loss to a segment: an observed one if phase is not 0.
 func (e *Estimate) addLoss(s *segmentState, phase int, cause *loss) *loss {
-	added := &loss{segment: s, phase: phase, borders: make([]border, len(s.terminals))}
+	added := e.memory.losses.NewValue()
+	added.segment, added.phase, added.borders = s, phase, e.memory.borders.MakeSlice(len(s.terminals), len(s.terminals))
 	if added.origin = added; cause != nil {
 		added.origin, added.stamp, added.isProved = cause.origin, cause.stamp, cause.isProved
 	}
@@ -63,7 +64,7 @@ func (e *Estimate) addLoss(s *segmentState, phase int, cause *loss) *loss {
 			e.readReport(&added.borders[i], phase)
 		}
 	}
-	s.losses = append(s.losses, added)
+	s.losses = e.memory.lossLists.Append(s.losses, added)
 	return added
 }
 
@@ -218,15 +219,15 @@ func (e *Estimate) getFarLoss(b *border) *loss {
 
 // collectZone returns start and the losses of the same trip that the borders for which joins holds lead to, and the other borders that may have carried current.
 func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members []*loss, boundary []*border) {
-	members = []*loss{start}
+	members = e.memory.lossLists.Append(nil, start)
 	for next := 0; next < len(members); next++ {
 		for i := range members[next].borders {
 			switch b := &members[next].borders[i]; {
 			case !b.conducts && len(b.passages) == 0:
 			case !joins(b) || e.getFarLoss(b) == nil:
-				boundary = append(boundary, b)
+				boundary = e.memory.borderLists.Append(boundary, b)
 			case !slices.Contains(members, b.far):
-				members = append(members, b.far)
+				members = e.memory.lossLists.Append(members, b.far)
 			}
 		}
 	}

@@ -53,6 +53,9 @@ type Observation struct {
 // SwitchRecord is all that is known about one switch.
 type SwitchRecord struct {
 	Observation
+	// The first StatusAnchorCount of StatusAnchors follow Anchors.
+	StatusAnchors     [2]Anchor
+	StatusAnchorCount int
 	// Age bounds the time since CompleteUntil, if HasAge is set.
 	Age    time.Duration
 	HasAge bool

@@ -10,13 +10,11 @@ import (
 )
 
 // timeline relates the log clock, the cabinet clocks and the changes of voltage. Most
-// questions need no order, so it is built only when one does.
+// questions need no order, so each part is built only when a comparison reaches it.
 type timeline struct {
 	clocks    eventorder.Clocks
 	isStarted bool
 	present   eventorder.Stamp
-	// unrelated lists the segments whose constraints are yet to be added.
-	unrelated []*segmentState
 }
 
 // logClock is the first clock of every timeline.
@@ -28,17 +26,12 @@ func getLogStamp(logTime time.Duration) eventorder.Stamp {
 	return eventorder.Stamp{Clock: logClock, Time: logTime}
 }
 
-// getClocks returns the constraints of every segment that has been read.
+// getClocks returns the clocks, whose searches see the constraints of every segment that has been read.
 func (e *Estimate) getClocks() *eventorder.Clocks {
 	if !e.isStarted {
-		e.isStarted = true
+		e.isStarted, e.clocks.Memory, e.clocks.ExpandClock = true, &e.memory.order, e.expandCabinet
 		e.clocks.AddClock(true)
 		e.present = eventorder.Stamp{Clock: e.clocks.AddClock(true)}
-	}
-	pending := e.unrelated
-	e.unrelated = nil
-	for _, s := range pending {
-		e.relatePhases(s)
 	}
 	return &e.clocks
 }
@@ -61,8 +54,8 @@ func (e *Estimate) addOrder(a, b eventorder.Stamp) {
 // getCabinetStamp returns the stamp of a time on the cabinet clock of a switch.
 func (e *Estimate) getCabinetStamp(s *switchState, at time.Duration) eventorder.Stamp {
 	if clocks := e.getClocks(); s.clock == logClock {
-		s.clock = clocks.AddClock(false)
-		for _, anchor := range s.Anchors {
+		s.clock = clocks.AddLazyClock(int32(s.index))
+		for anchor := range s.iterateAnchors {
 			if reading := e.getCabinetStamp(s, anchor.CabinetTime); anchor.IsArrival {
 				e.addOrder(reading, getLogStamp(anchor.LogTime))
 			} else {
@@ -74,6 +67,27 @@ func (e *Estimate) getCabinetStamp(s *switchState, at time.Duration) eventorder.
 		}
 	}
 	return eventorder.Stamp{Clock: s.clock, Time: at}
+}
+
+func (s *switchState) iterateAnchors(yield func(Anchor) bool) {
+	for _, anchors := range [...][]Anchor{s.Anchors, s.StatusAnchors[:s.StatusAnchorCount]} {
+		for _, anchor := range anchors {
+			if !yield(anchor) {
+				return
+			}
+		}
+	}
+}
+
+// expandCabinet relates the clock of a switch to the voltages on its sides.
+func (e *Estimate) expandCabinet(sw int32) {
+	s := e.switches[grid.SwitchIndex(sw)]
+	s.isExpanded = true
+	for _, side := range s.device.Segments {
+		if segment := e.segments[side]; segment != nil {
+			e.relatePhases(segment)
+		}
+	}
 }
 
 // getEarliestCause and getLatestCause bound the change that a switch sensed at a cabinet time.
@@ -88,12 +102,12 @@ func (e *Estimate) getLatestCause(s *switchState, sensedAt time.Duration) evento
 // relatePhases bounds the start of each phase of a segment on the clock of each terminal.
 // The phase after the latest starts, if ever, after the end of every record.
 func (e *Estimate) relatePhases(s *segmentState) {
-	if s.phase == unmeasured {
+	if s.phase == unmeasured || s.phaseStarts != nil {
 		return
 	}
-	s.phaseStarts = make([]eventorder.Stamp, s.phase-s.firstPhase+2)
+	s.phaseStarts = e.memory.stamps.MakeSlice(s.phase-s.firstPhase+2, s.phase-s.firstPhase+2)
 	for i := range s.phaseStarts {
-		if s.phaseStarts[i] = e.clocks.AddInstant(); i > 0 {
+		if s.phaseStarts[i] = e.getClocks().AddInstant(); i > 0 {
 			e.addOrder(s.phaseStarts[i-1], s.phaseStarts[i])
 		}
 	}
@@ -122,7 +136,7 @@ func (e *Estimate) relatePhases(s *segmentState) {
 
 // getPhaseStart returns when a phase of a measured segment began.
 func (e *Estimate) getPhaseStart(s *segmentState, phase int) eventorder.Stamp {
-	e.getClocks()
+	e.relatePhases(s)
 	return s.phaseStarts[phase-s.firstPhase]
 }
 

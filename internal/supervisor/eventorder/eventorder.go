@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"fenmark.example/fenmark/internal/arena"
 	"fenmark.example/fenmark/internal/fieldlink"
 )
 
@@ -59,6 +60,11 @@ type constraint struct {
 type clock struct {
 	canStop     bool
 	constraints [2][]constraint // by direction
+	// isLazy means that Clocks.ExpandClock has yet to be called with owner.
+	isLazy bool
+	owner  int32
+	// searchLevel is 1 once a search has followed its constraints to the clocks that can stop, and 2 once one has followed all.
+	searchLevel uint8
 }
 
 // boundElapsed returns the least real time from one reading to another, which is negative if `to` is the earlier.
@@ -72,8 +78,27 @@ func (c *clock) boundElapsed(from, to time.Duration, d direction) (time.Duration
 
 // Clocks holds clocks and the constraints between their readings. The zero value is empty.
 type Clocks struct {
+	// Memory may be set before the first clock is added.
+	Memory *Memory
+	// ExpandClock adds the remaining constraints of the clock for which AddLazyClock was given owner.
+	ExpandClock func(owner int32)
+
 	clocks   []clock
 	searches map[searchKey][]bound
+}
+
+// Memory backs any number of Clocks until Reset. The zero value is ready.
+type Memory struct {
+	clocks      arena.Arena[clock]
+	constraints arena.Arena[constraint]
+	bounds      arena.Arena[bound]
+}
+
+// Reset makes the memory of all Clocks so far available for the next.
+func (m *Memory) Reset() {
+	m.clocks.Reset()
+	m.constraints.Reset()
+	m.bounds.Reset()
 }
 
 type searchKey struct {
@@ -86,8 +111,18 @@ type searchKey struct {
 // AddClock adds a clock whose rate is within the drift allowance. One that can stop, as in a suspended
 // machine, gives only lower bounds on elapsed time. A chain passes through at most one of those.
 func (c *Clocks) AddClock(canStop bool) ClockID {
-	c.clocks = append(c.clocks, clock{canStop: canStop})
+	if c.Memory == nil {
+		c.Memory = new(Memory)
+	}
+	c.clocks = c.Memory.clocks.Append(c.clocks, clock{canStop: canStop})
 	return ClockID(len(c.clocks) - 1)
+}
+
+// AddLazyClock adds a clock that cannot stop. Its constraints with other such clocks may wait for ExpandClock.
+func (c *Clocks) AddLazyClock(owner int32) ClockID {
+	id := c.AddClock(false)
+	c.clocks[id].isLazy, c.clocks[id].owner = true, owner
+	return id
 }
 
 // AddInstant returns the stamp of a moment that no clock has read.
@@ -95,22 +130,22 @@ func (c *Clocks) AddInstant() Stamp { return Stamp{Clock: c.AddClock(false)} }
 
 // AddConstraint records that b follows a by minDelay to maxDelay of real time. Either may be negative.
 func (c *Clocks) AddConstraint(a, b Stamp, minDelay, maxDelay time.Duration) {
-	c.clocks[a.Clock].addConstraint(forward, constraint{a.Time, b, minDelay})
-	c.clocks[b.Clock].addConstraint(backward, constraint{b.Time, a, minDelay})
-	if len(c.searches) > 0 {
-		clear(c.searches)
-	}
+	c.addDirected(a.Clock, forward, constraint{a.Time, b, minDelay})
+	c.addDirected(b.Clock, backward, constraint{b.Time, a, minDelay})
 	if maxDelay != Unbounded {
 		c.AddConstraint(b, a, -maxDelay, Unbounded)
 	}
 }
 
-func (c *clock) addConstraint(d direction, added constraint) {
-	const initialCapacity = 6
-	if c.constraints[d] == nil {
-		c.constraints[d] = make([]constraint, 0, initialCapacity)
+func (c *Clocks) addDirected(id ClockID, d direction, added constraint) {
+	own := &c.clocks[id]
+	if own.canStop {
+		return // Every chain ends here.
 	}
-	c.constraints[d] = append(c.constraints[d], added)
+	own.constraints[d] = c.Memory.constraints.Append(own.constraints[d], added)
+	if own.searchLevel == 2 || own.searchLevel == 1 && c.clocks[added.other.Clock].canStop {
+		clear(c.searches)
+	}
 }
 
 // CompareStamps returns Before if a provably is not later than b, After if b provably is earlier, and otherwise Unknown.
@@ -126,8 +161,41 @@ func (c *Clocks) CompareStamps(a, b Stamp) Order {
 
 // IsBefore reports that b provably follows a by at least minDelay.
 func (c *Clocks) IsBefore(a, b Stamp, minDelay time.Duration) bool {
+	// Most pairs are so far apart that the shortest chains decide, one way or the other.
+	if c.isDirectlyBefore(a, b, minDelay) {
+		return true
+	}
+	if c.isDirectlyBefore(b, a, 1-minDelay) {
+		return false
+	}
 	delay, isBounded := c.joinSearches(a, b, comparisonRadius)
 	return isBounded && delay >= minDelay
+}
+
+// isDirectlyBefore is IsBefore for the chains that lead straight to a clock that can stop, and straight on from it.
+func (c *Clocks) isDirectlyBefore(a, b Stamp, minDelay time.Duration) bool {
+	var buffers [2][20]bound
+	ends := c.listDirectBounds(buffers[0][:0], b, backward)
+	for _, start := range c.listDirectBounds(buffers[1][:0], a, forward) {
+		if delay, ok := c.extendBounds(ends, start.stamp, backward); ok && start.delay+delay >= minDelay {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Clocks) listDirectBounds(bounds []bound, origin Stamp, d direction) []bound {
+	source := &c.clocks[origin.Clock]
+	if source.canStop {
+		return append(bounds, bound{stamp: origin})
+	}
+	for _, next := range source.constraints[d] {
+		if c.clocks[next.other.Clock].canStop {
+			elapsed, _ := source.boundElapsed(origin.Time, next.own, d)
+			bounds = append(bounds, bound{stamp: next.other, delay: elapsed + next.minDelay})
+		}
+	}
+	return bounds
 }
 
 // GetMinDelay returns the least real time from a to b, or false if it finds no such bound. It searches further than IsBefore.
@@ -183,13 +251,10 @@ func (c *Clocks) searchFrom(origin Stamp, d direction, radius uint8) []bound {
 	if isKnown {
 		return bounds
 	}
-	bounds = append(make([]bound, 0, 16), bound{stamp: origin, parent: -1})
+	bounds = append(c.Memory.bounds.MakeSlice(0, 16), bound{stamp: origin, parent: -1})
 	for index := int32(0); int(index) < len(bounds); index++ {
 		reached := bounds[index]
-		source := &c.clocks[reached.stamp.Clock]
-		if source.canStop {
-			continue
-		}
+		source := c.prepareClock(reached.stamp.Clock, reached.depth < radius)
 		for _, next := range source.constraints[d] {
 			if reached.depth >= radius && !c.clocks[next.other.Clock].canStop {
 				continue
@@ -197,7 +262,7 @@ func (c *Clocks) searchFrom(origin Stamp, d direction, radius uint8) []bound {
 			elapsed, _ := source.boundElapsed(reached.stamp.Time, next.own, d)
 			delay := reached.delay + elapsed + next.minDelay
 			if known, ok := c.extendBounds(bounds, next.other, d); (!ok || delay > known) && !hasVisited(bounds, index, next.other.Clock) {
-				bounds = append(bounds, bound{next.other, delay, index, reached.depth + 1})
+				bounds = c.Memory.bounds.Append(bounds, bound{next.other, delay, index, reached.depth + 1})
 			}
 		}
 	}
@@ -206,4 +271,17 @@ func (c *Clocks) searchFrom(origin Stamp, d direction, radius uint8) []bound {
 	}
 	c.searches[key] = bounds
 	return bounds
+}
+
+// prepareClock returns a clock for a search that follows all of its constraints, or only those to clocks that can stop.
+func (c *Clocks) prepareClock(id ClockID, followsAll bool) *clock {
+	if followsAll && c.clocks[id].isLazy {
+		c.clocks[id].isLazy = false
+		c.ExpandClock(c.clocks[id].owner)
+	}
+	prepared := &c.clocks[id]
+	if prepared.searchLevel = max(prepared.searchLevel, 1); followsAll {
+		prepared.searchLevel = 2
+	}
+	return prepared
 }

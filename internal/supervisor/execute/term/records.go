@@ -11,10 +11,11 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
-// NewEstimate returns the estimate for the draft and the newest statuses. It is void once either changes.
+// NewEstimate returns the estimate for the draft and the newest statuses. It is void once either
+// changes, and its memory is reused in the next step.
 func (t *Term) NewEstimate() *estimate.Estimate {
 	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.TripTime + usualTripDelay, MaxTripTime: t.Settings.GetMaxTripTime()}
-	return estimate.New(t.Model, settings, records{t})
+	return t.Estimates.NewEstimate(t.Model, settings, records{t})
 }
 
 // records presents the draft to the estimator. A status adds only the time up to which a record is complete.
@@ -28,7 +29,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetSilentSince(sw)+UnreachableTime)
 	if r.IsLogged(sw) {
-		record.Anchors = r.AppendStatusAnchors(slices.Clip(record.Anchors), sw, link.ReceivedAt)
+		record.StatusAnchorCount = len(r.AppendStatusAnchors(record.StatusAnchors[:0], sw, link.ReceivedAt))
 		record.CompleteUntil, record.IsMoving = link.Status.Time, link.Status.Moving
 		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), link.SampledAfter != state.Never
 	}

@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/contact"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/limits"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -65,13 +66,14 @@ type Tools struct {
 	Admission *admit.Checker
 	Planner   *plan.Planner
 	Solver    *powerflow.Solver
+	Estimates *estimate.Memory
 }
 
 // NewTools returns the work areas of each worker of pool.
 func NewTools(model *grid.Model, pool workers.Pool) (tools []*Tools) {
 	for range max(1, pool) {
 		checker := limits.NewChecker(model)
-		tools = append(tools, &Tools{topology.NewWalker(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model)})
+		tools = append(tools, &Tools{topology.NewWalker(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model), new(estimate.Memory)})
 	}
 	return tools
 }
@@ -114,6 +116,9 @@ func New(config Config, now time.Duration) *Term {
 		Agenda: Agenda{areas: make([]areaPace, len(model.Segments))},
 	}
 	// Records round their times up, and those of this term must be later. An election takes longer than that.
+	for _, tools := range t.WorkerTools {
+		tools.Estimates.Reset()
+	}
 	t.Draft.Begin(now, time.UnixMilli(t.Draft.WallMS()), t.Draft.Version)
 	t.Draft.AdvanceLogTime(t.Draft.LogTime(now) + 2*time.Millisecond)
 	for i := range model.Switches {

@@ -1,0 +1,67 @@
+package estimate
+
+import (
+	"fenmark.example/fenmark/internal/arena"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Memory backs any number of Estimates, and all that they return, until Reset. The zero value is ready.
+// It is not safe for concurrent use, and neither are two of its Estimates.
+type Memory struct {
+	order        eventorder.Memory
+	switches     arena.Arena[switchState]
+	segments     arena.Arena[segmentState]
+	segmentLists arena.Arena[*segmentState]
+	terminals    arena.Arena[terminal]
+	losses       arena.Arena[loss]
+	lossLists    arena.Arena[*loss]
+	borders      arena.Arena[border]
+	borderLists  arena.Arena[*border]
+	passages     arena.Arena[passage]
+	stamps       arena.Arena[eventorder.Stamp]
+	// estimates keeps up to maxKeptEstimates for their maps. The first usedCount are in use.
+	estimates []*Estimate
+	usedCount int
+}
+
+// maxKeptSwitches bounds the size of a kept map, since clearing one takes time in proportion to its largest size.
+const (
+	maxKeptEstimates = 256
+	maxKeptSwitches  = 200
+)
+
+// NewEstimate is New in m.
+func (m *Memory) NewEstimate(model *grid.Model, settings Settings, records Records) *Estimate {
+	if m.usedCount++; m.usedCount > len(m.estimates) && m.usedCount <= maxKeptEstimates {
+		m.estimates = append(m.estimates, new(Estimate))
+	}
+	var e *Estimate
+	if m.usedCount <= len(m.estimates) {
+		e = m.estimates[m.usedCount-1]
+	} else {
+		e = new(Estimate)
+	}
+	if e.switches == nil || len(e.switches) > maxKeptSwitches {
+		e.switches, e.segments = map[grid.SwitchIndex]*switchState{}, map[grid.SegmentIndex]*segmentState{}
+	}
+	clear(e.switches)
+	clear(e.segments)
+	settings.SenseTime = switchio.GetGroupWindow(settings.SenseTime)
+	*e = Estimate{memory: m, model: model, settings: settings, records: records, switches: e.switches, segments: e.segments}
+	return e
+}
+
+// Reset makes the memory of every Estimate so far available for the next.
+func (m *Memory) Reset() {
+	if m.usedCount == 0 {
+		return
+	}
+	m.usedCount = 0
+	for _, part := range []interface{ Reset() }{
+		&m.order, &m.switches, &m.segments, &m.segmentLists, &m.terminals, &m.losses, &m.lossLists, &m.borders, &m.borderLists, &m.passages, &m.stamps,
+	} {
+		part.Reset()
+	}
+}
