@@ -122,12 +122,12 @@ func (r *replay) verifyLoss(a *alternative, e *episode, energizedAt time.Duratio
 	return true
 }
 
-// removeBoundaryFailures removes the failures that would keep the added fault from being located, since no
-// sensor shows them. A closed switch that has sent no status since the trip t keeps its failures.
+// removeBoundaryFailures removes the failures, modes and tags that would keep the added fault from being located,
+// since no sensor shows them. A closed switch that has sent no status since the trip t keeps its failures.
 func (r *replay) removeBoundaryFailures(a *alternative, t *trip) {
 	for _, index := range a.addedFault.boundary {
 		c := r.timeline.switches[index]
-		if len(c.failed) > 0 && (!t.crosses(index) || c.noStatus.measureGaps(t.t, r.now) > 0) {
+		if len(c.inoperable) > 0 && (!t.crosses(index) || c.noStatus.measureGaps(t.t, r.now) > 0) {
 			a.addedFault.unfailed = append(a.addedFault.unfailed, index)
 			a.facts = appendUnique(a.facts, SwitchFact{Switch: r.model.Switches[index].ID, T: t.t.Seconds(), Fact: FactOperable})
 		}

@@ -29,7 +29,7 @@ type fault struct {
 	indicatorsCorrect bool // on the whole feeder, at shownAt
 	// boundary holds the switches around the fault's zone at shownAt.
 	boundary []grid.SwitchIndex
-	// unfailed holds the switches of boundary that do not fail, if the fault belongs to another history.
+	// unfailed holds the switches of boundary that no failure, mode or tag affects, if the fault belongs to another history.
 	unfailed []grid.SwitchIndex
 	// manualMoves are the closes by hand without which the fault would not have been shown.
 	manualMoves []*manualMove
@@ -80,7 +80,7 @@ func (r *replay) isLocated(f *fault) bool {
 		c := r.timeline.switches[index]
 		inoperable := c.inoperable
 		if slices.Contains(f.unfailed, index) {
-			inoperable = unite(c.restricted, c.manualOpens)
+			inoperable = c.manualOpens
 		}
 		// A switch that was operable through the trip makes up for a later failure by reporting.
 		hasReported := !inoperable.overlaps(first, f.shownAt) && (!inoperable.overlaps(r.now-contactTime, r.now) ||

@@ -73,10 +73,13 @@ func (p *plantReplay) scheduleDifferences(example *audit.Counterexample) {
 	}
 }
 
-// removeFailures takes the switch out of every event that would make it inoperable.
+// removeFailures takes the switch out of every event that would make it inoperable, and makes every mode automatic.
 func (p *plantReplay) removeFailures(index grid.SwitchIndex) {
 	for i := range p.scenario.Events {
-		if e := &p.scenario.Events[i]; makesInoperable(e) {
+		switch e := &p.scenario.Events[i]; {
+		case e.Action == scenario.ActionSetMode:
+			e.Mode = "automatic"
+		case makesInoperable(e), e.Action == scenario.ActionTagSwitch:
 			var others []string
 			for _, target := range e.ResolveSwitches(p.model) {
 				if target != index {
