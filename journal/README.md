@@ -70,3 +70,6 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
 | [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |
 | [operator-advice](operator-advice.md) | One source for causes, counts and next actions, and how a sent write is cancelled. |
+| [undecidable](undecidable.md) | Another history as the only excuse for a dead segment, and what stays a violation. |
+| [audit-speed](audit-speed.md) | A path search that no longer gives up, and a million switches. |
+| [simulator-review](simulator-review.md) | The plant, the radio and the fuzzer's draws, read by a second reviewer. |
