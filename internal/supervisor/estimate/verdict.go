@@ -132,9 +132,9 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		l.finding.verdict = InZone
 	case mayBeLocated && slices.ContainsFunc(ownBoundary, isOverdue):
 		l.finding.verdict = Pending
-	case hasEnded:
+	case hasEnded && len(l.finding.trippers) == 0:
 		l.finding.verdict = Doubtful
-	case slices.ContainsFunc(l.borders, func(b border) bool { return b.hasFalseFlag }):
+	case !hasEnded && slices.ContainsFunc(l.borders, func(b border) bool { return b.hasFalseFlag }):
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:
@@ -157,8 +157,11 @@ func isCutByUnseenTrip(boundary []*border) bool {
 // segments that switches with no controller join to that of l. It needs no hypothesis about other
 // indicators: one on the boundary that is wrong means that no fault here was shown.
 func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flow) bool {
-	if own.entryCount > 0 || e.hasEarlierEntry(node, boundary) {
+	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) {
 		return true
+	}
+	if own.entryCount == 1 {
+		return len(node) == 1 || !e.isBehindIntactFuse(l)
 	}
 	if !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() }) ||
 		slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag }) {
@@ -178,6 +181,15 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 	}
 	l.finding.trippers = trippers
 	return len(trippers) > 0
+}
+
+// isBehindIntactFuse reports, for a loss with one passage, that the nearest protective switch has no controller, and that another one tripped.
+func (e *Estimate) isBehindIntactFuse(l *loss) bool {
+	paths := e.listSupplyPaths(l)
+	return len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool {
+		nearest := slices.IndexFunc(path, func(b *border) bool { return b.device.IsProtective() || b.device.Remote })
+		return nearest < 0 || path[nearest].device.Remote || !path[len(path)-1].hasTripped
+	})
 }
 
 // mayHaveTrippedNearest reports whether the first protective switch on a supply path of l may have tripped.

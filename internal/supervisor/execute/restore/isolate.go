@@ -47,7 +47,7 @@ func (v *planView) encloseUnknownSwitches() {
 	var unknown []grid.SegmentIndex
 	for index, segment := range v.area {
 		if !v.segments[index].isExcluded && !v.Draft.Segment(segment).Held && slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			return v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && v.estimate.GetPosition(sw) == estimate.Unknown
+			return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && v.estimate.GetPosition(sw) == estimate.Unknown
 		}) {
 			unknown = append(unknown, segment)
 		}
