@@ -127,7 +127,7 @@ func (r *replay) verifyLoss(a *alternative, e *episode, energizedAt time.Duratio
 func (r *replay) removeBoundaryFailures(a *alternative, t *trip) {
 	for _, index := range a.addedFault.boundary {
 		c := r.timeline.switches[index]
-		if len(c.inoperable) > 0 && (!t.crosses(index) || c.noStatus.measureGaps(t.t, r.now) > 0) {
+		if r.model.Switches[index].Remote && len(c.inoperable) > 0 && (!t.crosses(index) || c.noStatus.measureGaps(t.t, r.now) > 0) {
 			a.addedFault.unfailed = append(a.addedFault.unfailed, index)
 			a.facts = appendUnique(a.facts, SwitchFact{Switch: r.model.Switches[index].ID, T: t.t.Seconds(), Fact: FactOperable})
 		}

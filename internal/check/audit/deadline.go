@@ -78,7 +78,7 @@ func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
 	if !sample.IsIsolated {
 		outcome = "was still not isolated after"
 	}
-	r.summary.addViolation(TimeLimit, deadline, []string{f.bus}, "the fault on bus %q at t=%.3f %s %.3f s; the limit for %s is %g s",
+	r.summary.addViolation(TimeLimit, deadline, []string{f.bus}, "the fault on bus %q at t=%.3f %s %.3f s; the limit for %s is %.4g s",
 		f.bus, sample.FaultT, outcome, sample.IsolateS, condition, f.getIsolationLimit().Seconds())
 }
 

@@ -87,7 +87,7 @@ type majoritySweep struct {
 	// countsAt is when a replica that lost data starts to count if nothing changes.
 	countsAt []time.Duration
 	// unwitnessed holds the restarted replicas that have reached neither a controller nor a
-	// majority of others. They cannot rule out an old disk, so they do not count for time limits.
+	// majority that is not among them. They cannot rule out an old disk, so they do not count for time limits.
 	unwitnessed  replicaSet
 	fieldSilence intervalSet
 }
@@ -157,7 +157,7 @@ func (s *majoritySweep) advance(now time.Duration) (phase replicaPhase, members 
 		if group &= phase.writers; group&s.intact != 0 {
 			s.intact |= group
 		}
-		if !s.fieldSilence.contains(now) || 2*((group&s.counting).count()-1) > s.replicaCount {
+		if !s.fieldSilence.contains(now) || s.isMajority(group&s.counting&^s.unwitnessed) {
 			s.unwitnessed &^= group
 		}
 		if timely := s.findTimelyMembers(&phase, group&s.counting&^phase.slowDisks&^s.unwitnessed); timely != 0 {

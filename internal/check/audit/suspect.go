@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // UntestedSuspect labels a late or stranded segment that only a close with no line test onto a
@@ -20,11 +21,13 @@ func (r *replay) closesOntoSuspect(index grid.SwitchIndex, groups []*group) bool
 	return slices.ContainsFunc(groups, func(g *group) bool { return slices.ContainsFunc(g.segments, r.isSuspect) })
 }
 
-// isSuspect reports whether a line test of the segment has failed since its last supply and its last repair.
+// isSuspect reports whether the segment, since its last repair, has failed a line test after
+// its last supply, or had that supply from a command that energized only faults that were not shown.
 func (r *replay) isSuspect(segment grid.SegmentIndex) bool {
 	state := &r.segments[segment]
 	return slices.ContainsFunc(state.episodes, func(e *episode) bool {
-		return e.isFailedTest() && e.record.T > max(state.energizedAt, state.repairedAt)
+		hasTripped := e.isEnergization() && e.record.Cause == trace.CauseCommand && len(e.faults) > 0 && !slices.ContainsFunc(e.faults, (*fault).isShown)
+		return (e.isFailedTest() || hasTripped) && e.record.T >= state.energizedAt && e.record.T > state.repairedAt
 	})
 }
 

@@ -26,6 +26,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 	silent, recloser := failSwitch("radio_down", "sA3"), []string{`{"id": "sA3",`, `{"id": "sA3", "kind": "recloser",`}
 	stuckTie := failSwitch("switch_stuck", "tieC") + "," + failSwitch("radio_down", "tieC")
 	restarts := failSwitch("radio_down", "tieC") + "," + killReplicas("kept") + "," + makeEvent("controller_kill", `"switches": ["sA3", "tieB"]`)
+	manualZone := []string{`{"id": "sA3",`, `{"id": "sA3", "remote": false,`, `{"id": "tieC",`, `{"id": "tieC", "remote": false,`}
 	cases := []struct {
 		name, kind string
 		story
@@ -51,6 +52,8 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"tag that only a silent controller could know of", LostTag, story{events: restarts, script: silentFrom1 + replicasRestart + "2 failure_start 2\n3 failure_end 2"}},
 		{"controllers that would know of a tag", "", story{events: restarts, script: silentFrom1 + replicasRestart}},
 		{"replicas that would know of a tag", "", story{events: restarts, script: silentFrom1 + "2 failure_start 2\n3 failure_end 2"}},
+		{"partly repaired zone with no controller", PartlyRepairedZone, story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3}},
+		{"a tie with no controller keeps it from being located", "", story{network: manualZone, events: repairA3[1:], script: faultOnA3}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"two energizations", "", story{settings: noTests, script: twoTrips + tieReopened}},
 	}
