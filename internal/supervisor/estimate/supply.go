@@ -217,3 +217,9 @@ func (e *Estimate) ListOpenedAtLoss(segment grid.SegmentIndex) (opened []grid.Sw
 	}
 	return opened
 }
+
+// HasHadBriefSupply reports that the last supply of a dead segment ended too soon to prove it healthy, and that no repair has followed.
+func (e *Estimate) HasHadBriefSupply(segment grid.SegmentIndex) bool {
+	losses := e.getMatchedSegment(segment).losses
+	return len(losses) > 1 && !losses[len(losses)-2].isProved && !e.isRepaired(losses[len(losses)-1])
+}

@@ -129,7 +129,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if err != nil {
 		return err
 	}
-	if r.reachesUnansweredTest(energized) {
+	if r.reachesUnansweredTest(energized) || !r.Links.HasLineTest(sw) && slices.ContainsFunc(energized, e.HasHadBriefSupply) && !r.isFeederSteady(device.Across(energized[0])) {
 		return errAwaitingClose
 	}
 	if slices.ContainsFunc(energized, r.IsStale) {
@@ -182,6 +182,17 @@ func (r *Releaser) reachesUnansweredTest(energized []grid.SegmentIndex) bool {
 		}
 	}
 	return false
+}
+
+// isFeederSteady reports that nothing joined to segment is being energized, or has just been. A segment whose last supply ended in
+// a trip waits for that before an untested close, so that another trip cannot be blamed on it wrongly.
+func (r *Releaser) isFeederSteady(segment grid.SegmentIndex) bool {
+	return !slices.ContainsFunc(r.Walker.WalkClosed(r.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
+		return r.Now < r.Times[member].ChangedBefore+r.Settings.GetMaxTripTime() && r.Now < r.Times[segment].ChangedBefore+term.TransferInterval ||
+			slices.ContainsFunc(r.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
+				return r.IsUnderWay(sw) && r.Draft.IsInDoubt(sw) && !r.Draft.Switch(sw).Stuck
+			})
+	})
 }
 
 // findDeadBoundary returns the switches in and around the closed dead sections at sw.

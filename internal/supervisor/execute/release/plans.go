@@ -3,6 +3,8 @@ package release
 import (
 	"slices"
 
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -129,9 +131,24 @@ func (r *Releaser) CancelPlan(id uint64, reason string) {
 	r.putPlan(cancelled)
 }
 
-// finishPlan logs the final state of a plan that has no unfinished step.
+// finishPlan logs the final state of a plan that has no unfinished step. A failed step counts as
+// done if its switch has reached the position by other means, so the plan waits for a command that may do that.
 func (r *Releaser) finishPlan(active *statepb.Plan) {
 	finished := active.CloneVT()
+	isReached := func(step *statepb.Step) bool { return r.Draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close }
+	mayBeReached := func(step *statepb.Step) bool {
+		sw := grid.SwitchIndex(step.Switch)
+		return isReached(step) || r.IsUnderWay(sw) && r.Draft.Switch(sw).Pending.Close == step.Close
+	}
+	if !slices.ContainsFunc(finished.Steps, func(step *statepb.Step) bool { return isFailed(step) && !mayBeReached(step) }) {
+		for _, step := range finished.Steps {
+			if isFailed(step) && !isReached(step) {
+				r.DuePlans.Schedule(active.Id, r.Now+term.StepInterval)
+				return
+			}
+			step.State, step.Failure = statepb.StepState_STEP_STATE_DONE, ""
+		}
+	}
 	switch {
 	case len(finished.Steps) > 0 && !slices.ContainsFunc(finished.Steps, isFailed):
 		finished.State = statepb.PlanState_PLAN_STATE_APPLIED
