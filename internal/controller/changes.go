@@ -36,9 +36,7 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 		hasLost, hasReturned = hasLost || !isLive && previous.Event.Live[side], hasReturned || isLive && !previous.Event.Live[side]
 	}
 	if u := &c.uplink; s.SagCount != previous.SagCount {
-		if span := time.Duration(p.SagBursts) * u.schedule.BurstTime; !u.hasSagged {
-			u.quietUntil = now + c.drawDelay(span/2, span)
-		}
+		u.quietUntil = now + time.Duration(p.SagBursts)*max(u.schedule.BurstTime-p.MinDeferBurst, 0)
 		u.hasSagged = true
 	}
 	hasMoved := s.Event.Closed != previous.Event.Closed

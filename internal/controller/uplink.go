@@ -26,7 +26,7 @@ type uplink struct {
 	echo, probed receivedStamp
 	// lastHop delivered that stamp first.
 	lastHop fieldlink.Address
-	// quietUntil delays the heartbeat.
+	// A heartbeat before quietUntil is skipped.
 	quietUntil time.Duration
 	// unansweredCount reports have needed an answer in vain. The first had the time askedAt and the sequence askedSequence.
 	unansweredCount int
@@ -107,7 +107,7 @@ func (c *Controller) queueLeaderlessReply(now time.Duration, replica int, m *fie
 
 func (c *Controller) getUplinkDeadline() time.Duration {
 	u := &c.uplink
-	deadline := min(max(u.heartbeatAt, u.quietUntil), c.changes.getDeadline(), u.replyAt)
+	deadline := min(u.heartbeatAt, c.changes.getDeadline(), u.replyAt)
 	if len(u.leaderlessPolls) > 0 {
 		deadline = min(deadline, u.replyAfter)
 	}
@@ -132,6 +132,8 @@ func (c *Controller) sendReport(now time.Duration) {
 		}
 	case now >= u.replyAt:
 		report, replica = c.sampleReport(now, u.echo), u.leader
+	case len(u.leaderlessPolls) == 0 || now < u.replyAfter:
+		return
 	default:
 		replica = slices.Min(slices.Collect(maps.Keys(u.leaderlessPolls)))
 		report, u.replyAfter = c.sampleReport(now, u.leaderlessPolls[replica]), now+c.pacing.ReplyGap
@@ -172,11 +174,11 @@ func (c *Controller) buildScheduledReport(now time.Duration) (report fieldlink.R
 
 // advanceHeartbeatTimer reports whether a heartbeat is due. Whole periods are skipped after a pause, which keeps the random phase.
 func (u *uplink) advanceHeartbeatTimer(now time.Duration) bool {
-	if now < max(u.heartbeatAt, u.quietUntil) {
+	if now < u.heartbeatAt {
 		return false
 	}
 	u.heartbeatAt += ((now-u.heartbeatAt)/u.schedule.Heartbeat + 1) * u.schedule.Heartbeat
-	return true
+	return now >= u.quietUntil
 }
 
 // chooseReplica returns the leader for the first unanswered report, and then the

@@ -61,7 +61,7 @@ type collector struct {
 	byteTime             time.Duration
 	heartbeat, burstTime time.Duration
 	probedAt             time.Duration
-	// Every heartbeat is answered until activeUntil.
+	// A restoration is probably using the collector until activeUntil.
 	activeUntil time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.
 	answeredAt                   time.Duration
@@ -155,7 +155,9 @@ func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) tim
 	switch p {
 	case priorityCommand:
 		return m.now
-	case priorityPoll, priorityOverduePoll:
+	case priorityOverduePoll:
+		return max(allowedAt, collector.polls.fullAt-pollBurst, collector.activeUntil)
+	case priorityPoll:
 		return max(allowedAt, collector.polls.fullAt-pollBurst)
 	case prioritySilentPoll: // Half of the burst is kept for controllers that are likely to answer.
 		return max(allowedAt, collector.polls.fullAt-pollBurst/2, s.silentPolls.fullAt-silentPollBurst)

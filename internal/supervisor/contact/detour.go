@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -14,10 +15,9 @@ import (
 
 var (
 	// Each detour needs a usual round trip of airTimesPerDetour reports.
-	airTimesPerDetour = experiment.GetInt("AIR_TIMES_PER_DETOUR", 14)
-	maxDetours        = experiment.GetInt("MAX_DETOURS", 2)
+	airTimesPerDetour = experiment.GetInt("AIR_TIMES_PER_DETOUR", 12)
+	maxDetours        = experiment.GetInt("MAX_DETOURS", 6)
 	maxFarDetours     = experiment.GetInt("MAX_FAR_DETOURS", 9)
-	slowDetours       = experiment.GetInt("SLOW_DETOURS", 6)
 	maxDownDetours    = experiment.GetInt("MAX_DOWN_DETOURS", 9)
 	// A detour uses only a collector whose queue holds less than maxDetourBacklog.
 	maxDetourBacklog = experiment.GetDuration("DETOUR_BACKLOG_MS", 40)
@@ -29,11 +29,7 @@ const forwardBytes = 14
 // getDetourCount returns through how many neighbours the urgent messages to and from sw are copied.
 func (m *Manager) getDetourCount(sw grid.SwitchIndex) int {
 	airTime := max(reportBytes*m.getCollector(sw).byteTime, 1)
-	limit := maxDetours
-	if m.Links.UsualRoundTrip(sw) > 350*time.Millisecond {
-		limit = slowDetours
-	}
-	return min(int(m.Links.UsualRoundTrip(sw)/airTime)/airTimesPerDetour, limit)
+	return min(bits.Len64(uint64(m.Links.UsualRoundTrip(sw)/airTime)/uint64(airTimesPerDetour)), maxDetours)
 }
 
 // Detour is a path to a controller: through the uplink of Via, and then through Next unless that is grid.None.

@@ -11,8 +11,8 @@ import (
 	"fenmark.example/fenmark/internal/switchio"
 )
 
-// activityHold is how long after an event every heartbeat of its collector is answered, so that a failed downlink is found early.
-var activityHold = experiment.GetDuration("ACTIVITY_MS", 0)
+// For activityBursts after the report of a move, a collector carries no poll that only refreshes a state.
+var activityBursts = experiment.GetInt("ACTIVITY_BURSTS", 2)
 
 // discardUnprovedCabinet drops a status from other electronics than the logged ones, unless it was sampled in
 // this term. It could be a replay, or date from before a replacement that an earlier leader has logged.
@@ -37,8 +37,8 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	if link.Flags.Has(fieldlink.FlagWitnessSaved) {
 		c.savedWitness = link.Status.WitnessIndex
 	}
-	if len(link.Events) > 0 || flags.Has(fieldlink.FlagSag) {
-		m.getCollector(sw).activeUntil = m.now + activityHold
+	if flags.Has(fieldlink.FlagUrgent) && hasChanged {
+		m.getCollector(sw).activeUntil = m.now + time.Duration(activityBursts)*m.GetBurstTime(sw)
 	}
 	if flags.Has(fieldlink.FlagProbeGap) {
 		m.updateBandwidth(sw)
@@ -85,7 +85,7 @@ func (m *Manager) answerStatus(sw grid.SwitchIndex, flags fieldlink.Flags) {
 		m.startPolling(sw, 0)
 		m.queueAnswer(sw, getAnswerPriority(flags))
 	case link.Status.Sequence > m.getCommittedSequence(sw):
-	case flags.Has(fieldlink.FlagNeedsAnswer) || m.now < m.getCollector(sw).activeUntil:
+	case flags.Has(fieldlink.FlagNeedsAnswer):
 		m.queueAnswer(sw, getAnswerPriority(flags))
 	}
 }

@@ -30,7 +30,7 @@ const (
 
 var (
 	announcesTerm   = experiment.GetInt("ANNOUNCE", 1)
-	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 300)
+	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 200)
 	silenceAirTimes = experiment.GetInt("SILENCE_BURST_PERCENT", 150)
 )
 

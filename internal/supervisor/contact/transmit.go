@@ -24,8 +24,8 @@ const (
 
 var (
 	firstRepeatDelay = experiment.GetDuration("FIRST_REPEAT_MS", 0)
-	spareAskPercent  = experiment.GetInt("SPARE_ASK_PERCENT", 125)
-	askPercent       = experiment.GetInt("ASK_PERCENT", 75)
+	spareAskPercent  = experiment.GetInt("SPARE_ASK_PERCENT", 150)
+	askPercent       = experiment.GetInt("ASK_PERCENT", 50)
 	askAirTimes      = experiment.GetInt("ASK_BURST_PERCENT", 75)
 )
 
