@@ -76,9 +76,9 @@ func (c *Controller) isEvidenceNeeded() bool {
 	if sides := &c.isolation.sides; c.pacing.PathDefer > 0 && (sides[fromSide].own.isIn || sides[toSide].own.isIn) {
 		return c.isFaulted(fromSide) || c.isFaulted(toSide)
 	}
-	isFromEntered, _, _ := c.sumEvidence(fromSide)
-	isToEntered, _, _ := c.sumEvidence(toSide)
-	return isFromEntered || isToEntered
+	from, _ := c.sumEvidence(fromSide)
+	to, _ := c.sumEvidence(toSide)
+	return from.isIn || to.isIn
 }
 
 // promoteLossReport sends a deferred report of a loss of voltage at once if a peer's report has made it evidence.

@@ -180,6 +180,8 @@ func (c *Controller) observeOutcome(now time.Duration) {
 	}
 	if c.isCurrentCommand(a.active) {
 		c.recordResult(now, result)
+	} else if result == fieldlink.ResultNoMotion && a.queued != nil && a.queued.Close == a.active.Close {
+		c.endCommand(now, result) // A second attempt would delay the wider isolation by another travel time.
 	}
 	a.active = nil
 }

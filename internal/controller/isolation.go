@@ -152,7 +152,7 @@ func (c *Controller) observePeer(now time.Duration, side int, p *peer, report *f
 		c.counters.add(peerReportsStale)
 	default:
 		deadFor := min(report.DeadFor, 2*authorityWindow)
-		p.evidence = &evidence{indication{report.PassageIn, report.PassageOut}, now - deadFor + fieldlink.GetMaxDrift(deadFor)}
+		p.evidence = &evidence{indication{report.PassageIn, int(report.PassageBalance)}, now - deadFor + fieldlink.GetMaxDrift(deadFor)}
 		if !report.ReplyRequested {
 			p.schedule.copiesLeft = 0
 		}
@@ -191,24 +191,23 @@ func (c *Controller) hasEvidence(side int, p *peer) bool {
 }
 
 // sumEvidence combines this switch's passage with that of the peers heard so far.
-func (c *Controller) sumEvidence(side int) (isIn, isOut, isComplete bool) {
-	own := c.isolation.sides[side].own
-	isIn, isOut, isComplete = own.isIn, own.isOut, true
-	peers := c.isolation.sides[side].peers
-	for i := range peers {
-		if p := &peers[i]; c.hasEvidence(side, p) {
-			isIn, isOut = isIn || p.evidence.isIn, isOut || p.evidence.isOut
+func (c *Controller) sumEvidence(side int) (sum indication, isComplete bool) {
+	view := &c.isolation.sides[side]
+	sum, isComplete = view.own, true
+	for i := range view.peers {
+		if p := &view.peers[i]; c.hasEvidence(side, p) {
+			sum = indication{sum.isIn || p.evidence.isIn, sum.balance + p.evidence.balance}
 		} else {
 			isComplete = false
 		}
 	}
-	return isIn, isOut, isComplete
+	return sum, isComplete
 }
 
-// isFaulted reports that fault current entered the side's segment and left it through no boundary switch.
+// isFaulted reports that fault current entered the side's segment more often than it left.
 func (c *Controller) isFaulted(side int) bool {
-	isIn, isOut, isComplete := c.sumEvidence(side)
-	return isIn && !isOut && isComplete
+	sum, isComplete := c.sumEvidence(side)
+	return sum.isIn && sum.balance > 0 && isComplete
 }
 
 // canOpenAlone reports that the grant has been checked, and that the switch is dead and free to move.

@@ -120,7 +120,7 @@ func TestTripThatIsSensedAfterItsLossIsReportedToPeers(t *testing.T) {
 }
 
 func TestIndications(t *testing.T) {
-	in, out := indication{isIn: true}, indication{isOut: true}
+	in, out := indication{true, 1}, indication{false, -1}
 	for name, test := range map[string]struct {
 		isClosed bool
 		play     func(*fixture)
@@ -257,4 +257,30 @@ func TestSideWithoutPeersIsolatesOnOwnPassage(t *testing.T) {
 	grantSegment(f)
 	tripFeeder(1, f)
 	f.expectRequestCount(1)
+}
+
+func TestFaultIsIsolatedAlthoughAnotherTripsCurrentLeftTheSegment(t *testing.T) {
+	for _, gap := range []time.Duration{0, testSenseTime, time.Second} {
+		a, b, c := createSegment(t)
+		for _, f := range []*fixture{a, b} {
+			f.loseVoltage(switchio.Forward)
+		}
+		exchangeReports(gap, a, b, c)
+		tripFeeder(1, a, b, c)
+		exchangeReports(100*ms, a, b, c)
+		for _, f := range []*fixture{a, b, c} {
+			f.expectRequestCount(1)
+		}
+	}
+}
+
+func TestCommandedOpenTakesTheFailureOfTheOpenThatItWaitedFor(t *testing.T) {
+	f := createFixture(t, 0, true)
+	grantSegment(f)
+	tripFeeder(1, f)
+	f.answerRequest(switchio.OutcomeMoving)
+	f.sendCommand(f.buildCommand(10, false))
+	f.answerRequest(switchio.OutcomeNoMotion)
+	f.expectRequestCount(1)
+	f.expectResult(10, fieldlink.ResultNoMotion, false)
 }

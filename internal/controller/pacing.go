@@ -76,6 +76,7 @@ func DefaultPacing() Pacing {
 		DeferSize:           1000,
 		ReturnSize:          1000,
 		CloseUrgency:        1,
+		PathDefer:           1,
 		SagBursts:           3,
 		PeerCopies:          2,
 		PeerRetry:           110 * time.Millisecond,

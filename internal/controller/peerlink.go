@@ -33,7 +33,7 @@ func (c *Controller) schedulePeerReports(now time.Duration, side int) {
 		schedule := peerSchedule{dueAt: now, copiesLeft: c.pacing.PeerCopies}
 		if c.sensor.Event.Live[side] {
 			schedule = peerSchedule{dueAt: now + c.drawDelay(greetingDelay, 2*greetingDelay)}
-		} else if c.isolation.sides[side].own.isOut {
+		} else if c.isolation.sides[side].own.balance < 0 {
 			// This report only tells the peers to stop asking, so it can wait
 			// behind those about the other side.
 			schedule = peerSchedule{dueAt: now + c.sensor.senseTime + time.Millisecond, copiesLeft: 1}
@@ -57,8 +57,8 @@ func (c *Controller) needsReply(now time.Duration, side int, p *peer) bool {
 	if !c.hasAuthority(now, side) || c.hasEvidence(side, p) {
 		return false
 	}
-	_, isOut, _ := c.sumEvidence(side)
-	return !isOut
+	sum, _ := c.sumEvidence(side)
+	return !sum.isIn || sum.balance > 0
 }
 
 // sendPeerReports sends the due reports, longest due first, while the radio has room.
@@ -105,7 +105,7 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 		return
 	}
 	if own := c.isolation.sides[side].own; report.Dead {
-		report.DeadFor, report.PassageIn, report.PassageOut = now-c.sensor.events[lossIndex].Time, own.isIn, own.isOut
+		report.DeadFor, report.PassageIn, report.PassageBalance = now-c.sensor.events[lossIndex].Time, own.isIn, int8(own.balance)
 	}
 	datagram, hasLink := c.endpoint.SealPeerReport(p.address, report)
 	if !hasLink {

@@ -61,19 +61,53 @@ func (s *sensor) findMove() int {
 	return -1
 }
 
-// indication tells whether fault current entered or left a segment through one switch.
-type indication struct{ isIn, isOut bool }
+// passageWindow is how long before a loss of voltage the passages of other trips are counted.
+const passageWindow = 5 * time.Second
+
+// indication is the evidence of one switch, or of several, about a segment's loss of voltage.
+type indication struct {
+	// isIn means that fault current entered the segment at that loss.
+	isIn bool
+	// balance is the number of passages into the segment, less those out of it, within passageWindow. Over the
+	// whole boundary, the current of another trip adds 0, even if only some switches sensed it with the loss.
+	balance int
+}
 
 // getIndication returns this switch's evidence about the present outage of the segment on side.
-func (s *sensor) getIndication(side int) indication {
+func (s *sensor) getIndication(side int) (result indication) {
 	index := s.findLoss(side)
 	if index < 0 {
-		return indication{}
+		return result
 	}
 	loss := switchio.GroupLoss(s.events, index, side, s.senseTime)
-	if loss.Passage == switchio.NoPassage || !loss.HasSag || !loss.WasClosed {
-		return indication{isIn: loss.HasTripped && loss.FarIndex < 0} // A trip is evidence even if the indicator missed.
+	if loss.Passage != switchio.NoPassage && loss.HasSag && loss.WasClosed {
+		result.isIn = isToward(loss.Passage, side)
+	} else if loss.HasTripped && loss.FarIndex < 0 { // A trip is evidence even if the indicator missed.
+		result = indication{isIn: true, balance: 1}
 	}
-	isIn := (loss.Passage == switchio.Forward) == (side == toSide)
-	return indication{isIn, !isIn}
+	for i := index; i > 0 && s.events[index].Time-s.events[i].Time < passageWindow+s.senseTime && (i == index || !switchio.IsLoss(s.events, i, side)); i-- {
+		switch event := &s.events[i]; {
+		case event.Passage == switchio.NoPassage || !event.HasSag || !s.wasClosedAround(event.Time):
+		case isToward(event.Passage, side):
+			result.balance++
+		default:
+			result.balance--
+		}
+	}
+	return result
+}
+
+func isToward(passage switchio.Direction, side int) bool {
+	return (passage == switchio.Forward) == (side == toSide)
+}
+
+// wasClosedAround reports whether the contacts read as closed at some time within the sensing delay of at.
+func (s *sensor) wasClosedAround(at time.Duration) bool {
+	window := switchio.GetGroupWindow(s.senseTime)
+	for i, event := range s.events {
+		if event.Closed && event.Time <= at+window && (i+1 == len(s.events) || s.events[i+1].Time >= at-window) {
+			return true
+		}
+	}
+	return false
 }

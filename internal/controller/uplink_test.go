@@ -46,7 +46,7 @@ func TestTripIsOneReportAndIsRetriedUntilCommitted(t *testing.T) {
 	partial := f.buildAnswer()
 	partial.Acknowledgement.Sequence--
 	f.sendDownlink(partial)
-	f.advanceTime(400 * ms)
+	f.advanceTime(800 * ms)
 	if f.expectReplicas(1, 0, 1); len(f.statuses[2].Events) != 1 {
 		t.Fatalf("the retry has the events %+v, expected only the last", f.statuses[2].Events)
 	}

@@ -92,7 +92,7 @@ func TestDownlinkAndPeerReportRoundTrip(t *testing.T) {
 		}
 	}
 	var actual PeerReport
-	expected := PeerReport{Boot: 1, Reading: 2, Segment: 3, Dead: true, DeadFor: time.Second, PassageOut: true, EchoBoot: 4, EchoReading: 5}
+	expected := PeerReport{Boot: 1, Reading: 2, Segment: 3, Dead: true, DeadFor: time.Second, PassageBalance: -1, EchoBoot: 4, EchoReading: 5}
 	if err := actual.Decode(expected.Append(nil)); err != nil || actual != expected {
 		t.Errorf("decoded %+v with error %v, expected %+v", actual, err, expected)
 	}

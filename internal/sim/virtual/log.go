@@ -71,7 +71,7 @@ func describePayload(from, to fieldlink.Address, payload []byte) (kind, text str
 		}
 	case !from.IsReplica():
 		if report.Decode(payload) == nil && report.Dead {
-			return "peer report", fmt.Sprintf("segment=%d in=%t out=%t reply_requested=%t", report.Segment, report.PassageIn, report.PassageOut, report.ReplyRequested)
+			return "peer report", fmt.Sprintf("segment=%d in=%t balance=%d reply_requested=%t", report.Segment, report.PassageIn, report.PassageBalance, report.ReplyRequested)
 		}
 	case downlink.Decode(payload) != nil:
 	case downlink.Command.Epoch != 0:

@@ -45,7 +45,7 @@ const (
 )
 
 var (
-	heartbeatShare = float64(experiment.GetInt("HEARTBEAT_PERCENT", 25)) / 100
+	heartbeatShare = float64(experiment.GetInt("HEARTBEAT_PERCENT", 50)) / 100
 	burstSize      = experiment.GetInt("BURST", 32)
 	minHeartbeat   = experiment.GetDuration("HEARTBEAT_MS", 2000)
 )

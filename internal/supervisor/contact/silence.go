@@ -29,7 +29,7 @@ const (
 )
 
 var (
-	announcesTerm   = experiment.GetInt("ANNOUNCE", 1)
+	announcesTerm   = experiment.GetInt("ANNOUNCE", 0)
 	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 200)
 	silenceAirTimes = experiment.GetInt("SILENCE_BURST_PERCENT", 150)
 )

@@ -56,7 +56,7 @@ func (r *Restorer) pollArea(d *decision) time.Duration {
 func (r *Restorer) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, isBlocking bool) {
 	timeout := r.Links.RoundTrip(sw)*time.Duration(blockingPercent)/100 + r.Contacts.GetBurstTime(sw)/2
 	if !isBlocking {
-		timeout = r.Links.RoundTrip(sw)*spareRoundTrips + 12*r.Contacts.GetBurstTime(sw)
+		timeout = r.Links.RoundTrip(sw)*spareRoundTrips + 12*max(0, r.Contacts.GetBurstTime(sw)-100*time.Millisecond)
 	}
 	r.Contacts.RequestStatus(sw, max(0, r.Times[segment].LostAfter+r.Links.RoundTrip(sw)/2+timeout-r.Now), isBlocking)
 }
