@@ -181,6 +181,9 @@ func (h *host) configureReplica(index int) (*replicaProcess, error) {
 		arguments: []string{filepath.Join(h.BinaryDirectory, "fenmark-replica"), "--dir", directory},
 		onExit:    func(err error) { h.replicaExits <- err },
 	}}
+	if h.hasEvent(scenario.ReplicaDiskSlow) {
+		replica.arguments = append(replica.arguments, "--simulate-disk-slow")
+	}
 	if h.hasEvent(scenario.ReplicaDiskFull) {
 		replica.arguments = append(replica.arguments, "--simulate-disk-full")
 	}

@@ -57,6 +57,15 @@ func TestLeaderWithoutTheFieldGivesWayDespiteSlowDisksAndLinks(t *testing.T) {
 	}
 }
 
+func TestSlowDisksDelayTheRestoration(t *testing.T) {
+	t.Parallel()
+	r := runScenario(t, smallNetwork, writeScenario(t, 12, `{"at_s": 0, "type": "replica_disk_slow", "replicas": [0, 1, 2], "sync_ms": 500},
+		{"at_s": 1, "type": "fault", "bus": "a2"}`), "packed")
+	if r.RestoredKW == 0 || r.RestoreS.P50 < 1.1 {
+		t.Errorf("%g kW were restored with a median of %g s, expected at least the 1.1 s of an isolation, a sync and a close", r.RestoredKW, r.RestoreS.P50)
+	}
+}
+
 func TestFieldEventsTagsAndRepairInBothLayouts(t *testing.T) {
 	t.Parallel()
 	for _, layout := range []string{"process", "packed"} {
