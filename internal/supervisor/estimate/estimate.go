@@ -110,6 +110,15 @@ func (e *Estimate) getSegment(index grid.SegmentIndex) *segmentState {
 // walk returns start and the segments that the terminals for which conducts holds join to it, in breadth-first
 // order. It stops at a source, and reports whether it reached one.
 func (e *Estimate) walk(start grid.SegmentIndex, conducts func(terminal) bool) (reached []*segmentState, isSupplied bool) {
+	return e.walkSegments(start, conducts, false)
+}
+
+// findIsland is walk for a caller that needs the segments only if they have no supply. It ends at the first source.
+func (e *Estimate) findIsland(start grid.SegmentIndex, conducts func(terminal) bool) (island []*segmentState, isSupplied bool) {
+	return e.walkSegments(start, conducts, true)
+}
+
+func (e *Estimate) walkSegments(start grid.SegmentIndex, conducts func(terminal) bool, endsAtSource bool) (reached []*segmentState, isSupplied bool) {
 	if e.isSource(start) {
 		return nil, true
 	}
@@ -118,6 +127,8 @@ func (e *Estimate) walk(start grid.SegmentIndex, conducts func(terminal) bool) (
 		for _, t := range reached[i].terminals {
 			switch far := t.getFarSegment(); {
 			case containsSegment(reached, far) || !conducts(t):
+			case e.isSource(far) && endsAtSource:
+				return nil, true
 			case e.isSource(far):
 				isSupplied = true
 			default:

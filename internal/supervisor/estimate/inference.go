@@ -126,7 +126,7 @@ func (e *Estimate) mayHaveReturned(t terminal) bool {
 // wouldJoinSupplies reports that a switch in doubt would close a loop with switches that have reported since. No leader admitted a loop.
 func (e *Estimate) wouldJoinSupplies(s *switchState) bool {
 	return !s.isKnownClosed() && !slices.ContainsFunc(s.device.Segments[:], func(side grid.SegmentIndex) bool {
-		_, isSupplied := e.walk(side, func(t terminal) bool {
+		_, isSupplied := e.findIsland(side, func(t terminal) bool {
 			return t.isKnownClosed() && (!t.device.Remote && !t.device.IsProtective() || e.isCompleteBeyond(t.switchState, getLogStamp(s.Command.SettledAt)))
 		})
 		return !isSupplied
@@ -197,14 +197,14 @@ func (e *Estimate) isLivePassage(t terminal, index int) bool {
 
 // findOnlyTrip returns the one switch beyond entry that may have tripped on the passage that entry sensed at a cabinet time, or nil.
 func (e *Estimate) findOnlyTrip(entry terminal, sensedAt time.Duration) (only *switchState) {
-	region, isSupplied := e.walk(entry.device.Segments[entry.side], func(t terminal) bool { return t.index != entry.index && t.mayBeClosed() })
+	region, _ := e.findIsland(entry.device.Segments[entry.side], func(t terminal) bool { return t.index != entry.index && t.mayBeClosed() })
 	earliest, latest := e.getEarliestCause(entry.switchState, sensedAt), e.getLatestCause(entry.switchState, sensedAt)
 	var behind grid.SegmentIndex
 	for _, member := range region {
 		for _, t := range member.terminals {
 			switch {
 			case t.index == entry.index || t.switchState == only:
-			case isSupplied || t.Command != nil || !e.isUnmovedSince(t.switchState, earliest):
+			case t.Command != nil || !e.isUnmovedSince(t.switchState, earliest):
 				return nil
 			case !t.device.IsProtective() || !t.isKnownClosed() || e.isCompleteBeyond(t.switchState, latest):
 			case only != nil:
@@ -242,11 +242,11 @@ func (e *Estimate) isUnmovedSince(s *switchState, moment eventorder.Stamp) bool 
 func (e *Estimate) checkSupply(s *switchState) (isSupply, isOnlySupply bool) {
 	conducts := func(t terminal) bool { return t.switchState != s && t.mayBeClosed() }
 	for side, segment := range s.device.Segments {
-		island, isSupplied := e.walk(segment, conducts)
+		island, isSupplied := e.findIsland(segment, conducts)
 		if isSupplied {
 			continue
 		}
-		if _, hasSource := e.walk(s.device.Segments[grid.Side(side).Opposite()], conducts); !hasSource {
+		if _, hasSource := e.findIsland(s.device.Segments[grid.Side(side).Opposite()], conducts); !hasSource {
 			continue
 		}
 		for _, live := range island {

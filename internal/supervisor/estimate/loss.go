@@ -93,7 +93,20 @@ func (e *Estimate) boundUnreported(l *loss) {
 
 // mayJoin reports that a switch may have been closed at some time that its record does not cover.
 func (e *Estimate) mayJoin(t terminal) bool {
-	return t.isLastClosed() || t.Sighting != nil || t.Command != nil && t.Command.CanClose || t.hasJustMoved(e.settings.SenseTime)
+	return t.isLastClosed() || t.Sighting != nil || e.mayJoinByCommand(t.switchState) || t.hasJustMoved(e.settings.SenseTime)
+}
+
+// mayJoinByCommand requires, of a close with no known target, that both sides have recorded a loss that the switch has not.
+// Every open switch has such a close after an unproved election, so the ties would otherwise join the whole utility.
+func (e *Estimate) mayJoinByCommand(s *switchState) bool {
+	if s.Command == nil || !s.Command.CanClose {
+		return false
+	}
+	hasUnreportedLoss := func(side grid.Side) bool {
+		segment := s.device.Segments[side]
+		return e.isSource(segment) || e.getSegment(segment).phase >= (terminal{s, side}.getLastPhase()+1)|1
+	}
+	return s.Command.Target != grid.None || hasUnreportedLoss(grid.From) && hasUnreportedLoss(grid.To)
 }
 
 // getMatchedSegment returns a segment with all of its losses, the inherited ones included. A loss passes
@@ -194,7 +207,7 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
-		if _, isSupplied := e.walk(s.index, terminal.mayBeClosed); !isSupplied && !e.isKnownBeyond(s, sightedAt) {
+		if _, isSupplied := e.findIsland(s.index, terminal.mayBeClosed); !isSupplied && !e.isKnownBeyond(s, sightedAt) {
 			cut := &loss{stamp: e.getClocks().AddInstant()}
 			e.addOrder(cut.stamp, sightedAt)
 			if len(t.Events) > 0 {
