@@ -51,3 +51,5 @@ It needs no new record type. The browser test delivers the held request after th
 - **Counting an earlier outage in SAIFI** was considered for the report. It would count one interruption in two periods, so only its minutes are carried over.
 - **"Fault zone" for every segment that the planner left out.** One run of that storm told the operator to patrol 728 customers' healthy segment. The cause
   is now given only where closed switches join the segment to a fault.
+- **Trusting the logged voltage alone.** In that storm's return to normal, the leader kept a live segment logged as dead, so a tag on it would have been told "dead".
+  A crew is now told that only if the switch positions agree.

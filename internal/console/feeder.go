@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -11,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -85,9 +87,10 @@ func addTagsAndFinishedPlans(current *state.State, response *fenmarkv1.GetFeeder
 	for _, detail := range response.Segments {
 		segments[detail.Id] = true
 	}
+	getAdvisor := sync.OnceValue(func() *advice.Advisor { return newLinkSurvey(model).newAdvisor(current) })
 	for _, tag := range current.Tags() {
 		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] {
-			response.Tags = append(response.Tags, supervisor.DescribeTag(current, tag))
+			response.Tags = append(response.Tags, supervisor.DescribeTag(model, getAdvisor(), tag))
 		}
 	}
 	limit := len(response.Plans) + maxFinishedPlans

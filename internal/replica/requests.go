@@ -73,7 +73,7 @@ func (r *Replica) serveRequest(q request) {
 	case r.getActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
-		r.deferResponse(q.id, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags()} })
+		r.deferResponse(q.id, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now)} })
 	default:
 		// A refusal rests on uncommitted state too, so it also waits for the commit.
 		response := Response{ID: q.id}

@@ -129,21 +129,21 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 }
 
 // ListTags returns the committed tags.
-func (s *Supervisor) ListTags() *fenmarkv1.ListTagsResponse {
+func (s *Supervisor) ListTags(now time.Duration) *fenmarkv1.ListTagsResponse {
 	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
+	advisor := s.newAdvisor(now, s.Committed)
 	for _, tag := range s.Committed.Tags() {
-		response.Tags = append(response.Tags, DescribeTag(s.Committed, tag))
+		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, advisor, tag))
 	}
 	return response
 }
 
 // DescribeTag converts a logged tag for the API.
-func DescribeTag(current *state.State, tag *statepb.Tag) *fenmarkv1.Tag {
-	model := current.Model
+func DescribeTag(model *grid.Model, advisor *advice.Advisor, tag *statepb.Tag) *fenmarkv1.Tag {
 	described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
 	if tag.Bus != grid.None {
 		segment := model.Buses[tag.Bus].Segment
-		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), !current.IsDead(segment)
+		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), advisor.MayBeLive(segment)
 		described.Feeder = GetFeederID(model, model.Segments[segment].Feeder)
 	} else {
 		described.Switch, described.Feeder = model.Switches[tag.Switch].ID, GetFeederID(model, model.Switches[tag.Switch].Feeder)

@@ -1070,7 +1070,7 @@ type Tag struct {
 	// The id of the segment of bus.
 	Segment string `protobuf:"bytes,8,opt,name=segment,proto3" json:"segment,omitempty"`
 	Feeder  string `protobuf:"bytes,9,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	// That segment has supply, so the tag protects nobody on it.
+	// That segment has supply, or closed switches join it to a source, so the tag protects nobody on it.
 	Live          bool `protobuf:"varint,10,opt,name=live,proto3" json:"live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -112,3 +112,17 @@ func TestAPartlyReportedZoneStaysOneFault(t *testing.T) {
 		t.Errorf("the effect of a report of a alone is %q, expected it to name c", text)
 	}
 }
+
+func TestASegmentJoinedToASourceIsNeverCalledDead(t *testing.T) {
+	model, err := grid.Parse("network", []byte(networkText))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for facts, expected := range map[string]bool{"b:tagged": false, "b:tagged tie:closed": true} {
+		advisor := buildAdvisor(model, facts)
+		effect, dangers := advisor.PredictTag(model.GetSegmentOfBus("b"))[0], advisor.ListLiveTagged()
+		if effect.Warning != expected || (len(dangers) == 1) != expected {
+			t.Errorf("with %q, the effect is %v and the dangers are %v; expected a warning and a danger: %v", facts, effect, dangers, expected)
+		}
+	}
+}

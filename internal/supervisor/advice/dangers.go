@@ -17,11 +17,25 @@ type Danger struct {
 	NextAction *fenmarkv1.NextAction
 }
 
+// MayBeLive reports a segment that is logged as live, or that closed switches join to a source.
+// A crew is told that a segment is dead only if its voltage and the positions agree on that.
+func (a *Advisor) MayBeLive(segment grid.SegmentIndex) bool {
+	return !a.current.IsDead(segment) || a.walker.FindSupplyPath(a.current.IsClosed, segment) != nil
+}
+
+// describeLiveness returns the predicate for a segment for which MayBeLive holds.
+func (a *Advisor) describeLiveness(segment grid.SegmentIndex) string {
+	if a.current.IsDead(segment) {
+		return "is joined to a source, and may be LIVE"
+	}
+	return "is LIVE"
+}
+
 // ListLiveTagged returns the segments that have supply under a do-not-energize tag.
 func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 	a.indexTags()
 	for segment, tags := range a.segmentTags {
-		if a.current.IsDead(segment) {
+		if !a.MayBeLive(segment) {
 			continue
 		}
 		action := Advise("Find the switch that supplies it, and open it.")
@@ -29,7 +43,8 @@ func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 			action = a.adviseOpen(path)
 		}
 		action.Text = "Warn the crew. " + action.Text
-		dangers = append(dangers, Danger{segment, grid.None, fmt.Sprintf("Segment %s is LIVE under %s", a.model.SegmentID(segment), nameTags(tags)), action})
+		text := fmt.Sprintf("Segment %s %s under %s", a.model.SegmentID(segment), a.describeLiveness(segment), nameTags(tags))
+		dangers = append(dangers, Danger{segment, grid.None, text, action})
 	}
 	slices.SortFunc(dangers, func(x, y Danger) int { return int(x.Segment - y.Segment) })
 	return dangers

@@ -31,8 +31,8 @@ func (a *Advisor) nameLoad(segments []grid.SegmentIndex) string {
 // PredictTag returns the effects of a do-not-energize tag on segment.
 func (a *Advisor) PredictTag(segment grid.SegmentIndex) Effects {
 	switch id := a.model.SegmentID(segment); {
-	case !a.current.IsDead(segment):
-		return buildWarning("Segment %s is LIVE. A tag does not de-energize it: open its switches before anyone works on it.", id)
+	case a.MayBeLive(segment):
+		return buildWarning("Segment %s %s. A tag does not de-energize it: open its switches before anyone works on it.", id, a.describeLiveness(segment))
 	case !a.IsObserved(segment, a.isReporting):
 		return buildWarning("Segment %s was last known to be dead, but no controller reports its voltage. Treat it as live.", id)
 	default:
