@@ -104,9 +104,7 @@ func (r *replay) verifyLoss(a *alternative, e *episode, energizedAt time.Duratio
 	}
 	protection := t.findProtection(f.segment)
 	tripsUnreported := dueAt <= t.t && slices.Contains(a.unreported, unreportedEvent{protection, dueAt, FactTrip})
-	// The real trip may itself be late, and the added fault may then wait as long as its cause.
-	causeDueAt := min(t.t, max(t.cause.start, energizedAt)+r.getTripTime())
-	if !tripsUnreported && dueAt <= t.t && (protection != t.root || dueAt < causeDueAt) {
+	if !tripsUnreported && dueAt <= t.t && (protection != t.root || dueAt < t.dueAt) {
 		return false
 	}
 	if tripsUnreported && dueAt > t.t-orderingStep {

@@ -26,11 +26,13 @@ type trip struct {
 	// causes holds the faults whose nearest protection tripped. cause is the earliest, or nil.
 	causes []*fault
 	cause  *fault
+	// dueAt is when the trip was due. On real processes it can be late.
+	dueAt time.Duration
 }
 
 // recordTrip derives the indications of a loss of supply by protection, and which faults they show.
 func (r *replay) recordTrip(loss *episode) *trip {
-	t := &trip{tree: loss.tree, t: r.now, upstream: r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0]))}
+	t := &trip{tree: loss.tree, t: r.now, dueAt: r.now, upstream: r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0]))}
 	r.trips = append(r.trips, t)
 	t.passed, t.incorrect = t.tracePassage(loss.faults), map[grid.SwitchIndex]bool{}
 	for index := range t.passed {
@@ -53,6 +55,7 @@ func (r *replay) recordTrip(loss *episode) *trip {
 		if t.causes = append(t.causes, f); t.cause == nil || f.start < t.cause.start {
 			t.cause = f
 		}
+		t.dueAt = min(t.dueAt, max(f.start, r.segments[f.segment].energizedAt)+r.getTripTime())
 		wasShown := f.isShown()
 		if moves := r.segments[f.segment].supplyingMoves; r.assessShown(f, t, t.indications) && (!wasShown || len(moves) == 0) {
 			f.manualMoves = moves

@@ -55,6 +55,8 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"partly repaired zone with no controller", PartlyRepairedZone, story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3}},
 		{"a tie with no controller keeps it from being located", "", story{network: manualZone, events: repairA3[1:], script: faultOnA3}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
+		{"first of three supplies outlasted a trip time", "", story{settings: noTests,
+			script: isolation + "10.5 fault a3\n10.5 open sA3\n10.6 close tieB\n11 close cbA\n11 close sA3\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n" + thirdTrip + tieReopened}},
 		{"two energizations", "", story{settings: noTests, script: twoTrips + tieReopened}},
 	}
 	for _, c := range cases {
