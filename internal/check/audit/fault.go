@@ -117,12 +117,15 @@ func (r *replay) handleFaultCleared(record *trace.Record) {
 }
 
 // scheduleRepairs times each repair event by its fault_cleared record, or by
-// its schedule if the fault had gone already.
+// its schedule if the fault had gone already. A reported patrol counts as a repair.
 func (r *replay) scheduleRepairs() {
 	clearedTimes := map[string][]time.Duration{}
 	for i := range r.records {
-		if record := &r.records[i]; record.Type == trace.TypeFaultCleared {
+		switch record := &r.records[i]; {
+		case record.Type == trace.TypeFaultCleared:
 			clearedTimes[record.Bus] = append(clearedTimes[record.Bus], record.T)
+		case record.Type == trace.TypeRepairReported && record.SentT != 0:
+			r.setTimer(record.SentT, func() { r.handleRepair(r.model.GetSegmentOfBus(record.Bus), record.SentT) })
 		}
 	}
 	for index := range r.scenario.Events {

@@ -154,10 +154,12 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 		record.Type, record.Switches = trace.TypeQuery, positions
 	case "reports", "processes":
 		record.Type, record.Count = trace.Type(verb), int(parseNumber(arguments[0]))
+	case "patrol":
+		record.Type, record.Bus = trace.TypeRepairReported, arguments[0]
 	case "end":
 		record.Type = trace.TypeEnd
 	default:
-		record.Type, record.Bus = trace.Type(verb), arguments[0]
+		record.Type, record.Bus, record.SentT = trace.Type(verb), arguments[0], 0
 	}
 	return []trace.Record{record}
 }

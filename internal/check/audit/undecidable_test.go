@@ -53,6 +53,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"controllers that would know of a tag", "", story{events: restarts, script: silentFrom1 + replicasRestart}},
 		{"replicas that would know of a tag", "", story{events: restarts, script: silentFrom1 + "2 failure_start 2\n3 failure_end 2"}},
 		{"partly repaired zone with no controller", PartlyRepairedZone, story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3}},
+		{"rest of that zone patrolled", "", story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3 + "20.1 patrol a4"}},
 		{"a tie with no controller keeps it from being located", "", story{network: manualZone, events: repairA3[1:], script: faultOnA3}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"first of three supplies outlasted a trip time", "", story{settings: noTests,

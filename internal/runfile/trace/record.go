@@ -28,7 +28,7 @@ const (
 	TypePlan           Type = "plan"             // ID, State, Steps
 	TypeTagConfirmed   Type = "tag_confirmed"    // Bus
 	TypeTagReleased    Type = "tag_released"     // Bus
-	TypeRepairReported Type = "repair_reported"  // Bus: the API accepted the report of a repair
+	TypeRepairReported Type = "repair_reported"  // Bus: the API accepted the report of a repair, or with SentT, of a patrol at that time
 	TypeTagLost        Type = "tag_lost"         // Bus: the API no longer knows a confirmed tag that nobody released
 	TypeOperator       Type = "operator"         // Event, SentT, Refused, Version: the final answer to an operator event's API write
 	TypeReports        Type = "reports"          // Count: distinct controller event reports; the auditor sums them

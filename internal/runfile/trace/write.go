@@ -57,6 +57,9 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 	switch r.Type {
 	case TypeFault, TypeFaultCleared, TypeTagConfirmed, TypeTagReleased, TypeTagLost, TypeRepairReported:
 		e.putString("bus", r.Bus)
+		if r.Type == TypeRepairReported && r.SentT != 0 {
+			e.putSeconds("sent_t", r.SentT)
+		}
 	case TypeSwitch:
 		e.putString("switch", r.Switch)
 		e.putString("position", string(r.Position))

@@ -64,7 +64,7 @@ func New(config Config) *Driver {
 		failures: failures{holds: map[holdKey]hold{}},
 		client:   client{calls: map[uint64]func(result){}},
 		plans:    plans{byID: map[uint64]*seenPlan{}},
-		repairs:  repairs{faulted: map[grid.BusIndex]bool{}},
+		repairs:  repairs{faulted: map[grid.BusIndex]bool{}, positions: map[grid.SwitchIndex]trace.Position{}},
 		tags:     map[int][]*tag{},
 	}
 	d.scheduleEvents()
@@ -91,6 +91,7 @@ func (d *Driver) ObserveRecord(now time.Duration, record trace.Record) {
 	d.now = now
 	switch record.Type {
 	case trace.TypeSwitch:
+		d.repairs.positions[d.Model.SwitchByID[record.Switch]] = record.Position
 		d.fireTriggers(record)
 		d.noteActivity(d.Model.Switches[d.Model.SwitchByID[record.Switch]].Feeder)
 	case trace.TypeFault, trace.TypeFaultCleared:

@@ -118,6 +118,9 @@ func (d *Driver) startClientWork(index int, event *scenario.Event) {
 		d.observeFault(d.Model.BusByID[event.Bus], true)
 	case scenario.Repair:
 		d.reportRepair(&fenmarkv1.ReportRepairRequest{Options: d.makeOptions("repair"), Bus: event.Bus, ReturnToNormal: true})
+		for _, segment := range d.listManualZone(d.Model.GetSegmentOfBus(event.Bus))[1:] {
+			d.reportPatrol(segment)
+		}
 	case scenario.Tag:
 		d.placeTag(index, &tag{bus: event.Bus}, nil)
 	case scenario.Operator:

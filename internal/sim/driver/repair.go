@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,8 @@ type repairs struct {
 	faulted map[grid.BusIndex]bool
 	// waiting holds the reports that were withheld because their segments hold a fault.
 	waiting []*fenmarkv1.ReportRepairRequest
+	// positions holds each switch that has moved.
+	positions map[grid.SwitchIndex]trace.Position
 }
 
 func (d *Driver) observeFault(bus grid.BusIndex, present bool) {
@@ -43,6 +46,38 @@ func (d *Driver) reportRepair(request *fenmarkv1.ReportRepairRequest) {
 	}, func(answer result) {
 		if answer.message != nil {
 			d.writeRecord(trace.Record{Type: trace.TypeRepairReported, Bus: request.Bus})
+		}
+	})
+}
+
+// listManualZone returns start and the segments that closed switches with no controller
+// join to it. No indicator divides that zone, so a crew patrols all of it to find a fault.
+func (d *Driver) listManualZone(start grid.SegmentIndex) []grid.SegmentIndex {
+	zone := []grid.SegmentIndex{start}
+	for i := 0; i < len(zone); i++ {
+		for _, index := range d.Model.Segments[zone[i]].Switches {
+			s := &d.Model.Switches[index]
+			far, isClosed := s.Across(zone[i]), cmp.Or(d.repairs.positions[index], trace.PositionOf(!s.NormallyOpen)) == trace.Closed
+			if !s.Remote && isClosed && d.Model.Segments[far].Source == grid.None && !slices.Contains(zone, far) {
+				zone = append(zone, far)
+			}
+		}
+	}
+	return zone
+}
+
+// reportPatrol reports a segment that needed no repair as free of faults, unless it holds one.
+func (d *Driver) reportPatrol(segment grid.SegmentIndex) {
+	record := trace.Record{Type: trace.TypeRepairReported, Bus: d.Model.SegmentID(segment), SentT: d.now}
+	request := &fenmarkv1.ReportRepairRequest{Options: d.makeOptions("repair"), Bus: record.Bus}
+	d.callLeader(func() proto.Message {
+		if d.holdsFault(d.Model.BusByID[record.Bus]) {
+			return nil
+		}
+		return request
+	}, func(answer result) {
+		if answer.message != nil {
+			d.writeRecord(record)
 		}
 	})
 }
