@@ -159,14 +159,18 @@ func (n *Node) evaluateReports() {
 		// The group has run before, and this store may be an early copy of one that took part.
 		r.isFirstStart = false
 	}
+	// If every replica has its data, and at most a minority of disks is old, the longest log holds every committed entry.
+	isGroupIntact := !r.isLost && counts.intact+1 == n.config.Count && counts.intact >= n.getQuorum()
 	switch {
 	case counts.trusted > n.config.Count-n.getQuorum():
 		// Every quorum that included this replica also includes a trusted reporter.
 		n.joinGroup("recovery_proved", n.now)
 	case r.isFirstStart && counts.intact+1 >= n.getQuorum():
 		n.joinGroup("first_start", n.now)
-	case n.isGroupIntact(counts):
+	case isGroupIntact && n.areWitnessesCovered():
 		n.joinGroup("recovery_of_all", n.now)
+	case isGroupIntact && r.witnessPhase == witnessesCollecting && n.now >= r.witnessDeadline:
+		n.joinGroup("recovery_unwitnessed", never)
 	case hasWitnesses && !r.isLost && counts.all+1 >= n.getQuorum():
 		n.joinGroup("recovery_unproved", never)
 	case hasWitnesses && r.isLost && counts.all+1 == n.config.Count && counts.intact > 0 && counts.intact < n.getQuorum():
@@ -177,11 +181,9 @@ func (n *Node) evaluateReports() {
 	}
 }
 
-// isGroupIntact reports that every replica has restarted with its data, as after a power cut, and that the first
-// witnesses agree. With at most a minority of old disks, the longest log then holds every committed entry.
-func (n *Node) isGroupIntact(counts reportCounts) bool {
-	r := &n.recovery
-	if r.isLost || counts.intact+1 < n.config.Count || counts.intact < n.getQuorum() || !r.hasWitness || n.now < r.firstWitnessAt+shortWitnessWindow {
+// areWitnessesCovered reports that the first witnesses have come, and that the longest log reaches them.
+func (n *Node) areWitnessesCovered() bool {
+	if r := &n.recovery; !r.hasWitness || n.now < r.firstWitnessAt+shortWitnessWindow {
 		return false
 	}
 	_, longest, committed := n.summarizeReports()

@@ -133,6 +133,18 @@ func TestRestartOfAllReplicasKeepsEntriesThatOneOldDiskLost(t *testing.T) {
 	})
 }
 
+func TestAllReplicasResumeUnprovedWithNoController(t *testing.T) {
+	runStory(t, 3, func(c *cluster, _ []int) {
+		c.areControllersDown = true
+		c.crashAll()
+		c.startAll()
+		c.commitEntries(1, 1800*millisecond)
+		if !c.getStatus(c.findLeader()).UnprovedElection {
+			failf("election with no witness is proved")
+		}
+	})
+}
+
 func TestBareMajorityNeedsOneController(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		c.areControllersDown = true
