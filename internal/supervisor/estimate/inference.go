@@ -47,7 +47,7 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	}
 	inference := Inference{Position: Unknown}
 	if isInDoubt || s.isKnownClosed() && e.IsDead(sides[grid.From]) != e.IsDead(sides[grid.To]) {
-		for _, member := range slices.Concat(e.listEquipotential(sides[grid.From]), e.listEquipotential(sides[grid.To])) {
+		for _, member := range slices.Concat(e.listEquipotential(sides[grid.From], s), e.listEquipotential(sides[grid.To], s)) {
 			for _, t := range member.terminals {
 				if !t.IsSilent {
 					inference.Sensors = append(inference.Sensors, t.index)
@@ -59,10 +59,11 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 }
 
 // listEquipotential returns the measured segments that always have the voltage of segment. A
-// sectionalizer with no controller moves only when a person reports it.
-func (e *Estimate) listEquipotential(segment grid.SegmentIndex) []*segmentState {
+// sectionalizer with no controller moves only when a person reports it, and a silent one only if it had cause.
+func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchState) []*segmentState {
 	joined, _ := e.walk(segment, func(t terminal) bool {
-		return !t.device.Remote && !t.device.IsProtective() && t.IsClosed && t.Sighting == nil
+		return t.switchState != except && t.IsSilent && !t.device.IsProtective() && t.Sighting == nil && t.Command == nil &&
+			!slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return !event.Closed }) && e.GetPosition(t.index) == Closed
 	})
 	return slices.DeleteFunc(joined, func(s *segmentState) bool { return s.phase == unmeasured })
 }
@@ -76,9 +77,9 @@ func (e *Estimate) followsLastClose(s *switchState, moment eventorder.Stamp) boo
 func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 	for side, segment := range s.device.Segments {
 		other := s.device.Segments[grid.Side(side).Opposite()]
-		for _, dead := range e.listEquipotential(segment) {
+		for _, dead := range e.listEquipotential(segment, s) {
 			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
-				lives := e.listEquipotential(other)
+				lives := e.listEquipotential(other, s)
 				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
 				if e.followsLastClose(s, end) && (e.isSource(other) || slices.ContainsFunc(lives, func(live *segmentState) bool { return e.wasLiveBetween(s, live, start, end) })) {
 					return true

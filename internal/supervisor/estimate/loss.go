@@ -197,6 +197,9 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 	if slices.ContainsFunc(far.losses, func(other *loss) bool { return other.origin == l.origin && other.stamp == l.stamp }) {
 		return false // The loss has gone around a loop.
 	}
+	if l.isProved && !b.IsSilent {
+		return false // The switch has dropped the events of an outage that is over, or is about to report them.
+	}
 	return len(far.losses) == 0 && isFirstSharedLoss(l, b) || !e.isKnownBeyond(far, e.getLossStamp(l))
 }
 
@@ -278,4 +281,10 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 // precedesRecord reports that the record of a switch starts after the loss that dates l.
 func (l *loss) precedesRecord() bool {
 	return l.origin != nil && slices.ContainsFunc(l.origin.borders, func(b border) bool { return len(b.Events) > 0 && b.getPhase(0) >= l.origin.phase })
+}
+
+// mayBeTrip reports whether protection may have caused l.
+func (e *Estimate) mayBeTrip(l *loss) bool {
+	paths := e.listSupplyPaths(l)
+	return len(paths) == 0 || slices.ContainsFunc(paths, func(path []*border) bool { return !path[len(path)-1].hasCutSupply || path[len(path)-1].hasTripped })
 }

@@ -73,7 +73,7 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 // receivesSupply reports that the closed switch of t has probably passed to far the supply that witness measures.
 func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmentState) bool {
 	hasReturned := witness != nil && len(witness.losses) > 0
-	if !isDeadPhase(far.phase) && (!hasReturned || !far.hasInheritedLoss()) {
+	if !isDeadPhase(far.phase) && (!hasReturned || !far.hasInheritedLoss() || far.losses[len(far.losses)-1].isProved) {
 		return true
 	}
 	if !hasReturned || t.Command != nil || e.isKnownBeyond(far, e.getPhaseStart(witness, witness.phase)) {
@@ -218,8 +218,8 @@ func (e *Estimate) ListOpenedAtLoss(segment grid.SegmentIndex) (opened []grid.Sw
 	return opened
 }
 
-// HasHadBriefSupply reports that the last supply of a dead segment ended too soon to prove it healthy, and that no repair has followed.
+// HasHadBriefSupply reports that the last supply of a dead segment ended in a trip too soon to prove it healthy, and that no repair has followed.
 func (e *Estimate) HasHadBriefSupply(segment grid.SegmentIndex) bool {
 	losses := e.getMatchedSegment(segment).losses
-	return len(losses) > 1 && !losses[len(losses)-2].isProved && !e.isRepaired(losses[len(losses)-1])
+	return len(losses) > 1 && !losses[len(losses)-2].isProved && !e.isRepaired(losses[len(losses)-1]) && e.mayBeTrip(losses[len(losses)-1])
 }

@@ -56,13 +56,13 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 // those has tripped, the supply stops there, so a fault that needs such a trip to have been shown is no obstacle.
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	record := e.records.GetSegmentRecord(segment)
-	verdict, supplyCount := record.CarriedVerdict, -1
+	verdict, supplyCount := record.CarriedVerdict, 0
 	for index, l := range e.getMatchedSegment(segment).losses {
 		if l.isProved || e.isRepaired(l) || record.HasCarriedVerdict && l.precedesRecord() {
 			continue
 		}
-		if supplyCount++; supplyCount == 0 && index > 0 && !l.segment.losses[index-1].isProved {
-			supplyCount++ // The repair was followed by a brief supply.
+		if index > 0 && !l.segment.losses[index-1].isProved && e.mayBeTrip(l) {
+			supplyCount++
 		}
 		f := e.judgeLoss(l)
 		if f.verdict != Unproved || len(f.trippers) == 0 || slices.ContainsFunc(f.trippers, func(s *switchState) bool { return !isOnPath(s) }) {
@@ -124,7 +124,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	switch {
 	case hasEnded && (l.isOutlasted || e.isContradicted(l)):
 		l.finding.verdict = Doubtful
-	case own.hasEnded() && len(zone) == len(node) && !isAwaited:
+	case own.hasEnded() && len(zone) == len(node) && !isAwaited && (!hasUnmonitoredTie(node) || !slices.ContainsFunc(zone, e.isRepaired)):
 		l.finding.verdict = Faulted
 	case mayBeLocated && isAwaited:
 		l.finding.verdict = Pending
@@ -141,6 +141,13 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		l.finding.verdict = Unproved
 	}
 	return l.finding
+}
+
+// hasUnmonitoredTie reports an open switch with no controller around a zone. Nothing shows that no current left through it.
+func hasUnmonitoredTie(zone []*loss) bool {
+	return slices.ContainsFunc(zone, func(member *loss) bool {
+		return slices.ContainsFunc(member.borders, func(b border) bool { return !b.device.Remote && !b.conducts })
+	})
 }
 
 // isOverdue reports a switch whose report is missing, and whose link may yet prove to work.
