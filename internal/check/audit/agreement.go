@@ -42,7 +42,7 @@ func (r *replay) couldHaveOpened(index grid.SwitchIndex, t time.Duration) bool {
 // verifyAlternative reports whether a agrees with all that the witnesses have sensed, and completes it.
 func (r *replay) verifyAlternative(a *alternative) bool {
 	state := &r.segments[a.addedFault.segment]
-	if a.addedFault.start <= state.repairedAt {
+	if a.addedFault.start <= state.repairedAt && !slices.Contains(a.earlierRepairs, a.addedFault.segment) {
 		return false
 	}
 	a.positions = map[grid.SwitchIndex]bool{}

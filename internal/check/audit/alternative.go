@@ -21,6 +21,8 @@ type alternative struct {
 	shownBy *trip
 	// unreported holds the moves and tests that are not in the trace.
 	unreported []unreportedEvent
+	// reordered holds switches that are open only during the test at the given time.
+	reordered []unreportedEvent
 	// taggedAt is when the added tag is confirmed.
 	taggedAt time.Duration
 
@@ -35,9 +37,10 @@ type unreportedEvent struct {
 	fact  string
 }
 
-// isOpenedBefore reports whether the switch opens unreported before time t.
+// isOpenedBefore reports whether the switch opens unreported before a test at time t, or is reordered around it.
 func (a *alternative) isOpenedBefore(index grid.SwitchIndex, t time.Duration) bool {
-	return slices.ContainsFunc(a.unreported, func(u unreportedEvent) bool { return u.index == index && u.t < t && u.fact != FactLineTestFailed })
+	return slices.Contains(a.reordered, unreportedEvent{index, t, FactMoveTime}) ||
+		slices.ContainsFunc(a.unreported, func(u unreportedEvent) bool { return u.index == index && u.t < t && u.fact != FactLineTestFailed })
 }
 
 func (d *runData) getTripTime() time.Duration {
@@ -61,10 +64,13 @@ func (r *replay) listAlternatives(segment grid.SegmentIndex) []*alternative {
 		case e.isFailedTest():
 			a := r.proposeFault(UndividedFailedTest, segment, e.record.T-orderingStep)
 			r.narrowTest(a, e.tree, e.record.T)
+			r.reorderRepairs(a, e.segments, e.record.T)
 			candidates = append(candidates, a)
 		default:
 			if e.trip != nil {
-				candidates = append(candidates, r.proposeShownFault(segment, e.trip, energizedAt))
+				a := r.proposeShownFault(segment, e.trip, energizedAt)
+				r.reorderRepairs(a, []grid.SegmentIndex{segment}, e.record.T)
+				candidates = append(candidates, a)
 			}
 			dead := interval{e.record.T, r.now}
 			if next := slices.IndexFunc(episodes[i:], (*episode).isEnergization); next >= 0 {
@@ -101,8 +107,12 @@ func (r *replay) proposeShownFault(segment grid.SegmentIndex, t *trip, energized
 func (r *replay) narrowTest(a *alternative, tested *tree, t time.Duration) {
 	path, openedAt := tested.listPath(a.addedFault.segment), t-orderingStep
 	for _, segment := range tested.segments {
-		if entry := tested.entries[segment]; !slices.Contains(path, entry) && r.model.Switches[entry].Remote && r.isSilentSince(entry, openedAt) && r.couldHaveOpened(entry, openedAt) {
+		switch entry := tested.entries[segment]; {
+		case slices.Contains(path, entry):
+		case r.model.Switches[entry].Remote && r.isSilentSince(entry, openedAt) && r.couldHaveOpened(entry, openedAt):
 			a.unreported = append(a.unreported, unreportedEvent{entry, openedAt, FactOpen})
+		default:
+			r.reorderMove(a, entry, t)
 		}
 	}
 }

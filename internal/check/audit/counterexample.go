@@ -22,6 +22,8 @@ const (
 	UndividedFailedTest = "undivided_failed_test"
 	// EnergizationLimit: commands have energized the added fault three times.
 	EnergizationLimit = "energization_limit"
+	// UnknownOrder: a repair or a move lies on the other side of a trip or a test that was nearly simultaneous.
+	UnknownOrder = "unknown_order"
 	// LostTag: restarted replicas and controllers have lost a confirmed tag, which only a silent controller still knows of.
 	LostTag = "lost_tag"
 )
@@ -31,7 +33,8 @@ const (
 	FactTrip             = "trip"
 	FactOpen             = "open"
 	FactLineTestFailed   = "line_test_failed"
-	FactOperable         = "operable" // for long enough that the fault is located
+	FactMoveTime         = "move_time" // of the real move that is nearest
+	FactOperable         = "operable"  // for long enough that the fault is located
 	FactIndicatorCorrect = "indicator_correct"
 	FactIndicatorMiss    = "indicator_miss"
 	FactIndicatorFalse   = "indicator_false"
@@ -61,10 +64,12 @@ type Counterexample struct {
 	AddedFault BusTime `json:"added_fault,omitzero"`
 	AddedTag   BusTime `json:"added_tag,omitzero"`
 	// AbsentFaults are real faults that are absent within TripWindow of their time.
-	AbsentFaults []BusTime              `json:"absent_faults,omitempty"`
-	SwitchFacts  []SwitchFact           `json:"switch_facts,omitempty"`
-	Steps        []trace.SwitchPosition `json:"steps"`
-	Violation    string                 `json:"violation"`
+	AbsentFaults []BusTime `json:"absent_faults,omitempty"`
+	// EarlierRepairs names the segments whose last repair, and its report, precede AddedFault.
+	EarlierRepairs []string               `json:"earlier_repairs,omitempty"`
+	SwitchFacts    []SwitchFact           `json:"switch_facts,omitempty"`
+	Steps          []trace.SwitchPosition `json:"steps"`
+	Violation      string                 `json:"violation"`
 }
 
 // BusTime names a bus and a time in seconds.

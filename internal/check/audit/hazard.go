@@ -21,6 +21,8 @@ type variant struct {
 	addedFault *fault
 	addedTests []*failedTest
 	addedTags  []grid.SegmentIndex
+	// earlierRepairs holds the segments whose last repair preceded addedFault.
+	earlierRepairs []grid.SegmentIndex
 }
 
 func (v *variant) undoesAny(moves []*manualMove) bool {
@@ -122,7 +124,7 @@ func (r *replay) findTestHazard(switchID string, tested *tree, faults []*fault, 
 		earlierTests = append(earlierTests, r.segments[segment].failedTests...)
 	}
 	for _, earlier := range earlierTests {
-		if r.repeatsTest(tested, earlier) && !v.undoesAny(earlier.manualMoves) {
+		if r.repeatsTest(tested, earlier, v) && !v.undoesAny(earlier.manualMoves) {
 			id := r.model.SegmentID(earlier.segments[0])
 			return newHazard([]string{switchID, id}, "switch %q repeated the line test of segment %q that failed at t=%.3f, with no repair between", switchID, id, earlier.t.Seconds())
 		}
@@ -132,11 +134,15 @@ func (r *replay) findTestHazard(switchID string, tested *tree, faults []*fault, 
 
 // repeatsTest reports whether tested holds every segment of earlier, of which
 // none has been repaired since, and not all have had supply.
-func (r *replay) repeatsTest(tested *tree, earlier *failedTest) bool {
+func (r *replay) repeatsTest(tested *tree, earlier *failedTest, v *variant) bool {
 	isUnproved := false
 	for _, segment := range earlier.segments {
 		state := &r.segments[segment]
-		if !tested.contains(segment) || max(state.repairedAt, state.repairReportedAt) >= earlier.t {
+		isRepaired := max(state.repairedAt, state.repairReportedAt) >= earlier.t
+		if slices.Contains(v.earlierRepairs, segment) {
+			isRepaired = earlier.t < v.addedFault.start
+		}
+		if !tested.contains(segment) || isRepaired {
 			return false
 		}
 		isUnproved = isUnproved || state.energizedAt < earlier.t

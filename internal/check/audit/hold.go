@@ -156,11 +156,12 @@ func (d *runData) findRefusedPlan(event *scenario.Event, sentAt time.Duration) *
 }
 
 // releaseHolds applies a release_hold that was sent at sentAt to start, to the held segments joined to it, and to their switches.
+// A plan serves no faulted segment, so the release of its hold does not pass through one.
 func (r *replay) releaseHolds(start grid.SegmentIndex, sentAt time.Duration) {
 	isReleased := func(h *hold) bool { return h != nil && h.reportedAt <= sentAt }
 	isSegmentReleased := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
 		o := r.segments[segment].outage
-		return o != nil && isReleased(o.hold)
+		return o != nil && isReleased(o.hold) && (segment == start || o.hold.manualMove != nil || len(r.segments[segment].faults) == 0)
 	}
 	for _, segment := range r.collectSegments(start, isSegmentReleased) {
 		if isSegmentReleased(grid.None, segment) {

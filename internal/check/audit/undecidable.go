@@ -193,6 +193,12 @@ func (s *safeSearch) describeCounterexample(a *alternative, h *hazard) *Countere
 	} else {
 		c.AddedTag = BusTime{s.model.SegmentID(a.addedTags[0]), a.taggedAt.Seconds()}
 	}
+	if len(a.reordered)+len(a.earlierRepairs) > 0 {
+		c.Kind = UnknownOrder
+	}
+	for _, segment := range a.earlierRepairs {
+		c.EarlierRepairs = append(c.EarlierRepairs, s.model.SegmentID(segment))
+	}
 	for _, u := range a.unreported {
 		c.SwitchFacts = append(c.SwitchFacts, SwitchFact{s.model.Switches[u.index].ID, u.t.Seconds(), u.fact})
 	}

@@ -3,6 +3,7 @@ package audit
 import (
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -20,6 +21,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		thirdTrip       = "13 close cbB\n13.08 trip cbB\n"
 		plannedClose    = "10.7 plan 1 running tieC=closed\n"
 		replicasRestart = "2 failure_start 1 0 1\n3 failure_end 1 0 1\n"
+		testAcrossSA3   = isolation + "10.5 fault a3\n10.5 open sA3\n11 close cbA\n12 line_test_failed tieB\n13 open sA3\n"
 		tieReopened     = "14 open tieB\n14 open sA3\n15 close cbB\n"
 		stuckTieFrom    = "1 failure_start 0" + isolation + "10.5 open sA3\n11 close cbA\n"
 	)
@@ -55,6 +57,9 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"partly repaired zone with no controller", PartlyRepairedZone, story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3}},
 		{"rest of that zone patrolled", "", story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3 + "20.1 patrol a4"}},
 		{"a tie with no controller keeps it from being located", "", story{network: manualZone, events: repairA3[1:], script: faultOnA3}},
+		{"repair just after a failed test", UnknownOrder, story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: strings.Replace(testOfA3, "12 line", "19.9 line", 1)}},
+		{"close by hand just before a failed test", UnknownOrder, story{script: testAcrossSA3 + "11.9 manual sA3 closed"}},
+		{"close by hand well before a failed test", "", story{script: testAcrossSA3 + "11.8 manual sA3 closed"}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"first of three supplies outlasted a trip time", "", story{settings: noTests,
 			script: isolation + "10.5 fault a3\n10.5 open sA3\n10.6 close tieB\n11 close cbA\n11 close sA3\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n" + thirdTrip + tieReopened}},

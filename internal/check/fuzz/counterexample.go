@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -17,6 +18,8 @@ import (
 const (
 	// stepInterval separates the steps of a counterexample. It is short, so that nothing else happens between them.
 	stepInterval = 10 * time.Microsecond
+	// repairLeadS is how long an earlier repair precedes the added fault. The real fault then goes by itself.
+	repairLeadS = 1
 	// minInoperableDelayS is the uplink delay from which a switch is not operable.
 	minInoperableDelayS = 0.5
 )
@@ -28,14 +31,15 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	end := scenario.Seconds(example.T)
 	records = slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > end })
 	actual, actualErr := c.newPlantReplay(records)
+	reorderErr := c.reorderRecords(records, example)
 	other, otherErr := c.newPlantReplay(records)
-	if err := cmp.Or(actualErr, otherErr); err != nil {
+	if err := cmp.Or(actualErr, reorderErr, otherErr); err != nil {
 		return err
 	}
 	other.scheduleDifferences(example)
 	actual.playUntil(end)
 	other.playUntil(end)
-	if err := compareSensing(actual, other, c.findInoperableSwitches(records)); err != nil {
+	if err := compareSensing(actual, other, c.findInoperableSwitches(records), audit.GetOrderingWindow(c.Scenario)); err != nil {
 		return err
 	}
 	for _, step := range example.Steps {
@@ -49,7 +53,39 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	return nil
 }
 
+// reorderRecords gives moves and repair reports their times in example. A move may shift only by as much as no sensor resolves.
+func (c *Case) reorderRecords(records []trace.Record, example *audit.Counterexample) error {
+	for _, fact := range example.SwitchFacts {
+		if fact.Fact != audit.FactMoveTime {
+			continue
+		}
+		t := scenario.Seconds(fact.T)
+		i := slices.IndexFunc(records, func(r trace.Record) bool {
+			return r.Type == trace.TypeSwitch && r.Switch == fact.Switch && r.Cause != trace.CauseCommand && (r.T-t).Abs() <= audit.GetOrderingWindow(c.Scenario)+audit.TripWindow
+		})
+		if i < 0 {
+			return fmt.Errorf("switch %q has no move near t=%g", fact.Switch, fact.T)
+		}
+		records[i].T = t
+	}
+	for i := range records {
+		if r := &records[i]; r.Type == trace.TypeRepairReported && isRepairedEarlier(c.Model, example, r.Bus) {
+			r.T, r.SentT = min(r.T, scenario.Seconds(example.AddedFault.T)-audit.TripWindow), 0
+		}
+	}
+	return nil
+}
+
+func isRepairedEarlier(model *grid.Model, example *audit.Counterexample, bus string) bool {
+	return slices.Contains(example.EarlierRepairs, model.SegmentID(model.GetSegmentOfBus(bus)))
+}
+
 func (p *plantReplay) scheduleDifferences(example *audit.Counterexample) {
+	for i := range p.scenario.Events {
+		if e := &p.scenario.Events[i]; e.Type == scenario.Repair && isRepairedEarlier(p.model, example, e.Bus) {
+			e.AtS, e.After = example.AddedFault.T-repairLeadS, nil
+		}
+	}
 	if tag := example.AddedTag; tag.Bus != "" {
 		p.records = append(p.records, trace.Record{T: scenario.Seconds(tag.T), Type: trace.TypeTagConfirmed, Bus: tag.Bus})
 	} else {
@@ -92,14 +128,18 @@ func (p *plantReplay) removeFailures(index grid.SwitchIndex) {
 }
 
 // compareSensing returns an error for a difference in what an operable switch has
-// sensed. Times within audit.TripWindow of each other count as one.
-func compareSensing(actual, other *plantReplay, isInoperable []bool) error {
-	isSimultaneous := func(a, b time.Duration) bool { return (a - b).Abs() <= audit.TripWindow }
+// sensed. Times within audit.TripWindow count as one, and for contacts, those that no sensor orders.
+func compareSensing(actual, other *plantReplay, isInoperable []bool, orderingWindow time.Duration) error {
 	changes := slices.AppendSeq(slices.Collect(maps.Keys(actual.sensed)), maps.Keys(other.sensed))
 	slices.SortFunc(changes, func(a, b sensedChange) int {
 		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.description, b.description))
 	})
 	for _, change := range changes {
+		tolerance := audit.TripWindow
+		if strings.HasPrefix(change.description, "contacts") {
+			tolerance += orderingWindow
+		}
+		isSimultaneous := func(a, b time.Duration) bool { return (a - b).Abs() <= tolerance }
 		actualTimes := slices.CompactFunc(slices.Clone(actual.sensed[change]), isSimultaneous)
 		otherTimes := slices.CompactFunc(slices.Clone(other.sensed[change]), isSimultaneous)
 		if !isInoperable[change.index] && !slices.EqualFunc(actualTimes, otherTimes, isSimultaneous) {

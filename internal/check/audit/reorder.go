@@ -1,0 +1,42 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// GetOrderingWindow returns the time within which no sensor orders events at two switches. Each senses
+// its own event up to sense_ms late, and likewise the loss of voltage that relates their clocks.
+func GetOrderingWindow(s *scenario.Scenario) time.Duration {
+	return 4 * scenario.Milliseconds(s.Switching.SenseMS)
+}
+
+// reorderMove makes a closed switch open during a test at time t in a, if a move
+// that nobody commanded is so close to the test that it could lie on its other side.
+func (r *replay) reorderMove(a *alternative, index grid.SwitchIndex, t time.Duration) {
+	for _, move := range r.history.moves[index] {
+		if move.Cause != trace.CauseCommand && move.T <= r.now && (move.T-t).Abs() <= GetOrderingWindow(r.scenario) {
+			movedAt := t - orderingStep
+			if move.Position == trace.Closed {
+				movedAt = t + orderingStep
+			}
+			a.reordered = append(a.reordered, unreportedEvent{index, t, FactMoveTime})
+			a.facts = append(a.facts, SwitchFact{move.Switch, movedAt.Seconds(), FactMoveTime})
+			return
+		}
+	}
+}
+
+// reorderRepairs makes each repair of segments precede the added fault in a, if it
+// followed the trip or test at time t so soon that its report could overtake that event's.
+func (r *replay) reorderRepairs(a *alternative, segments []grid.SegmentIndex, t time.Duration) {
+	window := scenario.Milliseconds(r.scenario.Radio.UplinkMS.P99) + GetOrderingWindow(r.scenario)
+	a.earlierRepairs = slices.DeleteFunc(slices.Clone(segments), func(segment grid.SegmentIndex) bool {
+		repairedAt := max(r.segments[segment].repairedAt, r.segments[segment].repairReportedAt)
+		return repairedAt < t || repairedAt > t+window
+	})
+}
