@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica/linkscore"
 )
 
@@ -47,9 +48,12 @@ func (c *fieldCheck) observeRequest() {
 	}
 }
 
-func (c *fieldCheck) observeReply(address uint32) {
+// observeReply takes a reply that came directly from a controller, which proves both directions of the link.
+func (c *fieldCheck) observeReply(address uint32, flags fieldlink.Flags, payload []byte) {
 	c.unansweredCount = 0
-	c.prober.observeReply(address)
+	if flags&fieldlink.AllGroups == fieldlink.AllGroups {
+		c.matchReply(address, payload)
+	}
 }
 
 // isUnansweredFor reports that this replica has asked for replies for that long, too often for chance, and has had none.

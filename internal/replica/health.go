@@ -38,7 +38,7 @@ func (h *healthExchange) sendHealth() {
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
 		NeedsWitnesses: h.status.NeedsWitnesses && h.fieldCheck.isUnansweredFor(2*healthInterval),
 		FieldSilent:    h.fieldCheck.isUnansweredFor(fieldSilenceTime),
-		StampMs:        h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
+		Reachable:      h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
 	}
 	for index := range h.delays {
 		own.EchoesMs = append(own.EchoesMs, h.delays[index].getEchoMS(h.now))
@@ -65,6 +65,14 @@ func (h *healthExchange) setImpairedLinks(mask uint32) {
 		h.supervisor.Counters["field_link_changed"]++
 	}
 	h.impairedLinks = mask
+}
+
+// getListenerMask has a bit for each reachable replica that also hears this one.
+func (h *healthExchange) getListenerMask() (mask uint32) {
+	for index, peer := range h.peers {
+		mask |= (peer.GetReachable() >> h.config.Index & 1) << index
+	}
+	return mask & h.relay.getReachableMask()
 }
 
 // isPeerAwaitingWitnesses reports that a recovering replica gets no answer to its own polls.

@@ -80,7 +80,7 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, isRelayed bool) {
 	}
 	if !isRelayed {
 		if flags, _, _ := fieldlink.PeekReport(report.Payload); flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour) {
-			r.fieldCheck.observeReply(report.SenderIndex)
+			r.fieldCheck.observeReply(report.SenderIndex, flags, report.Payload)
 		}
 	}
 	if links := r.supervisor.Links; len(r.intake.shards) != links.ShardCount { // The model changes only while the intake is empty.

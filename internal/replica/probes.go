@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica/linkscore"
 	"fenmark.example/fenmark/internal/replica/relaypb"
@@ -23,7 +24,7 @@ var (
 const (
 	// probeBytes is the size of a reply on the air.
 	probeBytes = 80
-	// probeLifetime is how long a reply counts as the answer to a probe.
+	// probeLifetime is how long the leader accepts the result of a probe.
 	probeLifetime = 5 * time.Second
 	// maxTargetDraws bounds the search for a controller to probe.
 	maxTargetDraws = 8
@@ -43,6 +44,8 @@ type prober struct {
 	roundTrip time.Duration
 	// answers is due to the leader.
 	answers relaypb.Probes
+	// reply is reused for decoding.
+	reply fieldlink.Report
 }
 
 func (p *prober) followLeader(leader int, term uint64) {
@@ -64,7 +67,7 @@ func (p *prober) startProbe() {
 		return
 	}
 	p.roundTrip += (p.supervisor.Links.RoundTrip(sw) - p.roundTrip) / time.Duration(min(len(p.history)+1, 16))
-	address, asked := uint32(p.Model().GetAddress(sw)), p.relay.getReachableMask()
+	address, asked := uint32(p.Model().GetAddress(sw)), p.health.getListenerMask()
 	p.sendProbe(linkscore.Probe{Sequence: p.drawCount, Address: address, Asked: asked})
 	p.sendToPeers(asked, kindProbes, &relaypb.Probes{Term: p.term, Sequences: []uint64{p.drawCount}, Addresses: []uint32{address}})
 }
@@ -102,10 +105,15 @@ func (p *prober) sendProbe(probe linkscore.Probe) {
 	}
 }
 
-// observeReply takes a reply that came directly from a controller, which proves both directions of the link.
-func (p *prober) observeReply(address uint32) {
-	own := uint32(1) << p.config.Index
-	if probe := p.findProbeOf(address, probeLifetime); probe != nil && probe.Answered&own == 0 {
+// matchReply marks the probe whose stamp a full reply echoes. Replies to other polls would favour the replica that polls most.
+func (p *prober) matchReply(address uint32, payload []byte) {
+	if p.reply.Decode(payload, &fieldlink.Status{}) != nil || p.reply.Clock != p.supervisor.Links.Clocks.Local {
+		return
+	}
+	probe := p.history.FindProbe(p.reply.Stamp-1, func(probe *linkscore.Probe) bool {
+		return probe.Address == address && probe.SentAt.Truncate(time.Millisecond) == p.reply.Stamp
+	})
+	if own := uint32(1) << p.config.Index; probe != nil && probe.Answered&own == 0 {
 		if probe.Answered |= own; p.leader != p.config.Index {
 			p.answers.Sequences = append(p.answers.Sequences, probe.Sequence)
 		}
@@ -125,8 +133,8 @@ func (p *prober) handleMessage(from int, data []byte) {
 	switch err := message.UnmarshalVTUnsafe(data); {
 	case err != nil || len(message.Addresses) > len(message.Sequences):
 		p.supervisor.Counters["peer_message_malformed"]++
-	case message.Term != p.status.Term:
-	case p.status.Leading:
+	case message.Term < p.status.Term:
+	case p.status.Leading && message.Term == p.term:
 		for _, sequence := range message.Sequences {
 			if probe := p.history.FindProbe(p.now-probeLifetime, func(probe *linkscore.Probe) bool { return probe.Sequence == sequence }); probe != nil {
 				probe.Answered |= 1 << from

@@ -27,6 +27,8 @@ type Health struct {
 	EchoesMs []int64 `protobuf:"varint,7,rep,packed,name=echoes_ms,json=echoesMs,proto3" json:"echoesMs,omitempty"`
 	// The round trip from the sender to the nearest majority, or 0 if it reaches none.
 	QuorumRoundTripMs int64 `protobuf:"varint,8,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorumRoundTripMs,omitempty"`
+	// Bit i is set if the sender hears replica i.
+	Reachable uint32 `protobuf:"varint,9,opt,name=reachable,proto3" json:"reachable,omitempty"`
 }
 
 func (x *Health) Reset() {
@@ -87,6 +89,13 @@ func (x *Health) GetEchoesMs() []int64 {
 func (x *Health) GetQuorumRoundTripMs() int64 {
 	if x != nil {
 		return x.QuorumRoundTripMs
+	}
+	return 0
+}
+
+func (x *Health) GetReachable() uint32 {
+	if x != nil {
+		return x.Reachable
 	}
 	return 0
 }
@@ -156,6 +165,11 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Reachable != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reachable))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.QuorumRoundTripMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.QuorumRoundTripMs))
@@ -261,6 +275,7 @@ func (m *Health) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StampMs)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.EchoesMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.QuorumRoundTripMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reachable)
 	n += len(m.unknownFields)
 	return n
 }
@@ -391,6 +406,15 @@ func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.QuorumRoundTripMs = 0
 			m.QuorumRoundTripMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reachable", wireType)
+			}
+			m.Reachable = 0
+			m.Reachable, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -66,7 +66,10 @@ func TestSilenceThatEveryReplicaSharesCausesNoElection(t *testing.T) {
 			})
 		}
 	}
-	if count := runSimulation(t, model, quiet, Options{Seed: 1}).Counters["simulation.leader_changes"]; count != 0 {
-		t.Errorf("the leader changed %d times, expected 0", count)
+	counters := runSimulation(t, model, quiet, Options{Seed: 1}).Counters
+	for _, name := range []string{"simulation.leader_changes", "replica.field_link_changed"} {
+		if counters[name] != 0 {
+			t.Errorf("%s is %d, expected 0", name, counters[name])
+		}
 	}
 }
