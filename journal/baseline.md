@@ -43,7 +43,8 @@ faults are means for a run, and stranded load is that of the worst run. A row wi
 | `six-faults` | 24 | 0.85 | 3.64 | 7.04 | 20.2 | 4.39 | 1 | 0.0 | 0 | none |
 | `six-faults`, on one imported large feeder | 24 | 3.87 | 22.83 | 27.54 | 38.5 | 34.39 | 6 | 0.0 | 0 | none |
 
-Virtual time charges nothing for CPU, so no row shows the leader's limit. `million` was not run.
+Virtual time charges nothing for CPU, so no row shows the leader's limit. Three workloads have no figures. In 21 minutes on a loaded 32-core machine,
+one simulation of `blackout` reached 13.9 s of virtual time, and one of `blackout-2s` 5.0 s. `million` was not tried.
 
 A row with violations is no valid speed result. It only records where that workload stood.
 
