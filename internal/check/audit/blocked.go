@@ -25,7 +25,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 	search.findPaths()
 	var safe, withoutSuspects *safeSearch
 	if r.isSelected != nil {
-		safe, withoutSuspects = searchSafePaths(search.region, false), searchSafePaths(search.region, true)
+		safe, withoutSuspects = searchSafePaths(search, false), searchSafePaths(search, true)
 	}
 	for _, g := range search.groups {
 		if g.obstacle != "" && g.index > 0 {

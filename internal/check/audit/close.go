@@ -75,6 +75,7 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 		return r.findHazard(attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record)}, v)
 	})
 	e := r.addEpisode(record, index, target)
+	r.notifySegment(target)
 	r.countProbe(e)
 	if !r.matchOperatorMove(index, record) {
 		r.checkRestrictions(index, record, e.segments)

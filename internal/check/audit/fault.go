@@ -203,7 +203,7 @@ func (r *replay) updateIsolation(segment grid.SegmentIndex) {
 		}
 		s := &subscription{[]grid.SegmentIndex{segment}}
 		for _, member := range zone {
-			r.watchers.subscribe(s, watchKey(member))
+			r.watchers.subscribeWithPositions(s, member)
 		}
 	}
 }

@@ -58,8 +58,8 @@ func (r *replay) holdSwitch(index grid.SwitchIndex) *hold {
 	state.hold = &hold{r.findReportTime(index, r.now), state.manualMove}
 	if state.manualMove != nil {
 		r.timeline.editSwitch(index).beginManualOpen(r.now)
-		r.updateOperability(index)
 	}
+	r.updateOperability(index)
 	return state.hold
 }
 

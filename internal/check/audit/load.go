@@ -91,10 +91,15 @@ type loadCase struct {
 	scale           float64
 	withoutColdLoad bool
 	withUnforecast  bool
+	// onlyFeeder, if not nil, is the one feeder whose breaker may be closed.
+	onlyFeeder *grid.FeederIndex
 }
 
 // IsClosed implements powerflow.State.
 func (c *loadCase) IsClosed(index grid.SwitchIndex) bool {
+	if heads := c.replay.model.Switches[index].Heads; c.onlyFeeder != nil && heads != grid.None && heads != *c.onlyFeeder {
+		return false
+	}
 	return c.replay.isClosedIn(&c.variant, index)
 }
 

@@ -143,7 +143,6 @@ type rejection struct {
 func (s *pathSearch) checkPrefix(length int) *rejection {
 	s.loadFlowCount++
 	source := s.model.Feeders[s.feeder].Source
-	s.watchers.subscribe(s.subscription, s.getSourceKey(source))
 	positions := map[grid.SwitchIndex]bool{}
 	for _, g := range s.pathGroups[:length] {
 		for _, segment := range g.segments {
@@ -157,6 +156,24 @@ func (s *pathSearch) checkPrefix(length int) *rejection {
 	}
 	s.closeSwitchesInDoubt(source, positions)
 	c := loadCase{replay: s.replay, variant: variant{positions: positions}, scale: s.scenario.Load.PeakScaleFrom(s.now), withUnforecast: true}
+	// Most paths fail on their own feeder. With no source impedance, its siblings then need not be solved or watched.
+	if !s.hasImpedance(source) {
+		alone := c
+		alone.onlyFeeder = &s.feeder
+		if rejected := s.checkLoadCase(source, alone); rejected != nil {
+			s.watchers.subscribe(s.subscription, watchKey{topicFeederLoadRemoved, int32(s.feeder)})
+			return rejected
+		}
+	}
+	rejected, change := s.checkLoadCase(source, c), topicSourceLoadAdded
+	if rejected != nil {
+		change = topicSourceLoadRemoved
+	}
+	s.watchers.subscribe(s.subscription, watchKey{change, int32(source)})
+	return rejected
+}
+
+func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejection {
 	switch broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin); {
 	case err != nil:
 		return &rejection{through: s.pathSwitches[0], err: err}
@@ -190,7 +207,7 @@ func (s *pathSearch) closeSwitchesInDoubt(source grid.SourceIndex, positions map
 		})...)
 	}
 	for _, segment := range attached {
-		s.watchers.subscribe(s.subscription, watchKey(segment))
+		s.watchers.subscribeWithPositions(s.subscription, segment)
 		for _, index := range s.model.Segments[segment].Switches {
 			if _, isDecided := positions[index]; !isDecided {
 				positions[index] = false

@@ -77,6 +77,10 @@ func (r *replay) describeLoading(l loading) (id, text string) {
 	return id, fmt.Sprintf("%s %q at %.1f %s, against a limit of %.1f %s", noun, id, l.value, unit, l.limit, unit)
 }
 
+func (d *runData) hasImpedance(source grid.SourceIndex) bool {
+	return d.model.Sources[source].ROhm != 0 || d.model.Sources[source].XOhm != 0
+}
+
 // solveLoadings returns the loadings that keep accepts, among those that load
 // on feeder affects (or all of the source's, if feeder is None). It returns
 // powerflow.ErrLoop for an island that is not radial.
@@ -96,7 +100,7 @@ func (r *replay) solveLoadings(source grid.SourceIndex, feeder grid.FeederIndex,
 	if err != nil {
 		return nil, err
 	}
-	includesAll := feeder == grid.None || m.Sources[source].ROhm != 0 || m.Sources[source].XOhm != 0
+	includesAll := feeder == grid.None || r.hasImpedance(source)
 	for _, load := range result.Feeders {
 		if includesAll || load.Feeder == feeder {
 			add(kindFeeder, int32(load.Feeder), load.KVA, m.Feeders[load.Feeder].RatingKVA, source)

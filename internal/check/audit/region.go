@@ -69,13 +69,13 @@ func (s *region) addGroup(start grid.SegmentIndex) {
 	var joining []grid.SwitchIndex
 	for _, segment := range g.segments {
 		s.groupOf[segment] = g
-		s.watchers.subscribe(s.subscription, watchKey(segment))
+		s.watchers.subscribe(s.subscription, watchKey{topicSegment, int32(segment)})
 		if g.obstacle == "" {
 			g.obstacle = s.findObstacle(segment)
 		}
 		for _, index := range s.model.Segments[segment].Switches {
 			beyond := s.model.Switches[index].Across(segment)
-			s.watchers.subscribe(s.subscription, watchKey(beyond))
+			s.watchers.subscribe(s.subscription, watchKey{topicSegment, int32(beyond)})
 			if s.isOperable(index) && s.switches[index].hold == nil {
 				g.exits = append(g.exits, exit{index: index, beyond: beyond})
 			} else if s.isFixedClosed(index) {

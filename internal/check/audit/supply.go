@@ -100,16 +100,34 @@ func (r *replay) assignSupplier(breaker grid.SwitchIndex) {
 		return r.switches[index].closed
 	})
 	for _, segment := range supplied {
-		r.segments[segment].supplier = feeder
+		r.setSupplier(segment, feeder)
 	}
 	r.segments[first].parent = breaker
 }
 
+// setSupplier moves the segment's load to feeder, which may be None.
+func (r *replay) setSupplier(segment grid.SegmentIndex, feeder grid.FeederIndex) {
+	state := &r.segments[segment]
+	if state.supplier == feeder {
+		return
+	}
+	r.watchers.notifyKey(watchKey{topicSegment, int32(segment)})
+	r.notifyLoadRemoved(state.supplier)
+	r.notifyLoadAdded(feeder)
+	state.supplier = feeder
+	for _, boundary := range r.model.Segments[segment].Switches {
+		r.trackDoubt(boundary)
+	}
+}
+
 // moveSwitch sets the position, and returns the segments that gained or lost supply.
 func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid.SegmentIndex) {
-	r.notifySwitch(index)
+	if !r.isOperable(index) {
+		r.notifySwitch(index)
+	}
 	r.switches[index].closed, r.switches[index].movedAt = closed, r.now
 	for _, side := range r.model.Switches[index].Segments {
+		r.watchers.notifyKey(watchKey{topicPositions, int32(side)})
 		component := r.collectComponent(side, &variant{})
 		breaker := r.findClosedBreaker(component, &variant{})
 		if breaker != grid.None {
@@ -118,17 +136,16 @@ func (r *replay) moveSwitch(index grid.SwitchIndex, closed bool) (changed []grid
 		for _, segment := range component {
 			state := &r.segments[segment]
 			if breaker == grid.None {
-				state.supplier = grid.None
+				r.setSupplier(segment, grid.None)
 			}
 			if state.live != (breaker != grid.None) {
 				state.live = !state.live
 				changed = append(changed, segment)
 			}
-			r.notifySegment(segment)
-			for _, boundary := range r.model.Segments[segment].Switches {
-				r.trackDoubt(boundary)
-			}
 		}
+	}
+	if len(changed) == 0 && r.countLiveSides(index) == 2 { // a loop has closed or opened
+		r.notifySwitch(index)
 	}
 	return changed
 }

@@ -80,10 +80,25 @@ type safeSearch struct {
 	kinds map[grid.SwitchIndex]string
 }
 
-func searchSafePaths(dead *region, avoidsSuspects bool) *safeSearch {
-	s := &safeSearch{pathSearch: newPathSearch(dead), alternatives: map[grid.SegmentIndex][]*alternative{}, kinds: map[grid.SwitchIndex]string{}}
-	s.isAllowed, s.avoidsSuspects = s.isPathSafe, avoidsSuspects
-	s.findPaths()
+// searchSafePaths repeats a finished search, unless nothing in its region could forbid a close.
+func searchSafePaths(feasible *pathSearch, avoidsSuspects bool) *safeSearch {
+	s := &safeSearch{pathSearch: feasible, avoidsSuspects: avoidsSuspects, alternatives: map[grid.SegmentIndex][]*alternative{}, kinds: map[grid.SwitchIndex]string{}}
+	mayForbid := false
+	for i, g := range s.groups {
+		if g.obstacle != "" {
+			continue
+		}
+		for _, segment := range g.segments {
+			s.watchers.subscribeWithPositions(s.subscription, segment)
+		}
+		isUntested := func(e exit) bool { return avoidsSuspects && s.closesOntoSuspect(e.index, s.groups[i:i+1]) }
+		mayForbid = mayForbid || len(s.collectAlternatives(s.groups[i:i+1])) > 0 || slices.ContainsFunc(g.exits, isUntested)
+	}
+	if mayForbid {
+		s.pathSearch = newPathSearch(feasible.region)
+		s.isAllowed = s.isPathSafe
+		s.findPaths()
+	}
 	return s
 }
 

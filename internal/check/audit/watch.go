@@ -6,13 +6,30 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// watchKey names what an evaluation read: one segment with its switches, or the load flow of one source.
-type watchKey int32
+// watchKey names what an evaluation read.
+type watchKey struct {
+	topic topic
+	// index is that of the topic's segment, feeder or source.
+	index int32
+}
+
+type topic uint8
+
+const (
+	// topicSegment covers a segment and its switches, apart from the positions of the operable ones.
+	topicSegment topic = iota
+	topicPositions
+	// A path within the limits can leave them only when load is added, and one beyond them can return only when load is removed.
+	topicSourceLoadAdded
+	topicSourceLoadRemoved
+	topicFeederLoadRemoved
+	topicCount
+)
 
 // watchers makes the replay incremental: a segment's isolation and blocking are
 // evaluated again only after something that they depended on has changed.
 type watchers struct {
-	byKey    [][]*subscription
+	byKey    [topicCount][][]*subscription
 	notified []grid.SegmentIndex
 	// isNotified is true for a segment in notified that has not been evaluated yet.
 	isNotified []bool
@@ -23,25 +40,36 @@ type subscription struct{ segments []grid.SegmentIndex }
 
 func newWatchers(model *grid.Model) watchers {
 	return watchers{
-		byKey:      make([][]*subscription, len(model.Segments)+len(model.Sources)),
+		byKey: [topicCount][][]*subscription{
+			topicSegment:           make([][]*subscription, len(model.Segments)),
+			topicPositions:         make([][]*subscription, len(model.Segments)),
+			topicSourceLoadAdded:   make([][]*subscription, len(model.Sources)),
+			topicSourceLoadRemoved: make([][]*subscription, len(model.Sources)),
+			topicFeederLoadRemoved: make([][]*subscription, len(model.Feeders)),
+		},
 		isNotified: make([]bool, len(model.Segments)),
 	}
 }
 
 func (w *watchers) subscribe(s *subscription, key watchKey) {
-	if list := w.byKey[key]; len(list) == 0 || list[len(list)-1] != s {
-		w.byKey[key] = append(list, s)
+	if list := w.byKey[key.topic][key.index]; len(list) == 0 || list[len(list)-1] != s {
+		w.byKey[key.topic][key.index] = append(list, s)
 	}
 }
 
+func (w *watchers) subscribeWithPositions(s *subscription, segment grid.SegmentIndex) {
+	w.subscribe(s, watchKey{topicSegment, int32(segment)})
+	w.subscribe(s, watchKey{topicPositions, int32(segment)})
+}
+
 func (w *watchers) notifyKey(key watchKey) {
-	for _, s := range w.byKey[key] {
+	for _, s := range w.byKey[key.topic][key.index] {
 		for _, segment := range s.segments {
 			w.enqueue(segment)
 		}
 		s.segments = nil
 	}
-	w.byKey[key] = w.byKey[key][:0]
+	w.byKey[key.topic][key.index] = w.byKey[key.topic][key.index][:0]
 }
 
 func (w *watchers) enqueue(segment grid.SegmentIndex) {
@@ -58,15 +86,23 @@ func appendUnique[T comparable](values []T, value T) []T {
 	return append(values, value)
 }
 
-func (r *replay) getSourceKey(source grid.SourceIndex) watchKey {
-	return watchKey(len(r.model.Segments)) + watchKey(source)
-}
-
 // notifySegment announces a change to the segment or to its load.
 func (r *replay) notifySegment(segment grid.SegmentIndex) {
-	r.watchers.notifyKey(watchKey(segment))
-	if source := r.getSupplyingSource(segment); source != grid.None {
-		r.watchers.notifyKey(r.getSourceKey(source))
+	r.watchers.notifyKey(watchKey{topicSegment, int32(segment)})
+	r.notifyLoadAdded(r.segments[segment].supplier)
+	r.notifyLoadRemoved(r.segments[segment].supplier)
+}
+
+func (r *replay) notifyLoadAdded(feeder grid.FeederIndex) {
+	if feeder != grid.None {
+		r.watchers.notifyKey(watchKey{topicSourceLoadAdded, int32(r.model.Feeders[feeder].Source)})
+	}
+}
+
+func (r *replay) notifyLoadRemoved(feeder grid.FeederIndex) {
+	if feeder != grid.None {
+		r.watchers.notifyKey(watchKey{topicSourceLoadRemoved, int32(r.model.Feeders[feeder].Source)})
+		r.watchers.notifyKey(watchKey{topicFeederLoadRemoved, int32(feeder)})
 	}
 }
 
@@ -77,8 +113,8 @@ func (r *replay) notifySwitch(index grid.SwitchIndex) {
 }
 
 func (r *replay) notifyAll() {
-	for key := range r.watchers.byKey {
-		r.watchers.notifyKey(watchKey(key))
+	for index := range int32(len(r.segments)) {
+		r.watchers.notifyKey(watchKey{topicSegment, index})
 	}
 }
 
