@@ -37,10 +37,10 @@ func makeStuckTieEvents(failure string) string {
 		{"at_s": 0, "after": {"switch": "a45", "position": "open"}, "switches": ["ab"], ` + failure + `}`
 }
 
-const uplinkDown = `"type": "uplink_down", "direction": "up"`
+const controllerKill = `"type": "controller_kill"`
 
 func TestUnansweredCloseIsUndecidableUntilItsResultArrives(t *testing.T) {
-	for failure, expectedCount := range map[string]uint64{uplinkDown: 1, `"type": "controller_kill"`: 1, uplinkDown + `, "for_s": 5`: 0} {
+	for failure, expectedCount := range map[string]uint64{controllerKill: 1, `"type": "radio_down"`: 1, controllerKill + `, "for_s": 5`: 0} {
 		_, outcome, _ := runTwoFeeders(t, makeStuckTieEvents(failure))
 		if count := outcome.Counters[undecidableCounterPrefix+audit.UnreportedLineTest]; outcome.Failure != nil || count != expectedCount {
 			t.Errorf("%s: failure is %v and the count of undecidable cases %d, expected none and %d", failure, outcome.Failure, count, expectedCount)
@@ -49,7 +49,7 @@ func TestUnansweredCloseIsUndecidableUntilItsResultArrives(t *testing.T) {
 }
 
 func TestPlantRefutesWrongCounterexamples(t *testing.T) {
-	c, outcome, summary := runTwoFeeders(t, makeStuckTieEvents(uplinkDown))
+	c, outcome, summary := runTwoFeeders(t, makeStuckTieEvents(controllerKill))
 	if len(summary.Counterexamples) == 0 {
 		t.Fatalf("summary = %+v, expected a counterexample", summary)
 	}
