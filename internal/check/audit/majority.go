@@ -99,6 +99,9 @@ func computeMajority(replicaCount int, failures []failure, fieldSilence interval
 		counting: all, intact: all, countsAt: slices.Repeat([]time.Duration{forever}, replicaCount),
 	}
 	for _, f := range failures {
+		if f.event.Type == scenario.ReplicaDelay { // Later messages wait behind the last delayed one.
+			f.end = min(f.end+scenario.Seconds(f.event.DelayS), forever)
+		}
 		if len(f.replicas) > 0 {
 			sweep.failures = append(sweep.failures, f)
 		}

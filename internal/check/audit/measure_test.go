@@ -52,7 +52,7 @@ func TestBlockedTimeIsSubtracted(t *testing.T) {
 		{"syncs of 500 ms", 89.9, story{events: makeEvent("replica_disk_slow", `"replicas": [0], "sync_ms": 500`), script: twoReplicasFail}},
 		{"slower syncs", 69.9, story{events: makeEvent("replica_disk_slow", `"replicas": [0], "sync_ms": 501`), script: twoReplicasFail}},
 		{"replica delay of 0.1 s", 89.9, story{events: makeEvent("replica_delay", `"replicas": [0], "delay_s": 0.1`), script: twoReplicasFail}},
-		{"longer replica delay", 69.9, story{events: makeEvent("replica_delay", `"replicas": [0], "delay_s": 0.11`), script: twoReplicasFail}},
+		{"longer replica delay", 69.79, story{events: makeEvent("replica_delay", `"replicas": [0], "delay_s": 0.11`), script: twoReplicasFail}},
 		{"one replica delayed", 89.9, story{events: makeEvent("replica_delay", `"replicas": [0], "delay_s": 5`), script: isolation + "20 failure_start 0 0"}},
 		{"one replica reaches the field", 89.9, story{events: makeEvent("replica_field_down", `"replicas": [0]`), script: twoReplicasFail}},
 		{"field loss of 20%", 89.9, story{events: makeEvent("replica_field_down", `"replicas": [0], "loss": 0.2`), script: isolation + "20 failure_start 0 0 1 2"}},
