@@ -20,9 +20,10 @@ type replay struct {
 	switches []switchState
 	timers   schedule.Queue[func()]
 
-	faults  []*fault // in order of their start
-	trips   []*trip  // in order of time
-	outages []*outage
+	faults          []*fault         // in order of their start
+	trips           []*trip          // in order of time
+	indicatorErrors []indicatorError // in order of time
+	outages         []*outage
 	// isSelected is nil in the first replay. In the second, it marks the outages whose undecidability is measured.
 	isSelected  []bool
 	manualMoves []*manualMove
