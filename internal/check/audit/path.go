@@ -17,7 +17,7 @@ const maxLoadFlowsPerSearch = 5000
 // the end of a descent, and bisects to the longest prefix within the limits.
 type pathSearch struct {
 	*region
-	// isAllowed, if not nil, is asked about each path within the limits whose prefixes it has accepted.
+	// isAllowed, if not nil, is asked about each path whose prefixes it has accepted.
 	isAllowed func() bool
 	// results is indexed like groups.
 	results        []searchResult
@@ -83,8 +83,9 @@ func (s *pathSearch) extendPath(through grid.SwitchIndex, g *group) {
 	result := &s.results[g.index]
 	result.isOnPath = true
 	s.pathGroups, s.pathSwitches = append(s.pathGroups, g), append(s.pathSwitches, through)
-	if s.isAllowed != nil {
-		s.verifyPath()
+	if s.isAllowed != nil && !s.isAllowed() {
+		s.verifyPath(length - 1)
+		s.infeasibleLength = min(s.infeasibleLength, length)
 	}
 	for _, e := range g.exits {
 		if e.next != nil {
@@ -92,7 +93,7 @@ func (s *pathSearch) extendPath(through grid.SwitchIndex, g *group) {
 		}
 	}
 	if result.path == nil && length < s.infeasibleLength {
-		s.verifyPath()
+		s.verifyPath(length)
 	}
 	result.isOnPath = false
 	s.pathGroups, s.pathSwitches = s.pathGroups[:length-1], s.pathSwitches[:length-1]
@@ -111,12 +112,12 @@ func (s *pathSearch) leadsToUnreached(g *group) bool {
 	return result.path == nil || slices.ContainsFunc(g.exits, func(e exit) bool { return e.next != nil && s.leadsToUnreached(e.next) })
 }
 
-// verifyPath finds the longest feasible prefix of the present path, and gives its groups a path.
-func (s *pathSearch) verifyPath() {
-	verifiedLength, fullLength := s.feasibleLength, len(s.pathGroups)
+// verifyPath finds the longest feasible prefix of the present path, up to fullLength, and gives its groups a path.
+func (s *pathSearch) verifyPath(fullLength int) {
+	verifiedLength := s.feasibleLength
 	for length := fullLength; length > s.feasibleLength; length = (s.feasibleLength + min(s.infeasibleLength, fullLength)) / 2 {
 		rejected := s.checkPrefix(length)
-		if rejected == nil && (s.isAllowed == nil || s.isAllowed()) {
+		if rejected == nil {
 			s.feasibleLength = length
 		} else {
 			result := &s.results[s.pathGroups[length-1].index]

@@ -114,7 +114,8 @@ func (s *safeSearch) updateOutage(o *outage, g *group) {
 	}
 }
 
-// isPathSafe reports whether some close can energize the last group of the present path. If none can, it keeps the counterexamples.
+// isPathSafe reports whether some close can energize the last group of the present path. If none
+// can, and the path is within the limits, it keeps the counterexamples.
 func (s *safeSearch) isPathSafe() bool {
 	last := len(s.pathSwitches) - 1
 	var found []*Counterexample
@@ -132,7 +133,7 @@ func (s *safeSearch) isPathSafe() bool {
 		}
 		found = append(found, c)
 	}
-	if len(found) > 0 && s.kinds[s.pathSwitches[last]] == "" {
+	if s.checkPrefix(last+1) == nil && len(found) > 0 && s.kinds[s.pathSwitches[last]] == "" {
 		s.kinds[s.pathSwitches[last]], s.counterexamples = found[0].Kind, append(s.counterexamples, found...)
 	}
 	return false
