@@ -46,3 +46,16 @@ The options were compared on paper.
 A first sketch changed the signer and the list in one version. A crash between writing `ca.crt` and `manifest.json` then left a replica unable to verify its own manifest, in
 either order. With three versions (trust both; sign with the new one; trust only it), `ca.crt` can always be written first. The cost is that `retire` needs every replica.
 The console proxy of `up` and the forwarder to the leader had each kept the authority that they read at start.
+
+## Expiry
+
+All certificates expired together and unannounced. After that no replica could restart, and the command that renews them could not connect. The options were compared on paper.
+
+| option | verdict |
+| --- | --- |
+| Replicas renew themselves | Each would need a signing key, and existing authorities allow no intermediate. |
+| Issue a series of future certificates | It is a 20-year certificate in effect, for clients that cannot see a revocation. |
+| A daily renewal on the administrator's machine | Chosen, but a timer that nobody enabled would still stop restoration. |
+| Holders of the manifest ignore validity dates | Chosen too. The manifest already lists the accepted certificates, and a wrong wall clock no longer splits the cluster. |
+
+Browsers and operators' commands still refuse an expired certificate, so expiries are two weeks apart, and an alarm begins 90 days before.

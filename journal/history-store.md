@@ -46,3 +46,22 @@ The options were compared on paper.
 - **Retention is off by default**, because the audit log cannot be recomputed.
 - **A backup's history is a second file.** The backup is read into memory under the 512 MiB input limit, which a long history would pass, and the restore would then fail when it is needed.
 - **It is copied through `WatchEvents`**, not as bbolt's own file: that verifies each event, ends at the backup's version, and holds no read transaction open, which would block the file's growth.
+
+## The move to Pebble
+
+The choice of bbolt above was wrong twice. One flipped bit in a page header ends the process with an error that `recover` cannot catch. And with every disk at 50 IOPS,
+its ten syncs a second took the peak storm's p99 from 10 s to 70 s.
+
+**Syncs.** Until the log is compacted, it can derive any lost event again. So a write now only reaches the kernel, and a compaction requests the sync. Pebble's own syncs run one at a
+time, each followed by a pause of ten times its excess over 20 ms. In 600 writes of 16,800 events, the history made 11 syncs, where bbolt makes 1,200. Opening takes 13 more, so it
+happens in the background. Events can still be lost if every replica loses power between a compaction and the sync that follows it.
+
+Two guesses about Pebble were wrong, and tests showed both:
+
+- *A failed write is a panic that can be recovered from.* During a rotation of the write-ahead log it becomes `unlock of unlocked mutex`, which is fatal. The file system wrapper now never returns
+  a write error. It records the error and blocks the caller, and the history stays unavailable until a restart.
+- *Checksums reveal any damage.* A flipped bit in the last record of the manifest passes for a torn write. Pebble dropped a table, and the newer coverage record still claimed its events. Each
+  update now deletes the numbered coverage record of the one before, so a missing run of updates leaves two records, or no format record.
+
+**Old files.** Reading them with bbolt would have kept the crash, and a child process would have kept the dependency. A reader of 180 lines checks every offset instead. A file of 560,000 events (138 MB)
+migrated in 6.5 s to 38 MB, with the same texts as the released code read. A replay keeps an entry's stored events, so a new wording does not rewrite the past.
