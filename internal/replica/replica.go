@@ -228,13 +228,9 @@ func (r *Replica) SetInputDelay(delay time.Duration) { r.inputDelay = delay }
 // Flush makes the decisions that are due, starts any write, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
-	r.now = now
-	r.takeReports()
-	r.discardMisdatedState()
-	if err := r.flushNode(); err != nil {
+	if err := r.flushInputs(now); err != nil {
 		return nil, err
 	}
-	r.gateway.reserveShards()
 	if leader := r.getActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
@@ -258,9 +254,40 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.gateway.collectDatagrams()
 	r.health.sendHealth()
 	r.relay.flush()
+	return r.releaseOutput(), nil
+}
+
+// FlushCommits is the part of Flush that replicates the log, and sends the commands that have committed. It makes no
+// decision, so it is brief. A commit takes two flushes after its proposal, and under load this keeps both from being long ones.
+func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
+	if err := r.flushInputs(now); err != nil {
+		return nil, err
+	}
+	if leader := r.getActiveLeader(); leader != nil && !r.status.HistoryConflict { // Only a step logs the stop that a conflict needs.
+		leader.SendCommitted(now)
+	}
+	r.gateway.collectDatagrams()
+	return r.releaseOutput(), nil
+}
+
+// IsAwaitingCommit reports that this replica leads, and has a proposal that has not committed.
+func (r *Replica) IsAwaitingCommit() bool {
+	return r.status.Leading && r.status.Applied+1 < r.node.NextIndex()
+}
+
+func (r *Replica) flushInputs(now time.Duration) error {
+	r.now = now
+	r.takeReports()
+	r.discardMisdatedState()
+	err := r.flushNode()
+	r.gateway.reserveShards()
+	return err
+}
+
+func (r *Replica) releaseOutput() *Output {
 	r.released = r.output
 	r.output = Output{r.output.Datagrams[:0], r.output.Messages[:0], r.output.Responses[:0]}
-	return &r.released, nil
+	return &r.released
 }
 
 func (r *Replica) propose(data []byte) error {

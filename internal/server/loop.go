@@ -27,6 +27,9 @@ const (
 	// routineInterval is the longest time for which heartbeats are held. Batching them
 	// saves a Flush, and a relay message to each peer, for every heartbeat.
 	routineInterval = 10 * time.Millisecond
+	// After a Flush longer than longFlushTime, the next one waits for the commit, for at most 1/commitWaitDivisor of that duration.
+	longFlushTime     = 4 * time.Millisecond
+	commitWaitDivisor = 5
 	// maxIdleTime bounds the delay until the core learns of new field keys.
 	maxIdleTime = 100 * time.Millisecond
 )
@@ -80,10 +83,15 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		drainQueue(s.reads, readBatchSize, s.runTask)
 		flushStart := s.readClock()
 		s.core.SetInputDelay(s.measureInputDelay(flushStart))
-		if err := s.flushCore(); err != nil {
+		if err := s.sendOutput(s.core.Flush(flushStart, time.Now())); err != nil {
 			return err
 		}
-		now := s.endTurn(flushStart)
+		if flushTime := s.endTurn(flushStart) - flushStart; flushTime > longFlushTime {
+			if err := s.awaitCommit(flushTime / commitWaitDivisor); err != nil {
+				return err
+			}
+		}
+		now := s.readClock()
 		deadline := min(s.core.NextDeadline(), now+maxIdleTime)
 		if routineDue > 0 {
 			deadline = min(deadline, routineDue)
@@ -160,8 +168,25 @@ func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
 	return installed
 }
 
-func (s *Server) flushCore() error {
-	output, err := s.core.Flush(s.readClock(), time.Now())
+// awaitCommit replicates the leader's proposals, and sends their commands if they commit within timeout.
+func (s *Server) awaitCommit(timeout time.Duration) error {
+	for expired := time.After(timeout); ; {
+		if err := s.sendOutput(s.core.FlushCommits(s.readClock())); err != nil || !s.core.IsAwaitingCommit() {
+			return err
+		}
+		select {
+		case <-expired:
+			return nil
+		case err := <-s.saver.results:
+			s.finishSave(err)
+		case message := <-s.peers.Inbound:
+			s.handlePeerMessage(message)
+		}
+		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
+	}
+}
+
+func (s *Server) sendOutput(output *replica.Output, err error) error {
 	if err != nil {
 		return err
 	}

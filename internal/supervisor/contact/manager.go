@@ -190,10 +190,8 @@ func (m *Manager) HandleCommit(entry *statepb.Entry) {
 // Begin takes in the statuses and the timeouts since the last call. It returns the switches about which
 // something has changed, in a slice that is valid until the next call. minMatch is the highest index that every replica holds.
 func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
-	if now-m.now > stallTime {
-		m.resumedAt = now
-	}
-	m.now, m.minMatch = now, minMatch
+	m.SetTime(now)
+	m.minMatch = minMatch
 	m.runShards(func(s *shard) int { return len(s.received) }, (*Manager).beginShard)
 	m.pollOverdueHeartbeats()
 	m.news = m.news[:0]
@@ -205,6 +203,14 @@ func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
 		m.contacts[sw].hasNews = false
 	}
 	return m.news
+}
+
+// SetTime takes the place of Begin before a Flush that follows only commits.
+func (m *Manager) SetTime(now time.Duration) {
+	if now-m.now > stallTime {
+		m.resumedAt = now
+	}
+	m.now = now
 }
 
 // Flush sends what is due.

@@ -68,6 +68,14 @@ func (l *Leader) HandleStatus(sw grid.SwitchIndex) { l.Contacts.HandleStatus(sw)
 // HandleCommit has the commands that entry releases sent, and its events acknowledged.
 func (l *Leader) HandleCommit(entry *statepb.Entry) { l.Contacts.HandleCommit(entry) }
 
+// SendCommitted sends, between two steps, what the commits since the last one have made due.
+func (l *Leader) SendCommitted(now time.Duration) {
+	if l.hasResumed {
+		l.Contacts.SetTime(now)
+		l.Contacts.Flush()
+	}
+}
+
 // Begin sets the clocks for the requests and the Step that follow, and logs what the statuses since the last call show.
 func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	l.SetClocks(now, wall, progress)
