@@ -34,6 +34,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil || record.Unverified || record.Inferred != nil {
 		m.addNews(sw)
 	}
+	c.wasRequested = c.isRequested
 	if link.Flags.Has(fieldlink.FlagWitnessSaved) {
 		c.savedWitness = link.Status.WitnessIndex
 	}
@@ -52,6 +53,11 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		m.markDue(sw)
 	}
 	m.answerStatus(sw, flags)
+}
+
+// IsNewsAwaited reports that the news of sw in the last Begin is a requested status, or a change of its silence.
+func (m *Manager) IsNewsAwaited(sw grid.SwitchIndex) bool {
+	return m.contacts[sw].wasRequested || m.contacts[sw].silentSince == m.now
 }
 
 // hasReceived reports whether the controller has received a message sent at or after sentAt. Stamps are truncated to milliseconds.

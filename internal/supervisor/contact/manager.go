@@ -65,6 +65,8 @@ type contact struct {
 	changeCount uint32
 	// isRequested makes the next status news. isPolling has polls sent until one is answered.
 	isRequested, isPolling bool
+	// wasRequested is isRequested as of the newest status.
+	wasRequested bool
 	// isUrgent puts those polls ahead of the others.
 	isUrgent    bool
 	isSilent    bool

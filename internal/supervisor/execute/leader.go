@@ -98,7 +98,10 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	for _, sw := range news {
 		l.observer.RecordStatus(sw)
 		l.reviewer.NoteCurrent(sw)
-		l.WakeSwitch(sw)
+		// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.
+		if !l.IsUnderWay(sw) || l.Contacts.IsNewsAwaited(sw) {
+			l.WakeSwitch(sw)
+		}
 	}
 	l.finishCommands()
 }

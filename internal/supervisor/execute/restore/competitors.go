@@ -77,12 +77,14 @@ func hasWaitingClose(active *statepb.Plan) bool {
 		slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return step.Close && release.IsWaiting(step) })
 }
 
-// wakeCompetitors plans again the areas that could use freed capacity.
+// wakeCompetitors plans again the areas that lack capacity, and could use what has been freed.
 func (r *Restorer) wakeCompetitors() {
 	slices.Sort(r.FreedSources)
 	for _, source := range slices.Compact(r.FreedSources) {
 		for _, segment := range r.competitors[source] {
-			r.WakeSegment(segment)
+			if r.isLimited[segment] {
+				r.WakeSegment(segment)
+			}
 		}
 	}
 	r.FreedSources = r.FreedSources[:0]

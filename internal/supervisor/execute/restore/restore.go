@@ -42,7 +42,9 @@ type Restorer struct {
 	// reviews plans areas again in which nothing has happened. Under a backlog, the due areas come first.
 	reviews term.Timers[grid.SegmentIndex]
 	// competitors lists, for each source, dead segments that have a use for its capacity.
-	competitors  map[grid.SourceIndex][]grid.SegmentIndex
+	competitors map[grid.SourceIndex][]grid.SegmentIndex
+	// isLimited holds the segments of the areas in which a limit last left load dead.
+	isLimited    map[grid.SegmentIndex]bool
 	transfers    map[grid.SegmentIndex]pacedOutage
 	explanations map[grid.SegmentIndex]explanation
 	faultRate    faultRate
@@ -54,6 +56,7 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 	return &Restorer{
 		Term: t, observer: observer, releaser: releaser,
 		competitors:  map[grid.SourceIndex][]grid.SegmentIndex{},
+		isLimited:    map[grid.SegmentIndex]bool{},
 		transfers:    map[grid.SegmentIndex]pacedOutage{},
 		explanations: map[grid.SegmentIndex]explanation{},
 	}
@@ -134,6 +137,9 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.MarkPlanned(segment, notBefore)
 		r.Times[segment].LostAfter = d.segments[index].lostAfter
 		delete(r.explanations, segment)
+		if delete(r.isLimited, segment); d.isLimited {
+			r.isLimited[segment] = true
+		}
 		r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))
 	}
 	if r.IsDebugging() {
