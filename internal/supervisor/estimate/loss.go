@@ -48,6 +48,11 @@ func (b *border) isIndicated() bool {
 	return !b.conducts || b.isReported && (!b.HasBadIndicator || b.hasTripped)
 }
 
+// startsAfter reports that the record of the border's switch begins after an observed loss.
+func (b *border) startsAfter(l *loss) bool {
+	return l.phase != 0 && len(b.Events) > 0 && b.getPhase(0) >= l.phase
+}
+
 func (l *loss) findBorder(sw grid.SwitchIndex) *border {
 	return &l.borders[slices.IndexFunc(l.borders, func(b border) bool { return b.index == sw })]
 }
@@ -170,7 +175,7 @@ func withdrawProof(neighbour, l *loss) {
 // isFirstSharedLoss reports that the switch of b cannot have opened before l, so that both its sides lost voltage together.
 // That saves the comparison of times in the usual case of a report that is still on its way.
 func isFirstSharedLoss(l *loss, b *border) bool {
-	return l == l.segment.losses[0] && !b.IsSilent && !b.canInterrupt() && b.Sighting == nil && len(b.Events) > 0 && b.isLastClosed() &&
+	return l == l.segment.losses[0] && !l.isProved && !b.startsAfter(l) && !b.IsSilent && !b.canInterrupt() && b.Sighting == nil && len(b.Events) > 0 && b.isLastClosed() &&
 		b.Events[0].Closed && b.Events[0].Live == [2]bool{true, true}
 }
 
@@ -178,7 +183,7 @@ func isFirstSharedLoss(l *loss, b *border) bool {
 func (e *Estimate) findSimultaneous(l *loss, b *border, far *segmentState) *loss {
 	for _, candidate := range far.losses {
 		facing := candidate.findBorder(b.index)
-		if !facing.isUnmatched || facing.far != nil {
+		if !facing.isUnmatched || facing.far != nil || l.phase != 0 && candidate.phase != 0 && b.startsAfter(l) != facing.startsAfter(candidate) {
 			continue
 		}
 		if isFirstSharedLoss(l, b) && isFirstSharedLoss(candidate, facing) || !e.areApart(e.getLossStamp(l), e.getLossStamp(candidate)) {
@@ -197,7 +202,7 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 	if slices.ContainsFunc(far.losses, func(other *loss) bool { return other.origin == l.origin && other.stamp == l.stamp }) {
 		return false // The loss has gone around a loop.
 	}
-	if l.isProved && !b.IsSilent {
+	if l.isProved && (!b.IsSilent || b.startsAfter(l)) {
 		return false // The switch has dropped the events of an outage that is over, or is about to report them.
 	}
 	return len(far.losses) == 0 && isFirstSharedLoss(l, b) || !e.isKnownBeyond(far, e.getLossStamp(l))
@@ -280,7 +285,7 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 
 // precedesRecord reports that the record of a switch starts after the loss that dates l.
 func (l *loss) precedesRecord() bool {
-	return l.origin != nil && slices.ContainsFunc(l.origin.borders, func(b border) bool { return len(b.Events) > 0 && b.getPhase(0) >= l.origin.phase })
+	return l.origin != nil && slices.ContainsFunc(l.origin.borders, func(b border) bool { return b.startsAfter(l.origin) })
 }
 
 // mayBeTrip reports whether protection may have caused l.
