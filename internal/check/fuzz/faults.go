@@ -49,6 +49,18 @@ func (d *drawer) drawHiddenFaults() {
 	}
 }
 
+// drawSecondWave adds faults on the same feeders and their backups, after the log has dropped some events of the first ones.
+func (d *drawer) drawSecondWave() {
+	startS := d.faults[0].atS + d.drawUniform(20, 50)
+	for range d.drawCount(4) {
+		segment := seeded.DrawElement(d, d.faults...).segment
+		if d.DrawBool(0.4) {
+			segment = d.drawBackupSegment(segment)
+		}
+		d.addFault(startS+d.drawUniform(0, 1.5), seeded.DrawElement(d, d.model.Feeders[d.model.Segments[segment].Feeder].Segments...))
+	}
+}
+
 func (d *drawer) makeFaultsTemporary() {
 	for _, f := range d.faults {
 		if d.DrawBool(0.6) {
