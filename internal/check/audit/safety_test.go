@@ -39,6 +39,8 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"test with a false indicator on the feeder", "", story{events: failIndicator("sA3", "false"), script: "1 failure_start 0" + restoration + "12 line_test_failed sA1"}},
 		{"indicator wrong in an overlapping trip", "", story{network: recloser, events: failIndicator("sA3", "miss"), script: twoTrips + "10.04 fault a1\n10.12 trip cbA"}},
 		{"indicator wrong only in an earlier trip", "located fault", story{network: recloser, events: failIndicator("sA3", "miss"), script: twoTrips + "10.5 fault a1\n10.58 trip cbA"}},
+		{"indicator wrong in a trip that opened a loop", "", story{events: failIndicator("cbA", "miss"),
+			script: "1 failure_start 0\n1 manual tieB closed\n10 fault a1\n10.079 trip cbA\n10.08 trip cbB\n12 line_test_failed cbA"}},
 		{"repeated test", "repeated", story{script: hiddenFault + "13 line_test_failed tieC"}},
 		{"narrowed test", "", story{script: hiddenFault + "12 open sA3\n13 close tieB\n14 line_test_failed sA3"}},
 		{"test repeated after a repair", "", story{events: repairA3, script: hiddenFault + "12 fault_cleared a3\n12.5 fault a4\n13 line_test_failed tieB"}},
