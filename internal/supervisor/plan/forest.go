@@ -8,14 +8,14 @@ import (
 )
 
 // The cost of a forest is in seconds of outage of one segment. journal/expected-time.md has the measurements behind these values.
-const (
+var (
 	// operationCost is the cost of one switch operation.
-	operationCost = 0.25
+	operationCost = GetTuning("OP", 0.25)
 	// energizedFaultCost is the cost of a close that energizes a hidden fault.
-	energizedFaultCost = 200
+	energizedFaultCost = 200.0
 	// provedFaultCost replaces it for the fault of a failed test. A higher value would
 	// remove one segment for each test, which is too slow for a large set.
-	provedFaultCost = 10
+	provedFaultCost = 10.0
 	// uneliminatedShare scales both without Conditions.EliminatesSuspects, since a failed test then only defers such a close.
 	uneliminatedShare = 0.05
 	// roundsPerHalving is the number of further rounds of an open and a close for each halving of a failed section.

@@ -20,7 +20,7 @@ func (v *planView) buildConditions() *plan.Conditions {
 		HasLineTest:         v.Links.HasLineTest,
 		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
 		GetFaultProbability: v.getFaultProbability,
-		GetRemainingTime:    v.releaser.GetRemainingTime,
+		GetRemainingTime:    v.getRemainingTime,
 	}
 	for _, set := range v.failedSets {
 		// Whether a close repeats any other test depends on the side from which it comes, which planPickups checks.
@@ -32,6 +32,14 @@ func (v *planView) buildConditions() *plan.Conditions {
 		}
 	}
 	return conditions
+}
+
+// getRemainingTime covers the opens that have been decided and not yet released.
+func (v *planView) getRemainingTime(sw grid.SwitchIndex) time.Duration {
+	if isClosed, isDecided := v.positions[sw]; isDecided && !isClosed {
+		return v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime()) + v.Links.RoundTrip(sw)/2
+	}
+	return v.releaser.GetRemainingTime(sw)
 }
 
 const (
@@ -49,7 +57,7 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 		return doubtfulProbability
 	}
 	exposure := min(v.GetDeadTime(segment), stormWindow) + v.Settings.CloseTime
-	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
+	return min(term.PriorScale*v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
 }
 
 // faultRate counts the recent incidents, with weights that decay over stormWindow.

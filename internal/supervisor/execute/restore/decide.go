@@ -42,6 +42,7 @@ func (d *decision) chooseSteps() {
 	d.isAutomaticOnly = true
 	result := d.planPickups(plan.Options{})
 	d.addSteps(result.Steps...)
+	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder) {
 		d.addSteps(d.planPickups(plan.Options{}).Steps...)

@@ -51,6 +51,8 @@ type segmentView struct {
 	lostAfter time.Duration
 	// holdsFault means that it is, or lies in, the zone of a known fault.
 	holdsFault, needsLineTest, isExcluded bool
+	// awaitsEvidence means that it is excluded only until the reports of its closed region have arrived.
+	awaitsEvidence bool
 }
 
 func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
@@ -130,7 +132,8 @@ func (v *planView) excludeUnsettled() {
 	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return v.Draft.IsDead(far) && v.IsClosed(sw) && !v.getSegment(far).holdsFault
 	}, unsettled...).Segments {
-		v.getSegment(segment).isExcluded = true
+		s := v.getSegment(segment)
+		s.awaitsEvidence, s.isExcluded = !s.isExcluded, true
 	}
 }
 

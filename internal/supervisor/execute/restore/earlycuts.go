@@ -1,0 +1,53 @@
+package restore
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state"
+)
+
+// A cut that is released at the first report of an outage is read back about when the fault has been
+// isolated, so it delays nothing. journal/early-cuts.md has the measurements.
+
+// minExpectedFaults is the number of hidden faults below which a region is not worth planning in advance.
+const minExpectedFaults = 0.02
+
+// unsettledView may energize only the segments that await evidence.
+type unsettledView struct{ *planView }
+
+func (v unsettledView) CanEnergize(segment grid.SegmentIndex) bool {
+	s := v.getSegment(segment)
+	return s.awaitsEvidence && !s.holdsFault && v.Draft.SegmentMode(segment) == state.Automatic && release.FindObstacle(v.Term, segment, release.Automatic) == nil
+}
+
+// cutUnsettled plans the regions that await evidence as if they were healthy, and decides only the opens of that plan.
+func (v *planView) cutUnsettled() {
+	view, expectedFaults := unsettledView{v}, 0.0
+	unsettled := slices.DeleteFunc(slices.Clone(v.area), func(segment grid.SegmentIndex) bool { return !view.CanEnergize(segment) })
+	for _, segment := range unsettled {
+		expectedFaults += v.getFaultProbability(segment)
+	}
+	if expectedFaults < minExpectedFaults || term.CutsEarly == 0 {
+		return
+	}
+	conditions := v.buildConditions()
+	conditions.NeedsLineTest = nil
+	conditions.GetRemainingTime = func(sw grid.SwitchIndex) time.Duration {
+		if v.IsDeadSwitch(sw) && v.Draft.IsClosed(sw) {
+			return v.Model.Switches[sw].GetOpenTime(conditions.OpenTime) + conditions.RoundTrip
+		}
+		return 0
+	}
+	result := v.Planner.Plan(view, unsettled, plan.Options{PeakScale: v.PeakScale, Conditions: conditions, WorkLimit: plan.DefaultWorkLimit / 4})
+	v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1
+	for _, step := range result.Steps {
+		if sides := v.Model.Switches[step.Switch].Segments; !step.Close && view.CanEnergize(sides[grid.From]) && view.CanEnergize(sides[grid.To]) {
+			v.addSteps(step)
+		}
+	}
+}
