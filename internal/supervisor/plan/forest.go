@@ -10,7 +10,7 @@ import (
 // The cost of a forest is in seconds of outage of one segment. journal/expected-time.md has the measurements behind these values.
 var (
 	// operationCost is the cost of one switch operation.
-	operationCost = GetTuning("OP", 0.25)
+	operationCost = GetTuning("OP", 0.05)
 	// energizedFaultCost is the cost of a close that energizes a hidden fault.
 	energizedFaultCost = 200.0
 	// provedFaultCost replaces it for the fault of a failed test. A higher value would
@@ -19,7 +19,7 @@ var (
 	// uneliminatedShare scales both without Conditions.EliminatesSuspects, since a failed test then only defers such a close.
 	uneliminatedShare = 0.05
 	// roundsPerHalving is the number of further rounds of an open and a close for each halving of a failed section.
-	roundsPerHalving = 0.7
+	roundsPerHalving = GetTuning("ROUNDS", 0.7)
 	// priorWeight discounts the delay from a prior probability. Many segments of a section that fails cannot be restored at all.
 	priorWeight = 0.5
 )

@@ -17,6 +17,7 @@ func (v *planView) buildConditions() *plan.Conditions {
 	conditions := &plan.Conditions{
 		OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime, SupplyDelay: settings.SenseTime / 2,
 		RoundTrip:           v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
+		EliminatesSuspects:  term.Eliminates != 0,
 		HasLineTest:         v.Links.HasLineTest,
 		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
 		GetFaultProbability: v.getFaultProbability,

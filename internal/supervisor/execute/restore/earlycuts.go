@@ -46,6 +46,9 @@ func (v *planView) cutUnsettled() {
 	result := v.Planner.Plan(view, unsettled, plan.Options{PeakScale: v.PeakScale, Conditions: conditions, WorkLimit: plan.DefaultWorkLimit / 4})
 	v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1
 	for _, step := range result.Steps {
+		if term.CutsEarly == 2 && slices.Contains(result.Steps, plan.Step{Switch: step.Switch, Close: true}) {
+			continue
+		}
 		if sides := v.Model.Switches[step.Switch].Segments; !step.Close && view.CanEnergize(sides[grid.From]) && view.CanEnergize(sides[grid.To]) {
 			v.addSteps(step)
 		}

@@ -213,6 +213,13 @@ func (v *planView) isAvailable(sw grid.SwitchIndex) bool {
 	return !isReserved && v.Draft.Switch(sw).Pending == nil && v.releaser.IsOperable(sw)
 }
 
+// isOpening reports an open of the area's own plans that is under way. A plan may count on closing
+// that switch after the read-back. It would otherwise route around each cut, with further cuts.
+func (v *planView) isOpening(sw grid.SwitchIndex) bool {
+	pending := v.Draft.Switch(sw).Pending
+	return pending != nil && !pending.Close && slices.Contains(v.ownPlans, pending.Plan) && v.releaser.IsOperable(sw) && !v.Draft.Switch(sw).Stuck
+}
+
 // CanOpen implements plan.View.
 func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 	segments := v.Model.Switches[sw].Segments
@@ -233,7 +240,7 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 // CanClose implements plan.View.
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
-	return v.isAvailable(sw) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
+	return (v.isAvailable(sw) || term.Recloses != 0 && v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw)
 }
 
