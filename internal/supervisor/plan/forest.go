@@ -9,8 +9,10 @@ import (
 
 // The cost of a forest is in seconds of outage of one segment. journal/expected-time.md has the measurements behind these values.
 var (
-	// operationCost is the cost of one switch operation.
-	operationCost = GetTuning("OP", 0.05)
+	// An operation costs at least minOperationCost. In a large outage it costs operationDelay for each
+	// dead segment, because its datagrams delay the other commands under the same collector.
+	minOperationCost = GetTuning("OP", 0.05)
+	operationDelay   = GetTuning("OPD", 0.003)
 	// energizedFaultCost is the cost of a close that energizes a hidden fault.
 	energizedFaultCost = 200.0
 	// provedFaultCost replaces it for the fault of a failed test. A higher value would
@@ -70,6 +72,10 @@ type section struct {
 	head int32 // its first node
 	// supplyTime is when its close could start but for its own opens, and endTime when it is expected to be live.
 	supplyTime, endTime float64
+}
+
+func (f *forest) getOperationCost() float64 {
+	return max(minOperationCost, operationDelay*float64(len(f.outage)))
 }
 
 func (f *forest) getOpenTime(index grid.SwitchIndex) float64 {
@@ -170,7 +176,7 @@ func (f *forest) addNode(index grid.SegmentIndex, parent int32) {
 		if w.needsOpen() {
 			t.openTime = max(t.openTime, f.getOpenTime(e.index))
 			if !f.segments[e.across].isPickedUp || index < e.across {
-				f.cost += operationCost
+				f.cost += f.getOperationCost()
 			}
 		} else {
 			t.openTime = max(t.openTime, callOptional(f.GetRemainingTime, e.index).Seconds())
@@ -190,7 +196,7 @@ func (f *forest) addNode(index grid.SegmentIndex, parent int32) {
 		}
 	}
 	if f.switches[s.parent].needsClose() {
-		f.cost += operationCost
+		f.cost += f.getOperationCost()
 	}
 	f.nodes[own].totals, f.nodes[own].end = t, int32(len(f.nodes))
 }

@@ -188,7 +188,7 @@ func (f *forest) estimateGain(root int32, entry grid.SwitchIndex, supply grid.Se
 	gain := f.getUntestedCost(head.entry, &head.totals)
 	if root != s.head {
 		if f.switches[n.entry].wasClosed {
-			moved.openTime, gain = max(moved.openTime, f.getOpenTime(n.entry)), gain-2*operationCost
+			moved.openTime, gain = max(moved.openTime, f.getOpenTime(n.entry)), gain-2*f.getOperationCost()
 		}
 		rest := head.totals
 		rest.addPart(&moved, -1)

@@ -57,7 +57,12 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 	if v.getSegment(segment).verdict == estimate.Doubtful {
 		return doubtfulProbability
 	}
-	exposure := min(v.GetDeadTime(segment), stormWindow) + v.Settings.CloseTime
+	// It stays dead for at least the open and the close of a switch like its own.
+	var travelTime time.Duration
+	for _, sw := range v.Model.Segments[segment].Switches {
+		travelTime = max(travelTime, v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime())+v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime))
+	}
+	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime
 	return min(term.PriorScale*v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
 }
 

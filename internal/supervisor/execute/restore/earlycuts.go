@@ -17,6 +17,9 @@ import (
 // minExpectedFaults is the number of hidden faults below which a region is not worth planning in advance.
 const minExpectedFaults = 0.02
 
+// maxEarlyCloseTime bounds what a cut costs if the fault's location makes it useless. A slower switch waits for the evidence.
+const maxEarlyCloseTime = time.Second
+
 // unsettledView may energize only the segments that await evidence.
 type unsettledView struct{ *planView }
 
@@ -28,9 +31,10 @@ func (v unsettledView) CanEnergize(segment grid.SegmentIndex) bool {
 // cutUnsettled plans the regions that await evidence as if they were healthy, and decides only the opens of that plan.
 func (v *planView) cutUnsettled() {
 	view, expectedFaults := unsettledView{v}, 0.0
-	unsettled := slices.DeleteFunc(slices.Clone(v.area), func(segment grid.SegmentIndex) bool { return !view.CanEnergize(segment) })
-	for _, segment := range unsettled {
-		expectedFaults += v.getFaultProbability(segment)
+	for _, segment := range v.area {
+		if view.CanEnergize(segment) {
+			expectedFaults += v.getFaultProbability(segment)
+		}
 	}
 	if expectedFaults < minExpectedFaults || term.CutsEarly == 0 {
 		return
@@ -43,10 +47,10 @@ func (v *planView) cutUnsettled() {
 		}
 		return 0
 	}
-	result := v.Planner.Plan(view, unsettled, plan.Options{PeakScale: v.PeakScale, Conditions: conditions, WorkLimit: plan.DefaultWorkLimit / 4})
+	result := v.Planner.Plan(view, v.area, plan.Options{PeakScale: v.PeakScale, Conditions: conditions, WorkLimit: plan.DefaultWorkLimit / 4})
 	v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1
 	for _, step := range result.Steps {
-		if term.CutsEarly == 2 && slices.Contains(result.Steps, plan.Step{Switch: step.Switch, Close: true}) {
+		if term.CutsEarly == 2 && slices.Contains(result.Steps, plan.Step{Switch: step.Switch, Close: true}) || v.Model.Switches[step.Switch].GetCloseTime(v.Settings.CloseTime) > maxEarlyCloseTime {
 			continue
 		}
 		if sides := v.Model.Switches[step.Switch].Segments; !step.Close && view.CanEnergize(sides[grid.From]) && view.CanEnergize(sides[grid.To]) {

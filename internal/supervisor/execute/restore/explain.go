@@ -140,7 +140,7 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 		return causeFailedTest, v.failedSets[set].Switch
 	case s.isExcluded:
 		return v.explainExclusion(segment, silent)
-	case s.needsLineTest && !v.hasLineTestsAround(segment):
+	case s.needsLineTest && s.bordersUntestedSwitch:
 		return causeUnproved, silent
 	case held != grid.None:
 		return causeHeld, held

@@ -53,6 +53,8 @@ type segmentView struct {
 	holdsFault, needsLineTest, isExcluded bool
 	// awaitsEvidence means that it is excluded only until the reports of its closed region have arrived.
 	awaitsEvidence bool
+	// bordersUntestedSwitch means that a switch with no line test could energize its dead section.
+	bordersUntestedSwitch bool
 }
 
 func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
@@ -71,6 +73,7 @@ func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
 	}
 	v.GetLossTime = v.getLossTime
 	slices.Sort(v.ownPlans)
+	v.markUntestedSections()
 	v.excludeUnsettled()
 	return v
 }
@@ -108,14 +111,19 @@ func (v *planView) getSegment(segment grid.SegmentIndex) *segmentView {
 // isUnsettled reports that awaited indications keep segment from being energized in the best way.
 func (v *planView) isUnsettled(segment grid.SegmentIndex) bool {
 	s := v.getSegment(segment)
-	return !s.holdsFault && (s.verdict == estimate.Pending || s.verdict == estimate.Provisional && !v.hasLineTestsAround(segment))
+	return !s.holdsFault && (s.verdict == estimate.Pending || s.verdict == estimate.Provisional && s.bordersUntestedSwitch)
 }
 
-// hasLineTestsAround reports that every switch that could energize the dead section of segment has a line test.
-func (v *planView) hasLineTestsAround(segment grid.SegmentIndex) bool {
-	return !slices.ContainsFunc(v.FindDeadComponent(segment), func(member grid.SegmentIndex) bool {
-		return slices.ContainsFunc(v.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return v.Model.Switches[sw].Remote && !v.Links.HasLineTest(sw) })
+// markUntestedSections sets bordersUntestedSwitch.
+func (v *planView) markUntestedSections() {
+	seeds := slices.DeleteFunc(slices.Clone(v.area), func(segment grid.SegmentIndex) bool {
+		return !slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return v.Model.Switches[sw].Remote && !v.Links.HasLineTest(sw) })
 	})
+	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return v.Draft.IsClosed(sw) && v.Draft.IsDead(far)
+	}, seeds...).Segments {
+		v.getSegment(segment).bordersUntestedSwitch = true
+	}
 }
 
 // excludeUnsettled keeps out of the plan each closed region whose evidence is still

@@ -62,8 +62,8 @@ func (r *Restorer) putTransferPace(segment grid.SegmentIndex, pace transferPace)
 	r.transfers[segment] = pacedOutage{r.Draft.Segment(segment).Incident, pace}
 }
 
-// startTransfer starts the next transfer of live load that lets more of a settled area
-// be picked up. The pickup is planned when it is done, so the interrupted customers
+// startTransfer starts, in parallel, the next transfers of live load that let more of a settled area
+// be picked up. The pickup is planned when they are done, so the interrupted customers
 // can always return to their own feeder.
 func (r *Restorer) startTransfer(d *decision) {
 	transferCount := 0
@@ -78,15 +78,23 @@ func (r *Restorer) startTransfer(d *decision) {
 	}
 	d.allowsApproval, d.isAutomaticOnly, d.work = false, true, 0
 	next := transferPace{transferCount, r.Now + term.TransferInterval}
-	steps := d.planPickups(plan.Options{MoveLiveLoad: true, CanResupply: r.releaser.CanResupply}).Steps
+	result := d.planPickups(plan.Options{MoveLiveLoad: true, CanResupply: r.releaser.CanResupply})
 	r.workInStep += d.work
-	index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.UnderLoad && !step.Close })
-	if index >= 0 && r.releaser.CheckTransfer(steps[index].Switch, steps[index+1].Switch, release.Automatic) == nil {
-		r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, steps[index:index+2], d.area)
+	for index, step := range result.Steps {
+		if !step.UnderLoad || slices.ContainsFunc(result.Prerequisites[index], func(earlier int) bool { return result.Steps[earlier].Close }) {
+			continue
+		}
+		pair := result.Steps[index : index+2]
+		if r.releaser.CheckTransfer(pair[0].Switch, pair[1].Switch, release.Automatic) != nil {
+			continue
+		}
+		r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, pair, d.area)
 		// An earlier request for the normal configuration would undo the transfer before the pickup.
-		r.releaser.CancelReturn(steps[index].Switch)
-		r.releaser.CancelReturn(steps[index+1].Switch)
-		next = r.getTransferPace(transferCount + 1)
+		r.releaser.CancelReturn(pair[0].Switch)
+		r.releaser.CancelReturn(pair[1].Switch)
+		if next = r.getTransferPace(next.count + 1); next.count >= maxTransfersPerOutage {
+			break
+		}
 	}
 	for _, segment := range d.area {
 		r.putTransferPace(segment, next)
