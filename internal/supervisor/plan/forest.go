@@ -9,10 +9,11 @@ import (
 
 // The cost of a forest is in seconds of outage of one segment. journal/expected-time.md has the measurements behind these values.
 var (
-	// An operation costs at least minOperationCost. In a large outage it costs operationDelay for each
-	// dead segment, because its datagrams delay the other commands under the same collector.
+	// An operation costs minOperationCost, and operationDelay for each dead segment beyond
+	// smallOutageSize. In a large outage, its datagrams delay the other commands under the same collector.
 	minOperationCost = GetTuning("OP", 0.05)
-	operationDelay   = GetTuning("OPD", 0.003)
+	operationDelay   = GetTuning("OPD", 0.01)
+	smallOutageSize  = 40
 	// energizedFaultCost is the cost of a close that energizes a hidden fault.
 	energizedFaultCost = 200.0
 	// provedFaultCost replaces it for the fault of a failed test. A higher value would
@@ -75,7 +76,7 @@ type section struct {
 }
 
 func (f *forest) getOperationCost() float64 {
-	return max(minOperationCost, operationDelay*float64(len(f.outage)))
+	return minOperationCost + operationDelay*float64(max(0, len(f.outage)-smallOutageSize))
 }
 
 func (f *forest) getOpenTime(index grid.SwitchIndex) float64 {

@@ -20,6 +20,9 @@ const minExpectedFaults = 0.02
 // maxEarlyCloseTime bounds what a cut costs if the fault's location makes it useless. A slower switch waits for the evidence.
 const maxEarlyCloseTime = time.Second
 
+// maxEarlySegments excludes an area whose own reports fill the collector.
+const maxEarlySegments = 64
+
 // unsettledView may energize only the segments that await evidence.
 type unsettledView struct{ *planView }
 
@@ -36,7 +39,7 @@ func (v *planView) cutUnsettled() {
 			expectedFaults += v.getFaultProbability(segment)
 		}
 	}
-	if expectedFaults < minExpectedFaults || term.CutsEarly == 0 {
+	if expectedFaults < minExpectedFaults || len(v.area) > maxEarlySegments || term.CutsEarly == 0 {
 		return
 	}
 	conditions := v.buildConditions()
