@@ -9,7 +9,7 @@ import (
 
 // The cost of a forest is in seconds of outage of one segment. journal/expected-time.md has the measurements behind these values.
 var (
-	// An operation costs minOperationCost, and operationDelay for each dead segment beyond
+	// An operation costs minOperationCost, and operationDelay for each restorable segment beyond
 	// smallOutageSize. In a large outage, its datagrams delay the other commands under the same collector.
 	minOperationCost = GetTuning("OP", 0.05)
 	operationDelay   = GetTuning("OPD", 0.01)
@@ -76,7 +76,7 @@ type section struct {
 }
 
 func (f *forest) getOperationCost() float64 {
-	return minOperationCost + operationDelay*float64(max(0, len(f.outage)-smallOutageSize))
+	return minOperationCost + operationDelay*float64(max(0, len(f.active)-smallOutageSize))
 }
 
 func (f *forest) getOpenTime(index grid.SwitchIndex) float64 {

@@ -33,13 +33,14 @@ func (v unsettledView) CanEnergize(segment grid.SegmentIndex) bool {
 
 // cutUnsettled plans the regions that await evidence as if they were healthy, and decides only the opens of that plan.
 func (v *planView) cutUnsettled() {
-	view, expectedFaults := unsettledView{v}, 0.0
+	view, segmentCount, expectedFaults := unsettledView{v}, 0, 0.0
 	for _, segment := range v.area {
 		if view.CanEnergize(segment) {
+			segmentCount++
 			expectedFaults += v.getFaultProbability(segment)
 		}
 	}
-	if expectedFaults < minExpectedFaults || len(v.area) > maxEarlySegments || term.CutsEarly == 0 {
+	if expectedFaults < minExpectedFaults || segmentCount > maxEarlySegments || term.CutsEarly == 0 {
 		return
 	}
 	conditions := v.buildConditions()
