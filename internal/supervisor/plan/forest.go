@@ -8,21 +8,21 @@ import (
 )
 
 // The cost of a forest is in seconds of outage of one segment. journal/expected-time.md has the measurements behind these values.
-var (
+const (
 	// An operation costs minOperationCost, and operationDelay for each restorable segment beyond
 	// smallOutageSize. In a large outage, its datagrams delay the other commands under the same collector.
-	minOperationCost = GetTuning("OP", 0.05)
-	operationDelay   = GetTuning("OPD", 0.01)
+	minOperationCost = 0.05
+	operationDelay   = 0.01
 	smallOutageSize  = 40
 	// energizedFaultCost is the cost of a close that energizes a hidden fault.
-	energizedFaultCost = 200.0
+	energizedFaultCost = 200
 	// provedFaultCost replaces it for the fault of a failed test. A higher value would
 	// remove one segment for each test, which is too slow for a large set.
-	provedFaultCost = 10.0
+	provedFaultCost = 10
 	// uneliminatedShare scales both without Conditions.EliminatesSuspects, since a failed test then only defers such a close.
 	uneliminatedShare = 0.05
 	// roundsPerHalving is the number of further rounds of an open and a close for each halving of a failed section.
-	roundsPerHalving = GetTuning("ROUNDS", 0.7)
+	roundsPerHalving = 0.7
 	// priorWeight discounts the delay from a prior probability. Many segments of a section that fails cannot be restored at all.
 	priorWeight = 0.5
 )

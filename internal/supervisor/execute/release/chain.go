@@ -29,7 +29,7 @@ func (r *Releaser) isSupplyComing(segment grid.SegmentIndex) bool {
 		arrivesAt := r.ToLocalTime(record.Pending.ReleasedMs) + r.Progress.CommitLatency + r.Links.RoundTrip(sw)
 		suppliedAt, hasClose = max(suppliedAt, arrivesAt)+r.Model.Switches[sw].GetCloseTime(r.Settings.CloseTime)+r.Settings.SenseTime, true
 	}
-	return term.Waits != 0 && hasClose && suppliedAt < r.Now+fieldlink.CommandLifetime-term.ExpiryMargin
+	return hasClose && suppliedAt < r.Now+fieldlink.CommandLifetime-term.ExpiryMargin
 }
 
 // wakeNextCloses advances the plans whose steps a close supplies.

@@ -17,7 +17,6 @@ func (v *planView) buildConditions() *plan.Conditions {
 	conditions := &plan.Conditions{
 		OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime, SupplyDelay: settings.SenseTime / 2,
 		RoundTrip:           v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
-		EliminatesSuspects:  term.Eliminates != 0,
 		HasLineTest:         v.Links.HasLineTest,
 		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
 		GetFaultProbability: v.getFaultProbability,
@@ -63,7 +62,7 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 		travelTime = max(travelTime, v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime())+v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime))
 	}
 	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime
-	return min(term.PriorScale*v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
+	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
 }
 
 // faultRate counts the recent incidents, with weights that decay over stormWindow.

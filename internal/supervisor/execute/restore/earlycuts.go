@@ -6,13 +6,12 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // A cut that is released at the first report of an outage is read back about when the fault has been
-// isolated, so it delays nothing. journal/early-cuts.md has the measurements.
+// isolated, so it adds little delay. journal/early-cuts.md has the measurements.
 
 // minExpectedFaults is the number of hidden faults below which a region is not worth planning in advance.
 const minExpectedFaults = 0.02
@@ -31,7 +30,8 @@ func (v unsettledView) CanEnergize(segment grid.SegmentIndex) bool {
 	return s.awaitsEvidence && !s.holdsFault && v.Draft.SegmentMode(segment) == state.Automatic && release.FindObstacle(v.Term, segment, release.Automatic) == nil
 }
 
-// cutUnsettled plans the regions that await evidence as if they were healthy, and decides only the opens of that plan.
+// cutUnsettled plans the regions that await evidence as if they were healthy, and decides only
+// the opens between parts that this plan supplies in parallel.
 func (v *planView) cutUnsettled() {
 	view, segmentCount, expectedFaults := unsettledView{v}, 0, 0.0
 	for _, segment := range v.area {
@@ -40,11 +40,12 @@ func (v *planView) cutUnsettled() {
 			expectedFaults += v.getFaultProbability(segment)
 		}
 	}
-	if expectedFaults < minExpectedFaults || segmentCount > maxEarlySegments || term.CutsEarly == 0 {
+	if expectedFaults < minExpectedFaults || segmentCount > maxEarlySegments {
 		return
 	}
 	conditions := v.buildConditions()
 	conditions.NeedsLineTest = nil
+	// No close can precede the isolation, which takes about as long as a cut.
 	conditions.GetRemainingTime = func(sw grid.SwitchIndex) time.Duration {
 		if v.IsDeadSwitch(sw) && v.Draft.IsClosed(sw) {
 			return v.Model.Switches[sw].GetOpenTime(conditions.OpenTime) + conditions.RoundTrip
@@ -54,10 +55,9 @@ func (v *planView) cutUnsettled() {
 	result := v.Planner.Plan(view, v.area, plan.Options{PeakScale: v.PeakScale, Conditions: conditions, WorkLimit: plan.DefaultWorkLimit / 4})
 	v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1
 	for _, step := range result.Steps {
-		if term.CutsEarly == 2 && slices.Contains(result.Steps, plan.Step{Switch: step.Switch, Close: true}) || v.Model.Switches[step.Switch].GetCloseTime(v.Settings.CloseTime) > maxEarlyCloseTime {
-			continue
-		}
-		if sides := v.Model.Switches[step.Switch].Segments; !step.Close && view.CanEnergize(sides[grid.From]) && view.CanEnergize(sides[grid.To]) {
+		device := &v.Model.Switches[step.Switch]
+		if !slices.Contains(result.Steps, plan.Step{Switch: step.Switch, Close: true}) && device.GetCloseTime(v.Settings.CloseTime) <= maxEarlyCloseTime &&
+			view.CanEnergize(device.Segments[grid.From]) && view.CanEnergize(device.Segments[grid.To]) {
 			v.addSteps(step)
 		}
 	}

@@ -248,7 +248,7 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 // CanClose implements plan.View.
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
-	return (v.isAvailable(sw) || term.Recloses != 0 && v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
+	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
 		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw)
 }
 
