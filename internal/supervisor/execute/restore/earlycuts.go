@@ -54,6 +54,9 @@ func (v *planView) cutUnsettled() {
 	}
 	result := v.Planner.Plan(view, v.area, plan.Options{PeakScale: v.PeakScale, Conditions: conditions, WorkLimit: plan.DefaultWorkLimit / 4})
 	v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1
+	if result.Limited {
+		return // What fits depends on where the fault is.
+	}
 	for _, step := range result.Steps {
 		device := &v.Model.Switches[step.Switch]
 		if !slices.Contains(result.Steps, plan.Step{Switch: step.Switch, Close: true}) && device.GetCloseTime(v.Settings.CloseTime) <= maxEarlyCloseTime &&
