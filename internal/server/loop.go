@@ -15,7 +15,7 @@ const (
 	// Each turn of the loop takes at most this much from each queue, so that no
 	// queue starves another and timers stay on time.
 	peerBatchSize     = 1024
-	urgentBatchBytes  = 128 << 10
+	urgentBatchBytes  = 96 << 10
 	routineBatchBytes = 1 << 20
 	writeBatchSize    = 64
 	readBatchSize     = 8

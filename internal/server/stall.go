@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// A turn of the event loop longer than slowTurnTime is logged, and the peers get
+	// A turn of the event loop longer than slowTurnTime is logged. From twice that on, the peers get
 	// a busy notice at that interval until it ends.
 	slowTurnTime = 40 * time.Millisecond
 	// slowTurnLogInterval bounds the rate of those log records.
@@ -34,7 +34,7 @@ type stallWatch struct {
 func (w *stallWatch) takeNotice(now time.Duration) bool {
 	turnStart := time.Duration(w.turnStart.Load())
 	fullAt := max(w.budgetFullAt, now) + slowTurnTime*busyRefillDivisor
-	if turnStart == 0 || now-turnStart < slowTurnTime || fullAt-now > maxBusyTime*busyRefillDivisor {
+	if turnStart == 0 || now-turnStart < 2*slowTurnTime || fullAt-now > maxBusyTime*busyRefillDivisor {
 		return false
 	}
 	w.budgetFullAt = fullAt

@@ -218,7 +218,7 @@ func (m *Manager) SetTime(now time.Duration) {
 // Flush sends what is due.
 func (m *Manager) Flush() {
 	m.spreadWitness()
-	m.runShards(func(s *shard) int { return 2 * (len(s.due) + s.queuedCount) }, (*Manager).flushShard)
+	m.runShards(m.countFlushWork, (*Manager).flushShard)
 	for index := range m.shards {
 		m.finishShard(&m.shards[index])
 	}

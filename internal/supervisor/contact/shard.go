@@ -73,6 +73,15 @@ func (m *Manager) beginShard(s *shard) {
 	m.runTimers(s)
 }
 
+// countFlushWork estimates the work of flushShard in statuses, each of which costs about a quarter of a message.
+func (m *Manager) countFlushWork(s *shard) int {
+	count := len(s.due) + s.queuedCount
+	if s.drainAt <= m.now {
+		count += len(s.busyCollectors)
+	}
+	return 4 * count
+}
+
 func (m *Manager) flushShard(s *shard) {
 	for i := 0; i < len(s.due); i++ {
 		m.serviceContact(s.due[i])

@@ -8,7 +8,7 @@ const (
 	switchesPerShard = 8192
 	maxShardCount    = 16
 	// StatusesPerWorker is the least number of statuses or messages that repays waking a worker.
-	StatusesPerWorker = 512
+	StatusesPerWorker = 256
 )
 
 // assignShards returns the shard of each switch. Neighbouring substations are in different ones, since a storm is local.

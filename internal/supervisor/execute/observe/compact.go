@@ -13,6 +13,8 @@ const (
 	// compactionDelay is how long events are kept once both sides of their switch have had lasting supply.
 	// Late reports of the same trips are matched against them meanwhile.
 	compactionDelay = 20 * time.Second
+	// maxCompactionsPerStep bounds the work of one step.
+	maxCompactionsPerStep = 16
 	// A switch beside a lasting outage keeps maxEventCount events before it drops those of its other side.
 	maxEventCount = 64
 )

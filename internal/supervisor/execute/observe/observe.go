@@ -65,7 +65,8 @@ func (o *Observer) Step() []Outcome {
 	o.examineInherited(inheritedCountPerStep)
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
-	o.compactions.RunDue(o.Now, nil, o.compactEvents)
+	compactionCount := 0
+	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep }, o.compactEvents)
 	o.deriveSupply()
 	outcomes := o.outcomes
 	o.outcomes = nil

@@ -1,6 +1,9 @@
 package observe
 
 import (
+	"slices"
+	"time"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -13,25 +16,65 @@ func (o *Observer) deriveSupply() {
 	if len(o.changed) == 0 {
 		return
 	}
-	isDerived := map[grid.SegmentIndex]bool{}
-	for _, seed := range o.changed {
-		if isDerived[seed] {
-			continue
-		}
-		e := o.NewEstimate()
-		section := e.ListSection(seed)
-		for _, segment := range section {
-			isDerived[segment] = true
-			o.recordColdLoads(e, segment, section)
-		}
-		for _, segment := range section {
-			o.recordSupply(e, segment)
+	sections := make([]*sectionSupply, len(o.changed))
+	o.RunByFeeder(o.changed, func(own *term.Term, index int) []grid.SegmentIndex {
+		sections[index] = estimateSupply(own, o.changed[index])
+		return sections[index].segments
+	})
+	for _, section := range sections {
+		if section != nil { // One that spans two feeders may come twice, and then changes nothing more.
+			o.recordSection(section)
 		}
 	}
 	for _, sw := range o.newlyHeld {
 		o.holdBehind(sw)
 	}
 	o.changed, o.newlyHeld = o.changed[:0], o.newlyHeld[:0]
+}
+
+// sectionSupply is the estimate of one section, and what it shows that the log does not hold.
+type sectionSupply struct {
+	estimate *estimate.Estimate
+	segments []grid.SegmentIndex
+	// ended lists the segments with an ended outage, and changed those whose supply or tests have changed.
+	ended, changed []grid.SegmentIndex
+	// stillDead lists the other dead segments, and lossTimes their new values of term.SegmentTimes.LostAfter.
+	stillDead []grid.SegmentIndex
+	lossTimes []time.Duration
+}
+
+// estimateSupply changes nothing, so it can run on a worker.
+func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
+	e := t.NewEstimate()
+	s := &sectionSupply{estimate: e, segments: e.ListSection(seed)}
+	for _, segment := range s.segments {
+		if len(e.ListOutages(segment, t.Draft.Segment(segment).OutageCount)) > 0 {
+			s.ended = append(s.ended, segment)
+		}
+		switch dead, wasDead := isDead(t, e, segment), t.Draft.IsDead(segment); {
+		case dead && wasDead:
+			s.stillDead, s.lossTimes = append(s.stillDead, segment), append(s.lossTimes, t.BoundLossTime(e, segment))
+		case dead || hasVoidTest(e, segment) || wasDead:
+			s.changed = append(s.changed, segment)
+		}
+	}
+	return s
+}
+
+func hasVoidTest(e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(e.ListFailedSets(segment), func(set *estimate.FailedSet) bool { return set.IsVoid })
+}
+
+func (o *Observer) recordSection(s *sectionSupply) {
+	for _, segment := range s.ended {
+		o.recordColdLoads(s.estimate, segment, s.segments)
+	}
+	for index, segment := range s.stillDead {
+		o.Times[segment].LostAfter = s.lossTimes[index]
+	}
+	for _, segment := range s.changed {
+		o.recordSupply(s.estimate, segment)
+	}
 }
 
 // isDead reports that segment has no supply. One that holds a known fault counts as dead until it has outlasted a trip.

@@ -52,7 +52,7 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 		if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
 			survey.conditions = append(survey.conditions, conditionChange{segment, condition})
 		}
-		if !isDead(t, e, segment) || slices.ContainsFunc(e.ListFailedSets(segment), func(set *estimate.FailedSet) bool { return set.IsVoid }) {
+		if !isDead(t, e, segment) || hasVoidTest(e, segment) {
 			survey.outdated = append(survey.outdated, segment)
 		}
 		if t.Draft.Segment(segment).HeldByOpen && slices.ContainsFunc(e.ListOpenedAtLoss(segment), func(sw grid.SwitchIndex) bool {

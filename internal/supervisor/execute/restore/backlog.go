@@ -15,8 +15,9 @@ const (
 	// A segment of typicalWeight is ranked half of maxWeightCredit earlier than one with no load.
 	typicalWeight   = 1000
 	maxWeightCredit = time.Second
-	// backlogHold is how long the leader counts as backlogged after a round was full.
-	backlogHold = time.Second
+	// The leader counts as backlogged for backlogHold after backlogSeedCount segments were due at once.
+	backlogSeedCount = 256
+	backlogHold      = time.Second
 )
 
 // rankDueAreas moves the due areas to the backlog.

@@ -82,7 +82,7 @@ func (r *Restorer) wakeCompetitors() {
 	slices.Sort(r.FreedSources)
 	for _, source := range slices.Compact(r.FreedSources) {
 		for _, segment := range r.competitors[source] {
-			if r.isLimited[segment] {
+			if r.marks[segment].isLimited {
 				r.WakeSegment(segment)
 			}
 		}

@@ -15,6 +15,7 @@ import (
 // decision is the result of planning one area.
 type decision struct {
 	*planView
+	preparation
 	survey observe.Survey
 	// isLimited means that a rating or the voltage limit leaves a segment dead, and backups are the sources around the area.
 	isLimited bool
@@ -23,7 +24,7 @@ type decision struct {
 	approvalFrom int
 }
 
-// decide surveys an area, and chooses its steps. It changes nothing outside the area's loss times.
+// decide surveys an area, and chooses its steps. It changes nothing.
 func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
 	d := &decision{planView: r.newPlanView(area)}
 	if d.survey = observe.SurveyArea(d.Term, d.estimate, area); !d.survey.ChangesInputs() {

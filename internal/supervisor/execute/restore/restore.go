@@ -20,15 +20,12 @@ const (
 	// of work, so that Raft's heartbeats go out under any backlog. Estimating a segment counts as workPerSegment.
 	maxWorkPerStep = plan.DefaultWorkLimit / 2
 	workPerSegment = 500
-	// A round takes no further area once it has maxSegmentsPerRound, or has left maxDeferredPerRound overlapping areas to the next.
-	maxSegmentsPerRound = 1024
-	maxDeferredPerRound = 32
+	// A round starts from at most maxSeedsPerRound segments. Up to minReviewsPerRound more may be due for a review.
+	maxSeedsPerRound   = 1024
+	minReviewsPerRound = 8
 	// The pause after planning an area is a few times the typical cost of doing so.
 	pausePerSegment  = 50 * time.Microsecond
 	pausePerWorkUnit = 50 * time.Nanosecond
-	// reviewInterval is how often dead healthy load is planned again with no event,
-	// since cold load decays and the forecast moves.
-	reviewInterval = 2 * time.Second
 )
 
 // Restorer keeps a plan for every dead area.
@@ -40,15 +37,22 @@ type Restorer struct {
 	backlog         term.Timers[grid.SegmentIndex]
 	backloggedUntil time.Duration
 	// reviews plans areas again in which nothing has happened. Under a backlog, the due areas come first.
-	reviews term.Timers[grid.SegmentIndex]
+	reviews    []review
+	marks      []segmentMark // by segment
+	roundCount uint64
 	// competitors lists, for each source, dead segments that have a use for its capacity.
-	competitors map[grid.SourceIndex][]grid.SegmentIndex
-	// isLimited holds the segments of the areas in which a limit last left load dead.
-	isLimited    map[grid.SegmentIndex]bool
+	competitors  map[grid.SourceIndex][]grid.SegmentIndex
 	transfers    map[grid.SegmentIndex]pacedOutage
 	explanations map[grid.SegmentIndex]explanation
 	faultRate    faultRate
 	workInStep   int
+}
+
+type segmentMark struct {
+	// round is the number of the last round that claimed the segment.
+	round uint64
+	// isLimited means that a limit left load of its area dead then.
+	isLimited bool
 }
 
 // New returns the Restorer of a term.
@@ -56,7 +60,8 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 	return &Restorer{
 		Term: t, observer: observer, releaser: releaser,
 		competitors:  map[grid.SourceIndex][]grid.SegmentIndex{},
-		isLimited:    map[grid.SegmentIndex]bool{},
+		backlog:      term.NewDenseTimers[grid.SegmentIndex](len(t.Model.Segments)),
+		marks:        make([]segmentMark, len(t.Model.Segments)),
 		transfers:    map[grid.SegmentIndex]pacedOutage{},
 		explanations: map[grid.SegmentIndex]explanation{},
 	}
@@ -67,34 +72,39 @@ func (r *Restorer) Step() {
 	r.wakeCompetitors()
 	r.pauseFailedTransfers()
 	r.workInStep = 0
-	for isFirst := true; r.workInStep < maxWorkPerStep && r.getAreaDeadline() <= r.Now; isFirst = false {
-		r.reconcileAreas(r.collectAreas(isFirst))
+	for r.workInStep < maxWorkPerStep && r.getAreaDeadline() <= r.Now {
+		r.reconcileAreas(r.collectAreas(r.takeSeeds()))
 	}
 }
 
-// collectAreas returns a round of the due areas. With needsReview, it has a due review even if it is full.
-func (r *Restorer) collectAreas(needsReview bool) *round {
-	current := &round{}
-	var deferred []grid.SegmentIndex
-	addSeed := func(seed grid.SegmentIndex) {
-		if r.Draft.IsDead(seed) && !r.addArea(current, r.findArea([]grid.SegmentIndex{seed})) {
-			deferred = append(deferred, seed)
-		}
-	}
-	hasRoom := func() bool {
-		return len(current.isClaimed) < maxSegmentsPerRound && len(deferred) < maxDeferredPerRound
-	}
+// takeSeeds returns the dead segments from which the next round starts.
+func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
 	r.rankDueAreas()
-	if r.backlog.RunDue(r.Now, hasRoom, addSeed); r.hasBacklog() {
+	r.backlog.RunDue(r.Now, func() bool { return len(seeds) < maxSeedsPerRound }, func(seed grid.SegmentIndex) { seeds = append(seeds, seed) })
+	if len(seeds) >= backlogSeedCount {
 		r.backloggedUntil = r.Now + backlogHold
+	}
+	if r.hasBacklog() {
 		r.Counters["planning_round_full"]++
 	}
-	r.reviews.RunDue(r.Now, func() bool { return needsReview || hasRoom() }, func(seed grid.SegmentIndex) {
-		needsReview = false
-		addSeed(seed)
+	seeds = r.takeReviews(seeds, max(minReviewsPerRound, backlogSeedCount-len(seeds)))
+	return slices.DeleteFunc(seeds, func(seed grid.SegmentIndex) bool { return !r.Draft.IsDead(seed) })
+}
+
+// collectAreas returns a round of the areas of seeds. One that overlaps an earlier one is left to the next round.
+func (r *Restorer) collectAreas(seeds []grid.SegmentIndex) *round {
+	areas := make([][]grid.SegmentIndex, len(seeds))
+	r.RunByFeeder(seeds, func(own *term.Term, index int) []grid.SegmentIndex {
+		areas[index] = r.copyWithTerm(own).findArea(seeds[index : index+1])
+		return areas[index]
 	})
-	r.wakeArea(slices.DeleteFunc(deferred, func(seed grid.SegmentIndex) bool { return current.isClaimed[seed] }))
-	r.workInStep += workPerSegment * len(current.isClaimed)
+	current := r.startRound()
+	for index, area := range areas {
+		if area != nil && !r.isClaimed(seeds[index]) {
+			r.addArea(current, area)
+		}
+	}
+	r.wakeArea(slices.DeleteFunc(seeds, r.isClaimed))
 	return current
 }
 
@@ -107,27 +117,27 @@ func (r *Restorer) NextDeadline() time.Duration {
 }
 
 func (r *Restorer) getAreaDeadline() time.Duration {
-	return min(r.DueAreas.GetDeadline(), max(r.backlog.GetDeadline(), r.Now), r.reviews.GetDeadline())
+	return min(r.DueAreas.GetDeadline(), max(r.backlog.GetDeadline(), r.Now), r.getReviewDeadline())
 }
 
 // reconcileAreas brings the plans of the areas of a round up to date.
 func (r *Restorer) reconcileAreas(current *round) {
 	var final, contested []*decision
-	for _, d := range r.decideAreas(current) {
-		if r.findJointArea(d) == nil {
+	for _, d := range r.decideAreas(current, true) {
+		if !d.isContested {
 			final = append(final, d)
 		} else {
 			contested = append(contested, d)
 		}
 	}
 	r.applyDecisions(final)
-	joint := &round{}
+	joint := r.startRound()
 	for _, d := range contested {
 		if area := r.findJointArea(d); area == nil || !r.addArea(joint, area) {
-			r.wakeArea(slices.DeleteFunc(d.area, func(segment grid.SegmentIndex) bool { return joint.isClaimed[segment] }))
+			r.wakeArea(slices.DeleteFunc(d.area, r.isClaimed))
 		}
 	}
-	r.applyDecisions(r.decideAreas(joint))
+	r.applyDecisions(r.decideAreas(joint, false))
 }
 
 // applyDecision logs a decision, and schedules the next one for its area.
@@ -137,9 +147,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.MarkPlanned(segment, notBefore)
 		r.Times[segment].LostAfter = d.segments[index].lostAfter
 		delete(r.explanations, segment)
-		if delete(r.isLimited, segment); d.isLimited {
-			r.isLimited[segment] = true
-		}
+		r.marks[segment].isLimited = d.isLimited
 		r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))
 	}
 	if r.IsDebugging() {
@@ -149,9 +157,11 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.wakeArea(d.area)
 		return
 	}
-	r.releaser.AmendPlans(d.ownPlans, d.listProposals())
-	wakeAt := r.pollArea(d)
-	if d.isLimited && len(d.steps) == 0 {
+	r.releaser.AmendPlans(d.ownPlans, d.proposals)
+	for _, poll := range d.polls {
+		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)
+	}
+	if d.transfer != nil {
 		r.startTransfer(d)
 	}
 	if d.isLimited || len(d.steps) > 0 {
@@ -160,10 +170,9 @@ func (r *Restorer) applyDecision(d *decision) {
 	if !slices.ContainsFunc(d.area, d.mayChangeByItself) {
 		return
 	}
-	// Every member keeps a timer, since any of them may be restored before it fires.
-	for _, segment := range d.area {
-		if r.reviews.Schedule(segment, r.Now+reviewInterval); wakeAt < r.Now+reviewInterval {
-			r.DueAreas.Schedule(segment, wakeAt)
+	if r.scheduleReview(d.area); d.wakeAt < r.Now+reviewInterval {
+		for _, segment := range d.area { // Any of them may be restored before then.
+			r.DueAreas.Schedule(segment, d.wakeAt)
 		}
 	}
 }

@@ -2,53 +2,83 @@ package restore
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
 // round is a set of disjoint areas that are decided at the same time, from the same draft. No decision
 // sees what the others reserve, so one whose inputs an earlier one has changed is made again.
 type round struct {
-	areas     [][]grid.SegmentIndex
-	isClaimed map[grid.SegmentIndex]bool
+	areas [][]grid.SegmentIndex
+}
+
+// startRound ends the claims of the last round.
+func (r *Restorer) startRound() *round {
+	r.roundCount++
+	return &round{}
+}
+
+func (r *Restorer) isClaimed(segment grid.SegmentIndex) bool {
+	return r.marks[segment].round == r.roundCount
 }
 
 // addArea claims the segments of area, and marks them as planned. It returns false if another area has claimed any.
 func (r *Restorer) addArea(current *round, area []grid.SegmentIndex) bool {
-	if slices.ContainsFunc(area, func(segment grid.SegmentIndex) bool { return current.isClaimed[segment] }) {
+	if slices.ContainsFunc(area, r.isClaimed) {
 		return false
 	}
-	if current.isClaimed == nil {
-		current.isClaimed = make(map[grid.SegmentIndex]bool, len(area))
-	}
 	for _, segment := range area {
-		current.isClaimed[segment] = true
+		r.marks[segment].round = r.roundCount
 		r.MarkPlanned(segment, r.Now)
-		r.reviews.Cancel(segment)
 		r.backlog.Cancel(segment)
 	}
 	current.areas = append(current.areas, area)
 	return true
 }
 
+// copyWithTerm returns the Restorer through which a worker reads.
+func (r *Restorer) copyWithTerm(own *term.Term) *Restorer {
+	releaser, restorer := *r.releaser, *r
+	releaser.Term, restorer.Term, restorer.releaser = own, own, &releaser
+	return &restorer
+}
+
+// preparation is what applying a decision needs beyond its steps. A worker derives it too, so that little is left to do serially.
+type preparation struct {
+	// isContested means that the area is to be planned again together with its competitors.
+	isContested bool
+	proposals   []release.Proposal
+	polls       []poll
+	// wakeAt is when a timeout changes what the area can be planned with, or term.NoDeadline.
+	wakeAt   time.Duration
+	transfer *transferChoice
+}
+
 // decideAreas returns the decisions of a round, in the order of its areas.
-func (r *Restorer) decideAreas(current *round) []*decision {
+func (r *Restorer) decideAreas(current *round, mayJoin bool) []*decision {
 	decisions := make([]*decision, len(current.areas))
-	copies := make([]*Restorer, min(len(decisions), len(r.WorkerTools)))
-	for worker := range copies {
-		shared, releaser, restorer := *r.Term, *r.releaser, *r
-		shared.Tools, releaser.Term, restorer.Term, restorer.releaser = r.WorkerTools[worker], &shared, &shared, &releaser
-		copies[worker] = &restorer
-	}
-	r.Workers.RunTasks(len(decisions), func(worker, task int) { decisions[task] = copies[worker].decide(current.areas[task]) })
+	r.RunOnWorkers(len(decisions), func(own *term.Term, task int) {
+		reader := r.copyWithTerm(own)
+		d := reader.decide(current.areas[task])
+		if d.isContested = mayJoin && reader.findJointArea(d) != nil; !d.isContested && !d.survey.ChangesInputs() {
+			d.proposals, d.wakeAt = d.listProposals(), d.choosePolls()
+			d.transfer = reader.chooseTransfer(d)
+		}
+		decisions[task] = d
+	})
+	segmentCount, plannerRunCount := 0, 0
 	for _, d := range decisions {
 		d.Term, d.releaser = r.Term, r.releaser
-		r.workInStep += d.work
-		r.Counters["area_decided"]++
-		r.Counters["area_segments_decided"] += uint64(len(d.area))
-		r.Counters["planner_run"] += uint64(d.plannerRunCount)
+		r.workInStep += d.work + workPerSegment*len(d.area)
+		segmentCount, plannerRunCount = segmentCount+len(d.area), plannerRunCount+d.plannerRunCount
 	}
+	r.Counters["area_decided"] += uint64(len(decisions))
+	r.Counters["area_segments_decided"] += uint64(segmentCount)
+	r.Counters["planner_run"] += uint64(plannerRunCount)
 	return decisions
 }
 
@@ -61,7 +91,7 @@ func (r *Restorer) isOutdated(d *decision, usedSources map[grid.SourceIndex]bool
 
 // reservesCapacity reports that d has a close which no logged plan holds yet.
 func (d *decision) reservesCapacity() bool {
-	return slices.ContainsFunc(d.steps, func(step plan.Step) bool { return step.Close && !d.Draft.IsReserved(step.Switch) })
+	return d.transfer != nil && len(d.transfer.Steps) > 0 || slices.ContainsFunc(d.steps, func(step plan.Step) bool { return step.Close && !d.Draft.IsReserved(step.Switch) })
 }
 
 // applyDecisions applies the decisions of one round in order, and has the outdated ones made again.

@@ -62,24 +62,36 @@ func (r *Restorer) putTransferPace(segment grid.SegmentIndex, pace transferPace)
 	r.transfers[segment] = pacedOutage{r.Draft.Segment(segment).Incident, pace}
 }
 
-// startTransfer starts, in parallel, the next transfers of live load that let more of a settled area
-// be picked up. The pickup is planned when they are done, so the interrupted customers
-// can always return to their own feeder.
-func (r *Restorer) startTransfer(d *decision) {
+// transferChoice is a plan that may move live load, and the number of transfers that its outage has had.
+type transferChoice struct {
+	plan.Result
+	earlierCount int
+}
+
+// chooseTransfer plans a settled area that lacks capacity with transfers allowed. It returns nil if none may start now.
+func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
+	if !d.isLimited || len(d.steps) > 0 {
+		return nil
+	}
 	transferCount := 0
 	for _, segment := range d.area {
 		pace := r.findTransferPace(segment)
 		if d.isUnsettled(segment) || r.Now < pace.notBefore || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
 			return !r.releaser.IsStalled(r.Draft.ActivePlan(id))
 		}) {
-			return
+			return nil
 		}
 		transferCount = max(transferCount, pace.count)
 	}
-	d.allowsApproval, d.isAutomaticOnly, d.work = false, true, 0
-	next := transferPace{transferCount, r.Now + term.TransferInterval}
-	result := d.planPickups(plan.Options{MoveLiveLoad: true, CanResupply: r.releaser.CanResupply})
-	r.workInStep += d.work
+	d.allowsApproval, d.isAutomaticOnly = false, true
+	return &transferChoice{d.planPickups(plan.Options{MoveLiveLoad: true, CanResupply: r.releaser.CanResupply}), transferCount}
+}
+
+// startTransfer starts, in parallel, the next transfers of live load that let more of a settled area
+// be picked up. The pickup is planned when they are done, so the interrupted customers
+// can always return to their own feeder.
+func (r *Restorer) startTransfer(d *decision) {
+	result, next := d.transfer, transferPace{d.transfer.earlierCount, r.Now + term.TransferInterval}
 	for index, step := range result.Steps {
 		if !step.UnderLoad || slices.ContainsFunc(result.Prerequisites[index], func(earlier int) bool { return result.Steps[earlier].Close }) {
 			continue

@@ -113,12 +113,9 @@ func New(config Config, now time.Duration) *Term {
 	t := &Term{
 		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, config.Workers), Now: now, Since: now, steadySince: now,
 		Times:  slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)),
-		Agenda: Agenda{areas: make([]areaPace, len(model.Segments))},
+		Agenda: Agenda{DueAreas: NewDenseTimers[grid.SegmentIndex](len(model.Segments)), areas: make([]areaPace, len(model.Segments))},
 	}
 	// Records round their times up, and those of this term must be later. An election takes longer than that.
-	for _, tools := range t.WorkerTools {
-		tools.Estimates.Reset()
-	}
 	t.Draft.Begin(now, time.UnixMilli(t.Draft.WallMS()), t.Draft.Version)
 	t.Draft.AdvanceLogTime(t.Draft.LogTime(now) + 2*time.Millisecond)
 	for i := range model.Switches {
@@ -137,6 +134,9 @@ func New(config Config, now time.Duration) *Term {
 // SetClocks starts a step.
 func (t *Term) SetClocks(now time.Duration, wall time.Time, progress Progress) {
 	t.Now, t.Wall, t.Progress = now, wall, progress
+	for _, tools := range t.WorkerTools {
+		tools.Estimates.Reset()
+	}
 	t.Draft.Begin(now, wall, progress.NextIndex)
 	t.catchUpLogTime()
 }

@@ -9,13 +9,15 @@ import (
 // NoDeadline is later than every event.
 const NoDeadline = time.Duration(math.MaxInt64)
 
-type timer[K comparable] struct {
+type timerKey interface{ ~int32 | ~uint64 }
+
+type timer[K timerKey] struct {
 	due      time.Duration
 	sequence uint64
 	key      K
 }
 
-type timerHeap[K comparable] []timer[K]
+type timerHeap[K timerKey] []timer[K]
 
 func (h timerHeap[K]) Len() int { return len(h) }
 func (h timerHeap[K]) Less(i, j int) bool {
@@ -31,33 +33,63 @@ func (h *timerHeap[K]) Pop() any {
 }
 
 // Timers keeps the earliest due time of each key. Ties fire in scheduling order.
-type Timers[K comparable] struct {
-	heap     timerHeap[K]
-	due      map[K]time.Duration
+type Timers[K timerKey] struct {
+	heap timerHeap[K]
+	due  map[K]time.Duration
+	// denseDue, if not nil, replaces due. It holds each time less notDue.
+	denseDue []time.Duration
 	sequence uint64
+}
+
+// notDue is the due time of a key that has none.
+const notDue = NoDeadline
+
+// NewDenseTimers returns Timers for the keys below keyCount, which are faster than the zero value when many are in use.
+func NewDenseTimers[K timerKey](keyCount int) Timers[K] {
+	return Timers[K]{denseDue: make([]time.Duration, keyCount)}
+}
+
+func (t *Timers[K]) getDue(key K) time.Duration {
+	if t.denseDue != nil {
+		return t.denseDue[key] + notDue
+	}
+	if due, exists := t.due[key]; exists {
+		return due
+	}
+	return notDue
+}
+
+func (t *Timers[K]) setDue(key K, due time.Duration) {
+	switch {
+	case t.denseDue != nil:
+		t.denseDue[key] = due - notDue
+	case due == notDue:
+		delete(t.due, key)
+	case t.due == nil:
+		t.due = map[K]time.Duration{key: due}
+	default:
+		t.due[key] = due
+	}
 }
 
 // Schedule makes key due at a time, unless it is due earlier.
 func (t *Timers[K]) Schedule(key K, due time.Duration) {
-	if earlier, ok := t.due[key]; ok && earlier <= due {
+	if t.getDue(key) <= due {
 		return
 	}
-	if t.due == nil {
-		t.due = map[K]time.Duration{}
-	}
-	t.due[key] = due
+	t.setDue(key, due)
 	t.sequence++
 	t.heap = append(t.heap, timer[K]{due, t.sequence, key})
 	heap.Fix(&t.heap, len(t.heap)-1)
 }
 
 // Cancel removes key.
-func (t *Timers[K]) Cancel(key K) { delete(t.due, key) }
+func (t *Timers[K]) Cancel(key K) { t.setDue(key, notDue) }
 
 // GetDeadline returns the earliest due time, or NoDeadline.
 func (t *Timers[K]) GetDeadline() time.Duration {
 	for len(t.heap) > 0 {
-		if due, ok := t.due[t.heap[0].key]; ok && due == t.heap[0].due {
+		if due := t.getDue(t.heap[0].key); due == t.heap[0].due {
 			return due
 		}
 		heap.Pop(&t.heap)
@@ -70,7 +102,7 @@ func (t *Timers[K]) RunDue(now time.Duration, hasBudget func() bool, handle func
 	for t.GetDeadline() <= now && (hasBudget == nil || hasBudget()) {
 		key := t.heap[0].key
 		heap.Pop(&t.heap)
-		delete(t.due, key)
+		t.Cancel(key)
 		handle(key)
 	}
 }

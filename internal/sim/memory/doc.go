@@ -1,2 +1,0 @@
-// Package memory asks the kernel for huge pages, which reduce the TLB misses of a large simulation.
-package memory
