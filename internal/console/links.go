@@ -90,7 +90,7 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	if sample.HasLineTestMismatch {
 		l.mismatched = append(l.mismatched, sw)
 	}
-	if advice.IsSilent(sample.UplinkAge, sample.DownlinkAge) {
+	if advice.IsSilent(sample.UplinkAge, sample.DownlinkAge, sample.Heartbeat) {
 		collector.SilentCount++
 		l.silent = append(l.silent, silentController{sw, max(sample.UplinkAge, sample.DownlinkAge)})
 	}

@@ -12,8 +12,8 @@ type urgency uint8
 
 const (
 	urgencyRoutine  urgency = iota
-	urgencyEvidence         // a loss of voltage that helps to locate the fault, or is at an open switch; a completed close
-	urgencyMove             // any other move or result
+	urgencyEvidence         // a loss of voltage that helps to locate the fault, or is at an open switch
+	urgencyMove             // a move, or a command's result
 )
 
 // changeReport schedules the reports of the changes that the leader has not acknowledged.
@@ -30,16 +30,15 @@ func (r *changeReport) getDeadline() time.Duration { return max(r.dueAt, r.settl
 
 // observeChange schedules the report of the difference from the previous reading.
 func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading) {
-	s, p := &c.sensor, c.pacing
+	s, u, p := &c.sensor, &c.uplink, c.pacing
 	var hasLost, hasReturned bool
 	for side, isLive := range s.Event.Live {
 		hasLost, hasReturned = hasLost || !isLive && previous.Event.Live[side], hasReturned || isLive && !previous.Event.Live[side]
 	}
-	if u := &c.uplink; s.SagCount != previous.SagCount {
-		u.quietUntil = now + time.Duration(p.SagBursts)*max(u.schedule.BurstTime-p.MinDeferBurst, 0)
-		u.hasSagged = true
+	hasMoved, deferral := s.Event.Closed != previous.Event.Closed, fieldlink.GetMaxDeferral(u.schedule.BurstTime)
+	if s.SagCount != previous.SagCount { // A fault nearby is about to need the collector.
+		u.hasSagged, u.quietUntil = true, now+deferral*3/10
 	}
-	hasMoved := s.Event.Closed != previous.Event.Closed
 	switch {
 	case hasMoved && s.isDead() && !hasLost, s.Event.Closed && s.Event.Live == [2]bool{true, true}:
 		c.changes.settledAt = 0
@@ -48,32 +47,21 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	}
 	switch {
 	case hasMoved:
-		c.scheduleReport(now, c.getMoveUrgency())
-	case hasLost && !s.Event.Closed:
-		c.scheduleReport(now, urgencyEvidence)
-	case hasLost && s.isDead() && c.isEvidenceNeeded():
+		c.scheduleReport(now, urgencyMove)
+	case hasLost && (!s.Event.Closed || s.isDead() && c.isEvidenceNeeded()):
 		c.scheduleReport(now, urgencyEvidence)
 	case hasLost:
-		span := time.Duration(p.DeferSize) * max(c.uplink.schedule.BurstTime-p.MinDeferBurst, 0) / 100
-		c.scheduleReport(now+c.drawDelay(span/4, span), urgencyRoutine)
+		c.scheduleReport(now+c.drawDelay(deferral/4, deferral), urgencyRoutine)
 	case s.Local != previous.Local:
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:
-		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+time.Duration(p.ReturnSize)*c.uplink.schedule.BurstTime/100), urgencyRoutine)
+		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+deferral), urgencyRoutine)
 	}
 }
 
-// getMoveUrgency returns the urgency of the latest move or result.
-func (c *Controller) getMoveUrgency() urgency {
-	if event := &c.sensor.Event; event.Closed && event.Cause == switchio.CauseCommand && c.actuator.result == fieldlink.ResultDone {
-		return urgency(c.pacing.CloseUrgency)
-	}
-	return urgencyMove
-}
-
-// isEvidenceNeeded reports that fault current is known to have entered an adjacent segment.
+// isEvidenceNeeded reports that this switch is the last on the path of the fault current, or branches off that path.
 func (c *Controller) isEvidenceNeeded() bool {
-	if sides := &c.isolation.sides; c.pacing.PathDefer > 0 && (sides[fromSide].own.isIn || sides[toSide].own.isIn) {
+	if sides := &c.isolation.sides; sides[fromSide].own.isIn || sides[toSide].own.isIn {
 		return c.isFaulted(fromSide) || c.isFaulted(toSide)
 	}
 	from, _ := c.sumEvidence(fromSide)
@@ -88,22 +76,6 @@ func (c *Controller) promoteLossReport(now time.Duration) {
 	}
 }
 
-// getChangeDetourCount returns through how many peers the report of the changes is copied.
-func (c *Controller) getChangeDetourCount() int {
-	count := int(c.uplink.schedule.DetourCount)
-	switch r := &c.changes; {
-	case r.sentCount > 1 && r.urgency == urgencyMove:
-		return max(min(count, c.pacing.RetryDetours), min(r.sentCount-2, 1))
-	case r.sentCount > 1:
-		return min(count, c.pacing.RetryDetours)
-	case r.urgency == urgencyEvidence:
-		return min(count, c.pacing.EvidenceDetours)
-	case r.urgency == urgencyRoutine:
-		return min(count, c.pacing.RoutineDetours)
-	}
-	return count
-}
-
 // scheduleReport merges a change with those that are unacknowledged. The earlier time and the higher urgency apply.
 func (c *Controller) scheduleReport(at time.Duration, u urgency) {
 	r := &c.changes
@@ -113,30 +85,35 @@ func (c *Controller) scheduleReport(at time.Duration, u urgency) {
 
 // advanceChangeTimer reports whether a report of the changes is due, and schedules its retry.
 func (c *Controller) advanceChangeTimer(now time.Duration) bool {
-	r := &c.changes
+	r, schedule := &c.changes, &c.uplink.schedule
 	if now < r.getDeadline() {
 		return false
+	}
+	wait := (schedule.RoundTrip + schedule.BurstTime) << r.sentCount
+	if r.urgency < urgencyMove {
+		wait *= time.Duration(c.pacing.RoutineRetryFactor)
+	}
+	if r.dueAt = Never; wait < schedule.Heartbeat {
+		r.dueAt = now + c.drawDelay(wait, wait*9/8)
 	}
 	if r.sentCount++; r.sentCount > 1 {
 		c.counters.add(eventRetries)
 	}
-	r.dueAt = Never
-	if wait := c.getRetryWait(); wait < c.uplink.schedule.Heartbeat {
-		r.dueAt = now + c.drawDelay(wait, wait*9/8)
-	}
 	return true
 }
 
-// getRetryWait returns how long the report that was just sent waits for its acknowledgement.
-func (c *Controller) getRetryWait() time.Duration {
-	r, p, roundTrip, burstTime := &c.changes, c.pacing, c.uplink.schedule.RoundTrip, c.uplink.schedule.BurstTime
-	switch {
-	case r.urgency < urgencyMove:
-		return (time.Duration(p.RoutineRoundTrips)*roundTrip + time.Duration(p.RoutineBursts)*burstTime) << (r.sentCount - 1)
-	case r.sentCount < p.UrgentCopies:
-		return max(p.CopyGap, burstTime)
+// getChangeDetourCount returns through how many peers the report that advanceChangeTimer has just counted is copied.
+func (c *Controller) getChangeDetourCount() int {
+	switch r, count := &c.changes, int(c.uplink.schedule.DetourCount); {
+	case r.urgency == urgencyMove && r.sentCount == 1:
+		return count
+	case r.urgency == urgencyMove && r.sentCount > 2: // The uplink has probably failed.
+		return 1
+	case r.urgency == urgencyRoutine && r.sentCount == 1:
+		return 0
+	default:
+		return min(count, 1)
 	}
-	return (roundTrip + burstTime) << (r.sentCount - p.UrgentCopies)
 }
 
 // endChangeReport stops the retries once the leader holds the present state, and has committed every event.

@@ -135,7 +135,7 @@ func (c *Controller) endCommand(now time.Duration, result fieldlink.Result) {
 
 func (c *Controller) recordResult(now time.Duration, result fieldlink.Result) {
 	c.actuator.result = result
-	c.scheduleReport(now, c.getMoveUrgency())
+	c.scheduleReport(now, urgencyMove)
 	c.counters.results[result]++
 	c.logger.Debug("command finished", "epoch", c.durable.epoch, "result", result)
 }

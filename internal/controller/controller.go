@@ -61,7 +61,6 @@ type Controller struct {
 	output       Output
 	// envelopes holds other nodes' datagrams until the next Flush.
 	envelopes []fieldlink.Datagram
-	gathering gathering
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
 
@@ -100,7 +99,6 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		sensor:       sensor{senseTime: config.SenseTime},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
-		gathering:    gathering{dueAt: Never},
 		pacing:       &defaultPacing,
 		logger:       config.Logger,
 	}
@@ -143,7 +141,7 @@ func (c *Controller) HandleReading(now time.Duration, reading switchio.Reading) 
 func (c *Controller) HandleDatagram(now time.Duration, data []byte) {
 	if c.sensor.isAttached {
 		echo := c.uplink.echo
-		fieldlink.UnpackDatagram(data, func(sealed []byte) { c.handleSealedDatagram(now, sealed) })
+		c.handleSealedDatagram(now, fieldlink.UnpackDatagram(data))
 		if c.uplink.echo != echo {
 			c.uplink.lastHop, _, _ = fieldlink.ParseHeader(data)
 		}
@@ -155,7 +153,7 @@ func (c *Controller) handleSealedDatagram(now time.Duration, data []byte) {
 	switch {
 	case err != nil:
 	case fieldlink.IsForward(data):
-		c.handleForward(now, from, payload)
+		err = c.handleForward(from, payload)
 	case !from.IsReplica():
 		var report fieldlink.PeerReport
 		if err = report.Decode(payload); err == nil {
@@ -201,7 +199,7 @@ func (c *Controller) NextDeadline() time.Duration {
 	if !c.sensor.isAttached {
 		return Never
 	}
-	return min(c.getUplinkDeadline(), c.gathering.dueAt, c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
+	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink.Downlink) {
@@ -232,7 +230,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 	if asked := newReceivedStamp(now, m); isNewGrant || (m.Poll || hasCommand) && (asked.clock != u.asked.clock || asked.stamp > u.asked.stamp) {
 		replyAt := max(now, u.replyAfter)
 		if isNewCommand {
-			replyAt += c.pacing.CommandReplyDelay + time.Duration(c.pacing.CommandReplySize)*u.schedule.BurstTime/100
+			replyAt += c.pacing.CommandReplyDelay + u.schedule.BurstTime/2
 		}
 		u.asked, u.replyAt, u.replyUsesDetours = asked, min(u.replyAt, replyAt), m.UsesDetours
 	}

@@ -10,25 +10,18 @@ import (
 // maxForwardBacklog is the transmission time in the radio's queue from which other nodes' datagrams are dropped.
 const maxForwardBacklog = 100 * time.Millisecond
 
-// handleForward queues the datagrams of a forward. A replica's go to controllers, and a peer's go to replicas.
+// handleForward queues the datagram of a forward. A replica's goes to a controller, and a peer's to a replica.
 // With more than fieldlink.MaxNearDetours detours, a peer's own datagram also goes on through one other peer.
-func (c *Controller) handleForward(now time.Duration, sender fieldlink.Address, payload []byte) {
-	for inner := range fieldlink.SplitDatagrams(payload) {
-		from, to, ok := fieldlink.ParseHeader(inner)
-		if !ok || from.IsReplica() != sender.IsReplica() || from.IsReplica() == to.IsReplica() {
-			c.counters.countDrop(fieldlink.ErrMisaddressed)
-			continue
-		}
-		if flags, _, _ := fieldlink.PeekReport(fieldlink.PeekPayload(inner)); to.IsReplica() && c.isGathered(flags) {
-			c.gathering.headUntil = now + time.Minute
-			c.gatherDatagram(now, to, inner)
-			continue
-		}
-		c.envelopes = append(c.envelopes, fieldlink.BuildEnvelope(c.storage.address, to, fieldlink.AppendDatagram(nil, inner)))
-		if from == sender && to.IsReplica() && c.uplink.schedule.DetourCount > fieldlink.MaxNearDetours {
-			c.extendDetour(sender, inner)
-		}
+func (c *Controller) handleForward(sender fieldlink.Address, data []byte) error {
+	from, to, ok := fieldlink.ParseHeader(data)
+	if !ok || from.IsReplica() != sender.IsReplica() || from.IsReplica() == to.IsReplica() {
+		return fieldlink.ErrMisaddressed
 	}
+	c.envelopes = append(c.envelopes, fieldlink.BuildEnvelope(c.storage.address, to, data))
+	if from == sender && to.IsReplica() && c.uplink.schedule.DetourCount > fieldlink.MaxNearDetours {
+		c.extendDetour(sender, data)
+	}
+	return nil
 }
 
 // extendDetour queues a forward of the datagram of origin to a peer on the far side of this switch.
@@ -45,9 +38,6 @@ func (c *Controller) extendDetour(origin fieldlink.Address, data []byte) {
 }
 
 func (c *Controller) sendEnvelopes(now time.Duration) {
-	if now >= c.gathering.dueAt {
-		c.closeGathering()
-	}
 	for _, envelope := range c.envelopes {
 		if c.linkIdleAt-now < maxForwardBacklog {
 			c.transmit(now, envelope)

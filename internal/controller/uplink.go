@@ -143,16 +143,12 @@ func (c *Controller) sendReport(now time.Duration) {
 	if u.replyAt != Never && !report.Flags.Has(fieldlink.FlagReply) { // Any report that echoes the leader serves as the reply.
 		report.Flags |= fieldlink.FlagReply | fieldlink.FlagWitnessSaved.If(c.storage.saveAt == Never)
 		if u.replyAt, u.replyAfter = Never, now+c.pacing.ReplyGap; u.replyUsesDetours {
-			detourCount = max(detourCount, min(int(u.schedule.DetourCount), c.pacing.ReplyDetours), 1)
+			detourCount = max(detourCount, 1)
 		}
 	}
 	report.Flags |= fieldlink.FlagSag.If(u.hasSagged) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
 	report.ProbeGap, u.probeGap, u.hasSagged = u.probeGap, 0, false
-	if datagram := c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report); c.isGathered(report.Flags) && u.unansweredCount == 1 && c.changes.urgency < urgencyEvidence {
-		c.sendGathered(now, datagram)
-	} else {
-		c.transmit(now, datagram)
-	}
+	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
 	c.sendDetours(now, &report, replica, detourCount)
 	c.counters.add(statusesSent)
 }
@@ -162,7 +158,7 @@ func (c *Controller) buildScheduledReport(now time.Duration) (report fieldlink.R
 	u := &c.uplink
 	report = c.sampleReport(now, u.echo)
 	const answeredGroups = fieldlink.AllGroups &^ (fieldlink.GroupWitness | fieldlink.GroupCurrent)
-	if !report.Flags.Has(answeredGroups) && now-c.history.acknowledgedTime < time.Duration(c.pacing.HeartbeatsPerAnswer)*u.schedule.Heartbeat {
+	if !report.Flags.Has(answeredGroups) && now-c.history.acknowledgedTime < fieldlink.HeartbeatsPerAnswer*u.schedule.Heartbeat {
 		return report, u.leader
 	}
 	if u.unansweredCount++; u.unansweredCount == 1 {

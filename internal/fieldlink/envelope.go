@@ -1,10 +1,5 @@
 package fieldlink
 
-import (
-	"encoding/binary"
-	"iter"
-)
-
 // A detour takes a datagram through a neighbour's uplink, whose delay and loss are independent of the
 // direct one's. The first hop is a forward, which only a replica or a granted peer can seal. The second is
 // an envelope, which needs no tag. The datagram inside stays sealed end to end, so the neighbour can only drop or delay it.
@@ -12,52 +7,31 @@ import (
 // MaxNearDetours is the highest Schedule.DetourCount at which detours pass through only one controller. Above it, some pass through two.
 const MaxNearDetours = 3
 
-// IsForward reports whether the payload of a datagram that Open has accepted is a list of datagrams to pass on.
+// IsForward reports whether the payload of a datagram that Open has accepted is a datagram to pass on.
 func IsForward(data []byte) bool { return data[0] == kindForward }
 
-// SplitDatagrams returns the datagrams in the payload of a forward or an envelope, up to the first invalid length.
-func SplitDatagrams(payload []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for rest := payload; ; {
-			length, size := binary.Uvarint(rest)
-			if size <= 0 || length > uint64(len(rest)-size) || !yield(rest[size:size+int(length)]) {
-				return
-			}
-			rest = rest[size+int(length):]
-		}
-	}
-}
-
-// AppendDatagram appends data to the payload of a forward or an envelope.
-func AppendDatagram(payload, data []byte) []byte {
-	return append(appendUvarints(payload, uint64(len(data))), data...)
-}
-
-// BuildEnvelope returns the datagram that carries payload, a list of datagrams, over the last hop to their receiver.
+// BuildEnvelope returns the datagram that carries payload, a sealed datagram, over the last hop to its receiver.
 func BuildEnvelope(from, to Address, payload []byte) Datagram {
 	data := append(make([]byte, 0, maxHeaderBytes+len(payload)), kindEnvelope)
 	return Datagram{To: to, Data: append(appendUvarints(data, 0, uint64(from), uint64(to)), payload...)}
 }
 
-// UnpackDatagram calls handle with each datagram in data if that is an envelope, and otherwise with data itself.
-func UnpackDatagram(data []byte, handle func([]byte)) {
+// UnpackDatagram returns the datagram in data if that is an envelope, and otherwise data itself.
+func UnpackDatagram(data []byte) []byte {
 	if len(data) > 0 && data[0] == kindEnvelope {
-		if _, payload, err := splitDatagram(data); err == nil {
-			for inner := range SplitDatagrams(payload) {
-				handle(inner)
-			}
-			return
+		if _, inner, err := splitDatagram(data); err == nil {
+			return inner
 		}
 	}
-	handle(data)
+	return data
 }
 
 // SealForward returns the datagram that has the controller via pass inner on to its receiver.
 func (e *ReplicaEndpoint) SealForward(via Address, inner []byte) Datagram {
-	return e.seal(kindForward, via, AppendDatagram(make([]byte, 0, usualPayloadBytes), inner))
+	return e.seal(kindForward, via, inner)
 }
 
 // SealForward returns the datagram that has the peer via pass inner on to a replica, or false if there is no link to via.
 func (e *ControllerEndpoint) SealForward(via Address, inner []byte) (Datagram, bool) {
-	return e.sealForPeer(kindForward, via, AppendDatagram(make([]byte, 0, usualPayloadBytes), inner))
+	return e.sealForPeer(kindForward, via, inner)
 }

@@ -42,6 +42,8 @@ type prober struct {
 	probedAt  time.Duration
 	// roundTrip is a moving average over the collectors that are probed.
 	roundTrip time.Duration
+	// byteTime is the air time of one byte at the collector that was probed last.
+	byteTime time.Duration
 	// answers is due to the leader.
 	answers relaypb.Probes
 	// reply is reused for decoding.
@@ -55,8 +57,8 @@ func (p *prober) followLeader(leader int, term uint64) {
 }
 
 func (p *prober) getProbeDeadline(pace probePace) time.Duration {
-	kbitS := pace.collectorShare * p.config.Settings.CollectorKbitS * float64(len(p.Model().Substations))
-	return p.probedAt + max(pace.minInterval, time.Duration(float64(8*probeBytes*p.config.Count)/kbitS*float64(time.Millisecond)))
+	share := pace.collectorShare * float64(len(p.Model().Substations))
+	return p.probedAt + max(pace.minInterval, time.Duration(float64(probeBytes*p.config.Count)*float64(p.byteTime)/share))
 }
 
 // startProbe polls the next controller, and asks the followers to do the same.
@@ -68,6 +70,7 @@ func (p *prober) startProbe() {
 	}
 	p.roundTrip += (p.supervisor.Links.RoundTrip(sw) - p.roundTrip) / time.Duration(min(len(p.history)+1, 16))
 	address, asked := uint32(p.Model().GetAddress(sw)), p.health.getListenerMask()
+	p.byteTime = p.supervisor.Links.GetByteTime(sw, p.config.Settings.CollectorKbitS)
 	p.sendProbe(linkscore.Probe{Sequence: p.drawCount, Address: address, Asked: asked})
 	p.sendToPeers(asked, kindProbes, &relaypb.Probes{Term: p.term, Sequences: []uint64{p.drawCount}, Addresses: []uint32{address}})
 }

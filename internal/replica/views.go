@@ -55,8 +55,8 @@ type LinkSample struct {
 	// UplinkAge is the time since its last status, and DownlinkAge the age of the
 	// newest message that it has received. Neither exceeds this replica's uptime.
 	UplinkAge, DownlinkAge time.Duration
-	// RoundTrip is typical of its collector.
-	RoundTrip time.Duration
+	// RoundTrip and Heartbeat are those of its collector.
+	RoundTrip, Heartbeat time.Duration
 	// HasLineTestMismatch means that the switch and the model disagree on whether it has a line test.
 	HasLineTestMismatch bool
 }
@@ -67,6 +67,6 @@ func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples
 	for i := range samples {
 		sw := first + grid.SwitchIndex(i)
 		link := links.Link(sw)
-		samples[i] = LinkSample{now - max(link.ReceivedAt, r.bootedAt), now - max(link.ContactAt, r.bootedAt), links.RoundTrip(sw), links.HasLineTestMismatch(sw)}
+		samples[i] = LinkSample{now - max(link.ReceivedAt, r.bootedAt), now - max(link.ContactAt, r.bootedAt), links.RoundTrip(sw), r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw)}
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
 	return advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool {
 		link := s.Links.Link(sw)
-		return advice.IsSilent(now-link.ReceivedAt, now-link.ContactAt)
+		return advice.IsSilent(now-link.ReceivedAt, now-link.ContactAt, s.GetHeartbeat(sw))
 	})
 }
 

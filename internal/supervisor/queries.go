@@ -166,7 +166,7 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 		for i := range switches {
 			if sw := grid.SwitchIndex(i); switches[sw].Remote {
 				s.grants.controllers++
-				if link := s.Links.Link(sw); !advice.IsSilent(now-link.ReceivedAt, now-max(link.ContactAt, 0)) {
+				if link := s.Links.Link(sw); !advice.IsSilent(now-link.ReceivedAt, now-max(link.ContactAt, 0), s.GetHeartbeat(sw)) {
 					s.grants.heard++
 				}
 				if s.Links.Link(sw).Status.GrantVersion >= contact.GetGrantVersion(s.Committed, sw) {

@@ -156,3 +156,8 @@ func PrepareRestore(data []byte) ([]byte, error) {
 	}
 	return snapshot.MarshalVT()
 }
+
+// GetHeartbeat returns the heartbeat period of the controller of sw.
+func (s *Supervisor) GetHeartbeat(sw grid.SwitchIndex) time.Duration {
+	return s.Links.GetHeartbeat(sw, s.config.Settings.CollectorKbitS)
+}

@@ -127,11 +127,9 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 			}
 			for data := range udpbatch.SplitPacket(packet.Data) {
 				datagramCount++
-				fieldlink.UnpackDatagram(data, func(sealed []byte) {
-					if dropReason := s.enqueueDatagram(now, &packet, sealed); dropReason != "" {
-						s.counters.Add("datagrams_dropped_"+dropReason, 1)
-					}
-				})
+				if dropReason := s.enqueueDatagram(now, &packet, fieldlink.UnpackDatagram(data)); dropReason != "" {
+					s.counters.Add("datagrams_dropped_"+dropReason, 1)
+				}
 			}
 			s.queueBatches(batchBytes)
 		}

@@ -39,15 +39,14 @@ func (s *simulation) logDatagram(data []byte) {
 		return
 	}
 	lastHop, _, _ := fieldlink.ParseHeader(data)
-	fieldlink.UnpackDatagram(data, func(sealed []byte) {
-		from, to, _ := fieldlink.ParseHeader(sealed)
-		if kind, text := describePayload(from, to, fieldlink.PeekPayload(sealed)); text != "" {
-			if from != lastHop {
-				text += " via=" + s.nameNode(lastHop)
-			}
-			s.logger.Debug(kind, "from", s.nameNode(from), "to", s.nameNode(to), "payload", text)
+	sealed := fieldlink.UnpackDatagram(data)
+	from, to, _ := fieldlink.ParseHeader(sealed)
+	if kind, text := describePayload(from, to, fieldlink.PeekPayload(sealed)); text != "" {
+		if from != lastHop {
+			text += " via=" + s.nameNode(lastHop)
 		}
-	})
+		s.logger.Debug(kind, "from", s.nameNode(from), "to", s.nameNode(to), "payload", text)
+	}
 }
 
 func (s *simulation) nameNode(address fieldlink.Address) string {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -17,16 +18,11 @@ import (
 	"fenmark.example/fenmark/internal/wording"
 )
 
-// A controller is silent after three missed heartbeats, or after it has received
-// nothing for maxDownlinkAge. Neither happens through ordinary loss.
-const (
-	maxUplinkAge   = 6 * time.Second
-	maxDownlinkAge = 20 * time.Second
-)
-
-// IsSilent reports whether operators are told that a controller is silent.
-func IsSilent(uplinkAge, downlinkAge time.Duration) bool {
-	return uplinkAge > maxUplinkAge || downlinkAge > maxDownlinkAge
+// IsSilent reports whether operators are told that a controller is silent: it has missed two heartbeats,
+// or an acknowledgement that was due four heartbeats ago. Polls follow each, so neither happens through ordinary loss.
+func IsSilent(uplinkAge, downlinkAge, heartbeat time.Duration) bool {
+	const minUplinkAge = 6 * time.Second
+	return uplinkAge > max(minUplinkAge, 2*heartbeat) || downlinkAge > (fieldlink.HeartbeatsPerAnswer+4)*heartbeat
 }
 
 // Advisor answers for one state, which must not change while the Advisor is in use.

@@ -5,29 +5,31 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
 const (
-	// A collector is probed every firstProbeInterval until it has an estimate, or maxFirstProbes answers, and then every probeInterval.
+	// A collector is probed every firstProbeInterval until it has been measured, and then every probeInterval.
 	firstProbeInterval = 200 * time.Millisecond
-	maxFirstProbes     = 3 * telemetry.ProbeWindow
 	probeInterval      = 30 * time.Second
+	// burstSize is the number of reports of one large outage.
+	burstSize = 32
 )
 
-// updateBandwidth adopts the measured bandwidth of the collector of sw if it is under two thirds of the configured one.
+// GetBurstTime returns how long the reports of one large outage occupy the collector of sw, and so may delay another.
+func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
+	return burstSize * reportBytes * m.getCollector(sw).byteTime
+}
+
+// updateBandwidth adopts the latest measurements of the collector of sw.
 func (m *Manager) updateBandwidth(sw grid.SwitchIndex) {
-	byteTime, _ := m.Links.GetByteTime(sw)
-	if configured := time.Duration(8 * float64(time.Millisecond) / m.Settings.CollectorKbitS); 2*byteTime < 3*configured {
-		byteTime = configured
-	}
-	m.getCollector(sw).setByteTime(byteTime)
+	collector, kbitS := m.getCollector(sw), m.Settings.CollectorKbitS
+	collector.byteTime, collector.heartbeat = m.Links.GetByteTime(sw, kbitS), m.Links.GetHeartbeat(sw, kbitS)
 }
 
 // sendProbe follows the message that has just gone to sw with the second of a packet pair, if one is due.
 func (m *Manager) sendProbe(sw grid.SwitchIndex) {
 	collector, interval := m.getCollector(sw), probeInterval
-	if byteTime, sampleCount := m.Links.GetByteTime(sw); byteTime == 0 && sampleCount < maxFirstProbes {
+	if m.Links.NeedsProbes(sw) {
 		interval = firstProbeInterval
 	}
 	if m.now-collector.probedAt >= interval {

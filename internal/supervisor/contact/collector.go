@@ -3,8 +3,6 @@ package contact
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/experiment"
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
@@ -19,7 +17,6 @@ type priority uint8
 const (
 	priorityNone priority = iota
 	prioritySilentPoll
-	priorityAnnouncement
 	priorityOverduePoll
 	priorityAnswer
 	priorityPoll
@@ -30,10 +27,8 @@ const (
 )
 
 const (
-	// Typical sizes on the air.
+	// reportBytes is the usual size of a report on the air.
 	reportBytes = 68
-	// Heartbeats use usualHeartbeatShare of a collector, or more if that keeps the states fresh.
-	usualHeartbeatShare = 0.15
 	// maxBacklog is the transmission time that the leader lets a collector's queue hold ahead of a message.
 	maxBacklog = 5 * time.Millisecond
 	// The replies to polls that are not urgent use at most pollShare of a collector, in bursts of up to pollBurst of that rate.
@@ -44,12 +39,6 @@ const (
 	silentPollBurst = time.Second
 )
 
-var (
-	heartbeatShare = float64(experiment.GetInt("HEARTBEAT_PERCENT", 50)) / 100
-	burstSize      = experiment.GetInt("BURST", 32)
-	minHeartbeat   = experiment.GetDuration("HEARTBEAT_MS", 2000)
-)
-
 // tokenBucket limits a rate. Its tokens are measured in time.
 type tokenBucket struct{ fullAt time.Duration }
 
@@ -58,9 +47,9 @@ func (b *tokenBucket) spendTokens(now, cost time.Duration) { b.fullAt = max(b.fu
 // collector is the leader's model of one substation's radio collector.
 type collector struct {
 	// byteTime is the air time of one byte.
-	byteTime             time.Duration
-	heartbeat, burstTime time.Duration
-	probedAt             time.Duration
+	byteTime  time.Duration
+	heartbeat time.Duration
+	probedAt  time.Duration
 	// A restoration is probably using the collector until activeUntil.
 	activeUntil time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.
@@ -82,17 +71,6 @@ func newCollectors(model *grid.Model, now time.Duration) []collector {
 		collectors[i].answeredAt, collectors[i].probedAt = now, state.Never
 	}
 	return collectors
-}
-
-// setByteTime sets the collector's bandwidth, and the heartbeat period that it allows.
-func (c *collector) setByteTime(byteTime time.Duration) {
-	airTime := float64(c.controllerCount*fieldlink.HeartbeatBytes) * float64(byteTime)
-	period := min(time.Duration(airTime/usualHeartbeatShare), fieldlink.MaxFreshHeartbeat)
-	if airTime > fieldlink.MaxHeartbeatShare*float64(period) {
-		period = time.Duration(airTime / heartbeatShare)
-	}
-	c.burstTime = time.Duration(burstSize) * reportBytes * byteTime
-	c.byteTime, c.heartbeat = byteTime, max(minHeartbeat, (period+fieldlink.HeartbeatUnit-1).Truncate(fieldlink.HeartbeatUnit))
 }
 
 func (m *Manager) getCollector(sw grid.SwitchIndex) *collector {
@@ -163,9 +141,4 @@ func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) tim
 		return max(allowedAt, collector.polls.fullAt-pollBurst/2, s.silentPolls.fullAt-silentPollBurst)
 	}
 	return allowedAt
-}
-
-// GetBurstTime returns how long the reports of one large outage occupy the collector of sw, and so may delay another.
-func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
-	return m.getCollector(sw).burstTime
 }

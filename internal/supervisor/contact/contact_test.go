@@ -181,3 +181,20 @@ func TestPollBeforeTheCommitDoesNotDelayTheCommand(t *testing.T) {
 		t.Errorf("the messages are %+v, expected the command at its commit", f.sent)
 	}
 }
+
+func TestCommandOvertakesTheMessagesThatWaitForANarrowCollector(t *testing.T) {
+	f := startFixture(t, func(r *scenario.Radio) { r.CollectorKbitS = 19.2 })
+	f.advanceTime(time.Minute)
+	f.sent = nil
+	for sw := range manualTie {
+		f.queueAnswer(sw, priorityAnswer)
+	}
+	f.releaseCommand(sectionalizer, &statepb.Command{})
+	f.commitSwitch(sectionalizer)
+	if f.advanceTime(10 * time.Millisecond); len(f.sent) != 1 || f.sent[0].Command.Epoch == 0 {
+		t.Fatalf("the first 10 ms have the messages %+v, expected only the command", f.sent)
+	}
+	if f.advanceTime(200 * time.Millisecond); len(f.sent) < 3 {
+		t.Errorf("the messages are %+v, expected the command and two acknowledgements", f.sent)
+	}
+}

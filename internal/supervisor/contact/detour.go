@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 )
@@ -13,23 +12,20 @@ import (
 // A link delivers in order, and holds one delay for a while, so a copy on the same link cannot
 // overtake a slow datagram. A copy through a neighbour can, at the price of its air time.
 
-var (
-	// Each detour needs a usual round trip of airTimesPerDetour reports.
-	airTimesPerDetour = experiment.GetInt("AIR_TIMES_PER_DETOUR", 12)
-	maxDetours        = experiment.GetInt("MAX_DETOURS", 6)
-	maxFarDetours     = experiment.GetInt("MAX_FAR_DETOURS", 9)
-	maxDownDetours    = experiment.GetInt("MAX_DOWN_DETOURS", 9)
-	// A detour uses only a collector whose queue holds less than maxDetourBacklog.
-	maxDetourBacklog = experiment.GetDuration("DETOUR_BACKLOG_MS", 40)
+const (
+	// The first detour needs a usual round trip of airTimesPerDetour reports, and each further one twice as many.
+	airTimesPerDetour = 12
+	maxDetours        = 6
+	// A detour uses only a collector whose queue holds less than maxDetourBacklog, or a sixth of a round trip.
+	maxDetourBacklog = 40 * time.Millisecond
+	// forwardBytes is what a detour adds to a message.
+	forwardBytes = 14
 )
-
-// forwardBytes is what a detour adds to a message.
-const forwardBytes = 14
 
 // getDetourCount returns through how many neighbours the urgent messages to and from sw are copied.
 func (m *Manager) getDetourCount(sw grid.SwitchIndex) int {
 	airTime := max(reportBytes*m.getCollector(sw).byteTime, 1)
-	return min(bits.Len64(uint64(m.Links.UsualRoundTrip(sw)/airTime)/uint64(airTimesPerDetour)), maxDetours)
+	return min(bits.Len64(uint64(m.Links.UsualRoundTrip(sw)/airTime)/airTimesPerDetour), maxDetours)
 }
 
 // Detour is a path to a controller: through the uplink of Via, and then through Next unless that is grid.None.
@@ -55,7 +51,7 @@ func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chos
 	for _, via := range neighbours {
 		candidates = append(candidates, Detour{via, grid.None})
 	}
-	for _, next := range neighbours[:min(len(neighbours), count, maxFarDetours)] {
+	for _, next := range neighbours[:min(len(neighbours), count)] {
 		for _, via := range m.listNeighbours(next) {
 			candidates = append(candidates, Detour{via, next})
 		}
@@ -64,7 +60,7 @@ func (m *Manager) chooseDetours(sw grid.SwitchIndex, count, byteCount int) (chos
 		for _, detour := range candidates {
 			collector := m.getCollector(detour.Via)
 			isUsed := detour.Via == sw || slices.ContainsFunc(chosen, func(other Detour) bool { return other.Via == detour.Via })
-			if len(chosen) < min(count, maxDownDetours) && !isUsed && m.isUplinkInDoubt(detour.Via) == isInDoubt &&
+			if len(chosen) < count && !isUsed && m.isUplinkInDoubt(detour.Via) == isInDoubt &&
 				collector.downlink.fullAt-m.now < max(maxDetourBacklog, m.Links.UsualRoundTrip(sw)/6) {
 				collector.downlink.spendTokens(m.now, time.Duration(byteCount+forwardBytes)*collector.byteTime)
 				chosen = append(chosen, detour)

@@ -121,7 +121,7 @@ func (f *fixture) runField() {
 		switch from, to, _ := fieldlink.ParseHeader(datagram.Data); {
 		case f.isDropped != nil && f.isDropped(from, to):
 		case to.IsReplica():
-			fieldlink.UnpackDatagram(datagram.Data, f.receiveDatagram)
+			f.receiveDatagram(fieldlink.UnpackDatagram(datagram.Data))
 		default:
 			f.controllers[to.Index()].HandleDatagram(f.clock, datagram.Data)
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -12,7 +11,7 @@ import (
 )
 
 // For activityBursts after the report of a move, a collector carries no poll that only refreshes a state.
-var activityBursts = experiment.GetInt("ACTIVITY_BURSTS", 2)
+const activityBursts = 2
 
 // discardUnprovedCabinet drops a status from other electronics than the logged ones, unless it was sampled in
 // this term. It could be a replay, or date from before a replacement that an earlier leader has logged.
@@ -39,7 +38,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		c.savedWitness = link.Status.WitnessIndex
 	}
 	if flags.Has(fieldlink.FlagUrgent) && hasChanged {
-		m.getCollector(sw).activeUntil = m.now + time.Duration(activityBursts)*m.GetBurstTime(sw)
+		m.getCollector(sw).activeUntil = m.now + activityBursts*m.GetBurstTime(sw)
 	}
 	if flags.Has(fieldlink.FlagProbeGap) {
 		m.updateBandwidth(sw)

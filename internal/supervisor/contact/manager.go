@@ -149,9 +149,7 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	case !m.Model.Switches[sw].Remote:
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
-		if m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw); announcesTerm > 0 {
-			m.overdueAt[sw] = m.now
-		}
+		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
 			m.addNews(sw)
 			m.markDue(sw)

@@ -3,7 +3,6 @@ package contact
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
@@ -12,8 +11,9 @@ import (
 // that was sent. Silence decides only what to wait for, and which of two safe closes to choose.
 
 const (
-	// The silence timeout is the longer of these.
+	// The silence timeout is the longer of these, plus one and a half burst times.
 	minSilenceTimeout = 400 * time.Millisecond
+	silenceRoundTrips = 2
 	// It also takes minAskCount attempts, the last of them a round trip ago.
 	minAskCount = 3
 	// maxAnswerDelay is the slowest answer that shows a usable link, unless the silence timeout is longer.
@@ -26,12 +26,6 @@ const (
 	maxPollsPerSweep  = 10_000
 	// stallTime without a Begin means that the leader was paused or busy.
 	stallTime = sweepInterval * 5 / 2
-)
-
-var (
-	announcesTerm   = experiment.GetInt("ANNOUNCE", 0)
-	silencePercent  = experiment.GetInt("SILENCE_PERCENT", 200)
-	silenceAirTimes = experiment.GetInt("SILENCE_BURST_PERCENT", 150)
 )
 
 // IsSilent reports that plans should go around the controller of sw, or that it has none. It changes only in Begin.
@@ -58,7 +52,7 @@ func (m *Manager) getReplyTimeout(sw grid.SwitchIndex) time.Duration {
 }
 
 func (m *Manager) getSilenceTimeout(sw grid.SwitchIndex) time.Duration {
-	return max(minSilenceTimeout, time.Duration(silencePercent)*m.Links.RoundTrip(sw)/100) + time.Duration(silenceAirTimes)*m.GetBurstTime(sw)/100 + m.inputDelay
+	return max(minSilenceTimeout, silenceRoundTrips*m.Links.RoundTrip(sw)) + m.GetBurstTime(sw)*3/2 + m.inputDelay
 }
 
 func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {
@@ -105,7 +99,7 @@ func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
 	}
 }
 
-// pollOverdueHeartbeats polls the controllers whose heartbeat was lost.
+// pollOverdueHeartbeats polls the controllers whose heartbeat was lost. After a failover, that also redirects them.
 func (m *Manager) pollOverdueHeartbeats() {
 	if m.now < m.sweepAt {
 		return
@@ -120,23 +114,11 @@ func (m *Manager) pollOverdueHeartbeats() {
 				continue
 			}
 			m.sweepStart = span[0] + offset
-			m.handleOverdueHeartbeat(grid.SwitchIndex(m.sweepStart))
+			m.overdueAt[m.sweepStart], m.contacts[m.sweepStart].neededUntil = noDeadline, max(m.contacts[m.sweepStart].neededUntil, m.now+neededTime)
+			m.startPolling(grid.SwitchIndex(m.sweepStart), 0)
 			if pollCount++; pollCount == max(maxPollsPerSweep, count/maxSweepsPerRound) {
 				return
 			}
 		}
 	}
-}
-
-// handleOverdueHeartbeat polls sw. At the start of a term every controller is overdue at once, and is only told of its new leader.
-func (m *Manager) handleOverdueHeartbeat(sw grid.SwitchIndex) {
-	c := &m.contacts[sw]
-	if m.overdueAt[sw] = m.Links.Link(sw).ReceivedAt + m.getHeartbeatGap(sw); m.overdueAt[sw] > m.now {
-		if c.sentAt == state.Never {
-			m.queueAnswer(sw, priorityAnnouncement)
-		}
-		return
-	}
-	m.overdueAt[sw], c.neededUntil = noDeadline, max(c.neededUntil, m.now+neededTime)
-	m.startPolling(sw, 0)
 }

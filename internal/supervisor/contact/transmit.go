@@ -3,7 +3,6 @@ package contact
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -16,17 +15,10 @@ const (
 	// Typical sizes on the air: of any message, and what a command adds.
 	downlinkBytes = 62
 	commandBytes  = 12
-	// A poll or a command is repeated after three quarters of a round trip, but no sooner than minAskInterval.
+	// A command or an urgent poll is repeated after half a round trip, or minAskInterval if that is longer, plus most of a burst time.
 	minAskInterval = 60 * time.Millisecond
 	// A silent controller that is needed is asked every silentAskInterval.
 	silentAskInterval = 200 * time.Millisecond
-)
-
-var (
-	firstRepeatDelay = experiment.GetDuration("FIRST_REPEAT_MS", 0)
-	spareAskPercent  = experiment.GetInt("SPARE_ASK_PERCENT", 150)
-	askPercent       = experiment.GetInt("ASK_PERCENT", 50)
-	askAirTimes      = experiment.GetInt("ASK_BURST_PERCENT", 75)
 )
 
 // sendMessage sends one message with all that is due to the controller of sw.
@@ -44,7 +36,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	} else {
 		message.Poll, message.Grant = isAsking, m.buildMissingGrant(sw)
 		message.Schedule = fieldlink.Schedule{
-			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, BurstTime: collector.burstTime, DetourCount: uint8(m.getDetourCount(sw)),
+			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, BurstTime: m.GetBurstTime(sw), DetourCount: uint8(m.getDetourCount(sw)),
 		}
 		byteCount += message.Grant.SizeVT()
 	}
@@ -96,12 +88,9 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 	if !isCommand || c.isSilent {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
-	interval := max(minAskInterval, m.Links.RoundTrip(sw)*time.Duration(askPercent)/100) + time.Duration(askAirTimes)*collector.burstTime/100 + m.inputDelay
-	if isCommand && c.askCount == 1 && m.getDetourCount(sw) > 0 {
-		interval += firstRepeatDelay
-	}
+	interval := max(minAskInterval, m.Links.RoundTrip(sw)/2) + m.GetBurstTime(sw)*3/4 + m.inputDelay
 	if !isCommand && !c.isUrgent {
-		interval += m.Links.RoundTrip(sw) * time.Duration(spareAskPercent) / 100
+		interval += m.Links.RoundTrip(sw) * 3 / 2
 	}
 	if c.askCount <= minAskCount {
 		c.lastCountedAt = m.now

@@ -36,12 +36,11 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 		r.Contacts.RequestStatus(sw, 0, true)
 		return errAwaitingStatus
 	}
-	// A close sent over a failed downlink would stay in doubt, so it needs more recent contact than an open.
-	maxContactAge, travelTime := time.Duration(0), device.GetCloseTime(r.Settings.CloseTime)
+	travelTime := device.GetCloseTime(r.Settings.CloseTime)
 	if !step.Close {
 		travelTime = device.GetOpenTime(travelTime)
 	}
-	if !r.Contacts.IsReady(sw, maxContactAge) {
+	if !r.Contacts.IsReady(sw, 0) {
 		return errAwaitingStatus
 	}
 	if link.Status.Epoch >= r.Draft.Version {

@@ -3,7 +3,7 @@ package restore
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/experiment"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
@@ -13,8 +13,6 @@ import (
 
 // A report that holds up nothing is polled for after spareRoundTrips.
 const spareRoundTrips = 4
-
-var blockingPercent = experiment.GetInt("BLOCKING_PERCENT", 150)
 
 // choosePolls lists in d.polls the statuses that the restoration of a planned area needs.
 // It returns when a timeout changes what the area can be planned with, or term.NoDeadline.
@@ -54,9 +52,9 @@ func (d *decision) choosePolls() time.Duration {
 
 // pollEvidence asks sw about the outage of segment, once its own report is overdue.
 func (d *decision) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, isBlocking bool) {
-	timeout := d.Links.RoundTrip(sw)*time.Duration(blockingPercent)/100 + d.Contacts.GetBurstTime(sw)/2
+	timeout := d.Links.RoundTrip(sw)*3/2 + d.Contacts.GetBurstTime(sw)/2
 	if !isBlocking {
-		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + 12*max(0, d.Contacts.GetBurstTime(sw)-100*time.Millisecond)
+		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw)) + d.Contacts.GetBurstTime(sw)
 	}
 	d.addPoll(sw, max(0, d.getLossTime(segment)+d.Links.RoundTrip(sw)/2+timeout-d.Now), isBlocking)
 }
