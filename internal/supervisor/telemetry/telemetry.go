@@ -116,7 +116,7 @@ func NewTable(model *grid.Model, localClock uint32) *Table {
 		reports:    make([]paddedReport, shardCount),
 		Clocks:     Clocks{Local: localClock},
 		model:      model,
-		bandwidths: make([]bandwidth, len(model.Substations)),
+		bandwidths: newBandwidths(model),
 		links:      slices.Repeat([]Link{unheardLink}, len(model.Switches)),
 		roundTrips: slices.Repeat([]roundTrip{{recent: initialRoundTrip, usual: initialRoundTrip, stepShare: medianStepShare / 4}}, len(model.Substations)),
 	}
