@@ -101,7 +101,7 @@ func (w *Workload) buildSettings() cluster.Settings {
 	s, settings := w.Scenario, cluster.DefaultSettings()
 	settings.CloseMS, settings.TripMS, settings.PeakScale = s.Switching.CloseMS, s.Switching.TripMS, s.Load.PeakScaleFrom(0)
 	settings.SenseMS = s.Switching.SenseMS
-	settings.ColdLoad = cluster.ColdLoad(s.Load.ColdLoad)
+	settings.CollectorKbitS, settings.ColdLoad = s.Radio.CollectorKbitS, cluster.ColdLoad(s.Load.ColdLoad)
 	return settings
 }
 

@@ -51,6 +51,7 @@ func (s *simulation) createSettings() supervisor.Settings {
 	settings.CloseTime, settings.TripTime = scenario.Milliseconds(s.scenario.Switching.CloseMS), scenario.Milliseconds(s.scenario.Switching.TripMS)
 	settings.SenseTime = scenario.Milliseconds(s.scenario.Switching.SenseMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
+	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS
 	settings.ColdLoad.Factor = coldLoad.Factor
 	settings.ColdLoad.Ramp = scenario.Seconds(coldLoad.RampS)
 	settings.ColdLoad.Hold = scenario.Seconds(coldLoad.HoldS)

@@ -11,10 +11,6 @@ const (
 	// A collector is probed every firstProbeInterval until it has been measured, and then every probeInterval.
 	firstProbeInterval = 200 * time.Millisecond
 	probeInterval      = 30 * time.Second
-	// A collector that is much narrower than configured overflows, and drops the probes. So until it has been
-	// measured, each run of maxUnansweredProbes halves the rate of sending, down to one byte in maxByteTime.
-	maxUnansweredProbes = 6
-	maxByteTime         = time.Millisecond
 	// burstSize is the number of reports of one large outage.
 	burstSize = 32
 )
@@ -27,9 +23,7 @@ func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
 // updateBandwidth adopts the latest measurements of the collector of sw.
 func (m *Manager) updateBandwidth(sw grid.SwitchIndex) {
 	collector, kbitS := m.getCollector(sw), m.Settings.CollectorKbitS
-	if collector.unansweredProbes = 0; collector.heartbeat == 0 || !m.Links.NeedsProbes(sw) {
-		collector.byteTime, collector.heartbeat = m.Links.GetByteTime(sw, kbitS), m.Links.GetHeartbeat(sw, kbitS)
-	}
+	collector.byteTime, collector.heartbeat = m.Links.GetByteTime(sw, kbitS), m.Links.GetHeartbeat(sw, kbitS)
 }
 
 // sendProbe follows the message that has just gone to sw with the second of a packet pair, if one is due.
@@ -40,9 +34,6 @@ func (m *Manager) sendProbe(sw grid.SwitchIndex) {
 	}
 	if m.now-collector.probedAt >= interval {
 		collector.probedAt = m.now
-		if collector.unansweredProbes++; collector.unansweredProbes%maxUnansweredProbes == 0 && m.Links.NeedsProbes(sw) && 2*collector.byteTime <= maxByteTime {
-			collector.byteTime *= 2
-		}
 		collector.downlink.spendTokens(m.now, fieldlink.ProbeBytes*collector.byteTime)
 		m.Field.Send(sw, &fieldlink.Downlink{IsProbe: true})
 	}

@@ -47,10 +47,9 @@ func (b *tokenBucket) spendTokens(now, cost time.Duration) { b.fullAt = max(b.fu
 // collector is the leader's model of one substation's radio collector.
 type collector struct {
 	// byteTime is the air time of one byte.
-	byteTime         time.Duration
-	heartbeat        time.Duration
-	probedAt         time.Duration
-	unansweredProbes int
+	byteTime  time.Duration
+	heartbeat time.Duration
+	probedAt  time.Duration
 	// A restoration is probably using the collector until activeUntil.
 	activeUntil time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.
