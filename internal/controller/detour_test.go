@@ -66,7 +66,7 @@ func TestOnlyEvidenceIsReportedAtOnceOnANarrowCollector(t *testing.T) {
 		"wide collector":           {60 * ms, 0, [3]bool{true, true, true}},
 		"beyond the fault":         {time.Second, 0, [3]bool{}},
 		"at the fault":             {time.Second, 1, [3]bool{true, true, true}},
-		"on the path to the fault": {time.Second, 2, [3]bool{false, false, true}},
+		"on the path to the fault": {time.Second, 2, [3]bool{false, true, true}},
 	} {
 		a, b, c := createSegment(t)
 		announceSchedule(fieldlink.Schedule{BurstTime: test.burstTime}, a, b, c)

@@ -89,10 +89,13 @@ func (c *Controller) followLeader(now time.Duration, replica int, m *fieldlink.D
 	return true
 }
 
-// observeProbe has the gap of a packet pair reported, if its first message has arrived.
+// observeProbe has the gap of a packet pair reported, if its first message has arrived. A repeated probe measures nothing.
 func (u *uplink) observeProbe(now time.Duration, m *fieldlink.Downlink) {
-	if m.Clock == u.echo.clock && m.Stamp == u.echo.stamp && u.echo != u.probed {
-		u.probed, u.probeGap, u.replyAt = u.echo, max(now-u.echo.receivedAt, time.Microsecond), min(u.replyAt, max(now, u.replyAfter))
+	if m.Clock == u.probed.clock && m.Stamp <= u.probed.stamp {
+		return
+	}
+	if u.probed = newReceivedStamp(now, m); m.Clock == u.echo.clock && m.Stamp == u.echo.stamp {
+		u.probeGap, u.replyAt = max(now-u.echo.receivedAt, time.Microsecond), min(u.replyAt, max(now, u.replyAfter))
 	}
 }
 

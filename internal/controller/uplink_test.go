@@ -119,3 +119,22 @@ func TestRepliesAreRateLimited(t *testing.T) {
 		t.Errorf("1,000 polls in 100 ms got %d replies, expected 1 to %d", len(f.statuses), limit)
 	}
 }
+
+func TestReplayedProbeMeasuresNothing(t *testing.T) {
+	for isOvertaken, expected := range map[bool]time.Duration{false: 70 * ms, true: 0} {
+		f := createFixture(t, 0, true)
+		f.acknowledgeHeartbeat(0b111)
+		f.advanceTime(ms)
+		probe := &fieldlink.Downlink{Clock: testClock, Stamp: f.now, IsProbe: true}
+		if isOvertaken {
+			f.sendRawDownlink(1, probe)
+		}
+		f.sendDownlink(f.buildAnswer())
+		f.advanceTime(70 * ms)
+		f.statuses = nil
+		f.sendRawDownlink(1, probe)
+		if f.pollStatus(); f.statuses[0].ProbeGap != expected {
+			t.Errorf("with an earlier copy %t, the gap is %v, expected %v", isOvertaken, f.statuses[0].ProbeGap, expected)
+		}
+	}
+}

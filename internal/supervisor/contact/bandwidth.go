@@ -7,13 +7,8 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-const (
-	// A collector is probed every firstProbeInterval until it has been measured, and then every probeInterval.
-	firstProbeInterval = 200 * time.Millisecond
-	probeInterval      = 30 * time.Second
-	// burstSize is the number of reports of one large outage.
-	burstSize = 32
-)
+// burstSize is the number of reports of one large outage.
+const burstSize = 32
 
 // GetBurstTime returns how long the reports of one large outage occupy the collector of sw, and so may delay another.
 func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
@@ -28,11 +23,7 @@ func (m *Manager) updateBandwidth(sw grid.SwitchIndex) {
 
 // sendProbe follows the message that has just gone to sw with the second of a packet pair, if one is due.
 func (m *Manager) sendProbe(sw grid.SwitchIndex) {
-	collector, interval := m.getCollector(sw), probeInterval
-	if m.Links.NeedsProbes(sw) {
-		interval = firstProbeInterval
-	}
-	if m.now-collector.probedAt >= interval {
+	if collector := m.getCollector(sw); m.now-collector.probedAt >= m.Links.GetProbeInterval(sw) {
 		collector.probedAt = m.now
 		collector.downlink.spendTokens(m.now, fieldlink.ProbeBytes*collector.byteTime)
 		m.Field.Send(sw, &fieldlink.Downlink{IsProbe: true})

@@ -156,7 +156,7 @@ func TestWitnessIsSavedOnRequest(t *testing.T) {
 func TestBandwidthIsLearnedOnlyFromGapsThatAgree(t *testing.T) {
 	for coherenceMS, expectedKbitS := range map[float64]float64{100: 19.2, 0: 256} {
 		f := startFixture(t, func(r *scenario.Radio) { r.CollectorKbitS, r.CoherenceMS = 19.2, coherenceMS })
-		f.advanceTime(time.Minute)
+		f.advanceTime(3 * time.Minute)
 		if actual := 8 * float64(time.Millisecond) / float64(f.getCollector(breaker).byteTime); actual < 0.95*expectedKbitS || actual > 1.05*expectedKbitS {
 			t.Errorf("with a coherence of %g ms, the bandwidth is %.1f kbit/s, expected %g", coherenceMS, actual, expectedKbitS)
 		}
@@ -184,17 +184,15 @@ func TestPollBeforeTheCommitDoesNotDelayTheCommand(t *testing.T) {
 
 func TestCommandOvertakesTheMessagesThatWaitForANarrowCollector(t *testing.T) {
 	f := startFixture(t, func(r *scenario.Radio) { r.CollectorKbitS = 19.2 })
-	f.advanceTime(time.Minute)
+	f.advanceTime(3 * time.Minute)
 	f.sent = nil
-	for sw := range manualTie {
-		f.queueAnswer(sw, priorityAnswer)
-	}
+	f.queueAnswer(breaker, priorityAnswer)
 	f.releaseCommand(sectionalizer, &statepb.Command{})
 	f.commitSwitch(sectionalizer)
 	if f.advanceTime(10 * time.Millisecond); len(f.sent) != 1 || f.sent[0].Command.Epoch == 0 {
 		t.Fatalf("the first 10 ms have the messages %+v, expected only the command", f.sent)
 	}
-	if f.advanceTime(200 * time.Millisecond); len(f.sent) < 3 {
-		t.Errorf("the messages are %+v, expected the command and two acknowledgements", f.sent)
+	if f.advanceTime(200 * time.Millisecond); len(f.sent) < 2 {
+		t.Errorf("the messages are %+v, expected the command and the acknowledgement", f.sent)
 	}
 }

@@ -13,11 +13,16 @@ import (
 
 const (
 	// probeWindow is the number of gaps from which a collector's bandwidth is estimated.
-	probeWindow = 7
-	// All but the shortest and the longest gap must lie within their median divided by agreementDivisor.
+	probeWindow = 11
+	// All but the outlierCount shortest and longest gaps must lie within their median divided by agreementDivisor.
+	outlierCount     = 2
 	agreementDivisor = 8
 	// After maxFirstProbes gaps with no agreement, a collector counts as one that cannot be measured.
-	maxFirstProbes = 3 * probeWindow
+	maxFirstProbes = 2 * probeWindow
+
+	firstProbeInterval        = 200 * time.Millisecond
+	measuredProbeInterval     = 30 * time.Second
+	unmeasurableProbeInterval = 10 * time.Minute
 )
 
 // bandwidth holds the latest packet-pair gaps of one collector.
@@ -44,15 +49,22 @@ func (b *bandwidth) addSample(gap time.Duration) {
 	b.sampleCount++
 	sorted := b.gaps
 	slices.Sort(sorted[:])
-	if median := sorted[probeWindow/2]; b.sampleCount >= probeWindow && sorted[probeWindow-2]-sorted[1] <= median/agreementDivisor {
-		b.byteTime = median / fieldlink.ProbeBytes
+	if median := sorted[probeWindow/2]; b.sampleCount >= probeWindow && sorted[probeWindow-1-outlierCount]-sorted[outlierCount] <= median/agreementDivisor {
+		b.byteTime = max(median/fieldlink.ProbeBytes, 1)
+	} else if b.byteTime != 0 && (median-b.byteTime*fieldlink.ProbeBytes).Abs() > median/2 { // The estimate no longer holds.
+		b.byteTime, b.sampleCount = 0, 0
 	}
 }
 
-// NeedsProbes reports that the collector of sw has no estimate yet, and that more probes may give one.
-func (t *Table) NeedsProbes(sw grid.SwitchIndex) bool {
-	b := &t.bandwidths[t.model.Switches[sw].Substation]
-	return b.byteTime == 0 && b.sampleCount < maxFirstProbes
+// GetProbeInterval returns how often the collector of sw should be probed.
+func (t *Table) GetProbeInterval(sw grid.SwitchIndex) time.Duration {
+	switch b := &t.bandwidths[t.model.Switches[sw].Substation]; {
+	case b.byteTime != 0:
+		return measuredProbeInterval
+	case b.sampleCount < maxFirstProbes:
+		return firstProbeInterval
+	}
+	return unmeasurableProbeInterval
 }
 
 // GetByteTime returns the air time of one byte at the collector of sw. The measured
