@@ -9,6 +9,11 @@ import (
 func (r *Replica) advanceClock(lag time.Duration) {
 	r.now, r.clockLag = r.now+lag, r.clockLag+lag
 	r.config.AdvanceClock(lag)
+	// Log time may already have caught up by the cabinet clocks, and must never run ahead.
+	r.supervisor.Committed.SkipLocalTime(lag)
+	if leader := r.supervisor.Leader; leader != nil {
+		leader.SkipLocalTime(lag)
+	}
 }
 
 // discardMisdatedState follows a stop of the clock. Statuses that arrived between the stop and

@@ -123,6 +123,9 @@ func cloneSlice[T any](pool workers.Pool, source []T) []T {
 // LogTime returns the log time at local time now.
 func (s *State) LogTime(now time.Duration) time.Duration { return s.logTime + now - s.logTimeAt }
 
+// SkipLocalTime keeps log time from following a jump of the local clock.
+func (s *State) SkipLocalTime(jump time.Duration) { s.logTimeAt += jump }
+
 // TimeAnchor returns the anchor of the latest log time that a record holds, or nil.
 func (s *State) TimeAnchor() *statepb.TimeAnchor { return s.timeAnchor }
 

@@ -13,7 +13,7 @@ import (
 func (v *planView) isolateFaults() {
 	var faults, doubtful []grid.SegmentIndex
 	for index, segment := range v.area {
-		if v.segments[index].holdsFault {
+		if v.segments[index].holdsFault || v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) {
 			faults = append(faults, segment)
 		} else if v.segments[index].verdict == estimate.Doubtful {
 			doubtful = append(doubtful, segment)

@@ -111,7 +111,7 @@ func (v *planView) getSegment(segment grid.SegmentIndex) *segmentView {
 // isUnsettled reports that awaited indications keep segment from being energized in the best way.
 func (v *planView) isUnsettled(segment grid.SegmentIndex) bool {
 	s := v.getSegment(segment)
-	return !s.holdsFault && (s.verdict == estimate.Pending || s.verdict == estimate.Provisional && s.bordersUntestedSwitch)
+	return !s.holdsFault && (s.verdict == estimate.Pending && len(v.estimate.ListMissingReports(segment)) > 0 || s.verdict == estimate.Provisional && s.bordersUntestedSwitch)
 }
 
 // markUntestedSections sets bordersUntestedSwitch.

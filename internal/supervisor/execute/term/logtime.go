@@ -47,6 +47,13 @@ func (t *Term) catchUpLogTime() {
 	}
 }
 
+// SkipLocalTime keeps log time from following a jump of the local clock.
+func (t *Term) SkipLocalTime(jump time.Duration) {
+	t.Draft.SkipLocalTime(jump)
+	t.Now += jump
+	t.steadySince = t.Now
+}
+
 // ToLocalTime returns the local time at which log time reaches logTimeMS.
 func (t *Term) ToLocalTime(logTimeMS uint64) time.Duration {
 	return t.Now + FromMS(logTimeMS) - t.Draft.LogTime(t.Now)
