@@ -136,14 +136,13 @@ func (p *prober) handleMessage(from int, data []byte) {
 	switch err := message.UnmarshalVTUnsafe(data); {
 	case err != nil || len(message.Addresses) > len(message.Sequences):
 		p.supervisor.Counters["peer_message_malformed"]++
-	case message.Term < p.status.Term:
 	case p.status.Leading && message.Term == p.term:
 		for _, sequence := range message.Sequences {
 			if probe := p.history.FindProbe(p.now-probeLifetime, func(probe *linkscore.Probe) bool { return probe.Sequence == sequence }); probe != nil {
 				probe.Answered |= 1 << from
 			}
 		}
-	default:
+	case !p.status.Leading && len(message.Addresses) > 0:
 		p.followLeader(from, message.Term)
 		for i, address := range message.Addresses {
 			p.sendProbe(linkscore.Probe{Sequence: message.Sequences[i], Address: address})

@@ -40,7 +40,7 @@ func (n *Node) drainReady() error {
 
 // promisesDurability reports whether message grants a vote or acknowledges entries.
 func promisesDurability(message *raftpb.Message) bool {
-	return (message.GetType() == raftpb.MsgAppResp || message.GetType() == raftpb.MsgVoteResp) && !message.GetReject()
+	return (message.GetType() == raftpb.MsgAppResp && message.GetIndex() > 0 || message.GetType() == raftpb.MsgVoteResp) && !message.GetReject()
 }
 
 // storeReady updates the log in memory, and notes what the disk lacks. A change of the
