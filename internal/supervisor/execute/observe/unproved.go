@@ -1,19 +1,22 @@
 package observe
 
 import (
+	"time"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // recordUnprovedElection logs that entries may be missing, and that any open switch may therefore be closed.
+// An entry is lost only if it was proposed before the restart of a voter, so its command expires counting from then.
 func (o *Observer) recordUnprovedElection() {
 	hadUnverified := false
 	for i := range o.Model.Switches {
 		sw := grid.SwitchIndex(i)
 		hadUnverified = hadUnverified || o.Draft.Switch(sw).Unverified
 		if !o.Draft.IsClosed(sw) && o.Model.Switches[sw].Remote {
-			o.markUnverified(sw)
+			o.markUnverifiedSince(sw, o.Since-o.MinRecoveryTime)
 		}
 	}
 	o.Draft.UpdatePolicy(func(policy *statepb.Policy) {
@@ -25,8 +28,11 @@ func (o *Observer) recordUnprovedElection() {
 }
 
 // markUnverified logs that a command from before the term may close sw.
-func (o *Observer) markUnverified(sw grid.SwitchIndex) {
-	untilMS := term.RoundUpMS(o.StampLogTime() + max(0, o.Since+o.GetCloseDelay()-o.Now))
+func (o *Observer) markUnverified(sw grid.SwitchIndex) { o.markUnverifiedSince(sw, o.Since) }
+
+// markUnverifiedSince logs that a command from before the local time releasedBefore may close sw.
+func (o *Observer) markUnverifiedSince(sw grid.SwitchIndex, releasedBefore time.Duration) {
+	untilMS := max(o.Draft.Switch(sw).UnverifiedUntilMs, term.RoundUpMS(o.StampLogTime()+max(0, releasedBefore+o.GetCloseDelay()-o.Now)))
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Unverified, record.UnverifiedUntilMs = true, untilMS })
 }
 
