@@ -41,6 +41,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [field-link](field-link.md) | The cost of authentication, fresh peer evidence, and the controller's schedule. |
 | [radio-pacing](radio-pacing.md) | Retries, copies and heartbeats, and what makes the tail of `restore_s`. |
 | [peer-relay](peer-relay.md) | Relaying statuses through a neighbour: built, measured and left out. |
+| [compact-reports](compact-reports.md) | The field format, deferred reports, and learning a narrow collector. |
+| [detours](detours.md) | Copies through neighbours instead of copies on one link. |
 
 ## Operators and input files
 

@@ -23,3 +23,9 @@ The last row is the model. Its cost is asymmetry: the two ties never expire comm
   with two commands finds each in under 320,000 states; the one that needs three commands takes 780,000.
 - Spin 6.5.2 allocated over 100 GB while reading an early version, in which inlines were passed arguments named like their parameters.
   Renaming them cured it. `check.sh` now bounds its memory.
+
+## The close that waits for supply
+
+`close.pml` already had 17 million states, so the wait, its cancellation and the extrapolated stamp got a model of their own, `wait.pml`, with 22 million.
+It has one switch, whose two sides gain and lose voltage freely. That covers every outcome of a chain's earlier closes without modelling the chain.
+Each of its six safeguards has a counterexample with one command. It does not check that admission is right for each outcome; the randomized simulation does.
