@@ -35,6 +35,9 @@ func (f *fault) getIsolationLimit() time.Duration {
 func (r *replay) finishFaults() {
 	var all, located []time.Duration
 	for _, f := range r.faults {
+		if f.isShown() && len(f.manualMoves) == 0 {
+			r.summary.ShownFaults = append(r.summary.ShownFaults, ShownFault{f.bus, f.start, f.shownAt})
+		}
 		isIsolated := f.isolatedAt != forever
 		end := min(f.isolatedAt, f.endedAt, r.end)
 		if !f.onLiveBus || (!isIsolated && f.trippedAt == forever) {

@@ -117,6 +117,14 @@ type Summary struct {
 	FaultSamples []FaultSample `json:"-"`
 
 	violationCounts map[Kind]int
+	// ShownFaults leaves out those that only an unreported close by hand has shown.
+	ShownFaults []ShownFault `json:"-"`
+}
+
+// ShownFault is a fault that the indications of the trip at ShownAt showed.
+type ShownFault struct {
+	Bus            string
+	Start, ShownAt time.Duration
 }
 
 // DeadSegment is a healthy segment that has no supply at the end of the run.
