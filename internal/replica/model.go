@@ -27,9 +27,9 @@ func (r *Replica) HandleModelRequest(now time.Duration, id uint64, caller Caller
 	r.requests.models = append(r.requests.models, modelRequest{id, caller, request})
 }
 
-// getActiveLeader returns nil unless this replica leads and may propose. A Leader
+// GetActiveLeader returns nil unless this replica leads and may propose. A Leader
 // that has proposed a model is suspended, since its indexes refer to the earlier one.
-func (r *Replica) getActiveLeader() *execute.Leader {
+func (r *Replica) GetActiveLeader() *execute.Leader {
 	if r.supervisor.Leader == r.suspendedLeader {
 		return nil
 	}
@@ -47,7 +47,7 @@ func (r *Replica) serveModelRequests() {
 }
 
 func (r *Replica) changeModel(q modelRequest) *fenmarkv1.Refusal {
-	leader := r.getActiveLeader()
+	leader := r.GetActiveLeader()
 	if q.caller.Role < fenmarkv1.Role_ROLE_ADMINISTRATOR {
 		return supervisor.Refuse(fenmarkv1.Refusal_CODE_FORBIDDEN, "the role of %q does not allow a change of the model", q.caller.Name)
 	} else if leader == nil {

@@ -231,7 +231,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	if err := r.flushInputs(now); err != nil {
 		return nil, err
 	}
-	if leader := r.getActiveLeader(); leader != nil {
+	if leader := r.GetActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
 			HistoryConflict: r.status.HistoryConflict, CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay,
@@ -243,7 +243,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.keysChanged, r.inputsPending = false, false
 	r.serveRequests()
 	r.serveReads()
-	if leader := r.getActiveLeader(); leader != nil {
+	if leader := r.GetActiveLeader(); leader != nil {
 		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
 			r.supervisor.Counters["proposal_refused"]++
 		}
@@ -263,7 +263,7 @@ func (r *Replica) FlushCommits(now time.Duration) (*Output, error) {
 	if err := r.flushInputs(now); err != nil {
 		return nil, err
 	}
-	if leader := r.getActiveLeader(); leader != nil && !r.status.HistoryConflict { // Only a step logs the stop that a conflict needs.
+	if leader := r.GetActiveLeader(); leader != nil && !r.status.HistoryConflict { // Only a step logs the stop that a conflict needs.
 		leader.SendCommitted(now)
 	}
 	r.gateway.collectDatagrams()
@@ -333,7 +333,7 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.needsWitnesses() {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}
-	if leader := r.getActiveLeader(); leader != nil {
+	if leader := r.GetActiveLeader(); leader != nil {
 		deadline = min(deadline, leader.NextDeadline())
 	}
 	return deadline

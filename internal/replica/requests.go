@@ -70,7 +70,7 @@ func (r *Replica) serveRequest(q request) {
 			message, refusal := r.ServeRead(now, q.message)
 			r.respond(q.id, message, refusal)
 		})
-	case r.getActiveLeader() == nil:
+	case r.GetActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
 		r.deferResponse(q.id, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now)} })

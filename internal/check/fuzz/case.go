@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/check/truth"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -31,7 +32,9 @@ const (
 	KindOscillation = "oscillation"
 	// KindUnconfirmed: the plant refutes a counterexample of the auditor.
 	KindUnconfirmed = "unconfirmed_counterexample"
-	KindRunFailed   = "run_failed"
+	// KindWrongEstimate: the leader's estimate excluded the state of the plant, although no promise broke.
+	KindWrongEstimate = "wrong_estimate"
+	KindRunFailed     = "run_failed"
 )
 
 // undecidableCounterPrefix and a kind name the counter of the cases that have an undecidable segment of that kind.
@@ -59,7 +62,9 @@ type Outcome struct {
 
 // Run simulates and audits the case. The error is that of ctx.
 func (c *Case) Run(ctx context.Context) (*Outcome, error) {
-	result, err := virtual.Run(ctx, c.Model, c.Scenario, c.Options)
+	monitor, options := truth.NewMonitor(c.Model), c.Options
+	options.Monitor = monitor
+	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
 		return &Outcome{result, &Failure{KindRunFailed, err.Error()}}, ctx.Err()
 	}
@@ -75,7 +80,11 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 		result.Counters[undecidableCounterPrefix+undecidable.Kind] = 1
 	}
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
-	return &Outcome{result, cmp.Or(findFailure(summary, result.Outages), findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records))}, nil
+	failure := cmp.Or(findFailure(summary, result.Outages), findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records))
+	if err := monitor.Check(summary); err != nil && failure == nil {
+		failure = &Failure{KindWrongEstimate, err.Error()}
+	}
+	return &Outcome{result, failure}, nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise

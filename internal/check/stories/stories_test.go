@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/check/truth"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
@@ -54,7 +55,8 @@ func removeRadioLoss(played *scenario.Scenario) *scenario.Scenario {
 
 // playStory fails t on any violation, and on any difference from the story's expectations.
 func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64, checksMoves bool) {
-	options := virtual.Options{Seed: seed, Perturb: seed%2 == 0}
+	monitor := truth.NewMonitor(told.model)
+	options := virtual.Options{Seed: seed, Perturb: seed%2 == 0, Monitor: monitor}
 	result, err := virtual.Run(t.Context(), told.model, played, options)
 	var problems []string
 	if err != nil {
@@ -66,6 +68,9 @@ func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64
 	summary := audit.Check(told.model, played, result.Records)
 	for _, violation := range summary.Violations {
 		problems = append(problems, violation.String())
+	}
+	if err := monitor.Check(summary); err != nil {
+		problems = append(problems, err.Error())
 	}
 	observer := newObserver(told.model, result.Records)
 	for _, expected := range told.Expect {

@@ -21,6 +21,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
 	"fenmark.example/fenmark/internal/sim/schedule"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -52,6 +53,16 @@ type Options struct {
 	OmitDebugLog bool
 	// LogDatagrams adds each delivered field datagram but heartbeats and their acknowledgements.
 	LogDatagrams bool
+	// Monitor may be nil.
+	Monitor Monitor
+}
+
+// Monitor watches a simulation, and changes nothing in it.
+type Monitor interface {
+	// ObserveRecord follows each record of the plant.
+	ObserveRecord(trace.Record)
+	// ObserveLeader follows each step of the latest leader from time 0 on.
+	ObserveLeader(now time.Duration, leader *term.Term)
 }
 
 // Result is the outcome of a simulation.
@@ -200,6 +211,9 @@ func (s *simulation) flushPlant() {
 	}
 	for _, record := range output.Records {
 		s.writeRecord(record)
+		if s.Monitor != nil {
+			s.Monitor.ObserveRecord(record)
+		}
 		if s.driver != nil {
 			s.driver.ObserveRecord(s.now-s.timeZero, record)
 			s.isDriverDirty = true

@@ -1,0 +1,134 @@
+package truth
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+)
+
+// The dead segments are compared every supplyCheckInterval. The log may differ maxMismatchCount times
+// in a row, since it keeps a faulted segment dead until a later status proves that its supply has lasted.
+const (
+	supplyCheckInterval = time.Second
+	maxMismatchCount    = 8
+)
+
+// comparison holds one step of the leader against the plant. Its methods take the plant's
+// indexes, which a model change makes different from the leader's.
+type comparison struct {
+	*Monitor
+	leader *term.Term
+}
+
+// ObserveLeader compares the plant with the state in which a step has left the latest leader.
+func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
+	c, hasLogged := comparison{m, leader}, leader.Draft.Version != m.checkedVersion
+	m.now, m.checkedVersion = now, leader.Draft.Version
+	for sw := range m.switches {
+		c.checkPosition(grid.SwitchIndex(sw))
+	}
+	for i := range m.faults {
+		if f := &m.faults[i]; !f.isGone && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
+			f.clearAt = now
+		}
+	}
+	if hasLogged {
+		for _, test := range m.tests {
+			c.checkFailedTest(test)
+		}
+	}
+	if now >= m.supplyCheckedAt+supplyCheckInterval {
+		m.supplyCheckedAt = now
+		for segment := range m.segments {
+			c.checkSupply(grid.SegmentIndex(segment))
+		}
+	}
+}
+
+func (c comparison) convertSwitch(sw grid.SwitchIndex) grid.SwitchIndex {
+	if c.leader.Model == c.model {
+		return sw
+	}
+	return c.leader.Model.SwitchByID[c.model.Switches[sw].ID]
+}
+
+func (c comparison) convertSegment(segment grid.SegmentIndex) grid.SegmentIndex {
+	return c.leader.Model.GetSegmentOfBus(c.model.SegmentID(segment))
+}
+
+// checkPosition requires the estimate to allow the position of sw. An open that no
+// command caused counts once the log holds the latest outage of both sides.
+func (c comparison) checkPosition(sw grid.SwitchIndex) {
+	actual, index, position := &c.switches[sw], c.convertSwitch(sw), estimate.Open
+	switch {
+	case actual.isClosed == c.leader.Draft.IsClosed(index) || actual.isMovedByHand:
+		return
+	case actual.isClosed:
+		position = estimate.Closed
+	case actual.cause != trace.CauseCommand && slices.ContainsFunc(c.model.Switches[sw].Segments[:], c.hasUnloggedOutage):
+		return
+	}
+	if c.leader.NewEstimate().GetPosition(index)&position == 0 {
+		c.fail("switch %q is %s by %s, which the estimate excludes", c.model.Switches[sw].ID, trace.PositionOf(actual.isClosed), actual.cause)
+	}
+}
+
+func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
+	index, count := c.convertSegment(segment), c.segments[segment].outageCount
+	return count > 0 && !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
+		events := c.leader.Draft.Observation(sw).Events
+		return len(events) > 0 && events[len(events)-1].LossCounts[c.leader.Model.Switches[sw].SideOf(index)] == count
+	})
+}
+
+// allowsAnyClose reports that a segment, by the leader's index, is clear, and is logged as dead with no supply. A released
+// close counts as open until it happens. A segment that is logged as faulted is examined only when the log has grown.
+func (c comparison) allowsAnyClose(segment grid.SegmentIndex, hasLogged bool) bool {
+	draft := c.leader.Draft
+	if !draft.IsDead(segment) || draft.HoldsKnownFault(segment) && !hasLogged {
+		return false
+	}
+	joined := c.leader.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+		return draft.IsClosed(sw) || draft.IsInDoubt(sw) && c.switches[c.model.SwitchByID[draft.Model.Switches[sw].ID]].closeEpoch >= draft.Switch(sw).Pending.GetEpoch()
+	}, segment)
+	return !joined.IsSupplied() && !slices.ContainsFunc(joined.Segments, func(member grid.SegmentIndex) bool { return !draft.IsDead(member) }) &&
+		c.leader.NewEstimate().GetVerdict(segment) == estimate.Clear
+}
+
+// checkFailedTest requires the segments that a logged test reached to lie between the certain and the possible ones.
+func (c comparison) checkFailedTest(test failedTest) {
+	target := c.convertSegment(test.reached[0])
+	for index, logged := range c.leader.Draft.FailedTestsOf(target) {
+		if logged.Epoch != test.epoch || grid.SwitchIndex(logged.Switch) != c.convertSwitch(test.sw) || slices.ContainsFunc(test.reached, c.bordersMoveByHand) {
+			continue
+		}
+		set := c.leader.NewEstimate().ListFailedSets(target)[index]
+		for i := range c.segments {
+			segment := grid.SegmentIndex(i)
+			isReached, member := slices.Contains(test.reached, segment), c.convertSegment(segment)
+			if isReached && !slices.Contains(set.Possible, member) || !isReached && slices.Contains(set.Reached, member) {
+				c.fail("it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
+			}
+		}
+	}
+}
+
+func (c comparison) bordersMoveByHand(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.switches[sw].isMovedByHand })
+}
+
+// checkSupply requires the log to agree with the plant on whether a segment is dead, if a switch in contact has measured that.
+func (c comparison) checkSupply(segment grid.SegmentIndex) {
+	actual, index := &c.segments[segment], c.convertSegment(segment)
+	if actual.isDead == c.leader.Draft.IsDead(index) || !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
+		return !c.leader.Contacts.IsSilent(sw) && c.leader.IsLogged(sw) && c.leader.Links.Link(sw).Status.Live[c.leader.Model.Switches[sw].SideOf(index)] != actual.isDead
+	}) {
+		actual.mismatchCount = 0
+	} else if actual.mismatchCount++; actual.mismatchCount > maxMismatchCount {
+		c.fail("segment %q stays logged with dead=%t, against the plant and a switch in contact", c.model.SegmentID(segment), !actual.isDead)
+	}
+}

@@ -1,0 +1,140 @@
+// Package truth asserts, at every step of a simulated leader, that its estimate contains the state of the plant.
+// The auditor sees a wrong estimate only once it causes a wrong move, which takes far more seeds.
+package truth
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// Monitor follows the plant through its trace records. It implements virtual.Monitor.
+type Monitor struct {
+	model    *grid.Model
+	switches []switchState
+	segments []segmentState
+	faults   []fault
+	tests    []failedTest
+	now      time.Duration
+	// checkedVersion is the log index of the last step, and supplyCheckedAt the time of the last comparison of the dead segments.
+	checkedVersion  uint64
+	supplyCheckedAt time.Duration
+	err             error
+}
+
+type switchState struct {
+	isClosed bool
+	// cause is that of the latest move, and closeEpoch that of the latest commanded close.
+	cause      trace.Cause
+	closeEpoch uint64
+	// isMovedByHand means that no commanded move has followed a move by hand.
+	isMovedByHand bool
+}
+
+type segmentState struct {
+	isDead      bool
+	outageCount uint32
+	// mismatchCount counts the consecutive comparisons in which the log contradicted a switch in contact.
+	mismatchCount int
+}
+
+type fault struct {
+	bus    string
+	start  time.Duration
+	isGone bool
+	// clearAt is the last time at which any switch was allowed to energize the fault.
+	clearAt time.Duration
+}
+
+type failedTest struct {
+	sw      grid.SwitchIndex
+	epoch   uint64
+	reached []grid.SegmentIndex
+}
+
+// NewMonitor returns the Monitor of one simulation.
+func NewMonitor(model *grid.Model) *Monitor {
+	m := &Monitor{model: model, segments: make([]segmentState, len(model.Segments))}
+	for i := range model.Switches {
+		m.switches = append(m.switches, switchState{isClosed: !model.Switches[i].NormallyOpen})
+	}
+	return m
+}
+
+// ObserveRecord takes a record of the plant.
+func (m *Monitor) ObserveRecord(record trace.Record) {
+	switch sw := m.model.SwitchByID[record.Switch]; record.Type {
+	case trace.TypeFault:
+		m.faults = append(m.faults, fault{bus: record.Bus, start: record.T})
+	case trace.TypeFaultCleared:
+		for i := range m.faults {
+			m.faults[i].isGone = m.faults[i].isGone || m.faults[i].bus == record.Bus
+		}
+	case trace.TypeLineTestFailed:
+		for _, side := range m.model.Switches[sw].Segments {
+			if m.segments[side].isDead {
+				m.tests = append(m.tests, failedTest{sw, record.Epoch, m.listJoined(side)})
+			}
+		}
+	case trace.TypeSwitch:
+		s := &m.switches[sw]
+		s.isClosed, s.cause = record.Position == trace.Closed, record.Cause
+		s.isMovedByHand = s.cause == trace.CauseManual || s.isMovedByHand && s.cause != trace.CauseCommand
+		if s.isClosed {
+			s.closeEpoch = max(s.closeEpoch, record.Epoch)
+		}
+		m.updateSupply()
+	default:
+	}
+}
+
+// listJoined returns segments and those that closed switches join to them.
+func (m *Monitor) listJoined(segments ...grid.SegmentIndex) []grid.SegmentIndex {
+	for next := 0; next < len(segments); next++ {
+		for _, sw := range m.model.Segments[segments[next]].Switches {
+			if far := m.model.Switches[sw].Across(segments[next]); m.switches[sw].isClosed && !slices.Contains(segments, far) {
+				segments = append(segments, far)
+			}
+		}
+	}
+	return segments
+}
+
+func (m *Monitor) updateSupply() {
+	isLive := make([]bool, len(m.segments))
+	for i := range m.model.Sources {
+		for _, segment := range m.listJoined(m.model.Sources[i].Segment) {
+			isLive[segment] = true
+		}
+	}
+	for i := range m.segments {
+		s := &m.segments[i]
+		if !s.isDead && !isLive[i] {
+			s.outageCount++
+		}
+		s.isDead = !isLive[i]
+	}
+}
+
+// fail keeps the first difference.
+func (m *Monitor) fail(format string, arguments ...any) {
+	if m.err == nil {
+		m.err = fmt.Errorf("at %.3f s: %s", m.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Check returns a step at which the estimate excluded the truth, or nil. summary is the audit of the same run.
+func (m *Monitor) Check(summary *audit.Summary) error {
+	for _, shown := range summary.ShownFaults {
+		for _, f := range m.faults {
+			if f.bus == shown.Bus && f.start == shown.Start && f.clearAt > shown.ShownAt {
+				return fmt.Errorf("at %.3f s: the estimate clears the fault on bus %q, which was shown at %.3f s", f.clearAt.Seconds(), f.bus, shown.ShownAt.Seconds())
+			}
+		}
+	}
+	return m.err
+}
