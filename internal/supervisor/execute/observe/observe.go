@@ -38,6 +38,8 @@ type Observer struct {
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration
 	compactions term.Timers[grid.SwitchIndex]
+	// unconfirmed holds the segments that count as live although their own switches have not shown that.
+	unconfirmed term.Timers[grid.SegmentIndex]
 	// unanchored holds the time of the last repair report beside each switch that had not been heard by then.
 	unanchored map[grid.SwitchIndex]moment
 }
@@ -63,6 +65,7 @@ func (o *Observer) RecordStatus(sw grid.SwitchIndex) {
 // Step derives the consequences of the records so far, and returns the commands that have ended.
 func (o *Observer) Step() []Outcome {
 	o.examineInherited(inheritedCountPerStep)
+	o.unconfirmed.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	compactionCount := 0
@@ -78,7 +81,7 @@ func (o *Observer) NextDeadline() time.Duration {
 	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 {
 		return o.Now
 	}
-	return min(o.inferences.GetDeadline(), o.compactions.GetDeadline())
+	return min(o.inferences.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline())
 }
 
 // noteChange follows new observations of sw.

@@ -93,6 +93,10 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 	default:
 		o.removeVoidTests(e, segment)
 	}
+	// A heartbeat, which is no event, may yet show that the supply has not reached the segment.
+	if !o.Draft.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) {
+		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
+	}
 }
 
 func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
