@@ -36,6 +36,16 @@ func (s *switchState) startsRun(index int) bool {
 	return index == 0 || s.Events[index].Sequence != s.Events[index-1].Sequence+1 && !ignoresGaps()
 }
 
+// hasMissedSharedLoss reports a gap in the record during which both sides lost voltage, or a record that starts with both dead.
+func (s *switchState) hasMissedSharedLoss() bool {
+	for index := 1; index < len(s.Events); index++ {
+		if before, after := &s.Events[index-1].LossCounts, &s.Events[index].LossCounts; s.startsRun(index) && before[grid.From] != after[grid.From] && before[grid.To] != after[grid.To] {
+			return true
+		}
+	}
+	return len(s.Events) > 0 && s.Events[0].Live == [2]bool{}
+}
+
 // findRun returns the gap-free range of events around index, and the cabinet time up to which it is complete.
 func (s *switchState) findRun(index int) (first, end int, completeUntil time.Duration) {
 	for first = index; !s.startsRun(first); {
@@ -114,6 +124,7 @@ func (e *Estimate) readReport(b *border, phase int) {
 	if !b.HasBadIndicator {
 		b.passages = e.listPassages(b, first, index)
 	}
+	b.hasJustTripped = group.HasTripped || !b.Events[index].Closed && b.Events[index].Cause == switchio.CauseProtection && b.wasClosedWithin(index, e.getOverlapTime())
 	if !b.conducts {
 		b.hasFalseFlag = b.isFinal && b.Events[index].Passage != switchio.NoPassage && len(b.passages) == 0
 		return
@@ -122,7 +133,7 @@ func (e *Estimate) readReport(b *border, phase int) {
 	if group.FarIndex >= 0 {
 		b.farPhase = terminal{b.switchState, b.side.Opposite()}.getPhase(first + group.FarIndex)
 	} else {
-		b.hasCutSupply = group.HasOpened
+		b.hasCutSupply = group.HasOpened && b.Events[index].Live[b.side.Opposite()]
 		b.isUnmatched = !group.HasOpened && !b.isFinal
 	}
 }

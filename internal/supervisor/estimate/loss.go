@@ -34,6 +34,8 @@ type border struct {
 	conducts                                    bool
 	hasSag, hasOpened, hasTripped, hasCutSupply bool
 	passages                                    []passage
+	// hasJustTripped means that the switch tripped at the loss, or so shortly before that its passages may be counted with it.
+	hasJustTripped bool
 	// hasFalseFlag means that the switch was open, and yet flagged a passage with this loss.
 	hasFalseFlag bool
 	// farPhase is the dead phase that the switch saw begin on its other side at the same time, or 0.
@@ -51,6 +53,10 @@ func (b *border) isIndicated() bool {
 // startsAfter reports that the record of the border's switch begins after an observed loss.
 func (b *border) startsAfter(l *loss) bool {
 	return l.phase != 0 && len(b.Events) > 0 && b.getPhase(0) >= l.phase
+}
+
+func (b border) mayHaveTripped() bool {
+	return b.hasJustTripped || b.device.IsProtective() && b.conducts && !b.isFinal
 }
 
 func (l *loss) findBorder(sw grid.SwitchIndex) *border {
@@ -98,7 +104,7 @@ func (e *Estimate) boundUnreported(l *loss) {
 
 // mayJoin reports that a switch may have been closed at some time that its record does not cover.
 func (e *Estimate) mayJoin(t terminal) bool {
-	return t.isLastClosed() || t.Sighting != nil || e.mayJoinByCommand(t.switchState) || t.hasJustMoved(e.settings.SenseTime)
+	return t.isLastClosed() || t.Sighting != nil || e.mayJoinByCommand(t.switchState) || t.hasJustMoved(e.settings.SenseTime) || t.hasMissedSharedLoss()
 }
 
 // mayJoinByCommand requires, of a close with no known target, that both sides have recorded a loss that the switch has not.
@@ -183,7 +189,8 @@ func isFirstSharedLoss(l *loss, b *border) bool {
 func (e *Estimate) findSimultaneous(l *loss, b *border, far *segmentState) *loss {
 	for _, candidate := range far.losses {
 		facing := candidate.findBorder(b.index)
-		if !facing.isUnmatched || facing.far != nil || l.phase != 0 && candidate.phase != 0 && b.startsAfter(l) != facing.startsAfter(candidate) {
+		mayMatch := facing.far == nil && (facing.isUnmatched || facing.hasCutSupply && !facing.isFinal)
+		if !mayMatch || l.phase != 0 && candidate.phase != 0 && b.startsAfter(l) != facing.startsAfter(candidate) {
 			continue
 		}
 		if isFirstSharedLoss(l, b) && isFirstSharedLoss(candidate, facing) || !e.areApart(e.getLossStamp(l), e.getLossStamp(candidate)) {

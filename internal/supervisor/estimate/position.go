@@ -105,7 +105,7 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	if lossIndex := b.findPhaseStart(l.phase); lossIndex >= 0 && slices.ContainsFunc(b.Events[lossIndex:], isCommandedEvent) {
 		return false
 	}
-	_, boundary := e.collectZone(l, func(*border) bool { return false })
+	own, boundary := e.collectZone(l, func(*border) bool { return false })
 	hasEntry, hasExit, hasUnreported := false, false, false
 	for _, other := range boundary {
 		hasEntry, hasUnreported = hasEntry || other.hasTripped, hasUnreported || !other.isReported
@@ -113,7 +113,8 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 			hasEntry, hasExit = hasEntry || other.passages[0].isEntry, hasExit || !other.passages[0].isEntry && other.passages[0].age < e.settings.SenseTime-2*timeResolution
 		}
 	}
-	return !hasExit && (hasEntry || hasUnreported && slices.ContainsFunc(e.listSupplyPaths(l), func(path []*border) bool { return !path[0].isReported }))
+	hasLeft := hasExit && e.hasCurrentLeft(own, boundary)
+	return !hasLeft && (hasEntry || hasUnreported && slices.ContainsFunc(e.listSupplyPaths(l), func(path []*border) bool { return !path[0].isReported }))
 }
 
 // getPositionAt returns the positions that a switch may have had at a moment. With isOpenIrrelevant, the result

@@ -74,7 +74,9 @@ type SwitchRecord struct {
 
 // Sighting is a position that the neighbours' voltages proved, or that a person reported.
 type Sighting struct {
-	IsClosed, IsByPerson bool
+	IsClosed bool
+	// HasTripped means that a protective switch has opened, and that neither a command nor a person explains it.
+	HasTripped bool
 	// HasStayedOpen means that a close in doubt provably never happened.
 	HasStayedOpen bool
 	LogTime       time.Duration

@@ -102,7 +102,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	l.finding = &finding{}
 	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
 	own := e.countPassages(ownBoundary)
-	if own.hasLeft() && !e.hasEarlierEntry(node, ownBoundary) && !e.mayExitBelongToOtherTrip(l, ownBoundary, own) || !e.mayBeShown(l, node, ownBoundary, own) {
+	if e.hasCurrentLeft(node, ownBoundary) && !e.hasEarlierEntry(node, ownBoundary) || !e.mayBeShown(l, node, ownBoundary, own) {
 		return l.finding
 	}
 	zone, boundary := e.collectZone(l, func(b *border) bool { return !b.isIndicated() })
@@ -120,7 +120,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	hasUnseenEntry := slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() && b.device.IsProtective() })
 	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && hasUnseenEntry && isCutByUnseenTrip(boundary)
-	mayBeLocated := (flow.entryCount > 0 || hasUnseenEntry) && !e.isTraversed(l, zone) || e.hasEarlierEntry(zone, boundary)
+	mayBeLocated := (flow.entryCount > 0 || hasUnseenEntry) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
 	case hasEnded && (l.isOutlasted || e.isContradicted(l)):
 		l.finding.verdict = Doubtful
@@ -145,18 +145,16 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 
 // hasUnmonitoredTie reports an open switch with no controller around a zone. Nothing shows that no current left through it.
 func hasUnmonitoredTie(zone []*loss) bool {
-	return slices.ContainsFunc(zone, func(member *loss) bool {
-		return slices.ContainsFunc(member.borders, func(b border) bool { return !b.device.Remote && !b.conducts })
-	})
+	return containsBorder(zone, func(b border) bool { return !b.device.Remote && !b.conducts })
 }
 
 // isOverdue reports a switch whose report is missing, and whose link may yet prove to work.
 func isOverdue(b *border) bool { return !b.isReported && b.IsSilent && !b.IsUnreachable }
 
-// isCutByUnseenTrip reports that no switch on the boundary of a zone saw its supply cut, and that one has been inferred open.
+// isCutByUnseenTrip reports that no switch on the boundary of a zone saw its supply cut, and that one has been inferred to have tripped.
 func isCutByUnseenTrip(boundary []*border) bool {
 	return slices.ContainsFunc(boundary, func(b *border) bool {
-		return b.device.IsProtective() && b.Sighting != nil && !b.Sighting.IsClosed && !b.Sighting.IsByPerson
+		return b.Sighting != nil && b.Sighting.HasTripped
 	}) && !slices.ContainsFunc(boundary, func(b *border) bool { return b.hasCutSupply })
 }
 
@@ -171,7 +169,7 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 		return len(node) == 1 || !e.isBehindIntactFuse(l)
 	}
 	if !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() }) ||
-		slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag }) {
+		slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag && !b.hasOpened }) {
 		return false
 	}
 	var trippers []*switchState
@@ -216,10 +214,17 @@ func (e *Estimate) mayHaveTrippedNearest(l *loss, path []*border) bool {
 // current only passed through the zone adds an entry and an exit.
 type flow struct {
 	entryCount, exitCount int
+	// isEntryMissed means that a trip stands in for the entries, of which there may have been more.
+	isEntryMissed bool
 }
 
-func (f flow) hasLeft() bool  { return f.exitCount > 0 && f.exitCount >= f.entryCount }
-func (f flow) hasEnded() bool { return f.entryCount > f.exitCount }
+func (f flow) isEntryCounted() bool { return f.entryCount > 0 && !f.isEntryMissed }
+func (f flow) isSingleTrip() bool   { return f.entryCount == 1 && !f.isEntryMissed }
+func (f flow) hasLeft() bool        { return f.exitCount > 0 && f.exitCount >= f.entryCount }
+func (f flow) hasEnded() bool       { return f.entryCount > f.exitCount }
+
+// getOverlapTime returns how long before a loss a switch may have sensed a trip that others sensed together with that loss.
+func (e *Estimate) getOverlapTime() time.Duration { return 4 * e.settings.SenseTime }
 
 // countPassages counts the passages at a loss. Another trip just before it is counted whole or not at all,
 // although the switches sensed it at different times. A trip counts as a passage even if its indicator missed.
@@ -241,11 +246,11 @@ func (e *Estimate) countPassages(boundary []*border) (f flow) {
 				}
 			}
 			if b.hasTripped && f == before {
-				missedCount++
+				missedCount, window = missedCount+1, max(window, 3*sense)
 			}
 		}
 		if missedCount > 0 && f.entryCount == 0 {
-			f.entryCount, missedCount = 1, missedCount-1
+			f.entryCount, f.isEntryMissed, missedCount = 1, true, missedCount-1
 		}
 		f.exitCount += missedCount
 	}
@@ -255,9 +260,7 @@ func (e *Estimate) countPassages(boundary []*border) (f flow) {
 // hasEarlierEntry reports current that entered a zone before its boundary lost voltage, and that may
 // have tripped a switch inside it which has not said so. The zone's losses may then belong to two trips.
 func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
-	return slices.ContainsFunc(zone, func(member *loss) bool {
-		return slices.ContainsFunc(member.borders, func(b border) bool { return b.isUnmatched && b.far != nil && b.device.IsProtective() })
-	}) && slices.ContainsFunc(boundary, func(b *border) bool {
+	return containsBorder(zone, func(b border) bool { return b.isUnmatched && b.far != nil && b.device.IsProtective() }) && slices.ContainsFunc(boundary, func(b *border) bool {
 		return slices.ContainsFunc(b.passages, func(p passage) bool {
 			return p.isEntry && p.age > e.settings.SenseTime && slices.ContainsFunc(zone, func(member *loss) bool {
 				return !e.isBefore(e.getLatestCause(b.switchState, p.time), e.getLossStamp(member))
@@ -266,33 +269,47 @@ func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
 	})
 }
 
-// mayExitBelongToOtherTrip reports that a switch further out may have tripped at about the time of l, and that no
-// count of entries tells whether a second trip followed, whose current did not leave.
-func (e *Estimate) mayExitBelongToOtherTrip(l *loss, boundary []*border, own flow) bool {
-	if own.entryCount > 0 {
-		return false
+// hasCurrentLeft reports that fault current left node in the trip of its first loss, and not only in
+// the trip of a switch further out just before. A single counted entry rules out that there were two.
+func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
+	own := e.countPassages(boundary)
+	if !own.hasLeft() || own.isEntryCounted() {
+		return own.hasLeft()
 	}
-	if _, outer := e.collectZone(l, func(b *border) bool { return !b.isIndicated() }); e.countPassages(outer).entryCount == 1 {
-		return false
+	if _, outer := e.collectZone(node[0], func(b *border) bool { return !b.isIndicated() }); e.countPassages(outer).isSingleTrip() {
+		return true
 	}
-	trip, _ := e.collectZone(l, func(b *border) bool { return b.isIndicated() || !slices.Contains(boundary, b) })
-	return slices.ContainsFunc(trip, func(member *loss) bool {
-		return slices.ContainsFunc(member.borders, func(b border) bool {
-			return b.device.IsProtective() && (b.hasTripped || !b.conducts && len(b.passages) > 0 || b.conducts && !b.isFinal && (member != l || b.isReported))
-		})
+	hasInnerFuse := containsBorder(node, func(b border) bool { return b.mayHaveTripped() && slices.Contains(node, b.far) })
+	return slices.ContainsFunc(boundary, func(b *border) bool {
+		return (!hasInnerFuse || b.device.Segments[b.side] == node[0].segment.index) &&
+			len(b.passages) > 0 && !b.passages[0].isEntry && b.passages[0].age <= e.settings.SenseTime && !e.mayHaveTrippedBeyond(b)
 	})
 }
 
+// mayHaveTrippedBeyond reports that the switch of exit, or one behind it, may have tripped at about the time of its loss.
+func (e *Estimate) mayHaveTrippedBeyond(exit *border) bool {
+	if exit.mayHaveTripped() || e.getFarLoss(exit) == nil {
+		return true
+	}
+	beyond, _ := e.collectZone(exit.far, func(b *border) bool { return b.index != exit.index })
+	return containsBorder(beyond, border.mayHaveTripped)
+}
+
+func containsBorder(zone []*loss, isMatch func(border) bool) bool {
+	return slices.ContainsFunc(zone, func(member *loss) bool { return slices.ContainsFunc(member.borders, isMatch) })
+}
+
 // isTraversed reports that current which left zone must have passed through the segment of l, and so masked any fault there.
-func (e *Estimate) isTraversed(l *loss, zone []*loss) bool {
-	return slices.ContainsFunc(zone[1:], func(member *loss) bool {
-		if _, boundary := e.collectZone(member, func(*border) bool { return false }); e.countPassages(boundary).exitCount == 0 {
+func (e *Estimate) isTraversed(l *loss, zone []*loss, boundary []*border) bool {
+	outer := e.countPassages(boundary)
+	return outer.hasLeft() && slices.ContainsFunc(zone[1:], func(member *loss) bool {
+		if !e.hasCurrentLeft(e.collectZone(member, func(*border) bool { return false })) {
 			return false
 		}
-		_, boundary := e.collectZone(l, func(b *border) bool { return !b.isIndicated() })
 		paths := e.listSupplyPaths(member)
-		return e.countPassages(boundary).hasLeft() && len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool {
-			return !slices.ContainsFunc(path, func(b *border) bool { return b.far == l })
+		return len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool {
+			between := path[:slices.IndexFunc(path, func(b *border) bool { return b.far == l })+1]
+			return len(between) == 0 || !outer.isSingleTrip() && slices.ContainsFunc(between, (*border).mayHaveTripped)
 		})
 	})
 }
@@ -300,10 +317,7 @@ func (e *Estimate) isTraversed(l *loss, zone []*loss) bool {
 // isContradicted reports that some indicator was wrong at the trip of l, so that the trip located no fault.
 // If two trips coincided, the wrong indicator may belong to the other.
 func (e *Estimate) isContradicted(l *loss) bool {
-	trip, tripBoundary := e.collectZone(l, func(b *border) bool { return b.isReported && !b.hasTripped && (b.isFinal || !b.device.IsProtective()) })
-	if slices.ContainsFunc(tripBoundary, func(b *border) bool { return b.device.IsProtective() && e.getFarLoss(b) != nil && b.device.Remote }) {
-		return false
-	}
+	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.mayHaveTripped() })
 	return slices.ContainsFunc(trip, func(member *loss) bool {
 		_, boundary := e.collectZone(member, func(b *border) bool { return !b.device.Remote && !b.device.IsProtective() })
 		if slices.ContainsFunc(member.borders, func(b border) bool {
@@ -313,5 +327,18 @@ func (e *Estimate) isContradicted(l *loss) bool {
 		}
 		f := e.countPassages(boundary)
 		return f.exitCount > 0 && f.entryCount == 0 && !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() })
+	}) && !e.mayHaveTwoTrips(l)
+}
+
+// mayHaveTwoTrips reports whether two switches may have tripped at about the time of l. Both currents passed the one that cut the supply.
+func (e *Estimate) mayHaveTwoTrips(l *loss) bool {
+	lost, boundary := e.collectZone(l, func(*border) bool { return true })
+	for _, b := range boundary {
+		if b.hasCutSupply && b.isFinal && len(b.passages) > 0 {
+			return len(b.passages) > 1 && b.passages[1].age <= e.getOverlapTime()
+		}
+	}
+	return containsBorder(lost, func(b border) bool {
+		return b.mayHaveTripped() && containsBorder(lost, func(other border) bool { return other.index != b.index && other.mayHaveTripped() })
 	})
 }

@@ -34,7 +34,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), link.SampledAfter != state.Never
 	}
 	if sighting := logged.Inferred; sighting != nil {
-		record.Sighting = &estimate.Sighting{IsClosed: logged.Closed, IsByPerson: sighting.ByPerson, HasStayedOpen: sighting.StayedOpen, LogTime: FromMS(sighting.LogTimeMs)}
+		record.Sighting = &estimate.Sighting{IsClosed: logged.Closed, HasTripped: logged.Tripped, HasStayedOpen: sighting.StayedOpen, LogTime: FromMS(sighting.LogTimeMs)}
 	}
 	return record
 }
