@@ -162,7 +162,7 @@ func isCutByUnseenTrip(boundary []*border) bool {
 // segments that switches with no controller join to that of l. It needs no hypothesis about other
 // indicators: one on the boundary that is wrong means that no fault here was shown.
 func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flow) bool {
-	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) {
+	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) || e.mayHaveBlownFuse(node) {
 		return true
 	}
 	if own.entryCount == 1 {
@@ -279,11 +279,33 @@ func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
 	if _, outer := e.collectZone(node[0], func(b *border) bool { return !b.isIndicated() }); e.countPassages(outer).isSingleTrip() {
 		return true
 	}
-	hasInnerFuse := containsBorder(node, func(b border) bool { return b.mayHaveTripped() && slices.Contains(node, b.far) })
 	return slices.ContainsFunc(boundary, func(b *border) bool {
-		return (!hasInnerFuse || b.device.Segments[b.side] == node[0].segment.index) &&
+		return (!hasInnerFuse(node) || b.device.Segments[b.side] == node[0].segment.index) &&
 			len(b.passages) > 0 && !b.passages[0].isEntry && b.passages[0].age <= e.settings.SenseTime && !e.mayHaveTrippedBeyond(b)
 	})
+}
+
+// hasInnerFuse reports a protective switch with no controller between two members of node.
+func hasInnerFuse(node []*loss) bool {
+	return containsBorder(node, func(b border) bool { return b.mayHaveTripped() && slices.Contains(node, b.far) })
+}
+
+// mayHaveBlownFuse reports a second trip that no switch outside node explains. A fuse in node then does, although its entry has no flag.
+func (e *Estimate) mayHaveBlownFuse(node []*loss) bool {
+	if !hasInnerFuse(node) {
+		return false
+	}
+	lost, _ := e.collectZone(node[0], func(*border) bool { return true })
+	return containsBorder(lost, e.hasTwoPassages) && !slices.ContainsFunc(lost, func(member *loss) bool {
+		isEntered := !slices.Contains(node, member) && slices.ContainsFunc(member.borders, func(b border) bool { return len(b.passages) > 0 })
+		return slices.ContainsFunc(member.borders, func(b border) bool {
+			return b.mayHaveTripped() && !b.hasCutSupply && (b.hasJustTripped || isEntered && b.far != nil)
+		})
+	})
+}
+
+func (e *Estimate) hasTwoPassages(b border) bool {
+	return len(b.passages) > 1 && b.passages[1].age <= e.getOverlapTime()
 }
 
 // mayHaveTrippedBeyond reports that the switch of exit, or one behind it, may have tripped at about the time of its loss.
@@ -335,7 +357,7 @@ func (e *Estimate) mayHaveTwoTrips(l *loss) bool {
 	lost, boundary := e.collectZone(l, func(*border) bool { return true })
 	for _, b := range boundary {
 		if b.hasCutSupply && b.isFinal && len(b.passages) > 0 {
-			return len(b.passages) > 1 && b.passages[1].age <= e.getOverlapTime()
+			return e.hasTwoPassages(*b)
 		}
 	}
 	return containsBorder(lost, func(b border) bool {
