@@ -39,7 +39,7 @@ func buildCommand(next *fenmarkv1.NextAction) string {
 	return map[fenmarkv1.NextAction_Kind]string{
 		fenmarkv1.NextAction_KIND_PLACE_TAG:      "tags place --bus " + bus + " --reason CREW",
 		fenmarkv1.NextAction_KIND_RELEASE_TAG:    fmt.Sprint("tags release ", next.Id),
-		fenmarkv1.NextAction_KIND_REPORT_REPAIR:  "outages repair " + bus + " --return-to-normal",
+		fenmarkv1.NextAction_KIND_REPORT_REPAIR:  fmt.Sprintf("outages repair %s --return-to-normal --incident %d", bus, next.Id),
 		fenmarkv1.NextAction_KIND_RELEASE_HOLD:   "outages release-hold " + bus,
 		fenmarkv1.NextAction_KIND_APPROVE_PLAN:   fmt.Sprintf("plans approve %d --version %d", next.Id, next.Version),
 		fenmarkv1.NextAction_KIND_ABORT_PLAN:     fmt.Sprint("plans abort ", next.Id),

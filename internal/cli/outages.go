@@ -49,11 +49,12 @@ type segmentWriteFlags struct {
 type repairCommand struct {
 	segmentWriteFlags
 	Also           []string `placeholder:"BUS" sep:"none" help:"Report this segment too, for a fault that may lie in one of several; repeatable."`
+	Incident       uint64   `placeholder:"ID" help:"The incident that the crew worked on. The report is refused if the segment is dead in another one."`
 	ReturnToNormal bool     `help:"Also return the feeder to its normal state."`
 }
 
 func (c *repairCommand) Run(ctx context.Context, console *Console) error {
-	return c.runWrite(ctx, console, &fenmarkv1.ReportRepairRequest{Options: c.buildOptions(), Bus: c.Bus, MoreBuses: c.Also, ReturnToNormal: c.ReturnToNormal})
+	return c.runWrite(ctx, console, &fenmarkv1.ReportRepairRequest{Options: c.buildOptions(), Bus: c.Bus, MoreBuses: c.Also, Incident: c.Incident, ReturnToNormal: c.ReturnToNormal})
 }
 
 type probeCommand struct{ segmentWriteFlags }

@@ -197,6 +197,9 @@ func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.
 		if refusal != nil {
 			return nil, refusal
 		}
+		if actual := w.draft.Segment(segment).Incident; r.GetIncident() != 0 && actual != 0 && actual != r.GetIncident() {
+			return nil, refuseInvalid("incident is %d, but bus %q is dead in incident %d; have the crew check the segment again", r.GetIncident(), bus, actual)
+		}
 		segments = appendUnique(segments, segment)
 	}
 	return segments, nil

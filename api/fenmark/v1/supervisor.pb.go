@@ -1250,7 +1250,10 @@ type ReportRepairRequest struct {
 	Bus            string                 `protobuf:"bytes,2,opt,name=bus,proto3" json:"bus,omitempty"`
 	ReturnToNormal bool                   `protobuf:"varint,3,opt,name=return_to_normal,json=returnToNormal,proto3" json:"return_to_normal,omitempty"`
 	// Up to 1,000 further segments, as of a fault that lies in one of several.
-	MoreBuses     []string `protobuf:"bytes,4,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
+	MoreBuses []string `protobuf:"bytes,4,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
+	// The incident that the crew worked on, or 0. The report is refused if a segment is dead in another one,
+	// so that a late report cannot clear a later fault.
+	Incident      uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1314,13 @@ func (x *ReportRepairRequest) GetMoreBuses() []string {
 		return x.MoreBuses
 	}
 	return nil
+}
+
+func (x *ReportRepairRequest) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
 }
 
 type ReturnToNormalRequest struct {
@@ -2039,13 +2049,14 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x11ReleaseTagRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1a\n" +
-	"\boverride\x18\x03 \x01(\bR\boverride\"\xa4\x01\n" +
+	"\boverride\x18\x03 \x01(\bR\boverride\"\xc0\x01\n" +
 	"\x13ReportRepairRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12(\n" +
 	"\x10return_to_normal\x18\x03 \x01(\bR\x0ereturnToNormal\x12\x1d\n" +
 	"\n" +
-	"more_buses\x18\x04 \x03(\tR\tmoreBuses\"c\n" +
+	"more_buses\x18\x04 \x03(\tR\tmoreBuses\x12\x1a\n" +
+	"\bincident\x18\x05 \x01(\x04R\bincident\"c\n" +
 	"\x15ReturnToNormalRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\"\xb8\x01\n" +

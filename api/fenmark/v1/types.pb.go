@@ -260,7 +260,7 @@ const (
 	NextAction_KIND_PLACE_TAG NextAction_Kind = 1
 	// id
 	NextAction_KIND_RELEASE_TAG NextAction_Kind = 2
-	// bus and more_buses
+	// bus, more_buses, and id, which is the incident
 	NextAction_KIND_REPORT_REPAIR NextAction_Kind = 3
 	// bus
 	NextAction_KIND_RELEASE_HOLD NextAction_Kind = 4

@@ -88,6 +88,7 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 	reason.NextAction = Advise("%s", cmp.Or(leaderAdvice[answer.Cause], "Check the radio links of the switches around it."))
 	if needsPatrol(answer.Cause) {
 		reason.NextAction.Kind, reason.NextAction.Bus = fenmarkv1.NextAction_KIND_REPORT_REPAIR, a.model.SegmentID(segment)
+		reason.NextAction.Id = a.current.Segment(segment).Incident
 	}
 	for _, tie := range answer.RejectedTies {
 		id, _, _ := strings.Cut(tie, ": ")

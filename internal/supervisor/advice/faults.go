@@ -85,7 +85,8 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 func (a *Advisor) adviseReport(fault []grid.SegmentIndex) *fenmarkv1.NextAction {
 	ids := a.ListIDs(fault)
 	return &fenmarkv1.NextAction{
-		Kind: fenmarkv1.NextAction_KIND_REPORT_REPAIR, Bus: ids[0], MoreBuses: ids[1:], Text: fmt.Sprintf("Report %s repaired when the crew has finished.", a.NameSegments(fault)),
+		Kind: fenmarkv1.NextAction_KIND_REPORT_REPAIR, Bus: ids[0], MoreBuses: ids[1:], Id: a.current.Segment(fault[0]).Incident,
+		Text: fmt.Sprintf("Report %s repaired when the crew has finished.", a.NameSegments(fault)),
 	}
 }
 

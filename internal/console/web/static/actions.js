@@ -29,11 +29,11 @@ export function buildTagRelease(id, holder, { caller, role }) {
   }];
 }
 
-/** @param {string[]} buses @param {boolean} returnToNormal @returns {Action} */
-export function buildRepairReport(buses, returnToNormal) {
+/** @param {string[]} buses @param {string} incident @param {boolean} returnToNormal @returns {Action} */
+export function buildRepairReport(buses, incident, returnToNormal) {
   const [bus, ...moreBuses] = buses;
   return {
-    label: returnToNormal ? "Repair and return" : "Report repair", title: `Report ${buses.join(", ")} repaired`, method: "ReportRepair", request: { bus, moreBuses, returnToNormal },
+    label: returnToNormal ? "Repair and return" : "Report repair", title: `Report ${buses.join(", ")} repaired`, method: "ReportRepair", request: { bus, moreBuses, incident, returnToNormal },
     consequence: `You state that no fault is left there.${returnToNormal ? " The feeder then returns to normal, which briefly interrupts the customers on ties." : ""}`,
   };
 }
@@ -118,7 +118,7 @@ export function convertNextAction(next, session) {
   switch (next.kind) {
     case "KIND_PLACE_TAG": return [buildSegmentTag(next.bus)];
     case "KIND_RELEASE_TAG": return buildTagRelease(next.id, next.holder, session);
-    case "KIND_REPORT_REPAIR": return [buildRepairReport([next.bus, ...next.moreBuses], true)];
+    case "KIND_REPORT_REPAIR": return [buildRepairReport([next.bus, ...next.moreBuses], next.id, true)];
     case "KIND_RELEASE_HOLD": return [buildHoldRelease(next.bus, next.switch || next.bus)];
     case "KIND_APPROVE_PLAN": return [buildDecision(next.id, next.version, "Approve"), buildDecision(next.id, next.version, "Reject")];
     case "KIND_ABORT_PLAN": return [buildDecision(next.id, next.version, "Abort")];

@@ -24,14 +24,14 @@ function renderElement(title, chips, description, actions, context) {
 
 /** @param {Context} context @param {SegmentDetail} segment @param {Tag[]} tags */
 function renderSegmentControls(context, segment, tags) {
-  const { id, dead, faultSegments } = segment;
+  const { id, dead, incident, faultSegments } = segment;
   return renderElement(`Segment ${id}`, renderSegmentChips(segment, tags), [
     `${formatQuantity(segment.customers, "customer")}, ${formatCount(segment.kw)} kW. `,
     dead ? `Dead since ${formatClock(segment.deadSinceUnixMs)}${segment.detail && `: ${segment.detail}`}.`
       : segment.supplier && `${segment.unknown ? "No controller reports its voltage. Last supplied" : "Supplied"} by ${segment.supplier}.`,
   ], [
-    buildSegmentTag(id), dead && buildRepairReport([id], false),
-    faultSegments.length > 1 ? { ...buildRepairReport(faultSegments, true), label: `Repair all ${faultSegments.length} and return` } : dead && buildRepairReport([id], true),
+    buildSegmentTag(id), dead && buildRepairReport([id], incident, false),
+    faultSegments.length > 1 ? { ...buildRepairReport(faultSegments, incident, true), label: `Repair all ${faultSegments.length} and return` } : dead && buildRepairReport([id], incident, true),
     holdsFault(segment) && buildProbe(id), segment.held && buildHoldRelease(id, id),
   ], context);
 }
