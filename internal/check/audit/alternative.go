@@ -67,7 +67,7 @@ func (r *replay) listAlternatives(segment grid.SegmentIndex) []*alternative {
 			r.reorderRepairs(a, e.segments, e.record.T)
 			candidates = append(candidates, a)
 		default:
-			if e.trip != nil {
+			if e.trip != nil && !r.isContradicted(segment, e.trip) {
 				a := r.proposeShownFault(segment, e.trip, energizedAt)
 				r.reorderRepairs(a, []grid.SegmentIndex{segment}, e.record.T)
 				candidates = append(candidates, a)
@@ -82,6 +82,14 @@ func (r *replay) listAlternatives(segment grid.SegmentIndex) []*alternative {
 	return slices.DeleteFunc(candidates, func(a *alternative) bool {
 		return !r.verifyAlternative(a) || (a.shownBy != nil && !a.addedFault.isShown()) ||
 			(a.kind == EnergizationLimit && a.addedFault.energizationCount < maxEnergizationCount)
+	})
+}
+
+// isContradicted reports whether a witness on the boundary of the segment's zone would be wrong if trip t had shown a fault there.
+func (r *replay) isContradicted(segment grid.SegmentIndex, t *trip) bool {
+	path := t.listPath(segment)
+	return slices.ContainsFunc(r.listZoneBoundary(t, segment), func(index grid.SwitchIndex) bool {
+		return t.isFlagged(index) != slices.Contains(path, index) && r.isWitness(index, t.t)
 	})
 }
 

@@ -45,9 +45,7 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 	run.timeline = buildTimeline(run)
 
 	countRecords(run)
-	r := newReplay(run)
-	r.playRecords()
-	r.measureUndecidable()
+	r := playShards(run, min(1+summary.Faults/faultsPerShard, maxShardCount))
 	r.finishFaults()
 	r.finishOutages()
 	checkPlans(run)

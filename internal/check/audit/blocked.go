@@ -24,7 +24,7 @@ func (r *replay) updateBlocking(start grid.SegmentIndex) {
 	search := newPathSearch(newRegion(r, start))
 	search.findPaths()
 	var safe, withoutSuspects *safeSearch
-	if r.isSelected != nil {
+	if r.findsUndecidable {
 		safe, withoutSuspects = searchSafePaths(search, false), searchSafePaths(search, true)
 	}
 	for _, g := range search.groups {

@@ -59,7 +59,7 @@ func (r *replay) handleEnergization(e *episode) {
 		}
 	}
 	r.switchedSources[r.getSupplyingSource(e.segments[0])] = true
-	if !isManual && r.isSelected == nil {
+	if !isManual && !r.skipsRatings {
 		r.checkRatingsAfterClose(e)
 	}
 }

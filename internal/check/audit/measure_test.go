@@ -179,3 +179,14 @@ func TestFaultsEnergizedCountsOnlyCommandedCloses(t *testing.T) {
 		t.Errorf("faults_energized = %d and violations = %v, expected 1 and none", s.FaultsEnergized, s.Violations)
 	}
 }
+
+func TestShardsGiveTheSameMeasures(t *testing.T) {
+	// Faults that clear before any trip raise the shard count, and change no outage.
+	s := story{settings: `"line_test_mismatch": ["tieB"]`, events: failSwitch("radio_down", "sA3"), script: "1 failure_start 0" + isolation + "11 close cbA\n"}
+	expected := s.audit(t)
+	s.script += strings.Repeat("95 fault c1\n95 fault_cleared c1\n", faultsPerShard*maxShardCount)
+	actual := s.audit(t)
+	if expected.UndecidableKW == 0 || actual.UndecidableKW != expected.UndecidableKW || !slices.Equal(actual.OutageSamples, expected.OutageSamples) {
+		t.Errorf("undecidable_kw = %g and samples = %+v, expected %g and %+v", actual.UndecidableKW, actual.OutageSamples, expected.UndecidableKW, expected.OutageSamples)
+	}
+}

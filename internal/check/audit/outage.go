@@ -38,7 +38,7 @@ func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, h *hold) 
 	state.outage = &outage{
 		segment: segment, start: r.now, accountedAt: r.now, trip: tripped,
 		isMeasured: len(state.faults) == 0 && h == nil, hold: h,
-		isEvaluated: r.isSelected == nil || r.isSelected[len(r.outages)],
+		isEvaluated: r.isSelected(len(r.outages), segment),
 	}
 	r.outages = append(r.outages, state.outage)
 	r.watchers.enqueue(segment)
@@ -67,7 +67,11 @@ func (r *replay) endOutage(segment grid.SegmentIndex, restoredBy *trace.Record) 
 
 func (r *replay) finishOutages() {
 	var restoreTimes, outageTimes, transferTimes []time.Duration
+	counterexampleIndexes := map[*Counterexample]int{}
 	for _, o := range r.outages {
+		if o.isUndecidable || o.undecidable > 0 {
+			r.listUndecidable(o, counterexampleIndexes)
+		}
 		r.summary.CustomerMinutesInterrupted += float64(r.model.Segments[o.segment].Customers) * (o.end - o.start).Minutes()
 		if !o.isMeasured {
 			continue

@@ -232,7 +232,7 @@ func (r *replay) findOverload(e *episode, scale float64, v *variant) *hazard {
 
 // checkForecastStep checks promise 3 on every island that a close has changed.
 func (r *replay) checkForecastStep(previousScale, scale float64) {
-	if scale <= previousScale {
+	if scale <= previousScale || r.skipsRatings {
 		return
 	}
 	excused := map[grid.SourceIndex]bool{}

@@ -24,9 +24,10 @@ type replay struct {
 	trips           []*trip          // in order of time
 	indicatorErrors []indicatorError // in order of time
 	outages         []*outage
-	// isSelected is nil in the first replay. In the second, it marks the outages whose undecidability is measured.
-	isSelected  []bool
-	manualMoves []*manualMove
+	// isSelected accepts the outages whose blocking this replay measures, with their undecidability if findsUndecidable.
+	isSelected                     outageSelector
+	findsUndecidable, skipsRatings bool
+	manualMoves                    []*manualMove
 	// operatorRequests lists each switch's operate_switch events that no move has been matched to.
 	operatorRequests map[grid.SwitchIndex][]int
 	// refusedPlans holds the ids of the plans that operators have aborted or rejected.

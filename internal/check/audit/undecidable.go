@@ -23,31 +23,6 @@ type undecidability struct {
 	behindSuspect   time.Duration
 }
 
-// measureUndecidable replays the trace a second time, for the outages that are
-// late or stranded, and fills in their undecidability. Most runs have none.
-func (r *replay) measureUndecidable() {
-	isSelected := make([]bool, len(r.outages))
-	for i, o := range r.outages {
-		isSelected[i] = (o.isMeasured && o.unblocked > r.getRestorationLimit(o)) || (o.restoredBy == nil && o.blockedBy == "")
-	}
-	if !slices.Contains(isSelected, true) {
-		return
-	}
-	data := *r.runData
-	data.summary = &Summary{}
-	data.timeline = buildTimeline(&data)
-	second := newReplay(&data)
-	second.isSelected = isSelected
-	second.playRecords()
-	r.summary.SearchesAbandoned += data.summary.SearchesAbandoned
-	indexes := map[*Counterexample]int{}
-	for i, o := range r.outages {
-		if o.undecidability = second.outages[i].undecidability; o.isUndecidable || o.undecidable > 0 {
-			r.listUndecidable(o, indexes)
-		}
-	}
-}
-
 // listUndecidable adds the outage to the summary. indexes holds the counterexamples that are already there.
 func (r *replay) listUndecidable(o *outage, indexes map[*Counterexample]int) {
 	entry := UndecidableSegment{

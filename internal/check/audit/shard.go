@@ -1,0 +1,73 @@
+package audit
+
+import (
+	"slices"
+	"sync"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// The shard count follows from the trace alone, so that the result does not depend on the machine.
+const (
+	faultsPerShard = 2000
+	maxShardCount  = 6
+)
+
+// outageSelector selects outages by their index in replay.outages, which is the same in every replay of a trace.
+type outageSelector func(index int, segment grid.SegmentIndex) bool
+
+// playShards replays the trace, and returns the replay with every outage measured. Path searches take
+// nearly all the time, so shardCount concurrent replays each make those of one range of segments.
+func playShards(d *runData, shardCount int) *replay {
+	replays := []*replay{newReplay(d)}
+	for len(replays) < shardCount {
+		replays = append(replays, newMeasuringReplay(d))
+	}
+	getShard := func(segment grid.SegmentIndex) int { return int(segment) * shardCount / len(d.model.Segments) }
+	var workers sync.WaitGroup
+	for shard, r := range replays {
+		r.isSelected = func(_ int, segment grid.SegmentIndex) bool { return getShard(segment) == shard }
+		workers.Go(func() {
+			r.playRecords()
+			r.measureUndecidable()
+		})
+	}
+	workers.Wait()
+	first := replays[0]
+	for _, r := range replays[1:] {
+		d.summary.SearchesAbandoned += r.summary.SearchesAbandoned
+	}
+	for i, o := range first.outages {
+		*o = *replays[getShard(o.segment)].outages[i]
+	}
+	return first
+}
+
+// newMeasuringReplay returns a replay that changes nothing in d, and whose violations are discarded.
+func newMeasuringReplay(d *runData) *replay {
+	data := *d
+	data.summary = &Summary{}
+	data.timeline = buildTimeline(&data)
+	r := newReplay(&data)
+	r.skipsRatings = true
+	return r
+}
+
+// measureUndecidable replays the trace a second time, for the selected outages that
+// are late or stranded, and fills in their undecidability. Most runs have none.
+func (r *replay) measureUndecidable() {
+	isCandidate := func(o *outage) bool {
+		return o.isEvaluated && ((o.isMeasured && o.unblocked > r.getRestorationLimit(o)) || (o.restoredBy == nil && o.blockedBy == ""))
+	}
+	if !slices.ContainsFunc(r.outages, isCandidate) {
+		return
+	}
+	second := newMeasuringReplay(r.runData)
+	second.isSelected = func(index int, _ grid.SegmentIndex) bool { return isCandidate(r.outages[index]) }
+	second.findsUndecidable = true
+	second.playRecords()
+	r.summary.SearchesAbandoned += second.summary.SearchesAbandoned
+	for i, o := range r.outages {
+		o.undecidability = second.outages[i].undecidability
+	}
+}
