@@ -19,11 +19,12 @@ func TestDownlinkFollowsTheGatewaysThatDeliver(t *testing.T) {
 	check(t, err)
 	defer socket.udp.Close()
 	now, keys := time.Second, socket.replica.Manifest().FieldKeys
+	var received lane
 	deliverHeartbeat := func(delay time.Duration, controller int, gateways ...netip.AddrPort) {
 		now += delay
 		data := fieldlinktest.SealHeartbeat(t, keys, controller, 0, uint64(now.Milliseconds()))
 		for _, source := range gateways {
-			socket.enqueueDatagram(now, &udpbatch.Packet{Data: data, Source: source}, data)
+			socket.filterDatagram(now, &received, receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data, fieldlink.ControllerAddress(controller)})
 		}
 	}
 	expectGateways := func(condition string, expected ...int) {
@@ -36,7 +37,7 @@ func TestDownlinkFollowsTheGatewaysThatDeliver(t *testing.T) {
 	}
 	expectGateways("nothing is heard", 0, 1)
 	deliverHeartbeat(0, 0, first, second)
-	if reports := slices.Collect(socket.routineBatch.SplitReports()); len(reports) != 1 {
+	if reports := slices.Collect(received.routine.SplitReports()); len(reports) != 1 {
 		t.Errorf("two copies of a heartbeat gave %d inputs, expected 1", len(reports))
 	}
 	deliverHeartbeat(time.Second, 1, second)

@@ -41,25 +41,28 @@ type senderState struct {
 // first, so a forgery never spends the tokens of the controller that it names.
 type filter struct {
 	endpoint *fieldlink.ReplicaEndpoint
-	senders  atomic.Pointer[[]*senderState] // by address
+	senders  atomic.Pointer[[]senderState] // by address
+	// senderCount is the length that senders is to have.
+	senderCount atomic.Int64
 }
 
 func newFilter(replicaIndex int, keys *fieldlink.Keyring, switchCount int) *filter {
 	f := &filter{endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(replicaIndex), keys)}
-	f.endpoint.ReserveLinks(switchCount)
-	f.senders.Store(new([]*senderState))
+	f.senders.Store(new([]senderState))
 	f.growSenders(switchCount)
+	f.adoptSenders()
 	return f
 }
 
-// growSenders accepts the addresses below count. It may run concurrently with classify.
-func (f *filter) growSenders(count int) {
-	senders := slices.Clone(*f.senders.Load())
-	added := make([]senderState, max(0, count-len(senders)))
-	for i := range added {
-		senders = append(senders, &added[i])
+// growSenders accepts the addresses below count, from the next adoptSenders on.
+func (f *filter) growSenders(count int) { f.senderCount.Store(max(f.senderCount.Load(), int64(count))) }
+
+// adoptSenders must not run concurrently with classifyDatagram. Calls of that for different senders may.
+func (f *filter) adoptSenders() {
+	if senders, count := *f.senders.Load(), int(f.senderCount.Load()); count > len(senders) {
+		f.senders.Store(new(slices.Concat(senders, make([]senderState, count-len(senders)))))
+		f.endpoint.ReserveLinks(count)
 	}
-	f.senders.Store(&senders)
 }
 
 // classifyDatagram returns the datagram's report and priority, or the reason to drop it.
@@ -76,7 +79,7 @@ func (f *filter) classifyDatagram(now time.Duration, data []byte) (report fieldl
 	if !ok {
 		return report, false, fieldlink.NameError(fieldlink.ErrMalformed)
 	}
-	sender := senders[report.SenderIndex]
+	sender := &senders[report.SenderIndex]
 	if report.Generation > sender.generation.Load() {
 		sender.generation.Store(report.Generation)
 	}
@@ -90,10 +93,10 @@ func (f *filter) classifyDatagram(now time.Duration, data []byte) (report fieldl
 	return report, !flags.IsHeartbeat(), ""
 }
 
-// prefetchSender starts to load what classifyDatagram will need for data.
-func (f *filter) prefetchSender(data []byte) {
-	if from, _, ok := fieldlink.ParseHeader(data); ok && from.Index() < len(*f.senders.Load()) {
+// prefetchSender starts to load what classifyDatagram will need for a datagram from that address.
+func (f *filter) prefetchSender(from fieldlink.Address) {
+	if senders := *f.senders.Load(); from.Index() < len(senders) {
 		f.endpoint.PrefetchKey(from)
-		prefetch.LoadObject((*f.senders.Load())[from.Index()])
+		prefetch.LoadObject(&senders[from.Index()])
 	}
 }
