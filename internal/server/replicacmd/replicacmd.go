@@ -30,6 +30,7 @@ type Flags struct {
 
 // RunReplica runs the replica until ctx ends. output receives the result of a check, and log the replica's log.
 func (c *Flags) RunReplica(ctx context.Context, output, log io.Writer) (err error) {
+	prepareHeap((&cluster.Directory{Path: c.Dir}).NetworkPath())
 	directory, err := cluster.LoadReplica(c.Dir)
 	if err != nil {
 		return err
