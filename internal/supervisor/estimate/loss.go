@@ -266,7 +266,7 @@ func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members [
 // The last border of a chain is that of the switch that cut it.
 func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 	var paths, reportedPaths [][]*border
-	visited := []*loss{l}
+	visited := e.memory.lossLists.Append(nil, l)
 	var extend func(from *loss, path []*border, isReported bool)
 	extend = func(from *loss, path []*border, isReported bool) {
 		for i := range from.borders {
@@ -275,12 +275,12 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 			switch {
 			case !b.conducts || slices.Contains(visited, far):
 			case far != nil:
-				visited = append(visited, far)
-				extend(far, append(path, b), isReported && b.isReported)
+				visited = e.memory.lossLists.Append(visited, far)
+				extend(far, e.memory.borderLists.Append(path, b), isReported && b.isReported)
 			case b.hasCutSupply && isReported:
-				reportedPaths = append(reportedPaths, append(slices.Clone(path), b))
+				reportedPaths = append(reportedPaths, e.memory.borderLists.Append(slices.Clip(path), b))
 			case b.hasCutSupply || b.isUnmatched || b.farPhase != 0:
-				paths = append(paths, append(slices.Clone(path), b))
+				paths = append(paths, e.memory.borderLists.Append(slices.Clip(path), b))
 			}
 		}
 	}

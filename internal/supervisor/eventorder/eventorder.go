@@ -58,8 +58,8 @@ type constraint struct {
 }
 
 type clock struct {
-	canStop     bool
-	constraints [2][]constraint // by direction
+	canStop, isInstant bool
+	constraints        [2][]constraint // by direction
 	// isLazy means that Clocks.ExpandClock has yet to be called with owner.
 	isLazy bool
 	owner  int32
@@ -126,7 +126,11 @@ func (c *Clocks) AddLazyClock(owner int32) ClockID {
 }
 
 // AddInstant returns the stamp of a moment that no clock has read.
-func (c *Clocks) AddInstant() Stamp { return Stamp{Clock: c.AddClock(false)} }
+func (c *Clocks) AddInstant() Stamp {
+	id := c.AddClock(false)
+	c.clocks[id].isInstant = true
+	return Stamp{Clock: id}
+}
 
 // AddConstraint records that b follows a by minDelay to maxDelay of real time. Either may be negative.
 func (c *Clocks) AddConstraint(a, b Stamp, minDelay, maxDelay time.Duration) {
@@ -173,6 +177,7 @@ func (c *Clocks) IsBefore(a, b Stamp, minDelay time.Duration) bool {
 }
 
 // isDirectlyBefore is IsBefore for the chains that lead straight to a clock that can stop, and straight on from it.
+// From an instant they may take one more step.
 func (c *Clocks) isDirectlyBefore(a, b Stamp, minDelay time.Duration) bool {
 	var buffers [2][20]bound
 	ends := c.listDirectBounds(buffers[0][:0], b, backward)
@@ -188,6 +193,9 @@ func (c *Clocks) listDirectBounds(bounds []bound, origin Stamp, d direction) []b
 	source := &c.clocks[origin.Clock]
 	if source.canStop {
 		return append(bounds, bound{stamp: origin})
+	}
+	if source.isInstant {
+		return c.searchFrom(origin, d, 1)
 	}
 	for _, next := range source.constraints[d] {
 		if c.clocks[next.other.Clock].canStop {

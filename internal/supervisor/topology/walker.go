@@ -77,7 +77,8 @@ func (w *Walker) WalkToSource(conducts func(grid.SwitchIndex, grid.SegmentIndex)
 func (w *Walker) walk(conducts func(grid.SwitchIndex, grid.SegmentIndex) bool, stopAtSource bool, maxCount int, starts []grid.SegmentIndex) Component {
 	marks := w.acquireMarks()
 	defer func() { w.depth-- }()
-	var component Component
+	const usualCount = 8
+	component := Component{Segments: make([]grid.SegmentIndex, 0, usualCount), Parents: make([]grid.SwitchIndex, 0, usualCount)}
 	visit := func(segment grid.SegmentIndex, parent grid.SwitchIndex) {
 		marks.visited[segment] = marks.generation
 		component.Segments = append(component.Segments, segment)

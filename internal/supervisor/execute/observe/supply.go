@@ -54,11 +54,18 @@ func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
 		switch dead, wasDead := isDead(t, e, segment), t.Draft.IsDead(segment); {
 		case dead && wasDead:
 			s.stillDead, s.lossTimes = append(s.stillDead, segment), append(s.lossTimes, t.BoundLossTime(e, segment))
-		case dead || hasVoidTest(e, segment) || wasDead:
+		case dead || wasDead || hasLiveTest(t, segment):
 			s.changed = append(s.changed, segment)
 		}
 	}
 	return s
+}
+
+// hasLiveTest reports a failed test of segment none of whose segments is dead. The survey of a dead area examines any other.
+func hasLiveTest(t *term.Term, segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(t.Draft.FailedTestsOf(segment), func(test *statepb.FailedTest) bool {
+		return !slices.ContainsFunc(test.Segments, func(member int32) bool { return t.Draft.IsDead(grid.SegmentIndex(member)) })
+	})
 }
 
 func hasVoidTest(e *estimate.Estimate, segment grid.SegmentIndex) bool {

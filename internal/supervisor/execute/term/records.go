@@ -15,7 +15,12 @@ import (
 // changes, and its memory is reused in the next step.
 func (t *Term) NewEstimate() *estimate.Estimate {
 	settings := estimate.Settings{SenseTime: t.Settings.SenseTime, MinTripTime: t.Settings.TripTime, UsualTripTime: t.Settings.TripTime + usualTripDelay, MaxTripTime: t.Settings.GetMaxTripTime()}
-	return t.Estimates.NewEstimate(t.Model, settings, records{t})
+	if t.areEstimatesVoid {
+		t.areEstimatesVoid = false
+		t.estimates.Reset()
+		clear(t.convertedTests)
+	}
+	return t.estimates.NewEstimate(t.Model, settings, records{t})
 }
 
 // records presents the draft to the estimator. A status adds only the time up to which a record is complete.
@@ -74,11 +79,16 @@ func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRec
 
 func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
 	for _, test := range r.Draft.FailedTestsOf(segment) {
-		tests = append(tests, estimate.Test{
-			ID: test.Id, Switch: grid.SwitchIndex(test.Switch), IsUnanswered: test.Assumed,
-			Segments: state.ConvertIndexes[grid.SegmentIndex](test.Segments), Certain: state.ConvertIndexes[grid.SegmentIndex](test.Certain),
-			ReleasedAt: FromMS(test.ReleasedMs), SettledAt: FromMS(test.SettledMs), CabinetTime: FromMS(test.CabinetMs),
-		})
+		converted, isKnown := r.convertedTests[test]
+		if !isKnown {
+			converted = estimate.Test{
+				ID: test.Id, Switch: grid.SwitchIndex(test.Switch), IsUnanswered: test.Assumed,
+				Segments: state.ConvertIndexes[grid.SegmentIndex](test.Segments), Certain: state.ConvertIndexes[grid.SegmentIndex](test.Certain),
+				ReleasedAt: FromMS(test.ReleasedMs), SettledAt: FromMS(test.SettledMs), CabinetTime: FromMS(test.CabinetMs),
+			}
+			r.convertedTests[test] = converted
+		}
+		tests = append(tests, converted)
 	}
 	return tests
 }

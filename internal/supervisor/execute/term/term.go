@@ -16,6 +16,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/limits"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 	"fenmark.example/fenmark/internal/workers"
@@ -66,14 +67,21 @@ type Tools struct {
 	Admission *admit.Checker
 	Planner   *plan.Planner
 	Solver    *powerflow.Solver
-	Estimates *estimate.Memory
+
+	estimates      estimate.Memory
+	convertedTests map[*statepb.FailedTest]estimate.Test
+	// areEstimatesVoid means that those two are from an earlier step.
+	areEstimatesVoid bool
 }
 
 // NewTools returns the work areas of each worker of pool.
 func NewTools(model *grid.Model, pool workers.Pool) (tools []*Tools) {
 	for range max(1, pool) {
 		checker := limits.NewChecker(model)
-		tools = append(tools, &Tools{topology.NewWalker(model), checker, admit.NewChecker(model, checker), plan.NewPlanner(model), powerflow.NewSolver(model), new(estimate.Memory)})
+		tools = append(tools, &Tools{
+			Walker: topology.NewWalker(model), Limits: checker, Admission: admit.NewChecker(model, checker), Planner: plan.NewPlanner(model),
+			Solver: powerflow.NewSolver(model), convertedTests: map[*statepb.FailedTest]estimate.Test{},
+		})
 	}
 	return tools
 }
@@ -135,7 +143,7 @@ func New(config Config, now time.Duration) *Term {
 func (t *Term) SetClocks(now time.Duration, wall time.Time, progress Progress) {
 	t.Now, t.Wall, t.Progress = now, wall, progress
 	for _, tools := range t.WorkerTools {
-		tools.Estimates.Reset()
+		tools.areEstimatesVoid = true
 	}
 	t.Draft.Begin(now, wall, progress.NextIndex)
 	t.catchUpLogTime()
