@@ -3,6 +3,7 @@ package supervisor
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -163,17 +164,23 @@ const grantCountLifetimePerSwitch = 4 * time.Microsecond
 func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusResponse) {
 	if switches := s.Committed.Model.Switches; now >= s.grants.expiresAt {
 		s.grants = grantCount{expiresAt: now + time.Duration(len(switches))*grantCountLifetimePerSwitch}
-		for i := range switches {
-			if sw := grid.SwitchIndex(i); switches[sw].Remote {
-				s.grants.controllers++
-				if link := s.Links.Link(sw); !advice.IsSilent(now-link.ReceivedAt, now-max(link.ContactAt, 0), s.GetHeartbeat(sw)) {
-					s.grants.heard++
-				}
-				if s.Links.Link(sw).Status.GrantVersion >= contact.GetGrantVersion(s.Committed, sw) {
-					s.grants.granted++
+		s.config.Workers.RunRanges(len(switches), func(start, end int) {
+			var count grantCount
+			for sw := grid.SwitchIndex(start); int(sw) < end; sw++ {
+				if link := s.Links.Link(sw); switches[sw].Remote {
+					count.controllers++
+					if !advice.IsSilent(now-link.ReceivedAt, now-max(link.ContactAt, 0), s.GetHeartbeat(sw)) {
+						count.heard++
+					}
+					if link.Status.GrantVersion >= contact.GetGrantVersion(s.Committed, sw) {
+						count.granted++
+					}
 				}
 			}
-		}
+			atomic.AddInt32(&s.grants.controllers, count.controllers)
+			atomic.AddInt32(&s.grants.heard, count.heard)
+			atomic.AddInt32(&s.grants.granted, count.granted)
+		})
 	}
 	status.ControllerCount, status.ControllersGranted = s.grants.controllers, s.grants.granted
 	status.ControllersHeard = s.grants.heard

@@ -15,6 +15,9 @@ const maxGrantPeers = 20
 // GetGrantVersion returns the version of the grant that the controller of sw should hold.
 func GetGrantVersion(s *state.State, sw grid.SwitchIndex) uint64 {
 	version := max(1, s.Policy().GrantVersion)
+	if version == s.GetMaxGrantVersion() {
+		return version
+	}
 	for _, segment := range s.Model.Switches[sw].Segments {
 		if feeder := s.Model.Segments[segment].Feeder; feeder != grid.None {
 			version = max(version, s.Feeder(feeder).GrantVersion)
@@ -25,8 +28,11 @@ func GetGrantVersion(s *state.State, sw grid.SwitchIndex) uint64 {
 
 // isGrantMissing reports that the controller holds an older grant than the committed one.
 func (m *Manager) isGrantMissing(sw grid.SwitchIndex) bool {
-	link := m.Links.Link(sw)
-	return link.IsHeard() && link.Status.GrantVersion < GetGrantVersion(m.Committed, sw)
+	c, link := &m.contacts[sw], m.Links.Link(sw)
+	if highest := m.Committed.GetMaxGrantVersion(); c.maxGrantVersion != highest {
+		c.grantVersion, c.maxGrantVersion = GetGrantVersion(m.Committed, sw), highest
+	}
+	return link.IsHeard() && link.Status.GrantVersion < c.grantVersion
 }
 
 // buildMissingGrant returns the committed grant if the controller lacks it, or nil.

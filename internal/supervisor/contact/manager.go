@@ -90,6 +90,8 @@ type contact struct {
 	neededUntil time.Duration
 	// savedWitness is the highest log index that the controller has reported as on its disk.
 	savedWitness uint64
+	// grantVersion is that of the committed grant for as long as the highest of all is maxGrantVersion.
+	grantVersion, maxGrantVersion uint64
 	// answeredSequence is the sequence of the last acknowledgement.
 	answeredSequence uint64
 	// epoch is the command being sent, and cancelledEpoch the last that was cancelled.

@@ -47,7 +47,7 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 		s.putSegment(record)
 	}
 	for _, record := range entry.Feeders {
-		s.feeders[record.Index] = *record
+		s.putFeeder(record)
 	}
 	for _, plan := range entry.Plans {
 		s.putPlan(plan)
@@ -83,6 +83,10 @@ func (s *State) putSegment(record *statepb.Segment) {
 	} else {
 		delete(s.deadSegments, grid.SegmentIndex(record.Index))
 	}
+}
+
+func (s *State) putFeeder(record *statepb.Feeder) {
+	s.feeders[record.Index], s.maxFeederGrantVersion = *record, max(s.maxFeederGrantVersion, record.GrantVersion)
 }
 
 func (s *State) putPlan(plan *statepb.Plan) {

@@ -97,7 +97,7 @@ func (d *Draft) UpdateSegment(segment grid.SegmentIndex, update func(*statepb.Se
 func (d *Draft) UpdateFeeder(feeder grid.FeederIndex, update func(*statepb.Feeder)) {
 	record := d.feeders[feeder]
 	update(&record)
-	d.feeders[feeder] = record
+	d.putFeeder(&record)
 	d.entry.Feeders = append(d.entry.Feeders, &record)
 }
 

@@ -58,13 +58,14 @@ type State struct {
 	receipts      []*statepb.Receipt
 
 	// Indexes derived from the records above.
-	deadSegments   map[grid.SegmentIndex]struct{}
-	planBySwitch   []uint64
-	plansBySegment map[grid.SegmentIndex][]uint64
-	testsBySegment map[grid.SegmentIndex][]uint64
-	segmentTags    map[grid.SegmentIndex]int
-	switchTags     map[grid.SwitchIndex]int
-	receiptByKey   map[receiptKey]*statepb.Receipt
+	maxFeederGrantVersion uint64
+	deadSegments          map[grid.SegmentIndex]struct{}
+	planBySwitch          []uint64
+	plansBySegment        map[grid.SegmentIndex][]uint64
+	testsBySegment        map[grid.SegmentIndex][]uint64
+	segmentTags           map[grid.SegmentIndex]int
+	switchTags            map[grid.SwitchIndex]int
+	receiptByKey          map[receiptKey]*statepb.Receipt
 }
 
 // New returns the state of an empty log: the normal configuration.
@@ -137,6 +138,11 @@ func (s *State) Segment(segment grid.SegmentIndex) *statepb.Segment { return &s.
 
 // Feeder returns the record of feeder.
 func (s *State) Feeder(feeder grid.FeederIndex) *statepb.Feeder { return &s.feeders[feeder] }
+
+// GetMaxGrantVersion returns the highest version of any grant. It rises whenever any does.
+func (s *State) GetMaxGrantVersion() uint64 {
+	return max(1, s.policy.GrantVersion, s.maxFeederGrantVersion)
+}
 
 // Policy returns the system-wide settings.
 func (s *State) Policy() *statepb.Policy { return s.policy }
