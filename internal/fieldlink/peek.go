@@ -9,3 +9,9 @@ func PeekPayload(data []byte) []byte {
 	_, payload, _ := splitDatagram(data)
 	return payload
 }
+
+// IsHeartbeat reports, without authentication, that a datagram for a replica is a report that can wait.
+func IsHeartbeat(data []byte) bool {
+	flags, _, ok := PeekReport(PeekPayload(data))
+	return ok && data[0] == kindPlain && flags.IsHeartbeat()
+}

@@ -20,6 +20,8 @@ const (
 	// emptied, and the controllers' next heartbeats fill it again.
 	maxControllerCount = 1 << 21
 	logInterval        = time.Minute
+	// heartbeatGatherTime is the least time between two bundles of heartbeats. Each packet costs a replica more than the datagrams in it.
+	heartbeatGatherTime = 10 * time.Millisecond
 )
 
 // counters counts datagrams since the start.
@@ -37,12 +39,15 @@ type router struct {
 	replicas    []netip.AddrPort
 	controllers map[fieldlink.Address]netip.AddrPort
 	sender      *udpbatch.Sender
-	counters    counters
+	// heartbeats holds those that wait until heartbeatsDueAt.
+	heartbeats      *udpbatch.Sender
+	heartbeatsDueAt time.Time
+	counters        counters
 }
 
 // Run forwards datagrams until ctx ends. replicas holds each replica's field address, by index.
 func Run(ctx context.Context, socket udpbatch.Socket, replicas []netip.AddrPort, logger *slog.Logger) {
-	r := &router{replicas: replicas, controllers: map[fieldlink.Address]netip.AddrPort{}, sender: udpbatch.NewSender(socket)}
+	r := &router{replicas: replicas, controllers: map[fieldlink.Address]netip.AddrPort{}, sender: udpbatch.NewSender(socket), heartbeats: udpbatch.NewSender(socket)}
 	loggedAt := time.Now()
 	logCounters := func() {
 		loggedAt = time.Now()
@@ -63,7 +68,15 @@ func (r *router) forwardPackets(packets []udpbatch.Packet) {
 			r.routeDatagram(packet.Source, datagram)
 		}
 	}
-	sentCount, droppedCount := r.sender.Flush()
+	r.flushSender(r.sender)
+	if now := time.Now(); !now.Before(r.heartbeatsDueAt) {
+		r.heartbeatsDueAt = now.Add(heartbeatGatherTime)
+		r.flushSender(r.heartbeats)
+	}
+}
+
+func (r *router) flushSender(sender *udpbatch.Sender) {
+	sentCount, droppedCount := sender.Flush()
 	r.counters.Forwarded += sentCount
 	r.counters.SendError += droppedCount
 }
@@ -81,7 +94,11 @@ func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
 		r.controllers[from] = source
 	}
 	if to.IsReplica() && to.Index() < len(r.replicas) {
-		r.sender.AddToBundle(r.replicas[to.Index()], datagram)
+		sender := r.sender
+		if fieldlink.IsHeartbeat(datagram) {
+			sender = r.heartbeats
+		}
+		sender.AddToBundle(r.replicas[to.Index()], datagram)
 	} else if address, isKnown := r.controllers[to]; isKnown {
 		r.sender.AddDatagram(address, datagram)
 	} else {

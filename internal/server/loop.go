@@ -26,7 +26,7 @@ const (
 
 	// routineInterval is the longest time for which heartbeats are held. Batching them
 	// saves a Flush, and a relay message to each peer, for every heartbeat.
-	routineInterval = 10 * time.Millisecond
+	routineInterval = 5 * time.Millisecond
 	// After a Flush longer than longFlushTime, the next one waits for the commit, for at most 1/commitWaitDivisor of that duration.
 	longFlushTime     = 4 * time.Millisecond
 	commitWaitDivisor = 5

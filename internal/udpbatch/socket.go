@@ -39,7 +39,7 @@ type Packet struct {
 }
 
 // ReceivePackets passes each batch of packets to handle, which must not retain them,
-// and each error of a read to handleError. It returns when ctx ends.
+// and each error of a read to handleError. An idle socket gives an empty batch every maxWaitTime. It returns when ctx ends.
 func (s Socket) ReceivePackets(ctx context.Context, handle func([]Packet), handleError func(error)) {
 	messages, packets := new(batch), make([]Packet, batchSize)
 	for i := range batchSize {
@@ -51,7 +51,9 @@ func (s Socket) ReceivePackets(ctx context.Context, handle func([]Packet), handl
 			handleError(err)
 		}
 		if count == 0 {
-			s.waitFor(unix.POLLIN)
+			if !s.waitFor(unix.POLLIN) {
+				handle(nil)
+			}
 			continue
 		}
 		for i := range count {
