@@ -17,7 +17,8 @@ const maxLateness = 500 * time.Millisecond
 func (p *player) dispatchAction(action driver.Action) {
 	switch action.Event.Type {
 	case scenario.ReplicaKill, scenario.ReplicaPause, scenario.ReplicaDiskFull:
-		p.finishAction(action, p.applyReplicaAction(action), p.getTime())
+		signalledAt, err := p.getTime(), p.applyReplicaAction(action) // A kill also waits until the memory is freed, up to a second for a large replica.
+		p.finishAction(action, err, signalledAt)
 	case scenario.ReplicaPartition:
 		for _, r := range p.relays {
 			r.setBlocked(!p.driver.CanReach(r.from, r.to))
