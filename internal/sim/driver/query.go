@@ -129,6 +129,9 @@ func (d *Driver) sendQuery(replica int, feeders []string, onRefusal func()) {
 
 // appendOmittedSwitches adds as unknown each switch of feeders that answer lacks, so that omitting one is a refusal too.
 func (d *Driver) appendOmittedSwitches(answer []trace.SwitchPosition, feeders []string) []trace.SwitchPosition {
+	if d.isWholeAnswer(answer, feeders) {
+		return answer
+	}
 	isAnswered := make(map[string]bool, len(answer))
 	for _, entry := range answer {
 		isAnswered[entry.Switch] = true
@@ -141,6 +144,19 @@ func (d *Driver) appendOmittedSwitches(answer []trace.SwitchPosition, feeders []
 		}
 	}
 	return answer
+}
+
+// isWholeAnswer reports that answer starts with the switches of feeders, in the order of the feeders' ids.
+func (d *Driver) isWholeAnswer(answer []trace.SwitchPosition, feeders []string) bool {
+	for _, feeder := range slices.Sorted(slices.Values(feeders)) {
+		for _, index := range d.Model.Feeders[d.Model.FeederByID[feeder]].Switches {
+			if len(answer) == 0 || answer[0].Switch != d.Model.Switches[index].ID {
+				return false
+			}
+			answer = answer[1:]
+		}
+	}
+	return true
 }
 
 // abandonQueries records the outstanding queries as refused.
