@@ -29,6 +29,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{planted.ActBeforeCommit, []audit.Kind{audit.AppliedMeansDone, audit.Fencing}},
 		{planted.NoFsync, lostEntry},
 		{planted.VoteOnEmptyDisk, lostEntry},
+		{planted.EventDropped, []audit.Kind{audit.CloseOntoFault, KindWrongEstimate}},
+		{planted.OrderGuessed, []audit.Kind{audit.CloseOntoFault, KindWrongEstimate}},
 		{planted.StaleRead, []audit.Kind{audit.FreshOrRefused}},
 	} {
 		t.Run(string(test.bug), func(t *testing.T) {

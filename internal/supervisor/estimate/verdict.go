@@ -145,7 +145,9 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 
 // hasUnmonitoredTie reports an open switch with no controller around a zone. Nothing shows that no current left through it.
 func hasUnmonitoredTie(zone []*loss) bool {
-	return containsBorder(zone, func(b border) bool { return !b.device.Remote && !b.conducts })
+	return containsBorder(zone, func(b border) bool {
+		return !b.device.Remote && !b.conducts && !slices.ContainsFunc(zone, func(member *loss) bool { return member.segment.index == b.getFarSegment() })
+	})
 }
 
 // isOverdue reports a switch whose report is missing, and whose link may yet prove to work.

@@ -26,8 +26,8 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 		if event := link.Events[index]; event.Sequence == next {
 			event.LossCounts[grid.From] += record.FromLossOffset
 			event.LossCounts[grid.To] += record.ToLossOffset
-			if planted.IsActive(planted.EventDropped) && event.Live == [2]bool{true, true} {
-				event.Passage = switchio.NoPassage
+			if planted.IsActive(planted.EventDropped) && index+1 < len(link.Events) && link.Events[index+1].Time == event.Time {
+				event.Passage, event.TestFailed = switchio.NoPassage, false // The next event of the same millisecond overwrites it.
 			}
 			added, next = append(added, event), next+1
 		}

@@ -93,12 +93,24 @@ func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
 }
 
 // resolveUnansweredTests removes the failures assumed for sw that its events have not confirmed by the end of their commands.
+// One stays if the event that would have confirmed it may be lost.
 func (o *Observer) resolveUnansweredTests(sw grid.SwitchIndex, status *fieldlink.Status) {
 	for _, test := range o.listTestsBy(sw) {
-		if _, isResolved := getResult(test.Command, status); isResolved && test.Assumed {
+		if _, isResolved := getResult(test.Command, status); isResolved && test.Assumed && o.hasEventsSince(sw, test.Command) {
 			o.removeTest(test)
 		}
 	}
+}
+
+// hasEventsSince reports that the draft has held every event of sw since the release of command.
+func (o *Observer) hasEventsSince(sw grid.SwitchIndex, command *statepb.Command) bool {
+	events := o.Draft.Observation(sw).Events
+	for index := len(events) - 1; index > 0 && events[index].Time >= term.FromMS(command.TimeMs); index-- {
+		if events[index].Sequence != events[index-1].Sequence+1 {
+			return false
+		}
+	}
+	return o.Draft.Switch(sw).Cabinet == command.Cabinet
 }
 
 // removeVoidTests removes the tests of segment that no close can repeat, and whose command has ended.

@@ -41,6 +41,8 @@ type sectionSupply struct {
 	// stillDead lists the other dead segments, and lossTimes their new values of term.SegmentTimes.LostAfter.
 	stillDead []grid.SegmentIndex
 	lossTimes []time.Duration
+	// unconfirmed lists the live segments for which a heartbeat, which is no event, may yet show that the supply has not reached them.
+	unconfirmed []grid.SegmentIndex
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
@@ -50,6 +52,9 @@ func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
 	for _, segment := range s.segments {
 		if len(e.ListOutages(segment, t.Draft.Segment(segment).OutageCount)) > 0 {
 			s.ended = append(s.ended, segment)
+		}
+		if !e.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) {
+			s.unconfirmed = append(s.unconfirmed, segment)
 		}
 		switch dead, wasDead := isDead(t, e, segment), t.Draft.IsDead(segment); {
 		case dead && wasDead:
@@ -79,6 +84,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	for index, segment := range s.stillDead {
 		o.Times[segment].LostAfter = s.lossTimes[index]
 	}
+	for _, segment := range s.unconfirmed {
+		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
+	}
 	for _, segment := range s.changed {
 		o.recordSupply(s.estimate, segment)
 	}
@@ -99,10 +107,6 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 		o.markLive(e, segment)
 	default:
 		o.removeVoidTests(e, segment)
-	}
-	// A heartbeat, which is no event, may yet show that the supply has not reached the segment.
-	if !o.Draft.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) {
-		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
 	}
 }
 

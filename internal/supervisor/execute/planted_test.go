@@ -1,0 +1,17 @@
+//go:build planted
+
+package execute_test
+
+import (
+	"testing"
+
+	"fenmark.example/fenmark/internal/planted"
+)
+
+func TestPlantedInDoubtAsOpenIsCaught(t *testing.T) {
+	defer planted.Activate("")
+	planted.Activate(planted.InDoubtAsOpen)
+	if err := checkSecondSupply(t); err != nil {
+		t.Errorf("another rule refuses the close, and so hides the bug: %v", err)
+	}
+}

@@ -1,0 +1,99 @@
+package execute_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+var administrator = replica.Caller{Name: "admin", Role: fenmarkv1.Role_ROLE_ADMINISTRATOR}
+
+// openSwitch opens a switch as an operator, which holds what loses supply.
+func (f *fixture) openSwitch(id string) {
+	f.t.Helper()
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: id, Position: fenmarkv1.Position_POSITION_OPEN}, "")
+	f.advanceTime(settleTime)
+}
+
+// closeSwitch returns as soon as the request is answered.
+func (f *fixture) closeSwitch(id, expectedRefusal string) {
+	f.t.Helper()
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: id, Position: fenmarkv1.Position_POSITION_CLOSED}, expectedRefusal)
+}
+
+func (f *fixture) reportRepair(bus string, moreBuses ...string) {
+	f.t.Helper()
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: bus, MoreBuses: moreBuses}, "")
+	f.advanceTime(settleTime)
+}
+
+func (f *fixture) placeTag(bus string) {
+	f.t.Helper()
+	f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: bus, Options: &fenmarkv1.WriteOptions{Reason: "crew 1"}}, "")
+}
+
+func TestRepairReportDoesNotClearALaterFault(t *testing.T) {
+	f := startFixture(t, removeLineTests)
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2"}, "")
+	f.playFault("a2")
+	f.expectDead("a2")
+	f.closeSwitch("a12", "place a fault")
+	f.expectTripsAndFailedTests(1, 0)
+}
+
+func TestRepairReportOfAnEarlierIncidentIsRefused(t *testing.T) {
+	f := startFixture(t, removeLineTests)
+	f.playFault("a2")()
+	report := &fenmarkv1.ReportRepairRequest{Bus: "a2", Incident: f.getSegment("a2").Incident}
+	f.sendWrite(report, "")
+	f.advanceTime(settleTime)
+	f.expectDead("")
+	f.sendWrite(report, "")
+	f.playFault("a2")
+	f.sendWrite(report, "is dead in incident")
+	f.advanceTime(settleTime)
+	f.expectTripsAndFailedTests(2, 0)
+}
+
+func TestRepairReportClearsATripThatIsReportedLater(t *testing.T) {
+	f := startFixture(t, removeLineTests)
+	restoreRadio := f.cutRadio("a-cb", "a12", "a23", "a34", "ab", "ac")
+	f.playFault("a2")()
+	f.reportRepair("a2")
+	restoreRadio()
+	f.advanceTime(settleTime)
+	f.expectDead("")
+}
+
+func TestTagWaitsForACloseInDoubt(t *testing.T) {
+	f := startFixture(t)
+	restoreRadio := f.leaveCloseInDoubt("a34", "ac")
+	f.placeTag("a4")
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether the tag is confirmed", f.getTerm().Draft.Tags()[0].Confirmed, false)
+	restoreRadio()
+	f.waitUntil(func() bool { return f.getTerm().Draft.Tags()[0].Confirmed })
+}
+
+func TestOneProbeIsAllowedInEachOutage(t *testing.T) {
+	f := startFixture(t)
+	f.playFault("a2")
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "")
+	f.advanceTime(settleTime)
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "already been tested")
+	f.expectTripsAndFailedTests(1, 1)
+}
+
+func TestHoldLastsUntilItIsReleased(t *testing.T) {
+	f := startFixture(t)
+	f.moveByHand("a23", scenario.PositionOpen)
+	f.restartReplica()
+	f.advanceTime(time.Minute)
+	f.expectDead("a3 a4")
+	f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a4"}, "")
+	f.advanceTime(settleTime)
+	f.expectDead("")
+}
