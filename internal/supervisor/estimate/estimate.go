@@ -56,6 +56,7 @@ func (t terminal) getFarSegment() grid.SegmentIndex { return t.device.Segments[t
 // segmentState is the voltage history of one segment. Its phases are numbered: outage n is
 // phase 2n-1, and the supply that follows it is phase 2n.
 type segmentState struct {
+	mark      visitMark
 	index     grid.SegmentIndex
 	terminals []terminal
 	// firstPhase and phase are the earliest and the latest that a terminal has recorded, or unmeasured.
@@ -123,16 +124,21 @@ func (e *Estimate) walkSegments(start grid.SegmentIndex, conducts func(terminal)
 		return nil, true
 	}
 	reached = e.memory.segmentLists.Append(nil, e.getSegment(start))
+	visited := e.memory.beginTraversal()
+	defer visited.endTraversal()
+	visited.addMember(&reached[0].mark)
 	for i := 0; i < len(reached); i++ {
 		for _, t := range reached[i].terminals {
-			switch far := t.getFarSegment(); {
-			case containsSegment(reached, far) || !conducts(t):
+			far := t.getFarSegment()
+			switch known := e.segments[far]; {
+			case known != nil && known.mark == visited.mark || !conducts(t):
 			case e.isSource(far) && endsAtSource:
 				return nil, true
 			case e.isSource(far):
 				isSupplied = true
 			default:
 				reached = e.memory.segmentLists.Append(reached, e.getSegment(far))
+				visited.addMember(&reached[len(reached)-1].mark)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 // loss is one loss of voltage of one segment. The losses of one trip form a tree, joined by their borders.
 type loss struct {
+	mark    visitMark
 	segment *segmentState
 	// phase is the dead phase that began. It is 0 for an inherited loss: one that no switch
 	// of the segment has reported, and that a loss beside it makes possible.
@@ -248,13 +249,17 @@ func (e *Estimate) getFarLoss(b *border) *loss {
 // collectZone returns start and the losses of the same trip that the borders for which joins holds lead to, and the other borders that may have carried current.
 func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members []*loss, boundary []*border) {
 	members = e.memory.lossLists.Append(nil, start)
+	visited := e.memory.beginTraversal()
+	defer visited.endTraversal()
+	visited.addMember(&start.mark)
 	for next := 0; next < len(members); next++ {
 		for i := range members[next].borders {
 			switch b := &members[next].borders[i]; {
 			case !b.conducts && len(b.passages) == 0:
 			case !joins(b) || e.getFarLoss(b) == nil:
 				boundary = e.memory.borderLists.Append(boundary, b)
-			case !slices.Contains(members, b.far):
+			case b.far.mark != visited.mark:
+				visited.addMember(&b.far.mark)
 				members = e.memory.lossLists.Append(members, b.far)
 			}
 		}
@@ -266,16 +271,18 @@ func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members [
 // The last border of a chain is that of the switch that cut it.
 func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 	var paths, reportedPaths [][]*border
-	visited := e.memory.lossLists.Append(nil, l)
+	visited := e.memory.beginTraversal()
+	defer visited.endTraversal()
+	visited.addMember(&l.mark)
 	var extend func(from *loss, path []*border, isReported bool)
 	extend = func(from *loss, path []*border, isReported bool) {
 		for i := range from.borders {
 			b := &from.borders[i]
 			far := e.getFarLoss(b)
 			switch {
-			case !b.conducts || slices.Contains(visited, far):
+			case !b.conducts || far != nil && far.mark == visited.mark:
 			case far != nil:
-				visited = e.memory.lossLists.Append(visited, far)
+				visited.addMember(&far.mark)
 				extend(far, e.memory.borderLists.Append(path, b), isReported && b.isReported)
 			case b.hasCutSupply && isReported:
 				reportedPaths = append(reportedPaths, e.memory.borderLists.Append(slices.Clip(path), b))

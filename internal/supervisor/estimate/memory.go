@@ -24,6 +24,9 @@ type Memory struct {
 	// estimates keeps up to maxKeptEstimates for their maps. The first usedCount are in use.
 	estimates []*Estimate
 	usedCount int
+
+	traversalDepth visitMark
+	trail          []replacedMark
 }
 
 // maxKeptSwitches bounds the size of a kept map, since clearing one takes time in proportion to its largest size.
