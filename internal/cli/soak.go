@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/check/soak"
+	"fenmark.example/fenmark/internal/sim/generate"
 )
 
 func init() {
@@ -14,14 +15,16 @@ func init() {
 }
 
 type soakCommand struct {
-	Out       string        `required:"" placeholder:"DIR" help:"Directory for the history, the trace and the results."`
-	Duration  time.Duration `default:"30m" help:"Length of the storm and the failures."`
-	Feeders   int           `default:"300" help:"Number of feeders, with 8 switches each on average."`
-	Replicas  int           `default:"3" help:"Number of supervisor replicas."`
-	Operators int           `default:"6" help:"Number of concurrent API clients, each with its own token."`
-	Seed      *uint64       `placeholder:"N" help:"Seed of the network, the storm and the failures (default: random)."`
-	CheckOnly bool          `xor:"mode" help:"Start nothing, and check the recording in DIR again."`
-	Placement string        `xor:"mode" placeholder:"FILE" help:"Start nothing, and write into DIR the bundle of a soak test on these hosts."`
+	Out            string             `required:"" placeholder:"DIR" help:"Directory for the history, the trace and the results."`
+	Duration       time.Duration      `default:"30m" help:"Length of the storm and the failures."`
+	Feeders        int                `default:"300" help:"Number of feeders, with 8 switches each on average."`
+	Replicas       int                `default:"3" help:"Number of supervisor replicas."`
+	Operators      int                `default:"6" help:"Number of concurrent API clients, each with its own token."`
+	LineTest       generate.LineTests `enum:"all,mixed,protective,none" default:"all" help:"The switches that can test a line: all, mixed, protective or none."`
+	DeviceFailures float64            `placeholder:"RATE" help:"Stuck switches, failed indicators and further controller kills for each fault."`
+	Seed           *uint64            `placeholder:"N" help:"Seed of the network, the storm and the failures (default: random)."`
+	CheckOnly      bool               `xor:"mode" help:"Start nothing, and check the recording in DIR again."`
+	Placement      string             `xor:"mode" placeholder:"FILE" help:"Start nothing, and write into DIR the bundle of a soak test on these hosts."`
 	gatewayFlags
 }
 
@@ -49,7 +52,10 @@ func reportSoak(console *Console, directory string) error {
 }
 
 func (c *soakCommand) recordOrPrepare(ctx context.Context, console *Console) error {
-	options := soak.Options{Duration: c.Duration, FeederCount: c.Feeders, ReplicaCount: c.Replicas, OperatorCount: c.Operators, Seed: rand.Uint64()}
+	options := soak.Options{
+		Duration: c.Duration, FeederCount: c.Feeders, ReplicaCount: c.Replicas, OperatorCount: c.Operators,
+		LineTests: c.LineTest, DeviceFailureRate: c.DeviceFailures, Seed: rand.Uint64(),
+	}
 	if c.Seed != nil {
 		options.Seed = *c.Seed
 	}

@@ -2,6 +2,7 @@ package soak
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,12 +10,15 @@ import (
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 const (
 	// attemptTimeout outlasts many pauses, so that a deposed leader gets to answer what it received while paused.
 	attemptTimeout = 3 * time.Second
 	retryDelay     = 50 * time.Millisecond
+	// modePrefix starts the name of each fenmarkv1.Mode.
+	modePrefix = "MODE_"
 )
 
 // connection is one operator's access to the API. It retries by itself, so that every attempt is recorded.
@@ -49,6 +53,13 @@ func (c *connection) callOnce(ctx context.Context, request Request, timeout time
 	switch response := response.(type) {
 	case *fenmarkv1.WriteResponse:
 		call.Version, call.ID = response.Version, response.Id
+		if response.Cancelled {
+			call.Outcome = Cancelled
+		}
+	case *fenmarkv1.GetSettingsResponse:
+		call.Version, call.Settings = response.Version, listSettings(response)
+	case *fenmarkv1.ListPlansResponse:
+		call.Version, call.Plans = response.Version, listProposedPlans(response)
 	case *fenmarkv1.ListTagsResponse:
 		call.Version = response.Version
 		for _, tag := range response.Tags {
@@ -69,7 +80,42 @@ func (c *connection) callOnce(ctx context.Context, request Request, timeout time
 	return call
 }
 
+// listSettings returns the settings of response that are not valueAutomatic.
+func listSettings(response *fenmarkv1.GetSettingsResponse) (settings []Setting) {
+	addMode := func(scope Scope, mode fenmarkv1.Mode) {
+		if mode != fenmarkv1.Mode_MODE_AUTOMATIC {
+			settings = append(settings, Setting{scope, strings.ToLower(strings.TrimPrefix(mode.String(), modePrefix))})
+		}
+	}
+	addMode(Scope{}, response.SystemMode)
+	for _, area := range response.AreaModes {
+		addMode(Scope{Feeder: area.Feeder, Substation: area.Substation}, area.Mode)
+	}
+	if response.ClosingStopped {
+		settings = append(settings, Setting{Scope{IsClosing: true}, valueStopped})
+	}
+	return settings
+}
+
+func listProposedPlans(response *fenmarkv1.ListPlansResponse) (plans []ProposedPlan) {
+	for _, plan := range response.Plans {
+		if plan.State != fenmarkv1.Plan_STATE_PROPOSED {
+			continue
+		}
+		proposed := ProposedPlan{ID: plan.Id, Version: plan.Version}
+		for _, step := range plan.Steps {
+			position := trace.PositionOf(step.Position == fenmarkv1.Position_POSITION_CLOSED)
+			proposed.Steps = append(proposed.Steps, trace.SwitchPosition{Switch: step.Switch, Position: position})
+		}
+		plans = append(plans, proposed)
+	}
+	return plans
+}
+
 func buildMessage(r Request) proto.Message {
+	if r.IsCancellation {
+		return &fenmarkv1.CancelWriteRequest{Options: &fenmarkv1.WriteOptions{IdempotencyKey: r.Key}}
+	}
 	options := &fenmarkv1.WriteOptions{IdempotencyKey: r.Key, Reason: r.Key, DryRun: r.DryRun}
 	switch r.Method {
 	case PlaceTag:
@@ -79,7 +125,16 @@ func buildMessage(r Request) proto.Message {
 	case OperateSwitch:
 		return &fenmarkv1.OperateSwitchRequest{Options: options, Switch: r.Switch, Position: fenmarkv1.Position_POSITION_CLOSED}
 	case SetMode:
-		return &fenmarkv1.SetModeRequest{Options: options, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}
+		mode := fenmarkv1.Mode(fenmarkv1.Mode_value[modePrefix+strings.ToUpper(r.Setting.Value)])
+		return &fenmarkv1.SetModeRequest{Options: options, Mode: mode, Feeder: r.Setting.Feeder, Substation: r.Setting.Substation}
+	case SetClosingStopped:
+		return &fenmarkv1.SetClosingStoppedRequest{Options: options, Stopped: r.Setting.Value == valueStopped}
+	case DecidePlan:
+		return &fenmarkv1.DecidePlanRequest{Options: options, Id: r.Plan.ID, Version: r.Plan.Version, Decision: fenmarkv1.DecidePlanRequest_DECISION_APPROVE}
+	case GetSettings:
+		return &fenmarkv1.GetSettingsRequest{}
+	case ListPlans:
+		return &fenmarkv1.ListPlansRequest{AfterVersion: r.AfterVersion}
 	default:
 		return &fenmarkv1.ListTagsRequest{}
 	}

@@ -30,7 +30,7 @@ func (r *Report) checkEvents(batches []*EventBatch, calls []*Call, s *scenario.S
 		r.checkBatch(batch, reference, referenceEnd)
 	}
 	for _, call := range calls {
-		if call.Method != ListTags {
+		if call.isWrite() {
 			lastWrite = max(lastWrite, call.Version)
 		}
 	}
@@ -65,7 +65,7 @@ func (r *Report) checkAuditLog(events []StreamedEvent, calls []*Call, end time.D
 	for _, call := range calls {
 		if known, isSeen := attemptByKey[call.Key]; call.mayTakeEffect() && (known == nil || call.Outcome == Accepted) {
 			attemptByKey[call.Key] = call
-		} else if !isSeen && call.Method != ListTags {
+		} else if !isSeen && call.isWrite() {
 			attemptByKey[call.Key] = nil
 		}
 	}

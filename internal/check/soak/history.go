@@ -1,17 +1,25 @@
 package soak
 
-import "time"
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
 
 // Method names an API method.
 type Method string
 
 // The methods that the operators call.
 const (
-	PlaceTag      Method = "PlaceTag"
-	ReleaseTag    Method = "ReleaseTag"
-	ListTags      Method = "ListTags"
-	OperateSwitch Method = "OperateSwitch" // always a close
-	SetMode       Method = "SetMode"       // always to automatic
+	PlaceTag          Method = "PlaceTag"
+	ReleaseTag        Method = "ReleaseTag"
+	ListTags          Method = "ListTags"
+	OperateSwitch     Method = "OperateSwitch" // always a close
+	SetMode           Method = "SetMode"
+	SetClosingStopped Method = "SetClosingStopped"
+	GetSettings       Method = "GetSettings"
+	ListPlans         Method = "ListPlans"
+	DecidePlan        Method = "DecidePlan" // always an approval
 )
 
 // Outcome is what the caller learned from one attempt.
@@ -28,6 +36,10 @@ const (
 	Forbidden Outcome = "CODE_FORBIDDEN"
 	Unsafe    Outcome = "CODE_UNSAFE"
 	Invalid   Outcome = "CODE_INVALID"
+	// Cancelled promises that no attempt with the key has had an effect, or ever will.
+	Cancelled Outcome = "cancelled"
+	// Stale is the refusal of a read by a replica that cannot prove its view.
+	Stale Outcome = "CODE_STALE"
 	// Unauthenticated is the rejection of a token. The operators' tokens are always valid.
 	Unauthenticated Outcome = "unauthenticated"
 )
@@ -46,6 +58,43 @@ type Request struct {
 	DryRun   bool   `json:"dry_run,omitzero"`
 	// ReusesKey marks a request whose Key belongs to an accepted write with another content.
 	ReusesKey bool `json:"reuses_key,omitzero"`
+	// IsCancellation marks an attempt that was sent as a CancelWrite of Key.
+	IsCancellation bool    `json:"cancellation,omitzero"`
+	Setting        Setting `json:"setting,omitzero"`
+	// Plan is the plan to approve, as the operator saw it.
+	Plan *ProposedPlan `json:"plan,omitzero"`
+	// AfterVersion limits ListPlans to the plans that changed after it.
+	AfterVersion uint64 `json:"after_version,omitzero"`
+}
+
+// Scope identifies a setting. The zero value is the system's mode.
+type Scope struct {
+	Feeder     string `json:"feeder,omitzero"`
+	Substation string `json:"substation,omitzero"`
+	// IsClosing selects the stop of automatic closing instead of a mode.
+	IsClosing bool `json:"closing,omitzero"`
+}
+
+// Setting is a value that was written or read: a scenario's keyword for a mode, or valueStopped.
+type Setting struct {
+	Scope
+	Value string `json:"value"`
+}
+
+// The values of a Setting. Each scope starts as valueAutomatic.
+const (
+	valueAutomatic  = "automatic"
+	valueAdvisory   = "advisory"
+	valueSupplyOnly = "supply_only"
+	valueDisabled   = "disabled"
+	valueStopped    = "stopped"
+)
+
+// ProposedPlan is a plan that ListPlans showed as waiting for approval.
+type ProposedPlan struct {
+	ID      uint64                 `json:"id"`
+	Version uint64                 `json:"version"`
+	Steps   []trace.SwitchPosition `json:"steps"`
 }
 
 // ListedTag is one element of an answer to ListTags.
@@ -70,13 +119,23 @@ type Call struct {
 	Version uint64      `json:"version,omitzero"`
 	ID      uint64      `json:"id,omitzero"`
 	Tags    []ListedTag `json:"tags,omitempty"`
+	// Settings holds those that are not valueAutomatic.
+	Settings []Setting      `json:"settings,omitempty"`
+	Plans    []ProposedPlan `json:"plans,omitempty"`
 }
 
-func (c *Call) isAnswered() bool { return c.Outcome != Unknown && c.Outcome != NotLeader }
+func (c *Call) isAnswered() bool {
+	return c.Outcome != Unknown && c.Outcome != NotLeader && c.Outcome != Stale
+}
+
+// isStaleRead reports whether r is a read that any replica may answer, up to maxStaleness late.
+func (r *Request) isStaleRead() bool { return r.Method == GetSettings || r.Method == ListPlans }
+
+func (r *Request) isWrite() bool { return r.Method != ListTags && !r.isStaleRead() }
 
 // mayTakeEffect reports whether c is a write that was accepted, or has an unknown outcome.
 func (c *Call) mayTakeEffect() bool {
-	return c.Method != ListTags && !c.DryRun && (c.Outcome == Accepted || c.Outcome == Unknown)
+	return c.isWrite() && !c.DryRun && (c.Outcome == Accepted || c.Outcome == Unknown)
 }
 
 func (c *Call) isAcceptedList() bool { return c.Method == ListTags && c.Outcome == Accepted }

@@ -51,18 +51,19 @@ type operator struct {
 	answered []*Call
 	// lastTag is never released, so that the auditor's limit on confirmation applies to it.
 	lastTag string
+	// changes holds the settings that remain to be written, ascending by time.
+	changes []settingChange
+	// plansVersion is the highest version of an answer to ListPlans, and deferredPlans those to approve at the next review.
+	plansVersion  uint64
+	deferredPlans []ProposedPlan
 }
 
 func newOperator(index, operatorCount int, workload launch.Workload, c *connection) *operator {
 	o := &operator{
 		Random: seeded.NewRandom(workload.Seed, uint64(index)+1), connection: c, model: workload.Model, stormEnd: getStormEnd(workload.Scenario),
-		maxTagCount: 1 + len(workload.Model.Feeders)/feedersPerTag/operatorCount, releaseAt: map[string]time.Duration{},
+		maxTagCount: 1 + len(workload.Model.Feeders)/feedersPerTag/operatorCount, releaseAt: map[string]time.Duration{}, faults: listFaults(workload.Scenario),
 	}
-	for _, event := range workload.Scenario.Events {
-		if event.Type == scenario.Fault {
-			o.faults = append(o.faults, event)
-		}
-	}
+	o.drawChanges(operatorCount)
 	return o
 }
 
@@ -72,6 +73,7 @@ func (o *operator) run(ctx context.Context) {
 		if o.DrawBool(0.2) { // A deposed leader must get requests too.
 			o.target = o.IntN(o.api.ReplicaCount())
 		}
+		o.writeDueChanges(ctx)
 		if o.lastTag == "" && o.getTime() > o.stormEnd+lastTagDelay {
 			o.placeLastTag(ctx)
 		}
@@ -81,7 +83,7 @@ func (o *operator) run(ctx context.Context) {
 			continue
 		}
 		seeded.DrawElement(o.Random, o.placeTag, o.placeTag, o.placeTag, o.placeTag, o.releaseForeignTag, o.repeatWrite,
-			o.reuseKey, o.closeOntoTag, o.setMode)(ctx)
+			o.reuseKey, o.closeOntoTag, o.setSharedMode, o.readSettings, o.reviewPlans)(ctx)
 	}
 }
 
@@ -91,14 +93,15 @@ func (o *operator) createKey() string {
 }
 
 // write sends request. Some first attempts get a timeout near the commit
-// latency, and some writes with an unknown outcome are never retried.
+// latency. A write with an unknown outcome is retried, cancelled or, if it is on a tag, abandoned.
 func (o *operator) write(ctx context.Context, request Request) {
 	timeout := attemptTimeout
 	if o.DrawBool(0.2) {
 		timeout = scenario.Milliseconds(o.DrawLogUniform(0.2, 5))
 	}
 	call := o.callOnce(ctx, request, timeout)
-	if call.Outcome == NotLeader || call.Outcome == Unknown && o.DrawBool(0.7) {
+	if isAbandoned := call.Outcome == Unknown && request.Tag != "" && o.DrawBool(0.3); !call.isAnswered() && !isAbandoned {
+		request.IsCancellation = call.Outcome == Unknown && !request.DryRun && request.Setting.Value != valueAutomatic && o.DrawBool(0.3)
 		call = o.callUntilAnswered(ctx, request)
 	}
 	if call.Outcome == Accepted && !request.DryRun {
@@ -196,7 +199,7 @@ func (o *operator) repeatWrite(ctx context.Context) {
 // reuseKey sends another request with the key of an accepted write, which must be refused.
 func (o *operator) reuseKey(ctx context.Context) {
 	if call := o.drawAcceptedWrite(); call != nil && call.Method != SetMode {
-		o.callUntilAnswered(ctx, Request{Method: SetMode, Key: call.Key, ReusesKey: true})
+		o.callUntilAnswered(ctx, Request{Method: SetMode, Key: call.Key, Setting: Setting{Value: valueAutomatic}, ReusesKey: true})
 	}
 }
 
@@ -212,9 +215,4 @@ func (o *operator) closeOntoTag(ctx context.Context) {
 		request.Switch = o.model.Switches[seeded.DrawElement(o.Random, segment.Switches...)].ID
 	}
 	o.write(ctx, request)
-}
-
-// setMode leaves the mode as it is. Its versions take part in the order of all writes.
-func (o *operator) setMode(ctx context.Context) {
-	o.write(ctx, Request{Method: SetMode, Key: o.createKey()})
 }

@@ -22,6 +22,8 @@ const (
 	// ReportFileName is the file that CheckDirectory writes the Report to.
 	ReportFileName       = "soak.json"
 	maxPrintedViolations = 20
+	// minFaultsForApproval is the size from which a storm must include an approved move and a stop of closing.
+	minFaultsForApproval = 200
 )
 
 // Kind names a check of the history.
@@ -39,6 +41,9 @@ const (
 	EventsDiffer      Kind = "events_differ"
 	AuditLogWrong     Kind = "audit_log_wrong"
 	FinalStateWrong   Kind = "final_state_wrong"
+	SettingsWrong     Kind = "settings_wrong"
+	StaleApproval     Kind = "stale_approval"
+	UnapprovedMove    Kind = "unapproved_move"
 	// NoProgress: no leader answered after the last failure, or the history is too thin to show anything.
 	NoProgress Kind = "no_progress"
 )
@@ -63,6 +68,14 @@ type Report struct {
 	Lists                int `json:"lists"`
 	ConfirmedTags        int `json:"confirmed_tags"`
 	LinearizedOperations int `json:"linearized_operations"`
+	CancelledWrites      int `json:"cancelled_writes"`
+	// ModeChanges, ClosingStops and Approvals count accepted writes, and ApprovedMoves the commands that needed an approval.
+	ModeChanges      int `json:"mode_changes"`
+	ClosingStops     int `json:"closing_stops"`
+	SettingsReads    int `json:"settings_reads"`
+	Approvals        int `json:"approvals"`
+	RefusedApprovals int `json:"refused_approvals"`
+	ApprovedMoves    int `json:"approved_moves"`
 	// Events counts the distinct events that were streamed, and EventGaps the gaps that the resuming reader was told of.
 	Events    int `json:"events"`
 	EventGaps int `json:"event_gaps"`
@@ -70,7 +83,7 @@ type Report struct {
 	FinalPositions int `json:"final_positions"`
 	// Failures counts the injected failures by type, disk and direction.
 	Failures map[string]int `json:"failures"`
-	// Audit covers the trace together with the operators' tags.
+	// Audit covers the trace together with the operators' writes.
 	Audit *audit.Summary `json:"-"`
 }
 
@@ -87,6 +100,8 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "failures: %v\n", r.Failures)
 	fmt.Fprintf(w, "history: %d calls, %d lists, %d accepted writes, %d with unknown outcome, %d repeated, %d reused keys, %d closes refused, %d tags confirmed\n",
 		r.Calls, r.Lists, r.AcceptedWrites, r.UnknownWrites, r.RepeatedWrites, r.ReusedKeys, r.RefusedCloses, r.ConfirmedTags)
+	fmt.Fprintf(w, "settings: %d mode changes, %d stops of closing, %d reads\napprovals: %d accepted, %d refused, %d moves\ncancelled writes: %d\n",
+		r.ModeChanges, r.ClosingStops, r.SettingsReads, r.Approvals, r.RefusedApprovals, r.ApprovedMoves, r.CancelledWrites)
 	fmt.Fprintf(w, "streams: %d events, %d gaps\nfinal sweep: %d positions match the plant\n", r.Events, r.EventGaps, r.FinalPositions)
 	fmt.Fprintf(w, "history violations: %d\n", len(r.Violations))
 	for _, v := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
@@ -123,7 +138,7 @@ func readRecording(directory string) (r *Recording, err error) {
 }
 
 // CheckDirectory checks the output of Run or Merge. It writes the report, and the files
-// of a run that include the operators' tags, for `fenmark audit`.
+// of a run that include the operators' writes, for `fenmark audit`.
 func CheckDirectory(directory string) (*Report, error) {
 	recording, err := readRecording(directory)
 	if err != nil {
@@ -138,13 +153,14 @@ func CheckDirectory(directory string) (*Report, error) {
 		report.Audit.WriteFile(directory))
 }
 
-// Check runs every check. merged has the operators' tags in its scenario and its trace.
+// Check runs every check. merged has the operators' writes in its scenario and its trace.
 func (r *Recording) Check() (report *Report, merged *Recording) {
 	calls := slices.SortedStableFunc(slices.Values(r.Calls), func(a, b *Call) int { return cmp.Compare(a.Sent, b.Sent) })
 	lists := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return !c.isAcceptedList() })
 	report = &Report{Violations: []Violation{}, Calls: len(calls), Lists: len(lists), Failures: r.countFailures()}
 	calls = report.checkReusedKeys(calls)
-	tags := collectTags(calls)
+	report.applyCancellations(calls)
+	tags, writes := collectTags(calls), collectWrites(calls)
 	report.checkOutcomes(calls)
 	report.checkLinearizability(tags, lists)
 	report.checkSnapshots(tags, lists)
@@ -152,6 +168,8 @@ func (r *Recording) Check() (report *Report, merged *Recording) {
 	report.checkRepeats(calls)
 	report.checkLostTags(tags, lists)
 	report.checkTaggedSwitches(tags, r.Records)
+	report.checkSettings(writes, calls)
+	report.checkApprovals(writes, calls, r.Records)
 	report.checkEvents(r.Batches, calls, r.Scenario)
 	report.checkFinalState(r.Model, r.Records, r.Scenario.Duration())
 	report.checkProgress(lists, r.Scenario)
@@ -159,8 +177,9 @@ func (r *Recording) Check() (report *Report, merged *Recording) {
 
 	events, records := describeTags(tags, r.Scenario.Duration())
 	extended := *r.Scenario
-	extended.Events = slices.Concat(extended.Events, events)
-	merged = &Recording{Model: r.Model, Scenario: &extended, Records: trace.Merge(r.Records, records)}
+	writeEvents, writeRecords := describeWrites(writes, len(extended.Events)+len(events), r.Scenario.Duration())
+	extended.Events = slices.Concat(extended.Events, events, writeEvents)
+	merged = &Recording{Model: r.Model, Scenario: &extended, Records: trace.Merge(r.Records, records, writeRecords)}
 	report.Audit = audit.Check(merged.Model, merged.Scenario, merged.Records)
 	return report, merged
 }
@@ -180,13 +199,16 @@ func (r *Recording) countFailures() map[string]int {
 func (r *Report) checkOutcomes(calls []*Call) {
 	for _, call := range calls {
 		switch {
-		case call.Outcome == NotLeader, call.Method == ListTags && (call.Outcome == Accepted || call.Outcome == Unknown):
+		case call.Outcome == NotLeader, !call.isWrite() && (call.Outcome == Accepted || call.Outcome == Unknown):
+		case call.isStaleRead() && call.Outcome == Stale:
 		case call.Outcome == Accepted:
 			r.AcceptedWrites++
 		case call.Outcome == Unknown:
 			r.UnknownWrites++
 		case call.Method == OperateSwitch && call.Outcome == Unsafe:
 			r.RefusedCloses++
+		case call.Method == DecidePlan && (call.Outcome == Unsafe || call.Outcome == NotFound):
+			r.RefusedApprovals++
 		case call.Method != ReleaseTag: // The model of a tag checks the refusals of its release.
 			r.addViolation(UnexpectedRefusal, call.Returned, "%s with key %q: %s", call.Method, call.Key, call.Error)
 		}
@@ -197,8 +219,13 @@ func (r *Report) checkProgress(lists []*Call, s *scenario.Scenario) {
 	if recoveredAt := getStormEnd(s) + finishDuration/2; len(lists) == 0 || lists[len(lists)-1].Sent < recoveredAt {
 		r.addViolation(NoProgress, recoveredAt, "no ListTags was answered after the last failure")
 	}
-	if r.ConfirmedTags == 0 || r.UnknownWrites == 0 || r.RepeatedWrites == 0 {
-		r.addViolation(NoProgress, s.Duration(), "the history has %d confirmed tags, %d unknown outcomes and %d repeated writes; expected some of each",
-			r.ConfirmedTags, r.UnknownWrites, r.RepeatedWrites)
+	if r.ConfirmedTags == 0 || r.UnknownWrites == 0 || r.RepeatedWrites == 0 || r.ModeChanges == 0 || r.SettingsReads == 0 {
+		r.addViolation(NoProgress, s.Duration(),
+			"the history has %d confirmed tags, %d unknown outcomes, %d repeated writes, %d mode changes and %d reads of settings; expected some of each",
+			r.ConfirmedTags, r.UnknownWrites, r.RepeatedWrites, r.ModeChanges, r.SettingsReads)
+	}
+	if faultCount := len(listFaults(s)); faultCount >= minFaultsForApproval && (r.ApprovedMoves == 0 || r.ClosingStops == 0) {
+		r.addViolation(NoProgress, s.Duration(), "a storm of %d faults has %d approved moves and %d stops of closing; expected some of each",
+			faultCount, r.ApprovedMoves, r.ClosingStops)
 	}
 }

@@ -51,13 +51,14 @@ func buildStory(t *testing.T) *story {
 	s.addCall("first list", "bob", list, Accepted, 12, 0, busTag)
 	s.addCall("second list", "ann", list, Accepted, 14, 0, busTag, switchTag)
 	s.addCall("foreign release", "bob", Request{Method: ReleaseTag, Key: "c", Tag: "a", TagID: 1, Override: true}, Forbidden, 0, 0)
-	s.addCall("mode", "bob", Request{Method: SetMode, Key: "d"}, Accepted, 16, 0)
+	s.addCall("mode", "bob", Request{Method: SetMode, Key: "d", Setting: Setting{Value: valueAutomatic}}, Accepted, 16, 0)
 	s.addCall("third list", "ann", list, Accepted, 17, 0, busTag, switchTag)
 	s.addCall("release", "ann", Request{Method: ReleaseTag, Key: "e", Tag: "a", TagID: 1}, Accepted, 20, 0)
 	s.addCall("repeated placement", "ann", placeBus, Accepted, 10, 1)
 	s.addCall("dry run", "ann", Request{Method: PlaceTag, Key: "f", Tag: "f", Bus: "b1", DryRun: true}, Accepted, 0, 0)
 	s.addCall("last list", "bob", list, Accepted, 23, 0, switchTag)
 	s.addCall("reused key", "ann", Request{Method: SetMode, Key: "a", ReusesKey: true}, Invalid, 0, 0)
+	s.addCall("settings", "ann", Request{Method: GetSettings}, Accepted, 23, 0)
 	events := []StreamedEvent{{10, 0, 1, "ann", "a"}, {10, 1, 2, "", ""}, {13, 0, 3, "bob", "b"}, {16, 0, 4, "bob", "d"}, {20, 0, 5, "ann", "e"}}
 	for replica := range s.Scenario.Replicas {
 		s.Batches = append(s.Batches, &EventBatch{Replica: replica, IsReplay: true, Through: 23, Events: slices.Clone(events)})

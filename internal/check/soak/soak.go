@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/api/client"
+	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/sim/launch"
 )
 
@@ -18,7 +19,7 @@ import (
 const (
 	HistoryFileName = "history.jsonl"
 	EventsFileName  = "events.jsonl"
-	// RunDirectoryName holds the launcher's output, which lacks the operators' tags.
+	// RunDirectoryName holds the launcher's output, which lacks the operators' writes.
 	RunDirectoryName = "run"
 )
 
@@ -27,6 +28,9 @@ type Options struct {
 	// Duration holds every fault and failure. The run lasts tailDuration longer.
 	Duration                                 time.Duration
 	FeederCount, ReplicaCount, OperatorCount int
+	LineTests                                generate.LineTests
+	// DeviceFailureRate is the number of stuck switches, failed indicators and further controller kills for each fault.
+	DeviceFailureRate float64
 	// Seed determines the network, the storm and the failures. The operators also depend on timing.
 	Seed uint64
 }

@@ -6,12 +6,15 @@ import (
 	"time"
 )
 
+// maxStaleness is the bound of promise 7.
+const maxStaleness = 5 * time.Second
+
 // checkRepeats checks that all accepted attempts with one key got one response,
 // that none is refused afterwards, and that no id was given out twice.
 func (r *Report) checkRepeats(calls []*Call) {
 	firstByKey, keyByID := map[string]*Call{}, map[uint64]string{}
 	for _, call := range calls {
-		if call.Method == ListTags || call.DryRun || !call.isAnswered() {
+		if !call.isWrite() || call.DryRun || !call.isAnswered() {
 			continue
 		}
 		if first := firstByKey[call.Key]; first != nil {
@@ -44,8 +47,30 @@ func (r *Report) checkReusedKeys(calls []*Call) []*Call {
 	})
 }
 
-// checkVersions checks that versions follow real time: a list is at least as
-// new as every answer that preceded it, and a write is newer.
+// applyCancellations replaces each attempt at a cancelled write that had no
+// answer, and the cancellation itself, by an attempt that promises no effect.
+func (r *Report) applyCancellations(calls []*Call) {
+	isCancelled := map[string]bool{}
+	for _, call := range calls {
+		if call.Outcome == Cancelled {
+			isCancelled[call.Key] = true
+		}
+	}
+	r.CancelledWrites = len(isCancelled)
+	for index, call := range calls {
+		switch {
+		case !isCancelled[call.Key]:
+		case call.Outcome == Accepted:
+			r.addViolation(NotIdempotent, call.Returned, "key %q was both accepted and cancelled", call.Key)
+		case call.Outcome == Unknown, call.Outcome == Cancelled:
+			refused := *call
+			refused.Outcome, calls[index] = NotLeader, &refused
+		}
+	}
+}
+
+// checkVersions checks that versions follow real time: a list of tags is at least as new as every
+// answer that preceded it, and a write is newer. Another read may ignore the last maxStaleness.
 func (r *Report) checkVersions(calls []*Call) {
 	var answers []*Call
 	firstSent := map[string]time.Duration{}
@@ -66,14 +91,16 @@ func (r *Report) checkVersions(calls []*Call) {
 	}
 	for _, call := range answers {
 		sent, increment := call.Sent, uint64(0)
-		if call.Method != ListTags {
+		if call.isWrite() {
 			sent, increment = firstSent[call.Key], 1
+		} else if call.isStaleRead() {
+			sent -= maxStaleness
 		}
 		earlierCount, _ := slices.BinarySearchFunc(answers, sent, func(c *Call, t time.Duration) int { return cmp.Compare(c.Returned, t) })
 		if earlierCount > 0 && call.Version < newest[earlierCount-1].Version+increment {
 			earlier := newest[earlierCount-1]
 			r.addViolation(VersionOrder, call.Returned, "%s sent at t=%.3f got version %d from replica %d, after %s got version %d at t=%.3f",
-				call.Method, sent.Seconds(), call.Version, call.Replica, earlier.Method, earlier.Version, earlier.Returned.Seconds())
+				call.Method, call.Sent.Seconds(), call.Version, call.Replica, earlier.Method, earlier.Version, earlier.Returned.Seconds())
 		}
 	}
 }

@@ -41,7 +41,7 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 	}
 	workload.TokenRoles[administratorName] = "administrator"
 	network, err := generate.Network(generate.NetworkOptions{
-		FeederCount: options.FeederCount, SwitchCount: switchesPerFeeder * options.FeederCount, Seed: options.Seed,
+		FeederCount: options.FeederCount, SwitchCount: switchesPerFeeder * options.FeederCount, Seed: options.Seed, LineTests: options.LineTests,
 	})
 	if err != nil {
 		return workload, err
@@ -51,7 +51,7 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 	}
 	b := &scenarioBuilder{
 		Random: seeded.NewRandom(options.Seed, 0), model: workload.Model, replicaCount: options.ReplicaCount,
-		endS: options.Duration.Seconds(), freeAtS: map[grid.SegmentIndex]float64{},
+		endS: options.Duration.Seconds(), freeAtS: map[grid.SegmentIndex]float64{}, deviceFailureRate: options.DeviceFailureRate,
 	}
 	for start := time.Duration(0); start < options.Duration; start += waveDuration {
 		if err := b.addWave(start.Seconds(), min(waveDuration, options.Duration-start)); err != nil {
@@ -69,12 +69,17 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 // getStormEnd returns the Options.Duration of a scenario from BuildWorkload.
 func getStormEnd(s *scenario.Scenario) time.Duration { return s.Duration() - tailDuration }
 
+func listFaults(s *scenario.Scenario) []scenario.Event {
+	return slices.DeleteFunc(slices.Clone(s.Events), func(event scenario.Event) bool { return event.Type != scenario.Fault })
+}
+
 type scenarioBuilder struct {
 	seeded.Random
-	model        *grid.Model
-	replicaCount int
-	endS         float64
-	events       []scenario.Event
+	model             *grid.Model
+	replicaCount      int
+	endS              float64
+	deviceFailureRate float64
+	events            []scenario.Event
 	// freeAtS is when a segment may get its next fault. A repair is reported for a whole segment.
 	freeAtS map[grid.SegmentIndex]float64
 }
@@ -96,6 +101,7 @@ func (b *scenarioBuilder) addWave(startS float64, duration time.Duration) error 
 	options := generate.DefaultStormOptions()
 	options.Duration, options.Seed, options.RepairShare, options.ReplicaFailureCount = duration, b.Uint64(), 0, 0
 	options.FaultCount = int(math.Ceil(faultsPerFeederWave * float64(len(b.model.Feeders)) * duration.Seconds() / waveDuration.Seconds()))
+	options.DeviceFailureRate = b.deviceFailureRate
 	storm, err := generate.Storm(b.model, options)
 	if err != nil {
 		return err

@@ -27,6 +27,9 @@ type externalFailures struct {
 		Replicas   []scenario.ReplicaSelector `json:"replicas" input:"required"`
 		Disk       string                     `json:"disk"`
 		Direction  string                     `json:"direction"`
+		Loss       *float64                   `json:"loss"`
+		SyncMS     float64                    `json:"sync_ms"`
+		DelayS     float64                    `json:"delay_s"`
 	} `json:"failures"`
 }
 
@@ -124,6 +127,7 @@ func (b *Bundle) addExternalFailures(parts *runParts, path string) error {
 		event := scenario.Event{
 			AtS: failure.StartUnixS - parts.resources.TimeZeroUnixS, Type: failure.Type,
 			Replicas: failure.Replicas, Disk: failure.Disk, Direction: failure.Direction,
+			Loss: failure.Loss, SyncMS: failure.SyncMS, DelayS: failure.DelayS,
 		}
 		if event.AtS < 0 || event.AtS > b.Scenario.DurationS {
 			problems.Addf("failures[%d]: start_unix_s is %.3f s from time 0, expected 0 to %g", position, event.AtS, b.Scenario.DurationS)
