@@ -33,6 +33,7 @@ type Store struct {
 	logger   *slog.Logger
 	database *pebble.DB
 	header   header // as last written
+	sums     checksumSums
 	// wasCorrupt means that Open set damaged data aside, and nothing was saved since.
 	wasCorrupt bool
 	// failure is the write error that made the database unusable.
@@ -93,6 +94,12 @@ func (s *Store) openDatabase() error {
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				s.logger.Error("store has a corrupt file", "path", info.Path)
 			},
+			// A failed rotation ends the process with a runtime error that omits the cause.
+			WALCreated: func(info pebble.WALCreateInfo) {
+				if info.Err != nil {
+					s.logger.Error("store cannot create a write-ahead log", "path", info.Path, "error", info.Err.Error())
+				}
+			},
 		},
 	}
 	var err error
@@ -101,8 +108,28 @@ func (s *Store) openDatabase() error {
 	}
 	if _, err = s.Load(); err != nil {
 		_ = s.database.Close() // The error from Load is the cause.
+		return err
 	}
-	return err
+	return s.rewriteHeader()
+}
+
+// rewriteHeader puts the header in the new write-ahead log, so that it outlives
+// the loss of the table into which Pebble has just moved the previous one.
+func (s *Store) rewriteHeader() error {
+	if s.header.Version == 0 {
+		return nil
+	}
+	batch := s.database.NewBatch()
+	if err := putHeader(batch, s.header, s.sums); err != nil {
+		return err
+	}
+	return commitBatch(batch, true)
+}
+
+func putHeader(batch *pebble.Batch, h header, sums checksumSums) error {
+	h.EntrySum = new(sums.getTotal())
+	encoded, err := json.Marshal(h)
+	return errors.Join(err, batch.Set([]byte(headerKey), encodeValue([]byte(headerKey), encoded), nil))
 }
 
 // Load implements replication.Store.
@@ -111,7 +138,7 @@ func (s *Store) Load() (replication.Contents, error) {
 	if err != nil {
 		return replication.Contents{}, err
 	}
-	d := decoder{contents: replication.Contents{WasCorrupt: s.wasCorrupt}}
+	d := decoder{sums: checksumSums{0}, contents: replication.Contents{WasCorrupt: s.wasCorrupt}}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
 		err = d.decodeRecord(iterator.Key(), slices.Clone(iterator.Value()))
 	}
@@ -124,7 +151,7 @@ func (s *Store) Load() (replication.Contents, error) {
 	if err != nil {
 		return replication.Contents{}, err
 	}
-	s.header = d.header
+	s.header, s.sums = d.header, d.sums
 	return d.contents, nil
 }
 
@@ -134,7 +161,7 @@ func (s *Store) Save(update replication.Update) error {
 		return s.failure
 	}
 	batch := s.database.NewBatch()
-	next, err := s.fillBatch(batch, update)
+	next, sums, err := s.fillBatch(batch, update)
 	if err == nil {
 		err = s.checkSpace(batch.Len())
 	}
@@ -144,15 +171,17 @@ func (s *Store) Save(update replication.Update) error {
 	if s.failure = commitBatch(batch, update.Sync); s.failure != nil {
 		return s.failure
 	}
-	s.header, s.wasCorrupt = next, false
+	s.header, s.sums, s.wasCorrupt = next, sums, false
 	return batch.Close()
 }
 
-func (s *Store) fillBatch(batch *pebble.Batch, update replication.Update) (header, error) {
+func (s *Store) fillBatch(batch *pebble.Batch, update replication.Update) (header, checksumSums, error) {
 	next := header{Version: formatVersion, State: update.State, SnapshotIndex: s.header.SnapshotIndex, LastIndex: update.LastIndex}
 	var err error
-	set := func(key, data []byte, numbers ...uint64) {
-		err = errors.Join(err, batch.Set(key, encodeValue(key, data, numbers...), nil))
+	set := func(key, data []byte, numbers ...uint64) (value []byte) {
+		value = encodeValue(key, data, numbers...)
+		err = errors.Join(err, batch.Set(key, value, nil))
+		return value
 	}
 	deleteEntries := func(after, last uint64) {
 		if after < last {
@@ -165,12 +194,11 @@ func (s *Store) fillBatch(batch *pebble.Batch, update replication.Update) (heade
 		set([]byte(snapshotKey), snapshot.Data, snapshot.Index, snapshot.Term)
 		next.SnapshotIndex = snapshot.Index
 	}
+	sums := s.sums.selectKept(&s.header, &update)
 	for _, entry := range update.Entries {
-		set(encodeEntryKey(entry.Index), entry.Data, entry.Term)
+		sums = sums.appendValue(set(encodeEntryKey(entry.Index), entry.Data, entry.Term))
 	}
-	encoded, encodeError := json.Marshal(next)
-	set([]byte(headerKey), encoded)
-	return next, errors.Join(err, encodeError)
+	return next, sums, errors.Join(err, putHeader(batch, next, sums))
 }
 
 func (s *Store) checkSpace(batchBytes int) error {

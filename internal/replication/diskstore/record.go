@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"fenmark.example/fenmark/internal/replication"
 )
@@ -26,12 +27,41 @@ var (
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// header is rewritten by every update. Its indexes reveal a missing record.
+// header is rewritten by every update. Its indexes reveal a missing record, and
+// its sum an overwritten entry that has returned because Pebble lost a table.
 type header struct {
 	Version       int               `json:"version"`
 	State         replication.State `json:"state"`
 	SnapshotIndex uint64            `json:"snapshot_index"`
 	LastIndex     uint64            `json:"last_index"`
+	// EntrySum is the sum of the entries' checksums. It is nil in a store of the first release.
+	EntrySum *uint32 `json:"entry_sum,omitempty"`
+}
+
+// checksumSums holds running sums of checksums: one for the snapshot's index, and then one for each entry.
+type checksumSums []uint32
+
+// appendValue adds the checksum that ends an entry's encoded value.
+func (s checksumSums) appendValue(value []byte) checksumSums {
+	return append(s, s[len(s)-1]+binary.BigEndian.Uint32(value[len(value)-crc32.Size:]))
+}
+
+func (s checksumSums) getTotal() uint32 { return s[len(s)-1] - s[0] }
+
+// selectKept returns the sums of the entries that update neither compacts nor replaces. s describes the log of h.
+func (s checksumSums) selectKept(h *header, update *replication.Update) checksumSums {
+	first, last := h.SnapshotIndex, update.LastIndex-uint64(len(update.Entries))
+	if update.Snapshot != nil {
+		first = update.Snapshot.Index
+	}
+	if last <= first {
+		return checksumSums{0}
+	}
+	kept := s[first-h.SnapshotIndex : last-h.SnapshotIndex+1]
+	if last < h.LastIndex {
+		return slices.Clip(kept) // s stays valid in case the update is not written.
+	}
+	return kept
 }
 
 func encodeEntryKey(index uint64) []byte {
@@ -55,6 +85,7 @@ func encodeValue(key, data []byte, numbers ...uint64) []byte {
 // decoder rebuilds the contents from the records in key order.
 type decoder struct {
 	header   header
+	sums     checksumSums
 	contents replication.Contents
 }
 
@@ -78,6 +109,7 @@ func (d *decoder) decodeRecord(key, value []byte) error {
 		c.Snapshot = replication.Snapshot{Index: binary.BigEndian.Uint64(payload), Term: binary.BigEndian.Uint64(payload[8:]), Data: payload[16:]}
 	case string(key) == string(encodeEntryKey(nextIndex)) && size >= 8:
 		c.Entries = append(c.Entries, replication.Entry{Index: nextIndex, Term: binary.BigEndian.Uint64(payload), Data: payload[8:]})
+		d.sums = d.sums.appendValue(value)
 	default:
 		return fmt.Errorf("%w: found key %q, expected entry %d", errCorrupt, key, nextIndex)
 	}
@@ -89,6 +121,9 @@ func (d *decoder) checkComplete() error {
 	last := first + uint64(len(d.contents.Entries))
 	if first != d.header.SnapshotIndex || last != d.header.LastIndex {
 		return fmt.Errorf("%w: log spans indexes %d to %d, expected %d to %d", errCorrupt, first, last, d.header.SnapshotIndex, d.header.LastIndex)
+	}
+	if expected := d.header.EntrySum; expected != nil && *expected != d.sums.getTotal() {
+		return fmt.Errorf("%w: the entries' checksums sum to %d, expected %d", errCorrupt, d.sums.getTotal(), *expected)
 	}
 	return nil
 }
