@@ -69,7 +69,7 @@ func (t *transaction) moveSwitch(s *regionSwitch) {
 			t.moveContacts(s, request.Cause, trace.Record{Switch: s.layout.ID})
 		}
 	case request.Close:
-		t.finishClose(s)
+		t.finishClose(s, startedAt)
 	case request.OnlyIfDead && s.Closed && s.Live != [2]bool{}:
 		t.endTravel(s, switchio.OutcomeLive, startedAt)
 	default:
@@ -77,8 +77,9 @@ func (t *transaction) moveSwitch(s *regionSwitch) {
 	}
 }
 
-// finishClose decides the end of a close's travel, unless startClose has already ended that travel.
-func (t *transaction) finishClose(s *regionSwitch) {
+// finishClose decides the end of a close's travel, unless startClose has already ended that travel. startedBy
+// is the start as this operation dates it. Both operations arrive late, so the earlier date is the closer one.
+func (t *transaction) finishClose(s *regionSwitch, startedBy time.Duration) {
 	started := s.findClose()
 	if started == nil || started.TravelNumber != t.operation.TravelNumber {
 		return
@@ -95,7 +96,7 @@ func (t *transaction) finishClose(s *regionSwitch) {
 	case s.layout.LineTest && reachesFault(s.sides[testedSide]):
 		outcome = switchio.OutcomeLineTestFailed
 	}
-	t.endTravel(s, outcome, started.StartedAt)
+	t.endTravel(s, outcome, min(started.StartedAt, startedBy))
 	s.removeClose()
 }
 

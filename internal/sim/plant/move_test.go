@@ -98,3 +98,16 @@ func TestLineTestMismatch(t *testing.T) {
 	f.expectOutcome("loop", switchio.Request{Close: true}, switchio.OutcomeLineTestFailed)
 	f.expectOutcome("tie", switchio.Request{Close: true}, switchio.OutcomeDone)
 }
+
+func TestLateStartOperationDoesNotShortenRecordedClose(t *testing.T) {
+	f := newFixture(t)
+	f.moveByHand("sw1", scenario.PositionOpen)
+	f.advanceTime(time.Second)
+	sentAt := f.now
+	f.sendRequest("tie", switchio.Request{Close: true})
+	f.now += 3 * time.Millisecond // The feeder learns of the start only now.
+	f.advanceTime(time.Second)
+	if r := f.lastRecord; r.Switch != "tie" || r.CommandT != sentAt || r.T != sentAt+400*time.Millisecond {
+		t.Errorf("record is %+v, expected a close of 400 ms from %v", r, sentAt)
+	}
+}
