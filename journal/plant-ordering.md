@@ -41,3 +41,8 @@ replays the sorted trace, and checks every line test, interlock and final readin
 - Before time 0, plant time is a large negative number. Setting time 0 then only moves it forward, which the
   logical clocks need.
 - A switch stays `Moving` until its feeder answers, so its own move and the new voltages arrive in one reading.
+- A close reaches its feeder as two operations, one at its start and one at its end. `command_t` was the arrival of the first, so a
+  close looked 0.24 ms shorter than `close_ms` when that operation was the slower one. It is now the earlier of the two dates. The interlock is unchanged.
+- A persistent plant resumed every switch as a new cabinet, which lost unlogged trips and the lengths of outages. It now saves the events at a clean
+  stop, after the controllers have ended. Saving them with the positions, every 100 ms, was rejected without a trial: after a crash the log could hold
+  sequence numbers that the switch would then reuse. A reboot restarts the cabinets' clock, so it still gives new cabinets.

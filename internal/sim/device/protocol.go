@@ -26,7 +26,7 @@ type SwitchSetup struct {
 	Switches []plant.SwitchSetup
 	// SocketPath is where controllers connect.
 	SocketPath string
-	// ReportReadings asks for every new reading in a Report.
+	// ReportReadings asks for every new reading in a Report, and for the switches' state in the final one.
 	ReportReadings bool
 }
 
@@ -75,7 +75,9 @@ type Report struct {
 	TripDelay time.Duration
 	Readings  []plant.SwitchReading
 
-	Final       bool
+	Final bool
+	// Switches is set by a switch process with ReportReadings.
+	Switches    []plant.SwitchSetup
 	ReportCount int
 	Counters    radio.Counters
 }

@@ -82,7 +82,11 @@ func (p *switchProcess) handleCommand(now time.Duration, command *Command) {
 	}
 	if command.Finish {
 		p.flushMachine(now)
-		p.sendReport(Report{Final: true})
+		report := Report{Final: true}
+		if p.reportReadings {
+			report.Switches = p.machine.ListSetups()
+		}
+		p.sendReport(report)
 	}
 }
 

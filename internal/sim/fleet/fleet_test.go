@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -143,17 +144,41 @@ func TestPausedControllerReportsNothingStale(t *testing.T) {
 func TestPersistentFleetResumes(t *testing.T) {
 	config := newTestConfig(t, testModel, true)
 	config.Persistent = true
-	first := startTestbed(t, config)
-	first.injectFault()
-	before := first.getStatus(firstBreaker)
-	must(first.fleets[0].Stop())
+	b := startTestbed(t, config)
+	b.injectFault()
+	before, path := b.getStatus(firstBreaker), b.fleets[0].snapshot.path
+	must(b.fleets[0].Stop())
+	stopped := must(os.ReadFile(path))
 
-	second := startTestbed(t, config)
-	if after := second.getStatus(firstBreaker); after.Cabinet == before.Cabinet || after.Closed || after.Cause != switchio.CauseProtection {
-		t.Fatalf("status is %v after %v, expected a new cabinet id and a tripped switch", after, before)
+	b = startTestbed(t, config)
+	if after := b.getStatus(firstBreaker); after.Cabinet != before.Cabinet || after.Sequence != before.Sequence ||
+		after.LossCounts != before.LossCounts || after.BootNumber <= before.BootNumber {
+		t.Fatalf("status is %v after %v, expected the same cabinet and event, and a later boot", after, before)
 	}
-	if result := second.runCommand(firstBreaker, true).Result; result != fieldlink.ResultLineTestFailed {
-		t.Fatalf("the close has result %v, expected the saved fault to fail its line test", result)
+	running := must(os.ReadFile(path))
+	must(b.fleets[0].Stop())
+	saved := &b.fleets[0].snapshot.current
+	if events := saved.Cabinets["cb1"].Events; !slices.Equal(events, b.fleets[0].saved.Cabinets["cb1"].Events) ||
+		!slices.ContainsFunc(events, func(e switchio.Event) bool { return e.Passage == switchio.Forward }) {
+		t.Fatalf("the resumed breaker retains the events %v, expected those of its trip", events)
+	}
+
+	for name, content := range map[string]string{
+		"the launcher was killed":      string(running),
+		"the machine was restarted":    strings.Replace(string(stopped), saved.BootID, "earlier", 1),
+		"a voltage was not sensed yet": strings.ReplaceAll(string(stopped), "[true,false]", "[true,true]"),
+	} {
+		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		b = startTestbed(t, config)
+		if after := b.getStatus(firstBreaker); after.Cabinet == before.Cabinet || after.Closed || after.Cause != switchio.CauseProtection {
+			t.Fatalf("%s: status is %v after %v, expected a new cabinet id and a tripped switch", name, after, before)
+		}
+		if result := b.runCommand(firstBreaker, true).Result; result != fieldlink.ResultLineTestFailed {
+			t.Fatalf("%s: the close has result %v, expected the saved fault to fail its line test", name, result)
+		}
+		must(b.fleets[0].Stop())
 	}
 }
 

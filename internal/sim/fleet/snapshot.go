@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,21 +25,34 @@ const (
 	snapshotFile   = "plant.json"
 	snapshotFormat = "fenmark-plant/1"
 	snapshotPeriod = 100 * time.Millisecond
+	bootIDPath     = "/proc/sys/kernel/random/boot_id"
 )
 
 // snapshot is the part of the plant that outlives a persistent fleet.
 type snapshot struct {
 	Format string `json:"format"`
-	// Switches holds, by id, those that have moved.
+	// Switches holds, by id, those that have moved or had their register set.
 	Switches map[string]savedSwitch `json:"switches"`
 	// Faults is a set of bus ids.
 	Faults map[string]bool `json:"faults"`
+	// Cabinets holds the switches' electronics, by id. Only Stop saves it, because an
+	// earlier copy would reuse sequence numbers that the supervisor may have logged.
+	Cabinets map[string]savedCabinet `json:"cabinets,omitempty"`
+	// BootID identifies the boot of the machine, whose monotonic clock is the cabinets' clock.
+	BootID string `json:"boot_id,omitempty"`
 }
 
-// savedSwitch is a switch's position, and the cause of its last move.
+// savedCabinet is a switch's latest reading, and its retained events.
+type savedCabinet struct {
+	Reading switchio.Reading
+	Events  []switchio.Event `json:",omitempty"`
+}
+
+// savedSwitch is a switch's position, the cause of its last move, and its retained register.
 type savedSwitch struct {
-	Closed bool
-	Cause  switchio.Cause
+	Closed         bool
+	Cause          switchio.Cause
+	InhibitVersion uint64 `json:",omitzero"`
 }
 
 func (s *snapshot) getPositions(model *grid.Model) func(grid.SwitchIndex) bool {
@@ -63,10 +77,15 @@ func (s *snapshot) listFaults(model *grid.Model, translator *plant.Translator) m
 	return faults
 }
 
-// restoreReading completes a reading whose position and voltages are already set. The events are
-// not saved, and the clock may have restarted, so the switch resumes as a new cabinet.
-func (s *snapshot) restoreReading(id string, reading *switchio.Reading) {
-	reading.Cabinet, reading.Event.Cause = max(1, rand.Uint32()), s.Switches[id].Cause
+// restoreSwitch completes a setup whose position and voltages are already set. The switch
+// resumes as a new cabinet if its events were not saved, or it had yet to sense a change.
+func (s *snapshot) restoreSwitch(id string, setup *plant.SwitchSetup) {
+	reading := &setup.Reading
+	if saved, ok := s.Cabinets[id]; ok && saved.Reading.Event.Closed == reading.Event.Closed && saved.Reading.Event.Live == reading.Event.Live {
+		setup.Reading, setup.Events, setup.IsResumed = saved.Reading, saved.Events, true
+		return
+	}
+	reading.Cabinet, reading.Event.Cause, reading.InhibitVersion = max(1, rand.Uint32()), s.Switches[id].Cause, s.Switches[id].InhibitVersion
 }
 
 // snapshotWriter saves the plant's state shortly after each change.
@@ -94,7 +113,15 @@ func (f *Fleet) resumeSnapshot() error {
 	if f.saved.Format != snapshotFormat || f.saved.Switches == nil || f.saved.Faults == nil {
 		return fmt.Errorf("%s: format is %.80q, expected %q with switches and faults", path, f.saved.Format, snapshotFormat)
 	}
+	bootID, err := os.ReadFile(bootIDPath)
+	if err != nil {
+		return err
+	}
 	current := f.saved
+	current.Cabinets, current.BootID = map[string]savedCabinet{}, strings.TrimSpace(string(bootID))
+	if f.saved.BootID != current.BootID {
+		f.saved.Cabinets = nil
+	}
 	current.Switches, current.Faults = maps.Clone(current.Switches), maps.Clone(current.Faults)
 	f.snapshot = &snapshotWriter{path: path, model: f.config.Model, onFailure: f.reportFailure, current: current}
 	return f.snapshot.flush()
@@ -104,9 +131,13 @@ func (w *snapshotWriter) applyReport(report *device.Report) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, update := range report.Readings {
-		if r := &update.Reading; r.Event.Cause != switchio.CauseNone && !r.IsReplay {
-			w.current.Switches[w.model.Switches[update.Switch].ID] = savedSwitch{r.Event.Closed, r.Event.Cause}
+		r, id := &update.Reading, w.model.Switches[update.Switch].ID
+		if !r.IsReplay && (r.Event.Cause != switchio.CauseNone || r.InhibitVersion != w.current.Switches[id].InhibitVersion) {
+			w.current.Switches[id] = savedSwitch{r.Event.Closed, r.Event.Cause, r.InhibitVersion}
 		}
+	}
+	for _, setup := range report.Switches {
+		w.current.Cabinets[w.model.Switches[setup.Index].ID] = savedCabinet{setup.Reading, setup.Events}
 	}
 	for _, record := range report.Records {
 		switch record.Type {

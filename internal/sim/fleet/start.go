@@ -169,7 +169,7 @@ func (f *Fleet) startGroup(index *plant.Index, groupIndex int32, setup device.Fe
 	switchSetups := map[grid.SwitchIndex]plant.SwitchSetup{}
 	for _, feeder := range setup.Feeders {
 		for _, s := range index.ListSwitches(feeder) {
-			f.saved.restoreReading(model.Switches[s.Index].ID, &s.Reading)
+			f.saved.restoreSwitch(model.Switches[s.Index].ID, &s)
 			switchSetups[s.Index] = s
 		}
 	}

@@ -46,10 +46,10 @@ func (s *Switches) recordEvent(now time.Duration, c change) {
 	if event.TestFailed || hasMoved && event.Cause == switchio.CauseCommand {
 		event.Epoch = h.request.Epoch
 	}
-	if h.events == nil {
-		h.events = []switchio.Event{previous}
+	if h.Events == nil {
+		h.Events = []switchio.Event{previous}
 	}
-	r.Event, h.events = event, switchio.RetainEvent(h.events, event)
+	r.Event, h.Events = event, switchio.RetainEvent(h.Events, event)
 }
 
 // Attach connects a controller that has just booted. It cancels a close that waits for supply, and replays the retained events.
@@ -58,7 +58,7 @@ func (s *Switches) Attach(index grid.SwitchIndex) {
 	if h.isWaiting() {
 		h.Reading.Outcome, h.Reading.Moving = switchio.OutcomeCancelled, false
 	}
-	for _, event := range h.events[:max(len(h.events)-1, 0)] {
+	for _, event := range h.Events[:max(len(h.Events)-1, 0)] {
 		s.output.Readings = append(s.output.Readings, SwitchReading{index, switchio.Reading{Cabinet: h.Reading.Cabinet, Event: event, IsReplay: true}})
 	}
 	s.advanceReading(h)

@@ -34,6 +34,10 @@ type SwitchSetup struct {
 	Ref                 Ref
 	OpenTime, CloseTime time.Duration
 	Reading             switchio.Reading
+	// Events holds the retained events, once there is one after the initial state.
+	Events []switchio.Event
+	// IsResumed means that Reading and Events continue those of an earlier process.
+	IsResumed bool
 }
 
 // SwitchReading is a new reading of one switch.
@@ -68,8 +72,6 @@ type hostedSwitch struct {
 	actual SwitchState
 	// sensedAt holds, for each quantity, when its latest change is sensed.
 	sensedAt [quantityCount]time.Duration
-	// events holds the retained events, once there is one after the initial state.
-	events []switchio.Event
 	// saggedAt is when the latest sag was sensed.
 	saggedAt time.Duration
 
@@ -93,7 +95,9 @@ func NewSwitches(settings Settings, setups []SwitchSetup) *Switches {
 	s := &Switches{settings: settings, hosted: make(map[grid.SwitchIndex]*hostedSwitch, len(setups))}
 	for _, setup := range setups {
 		r := &setup.Reading
-		startEventLog(r, settings.Seed, setup.Index)
+		if !setup.IsResumed {
+			startEventLog(r, settings.Seed, setup.Index)
+		}
 		actual := SwitchState{Closed: r.Event.Closed, Live: r.Event.Live}
 		s.hosted[setup.Index] = &hostedSwitch{SwitchSetup: setup, actual: actual, random: *rand.NewPCG(settings.Seed, 0x7365_6e73<<32|uint64(setup.Index))}
 	}
@@ -102,6 +106,19 @@ func NewSwitches(settings Settings, setups []SwitchSetup) *Switches {
 
 // HasSwitch reports whether the switch is hosted here.
 func (s *Switches) HasSwitch(index grid.SwitchIndex) bool { return s.hosted[index] != nil }
+
+// ListSetups returns, in no order, the setups with which the switches resume. A request in progress is cancelled in them.
+func (s *Switches) ListSetups() (setups []SwitchSetup) {
+	for _, h := range s.hosted {
+		setup := h.SwitchSetup
+		if setup.Reading.Moving {
+			setup.Reading.Outcome = switchio.OutcomeCancelled
+		}
+		setup.Reading.Moving, setup.Reading.Local, setup.Reading.CurrentA = false, false, 0
+		setups = append(setups, setup)
+	}
+	return setups
+}
 
 func (s *Switches) emitReading(h *hostedSwitch) {
 	s.output.Readings = append(s.output.Readings, SwitchReading{h.Index, h.Reading})
