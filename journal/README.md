@@ -26,6 +26,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | --- | --- |
 | [replica-recovery](replica-recovery.md) | Rejoining after an empty, old or corrupt disk, and Pebble against bbolt. |
 | [election-timing](election-timing.md) | Seeded election timers outside the Raft library. |
+| [partial-failures](partial-failures.md) | Handing over against routing through a follower, slow disks, and power cuts. |
+| [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended. |
 | [server-runtime](server-runtime.md) | The event loop's queues, port reservation and the strict JSON codec. |
 | [runtime-steady-state](runtime-steady-state.md) | The leader's CPU cost with no fault. |
 | [runtime-stalls](runtime-stalls.md) | Priorities in the event loop, and long turns that caused elections. |
