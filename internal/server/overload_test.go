@@ -24,7 +24,7 @@ func TestBusyNoticesStopWhenTheirBudgetIsSpent(t *testing.T) {
 	var watch stallWatch
 	now := time.Minute
 	measureCoveredTime := func() (covered time.Duration) {
-		watch.turnStart.Store(int64(now))
+		watch.turnStart.Store(int64(now - slowTurnTime)) // Notices begin at twice slowTurnTime.
 		if watch.takeNotice(now + slowTurnTime/2) {
 			t.Error("a short turn gave a notice")
 		}
