@@ -24,7 +24,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}{
 		{planted.NoFencing, []audit.Kind{audit.Fencing}},
 		{planted.NoExpiry, []audit.Kind{audit.NoMajorityNoClose}},
-		{planted.InDoubtAsOpen, []audit.Kind{audit.CloseOntoFault, audit.Ratings}},
+		{planted.InDoubtAsOpen, []audit.Kind{audit.CloseOntoFault, audit.Ratings, KindWrongEstimate}},
 		{planted.NoReservation, []audit.Kind{audit.Ratings}},
 		{planted.ActBeforeCommit, []audit.Kind{audit.AppliedMeansDone, audit.Fencing}},
 		{planted.NoFsync, lostEntry},

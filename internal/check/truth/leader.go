@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
@@ -67,6 +68,8 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 	switch {
 	case actual.isClosed == c.leader.Draft.IsClosed(index) || actual.isMovedByHand:
 		return
+	case actual.isClosed && !(release.WorstCase{LoadView: term.LoadView{Term: c.leader}, Opened: grid.None}).IsClosed(index):
+		c.fail("switch %q is closed, but admission counts it as open", c.model.Switches[sw].ID)
 	case actual.isClosed:
 		position = estimate.Closed
 	case actual.cause != trace.CauseCommand && slices.ContainsFunc(c.model.Switches[sw].Segments[:], c.hasUnloggedOutage):

@@ -60,11 +60,16 @@ func TestRepairReportOfAnEarlierIncidentIsRefused(t *testing.T) {
 
 func TestRepairReportClearsATripThatIsReportedLater(t *testing.T) {
 	f := startFixture(t, removeLineTests)
+	f.advanceTime(10 * time.Minute) // The clocks' first anchors are then too loose to order the two.
 	restoreRadio := f.cutRadio("a-cb", "a12", "a23", "a34", "ab", "ac")
-	f.playFault("a2")()
+	removeFault := f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+	f.advanceTime(500 * time.Millisecond)
+	removeFault()
 	f.reportRepair("a2")
+	f.restartReplica()
 	restoreRadio()
-	f.advanceTime(settleTime)
+	f.advanceTime(2 * settleTime)
+	expectEqual(t, "the number of outages of a2 that have ended", f.getSegment("a2").OutageCount, 1)
 	f.expectDead("")
 }
 

@@ -47,6 +47,7 @@ func TestLowerForecastRestoresLoadThatALimitLeftDead(t *testing.T) {
 	f.playFault("a3")
 	f.expectDead("a3 a4")
 	f.sendWrite(&fenmarkv1.SetForecastRequest{Profile: []*fenmarkv1.SetForecastRequest_Step{{Scale: 0.6}}}, "")
+	expectEqual(t, "the number of plans when the forecast is answered", len(f.getTerm().Draft.ActivePlans()), 1)
 	f.advanceTime(settleTime)
 	f.expectDead("a3")
 }
