@@ -47,7 +47,9 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	}
 	inference := Inference{Position: Unknown}
 	if isInDoubt || s.isKnownClosed() && e.IsDead(sides[grid.From]) != e.IsDead(sides[grid.To]) {
-		for _, member := range slices.Concat(e.listEquipotential(sides[grid.From], s), e.listEquipotential(sides[grid.To], s)) {
+		fromSide, _ := e.listEquipotential(sides[grid.From], s)
+		toSide, _ := e.listEquipotential(sides[grid.To], s)
+		for _, member := range slices.Concat(fromSide, toSide) {
 			for _, t := range member.terminals {
 				if !t.IsSilent {
 					inference.Sensors = append(inference.Sensors, t.index)
@@ -58,14 +60,18 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	return inference
 }
 
-// listEquipotential returns the measured segments that always have the voltage of segment. A
+// listEquipotential returns the measured segments that have had the voltage of segment since the last close of the joints between them. A
 // sectionalizer with no controller moves only when a person reports it, and a silent one only if it had cause.
-func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchState) []*segmentState {
-	joined, _ := e.walk(segment, func(t terminal) bool {
-		return t.switchState != except && t.IsSilent && !t.device.IsProtective() && t.Sighting == nil && t.Command == nil &&
+func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchState) (members []*segmentState, joints []*switchState) {
+	members, _ = e.walk(segment, func(t terminal) bool {
+		isJoint := t.switchState != except && t.IsSilent && !t.device.IsProtective() && t.Sighting == nil && t.Command == nil &&
 			!slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return !event.Closed }) && e.GetPosition(t.index) == Closed
+		if isJoint {
+			joints = append(joints, t.switchState)
+		}
+		return isJoint
 	})
-	return slices.DeleteFunc(joined, func(s *segmentState) bool { return s.phase == unmeasured })
+	return slices.DeleteFunc(members, func(s *segmentState) bool { return s.phase == unmeasured }), joints
 }
 
 // followsLastClose reports that the switch could no longer close at a moment.
@@ -77,11 +83,13 @@ func (e *Estimate) followsLastClose(s *switchState, moment eventorder.Stamp) boo
 func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 	for side, segment := range s.device.Segments {
 		other := s.device.Segments[grid.Side(side).Opposite()]
-		for _, dead := range e.listEquipotential(segment, s) {
+		deads, deadJoints := e.listEquipotential(segment, s)
+		for _, dead := range deads {
 			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
-				lives := e.listEquipotential(other, s)
+				lives, liveJoints := e.listEquipotential(other, s)
+				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
 				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
-				if e.followsLastClose(s, end) && (e.isSource(other) || slices.ContainsFunc(lives, func(live *segmentState) bool { return e.wasLiveBetween(s, live, start, end) })) {
+				if e.followsLastCloses(series, end) && (e.isSource(other) || slices.ContainsFunc(lives, func(live *segmentState) bool { return e.wasLiveBetween(series, live, start, end) })) {
 					return true
 				}
 			}
@@ -90,11 +98,15 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 	return false
 }
 
-// wasLiveBetween reports that a segment was live at a moment between start and end that follows the last close of a switch.
-func (e *Estimate) wasLiveBetween(s *switchState, live *segmentState, start, end eventorder.Stamp) bool {
+func (e *Estimate) followsLastCloses(series []*switchState, moment eventorder.Stamp) bool {
+	return !slices.ContainsFunc(series, func(s *switchState) bool { return e.mayHaveClosedSince(s, moment) })
+}
+
+// wasLiveBetween reports that a segment was live at a moment between start and end that follows the last close of each switch in series.
+func (e *Estimate) wasLiveBetween(series []*switchState, live *segmentState, start, end eventorder.Stamp) bool {
 	for phase := (live.firstPhase + 1) &^ 1; phase <= live.phase; phase += 2 {
 		liveUntil := e.getPhaseStart(live, phase+1)
-		if e.isBeforeBy(start, liveUntil, inferenceMargin) && e.isBeforeBy(e.getPhaseStart(live, phase), end, inferenceMargin) && e.followsLastClose(s, liveUntil) {
+		if e.isBeforeBy(start, liveUntil, inferenceMargin) && e.isBeforeBy(e.getPhaseStart(live, phase), end, inferenceMargin) && e.followsLastCloses(series, liveUntil) {
 			return true
 		}
 	}

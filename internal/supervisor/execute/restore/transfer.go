@@ -97,7 +97,8 @@ func (r *Restorer) startTransfer(d *decision) {
 			continue
 		}
 		pair := result.Steps[index : index+2]
-		if r.releaser.CheckTransfer(pair[0].Switch, pair[1].Switch, release.Automatic) != nil {
+		// Another area of the round may have started the same transfer.
+		if !r.releaser.CanTransfer(pair[0].Switch, pair[1].Switch, release.Automatic) {
 			continue
 		}
 		r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, pair, d.area)
