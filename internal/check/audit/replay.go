@@ -20,10 +20,9 @@ type replay struct {
 	switches []switchState
 	timers   schedule.Queue[func()]
 
-	faults          []*fault         // in order of their start
-	trips           []*trip          // in order of time
-	indicatorErrors []indicatorError // in order of time
-	outages         []*outage
+	faults  []*fault // in order of their start
+	trips   []*trip  // in order of time
+	outages []*outage
 	// isSelected accepts the outages whose blocking this replay measures, with their undecidability if findsUndecidable.
 	isSelected                     outageSelector
 	findsUndecidable, skipsRatings bool

@@ -30,33 +30,6 @@ type trip struct {
 	dueAt time.Duration
 }
 
-// indicatorError is a wrong indication in a trip on the feeder that breaker heads.
-type indicatorError struct {
-	t              time.Duration
-	index, breaker grid.SwitchIndex
-}
-
-func (t *trip) getBreaker() grid.SwitchIndex {
-	if len(t.upstream) == 0 {
-		return t.root
-	}
-	return t.upstream[len(t.upstream)-1]
-}
-
-// recordLoopTrip notes the indicators that may have missed a trip which only opened a loop.
-func (r *replay) recordLoopTrip(tripped grid.SwitchIndex) {
-	for _, side := range r.model.Switches[tripped].Segments {
-		component := r.collectComponent(side, &variant{})
-		for _, segment := range component {
-			for _, index := range r.model.Segments[segment].Switches {
-				if r.timeline.switches[index].indicatorMiss.contains(r.now) {
-					r.indicatorErrors = append(r.indicatorErrors, indicatorError{r.now, index, r.findClosedBreaker(component, &variant{})})
-				}
-			}
-		}
-	}
-}
-
 // recordTrip derives the indications of a loss of supply by protection, and which faults they show.
 func (r *replay) recordTrip(loss *episode) *trip {
 	t := &trip{tree: loss.tree, t: r.now, dueAt: r.now, upstream: r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0]))}
@@ -88,9 +61,6 @@ func (r *replay) recordTrip(loss *episode) *trip {
 			f.manualMoves = moves
 		}
 	}
-	for index := range t.incorrect {
-		r.indicatorErrors = append(r.indicatorErrors, indicatorError{r.now, index, t.getBreaker()})
-	}
 	return t
 }
 
@@ -121,15 +91,8 @@ func (r *replay) assessShown(f *fault, t *trip, n indications) bool {
 	isHidden := slices.ContainsFunc(boundary, func(index grid.SwitchIndex) bool {
 		return n.incorrect[index] || (n.passed[index] && !slices.Contains(path, index))
 	})
-	isFeederCorrect := len(n.incorrect) == 0
-	// Another trip may have come while this fault's current flowed.
-	for _, earlier := range r.indicatorErrors {
-		if earlier.t >= max(f.start, t.t-r.getTripTime()) && earlier.t < t.t && earlier.breaker == t.getBreaker() {
-			isFeederCorrect, isHidden = false, isHidden || slices.Contains(boundary, earlier.index)
-		}
-	}
 	if !isHidden && !f.isShown() {
-		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, isFeederCorrect
+		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect) == 0
 	}
 	return !isHidden
 }
