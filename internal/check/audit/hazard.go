@@ -21,6 +21,8 @@ type variant struct {
 	addedFault *fault
 	addedTests []*failedTest
 	addedTags  []grid.SegmentIndex
+	// lacksLineTest: the closing switch has no line test, as the model says, although it has one in the real plant.
+	lacksLineTest bool
 	// earlierRepairs holds the segments whose last repair preceded addedFault.
 	earlierRepairs []grid.SegmentIndex
 }
@@ -97,7 +99,7 @@ func (r *replay) findHazard(a attempt, v *variant) *hazard {
 // explainForbiddenEnergization returns why the close at the root of reached has no excuse for energizing f, or "".
 func (r *replay) explainForbiddenEnergization(reached *tree, f *fault, v *variant) string {
 	switch {
-	case r.hasLineTest[reached.root]:
+	case r.hasLineTest[reached.root] && !v.lacksLineTest:
 		return "although the switch has a line test"
 	case f.isShownIn(v):
 		return "which the indicators had shown"

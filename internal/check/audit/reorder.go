@@ -37,6 +37,18 @@ func (r *replay) reorderRepairs(a *alternative, segments []grid.SegmentIndex, t 
 	window := scenario.Milliseconds(r.scenario.Radio.UplinkMS.P99) + GetOrderingWindow(r.scenario)
 	a.earlierRepairs = slices.DeleteFunc(slices.Clone(segments), func(segment grid.SegmentIndex) bool {
 		repairedAt := max(r.segments[segment].repairedAt, r.segments[segment].repairReportedAt)
-		return repairedAt < t || repairedAt > t+window
+		return repairedAt < t || (repairedAt > t+window && !r.isCutOffAcrossMajorityLoss(segment, interval{t + window, repairedAt}))
+	})
+}
+
+// isCutOffAcrossMajorityLoss reports whether no switch of the segment had an uplink throughout
+// period, and the majority was lost during that silence. Nothing then relates the replicas' clocks to theirs.
+func (r *replay) isCutOffAcrossMajorityLoss(segment grid.SegmentIndex, period interval) bool {
+	silence := intervalSet{{-forever, forever}}
+	for _, index := range r.model.Segments[segment].Switches {
+		silence = silence.intersect(r.timeline.switches[index].noUplink)
+	}
+	return slices.ContainsFunc(silence, func(s interval) bool {
+		return s.start <= period.start && s.end >= period.end && r.timeline.majority.lost.overlaps(s.start, min(s.end, r.now))
 	})
 }

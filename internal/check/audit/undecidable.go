@@ -97,7 +97,7 @@ func (s *safeSearch) isPathSafe() bool {
 	for closer := last; closer == last || (closer >= 0 && s.switches[s.pathSwitches[closer+1]].closed); closer-- {
 		index := s.pathSwitches[closer]
 		// A close of the same type from further back only reaches more.
-		isDominated := closer < last && s.hasLineTest[index] == s.hasLineTest[s.pathSwitches[last]] && !s.avoidsSuspects
+		isDominated := closer < last && s.hasLineTest[index] == s.hasLineTest[s.pathSwitches[last]] && !s.avoidsSuspects && !s.mayLackLineTest(s.pathSwitches[last])
 		if isDominated || (s.avoidsSuspects && s.closesOntoSuspect(index, s.pathGroups[closer:])) {
 			continue
 		}
@@ -134,8 +134,25 @@ func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 		if h := s.findHazard(closing, &v); h != nil {
 			return s.describeCounterexample(a, h)
 		}
+		if v.lacksLineTest = s.mayLackLineTest(index); !v.lacksLineTest {
+			continue
+		}
+		if h := s.findHazard(attempt{index: index, target: closing.target}, &v); h != nil {
+			c := s.describeCounterexample(a, h)
+			c.SwitchFacts = append(c.SwitchFacts, SwitchFact{Switch: s.model.Switches[index].ID, Fact: FactNoLineTest})
+			return c
+		}
 	}
 	return nil
+}
+
+// mayLackLineTest reports whether the switch has a line test that the model denies, and that no failed test has proved.
+func (r *replay) mayLackLineTest(index grid.SwitchIndex) bool {
+	s := &r.model.Switches[index]
+	hasFailedTest := func(side grid.SegmentIndex) bool {
+		return slices.ContainsFunc(r.segments[side].episodes, func(e *episode) bool { return e.isFailedTest() && e.root == index })
+	}
+	return r.hasLineTest[index] && !s.LineTest && !slices.ContainsFunc(s.Segments[:], hasFailedTest)
 }
 
 func (s *safeSearch) collectAlternatives(groups []*group) (all []*alternative) {

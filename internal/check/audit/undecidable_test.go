@@ -60,6 +60,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"repair just after a failed test", UnknownOrder, story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: strings.Replace(testOfA3, "12 line", "19.9 line", 1)}},
 		{"close by hand just before a failed test", UnknownOrder, story{script: testAcrossSA3 + "11.9 manual sA3 closed"}},
 		{"close by hand well before a failed test", "", story{script: testAcrossSA3 + "11.8 manual sA3 closed"}},
+		{"line test that the model denies", SilentBoundary, story{network: []string{`"rating_a": 800`, `"line_test": false`}, settings: `"line_test_mismatch": ["tieB"]`, events: silent, script: silentFrom1}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"first of three supplies outlasted a trip time", "", story{settings: noTests,
 			script: isolation + "10.5 fault a3\n10.5 open sA3\n10.6 close tieB\n11 close cbA\n11 close sA3\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n" + thirdTrip + tieReopened}},
@@ -129,5 +130,15 @@ func TestUntestedSuspectIsLabelledAndStaysAViolation(t *testing.T) {
 		if len(s.Violations) != 1 || s.Violations[0].Label != expected || s.Stranded[0].Label != expected || s.UndecidableKW != 0 {
 			t.Errorf("with no test at %s, violations = %+v and stranded = %+v, expected one of each with label %q", mismatch, s.Violations, s.Stranded, expected)
 		}
+	}
+}
+
+func TestRepairDuringASilenceIsUnorderedOnlyAcrossAMajorityLoss(t *testing.T) {
+	const faultInSilence = "1 failure_start 0\n10 fault a4\n10.1 trip cbA\n10.3 grant sA3\n11 close cbA\n15 fault_cleared a4\n20 failure_end 0\n"
+	repairInSilence := makeEvent("uplink_down", `"switches": ["sA3", "tieB", "tieC"]`) + "," + killReplicas("kept") + `,{"at_s": 15, "type": "repair", "bus": "a4"}`
+	for restart, expectedKW := range map[string]float64{"": 0, "2 failure_start 1 0 1\n3 failure_end 1 0 1": 1000} {
+		s := story{events: repairInSilence, script: faultInSilence + restart}.audit(t)
+		expectNear(t, "stranded_kw", s.StrandedKW, 1000)
+		expectNear(t, "undecidable_kw", s.UndecidableKW, expectedKW)
 	}
 }

@@ -32,7 +32,7 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	records = slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > end })
 	actual, actualErr := c.newPlantReplay(records)
 	reorderErr := c.reorderRecords(records, example)
-	other, otherErr := c.newPlantReplay(records)
+	other, otherErr := c.removeLineTests(example).newPlantReplay(records)
 	if err := cmp.Or(actualErr, reorderErr, otherErr); err != nil {
 		return err
 	}
@@ -51,6 +51,16 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 		return errors.New("its steps do not break promise 1")
 	}
 	return nil
+}
+
+// removeLineTests returns the case without the line tests that example denies. Only those that the network file denies too can go.
+func (c *Case) removeLineTests(example *audit.Counterexample) *Case {
+	changed := *c
+	changed.Scenario = new(*c.Scenario)
+	changed.Scenario.LineTestMismatch = slices.DeleteFunc(slices.Clone(c.Scenario.LineTestMismatch), func(id string) bool {
+		return slices.Contains(example.SwitchFacts, audit.SwitchFact{Switch: id, Fact: audit.FactNoLineTest})
+	})
+	return &changed
 }
 
 // reorderRecords gives moves and repair reports their times in example. A move may shift only by as much as no sensor resolves.
