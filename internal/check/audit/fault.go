@@ -31,6 +31,8 @@ type fault struct {
 	boundary []grid.SwitchIndex
 	// unfailed holds the switches of boundary that no failure, mode or tag affects, if the fault belongs to another history.
 	unfailed []grid.SwitchIndex
+	// loopMisses holds the switches that missed the fault's current in a trip that only opened a loop, until its next trip.
+	loopMisses []grid.SwitchIndex
 	// manualMoves are the closes by hand without which the fault would not have been shown.
 	manualMoves []*manualMove
 	// isolatingOpenTime is the longest open_ms among the switches that have to isolate the fault.

@@ -10,6 +10,7 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 	const deadClose = isolation + "10.6 open sA3\n12 close sA3 dead\n"
 	const repairA3 = `{"at_s": 12, "type": "repair", "bus": "a3"}`
 	probe := makeOperation(11.5, `"probe_segment", "bus": "a2"`)
+	const faultInLoop = "1 manual tieB closed\n10 fault a1\n10.079 trip cbA\n10.08 trip cbB\n12 line_test_failed cbA"
 	// lateral makes c1 a branch of a1, behind a switch with no controller.
 	lateral := []string{`"to": "a1"}`, `"to": "a1", "line_test": false}`, `"to": "c1"}`, `"to": "c1", "normally_open": true}`,
 		`"from": "c1", "to": "a4", "normally_open": true`, `"from": "a1", "to": "c1", "remote": false`}
@@ -35,6 +36,8 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"test against hidden fault", "", story{script: hiddenFault}},
 		{"test with an inoperable boundary", "", story{events: failSwitch("radio_down", "sA2"), script: "1 failure_start 0\n10 fault a2\n10.1 trip cbA\n11 line_test_failed cbA"}},
 		{"test with a false indicator on the feeder", "", story{events: failIndicator("sA3", "false"), script: "1 failure_start 0" + restoration + "12 line_test_failed sA1"}},
+		{"passage missed in a trip that opened a loop", "", story{events: failIndicator("cbA", "miss"), script: "1 failure_start 0\n" + faultInLoop}},
+		{"fault located in a loop", "located fault", story{script: faultInLoop}},
 		{"repeated test", "repeated", story{script: hiddenFault + "13 line_test_failed tieC"}},
 		{"narrowed test", "", story{script: hiddenFault + "12 open sA3\n13 close tieB\n14 line_test_failed sA3"}},
 		{"test repeated after a repair", "", story{events: repairA3, script: hiddenFault + "12 fault_cleared a3\n12.5 fault a4\n13 line_test_failed tieB"}},

@@ -187,6 +187,9 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, isByPe
 		h = &hold{reportedAt: r.findReportTime(index, r.now)}
 	}
 	if len(lost) == 0 {
+		if record.Cause == trace.CauseProtection {
+			r.recordLoopTrip(index)
+		}
 		return nil
 	}
 	loss := r.addEpisode(record, index, lost[0])

@@ -64,6 +64,18 @@ func (r *replay) recordTrip(loss *episode) *trip {
 	return t
 }
 
+// recordLoopTrip notes the missed passages between a tripped switch and the faults that a second supply still feeds.
+func (r *replay) recordLoopTrip(tripped grid.SwitchIndex) {
+	for _, side := range r.model.Switches[tripped].Segments {
+		beyond := r.buildTree(tripped, side, func(index grid.SwitchIndex) bool { return r.switches[index].closed })
+		for _, f := range r.listPresentFaults(beyond.segments) {
+			f.loopMisses = slices.DeleteFunc(beyond.listPath(f.segment), func(index grid.SwitchIndex) bool {
+				return !r.timeline.switches[index].indicatorMiss.contains(r.now)
+			})
+		}
+	}
+}
+
 // tracePassage returns the switches between the source and faults.
 func (t *trip) tracePassage(faults []*fault) map[grid.SwitchIndex]bool {
 	passed := map[grid.SwitchIndex]bool{}
@@ -89,11 +101,12 @@ func (t *tree) findProtection(segment grid.SegmentIndex) grid.SwitchIndex {
 func (r *replay) assessShown(f *fault, t *trip, n indications) bool {
 	boundary, path := r.listZoneBoundary(t, f.segment), t.listPath(f.segment)
 	isHidden := slices.ContainsFunc(boundary, func(index grid.SwitchIndex) bool {
-		return n.incorrect[index] || (n.passed[index] && !slices.Contains(path, index))
+		return n.incorrect[index] || slices.Contains(f.loopMisses, index) || (n.passed[index] && !slices.Contains(path, index))
 	})
 	if !isHidden && !f.isShown() {
-		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect) == 0
+		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect)+len(f.loopMisses) == 0
 	}
+	f.loopMisses = nil
 	return !isHidden
 }
 
