@@ -13,13 +13,12 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/check/fuzz"
+	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
 const (
 	fuzzProgressInterval = 10 * time.Second
 	listedSeedCount      = 8
-	// fuzzGCPercent trades memory for speed: the cases are small and short-lived.
-	fuzzGCPercent = 1000
 )
 
 func init() {
@@ -45,7 +44,7 @@ func (c *fuzzCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(fuzzGCPercent))
+	defer debug.SetGCPercent(debug.SetGCPercent(virtual.SweepGCPercent))
 	start := time.Now()
 	report, searchErr := search.Run(ctx)
 	if c.Counters {

@@ -2,6 +2,7 @@ package fuzz
 
 import (
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -9,9 +10,15 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
 const quickSeedCount = 300
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(virtual.SweepGCPercent)
+	m.Run()
+}
 
 func runSearch(t *testing.T, search Search) *Report {
 	t.Helper()

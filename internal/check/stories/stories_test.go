@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +23,11 @@ import (
 )
 
 var seedCount = flag.Uint64("seeds", 3, "number of seeds for each story on each radio")
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(virtual.SweepGCPercent)
+	m.Run()
+}
 
 func TestStories(t *testing.T) {
 	paths, err := filepath.Glob("testdata/stories/*/*.json")

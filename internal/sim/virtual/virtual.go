@@ -35,6 +35,10 @@ const (
 	maxBufferedDatagrams = 4096
 )
 
+// SweepGCPercent is the argument of debug.SetGCPercent for a process that runs many small simulations.
+// Their live heap is a few megabytes, so the default spends much of the time in collections.
+const SweepGCPercent = 1000
+
 // Options select everything about a simulation that the input files do not.
 type Options struct {
 	Seed uint64
