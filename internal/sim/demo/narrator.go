@@ -60,7 +60,7 @@ func (n *Narrator) describeMove(record trace.Record) string {
 	case trace.CauseProtection:
 		sentence = record.Switch + " trips"
 	case trace.CauseGrant:
-		sentence += " to isolate or sectionalize, on its controller's own decision"
+		sentence += " to isolate the fault, on its controller's own decision"
 	case trace.CauseCommand:
 		sentence += fmt.Sprintf(" on the supervisor's command (plan %s, epoch %d)", record.Plan, record.Epoch)
 	case trace.CauseManual:
