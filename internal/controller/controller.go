@@ -227,13 +227,25 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 		c.handleCommand(now, &m.Command)
 	}
 	// One reply answers every copy of a message, and every earlier message.
-	if asked := newReceivedStamp(now, m); isNewGrant || (m.Poll || hasCommand) && (asked.clock != u.asked.clock || asked.stamp > u.asked.stamp) {
-		replyAt := max(now, u.replyAfter)
-		if isNewCommand {
-			replyAt += c.pacing.CommandReplyDelay + u.schedule.BurstTime/2
-		}
-		u.asked, u.replyAt, u.replyUsesDetours = asked, min(u.replyAt, replyAt), m.UsesDetours
+	asked := newReceivedStamp(now, m)
+	if !isNewGrant && (!m.Poll && !hasCommand || asked.clock == u.asked.clock && asked.stamp <= u.asked.stamp) {
+		return
 	}
+	replyAt := max(now, u.replyAfter)
+	switch {
+	case isNewCommand:
+		replyAt += c.getCommandReplyDelay()
+		u.commandReplyAfter = replyAt + u.schedule.RoundTrip
+	case hasCommand && now < u.commandReplyAfter: // The repeat has crossed the reply, or precedes it.
+		return
+	}
+	u.asked, u.replyAt, u.replyUsesDetours = asked, min(u.replyAt, replyAt), m.UsesDetours
+}
+
+// getCommandReplyDelay returns how long the reply to a new command waits for the result. On a narrow collector that covers a close too.
+func (c *Controller) getCommandReplyDelay() time.Duration {
+	const maxExtraDelay = 350 * time.Millisecond
+	return c.pacing.CommandReplyDelay + min(fieldlink.GetMaxDeferral(c.uplink.schedule.BurstTime)/5, maxExtraDelay)
 }
 
 func (c *Controller) transmit(now time.Duration, datagram fieldlink.Datagram) {

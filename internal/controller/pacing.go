@@ -20,7 +20,7 @@ type Pacing struct {
 	ReturnDelay, ReturnJitter time.Duration
 	// ReplyGap is the least time between two replies.
 	ReplyGap time.Duration
-	// The reply to a new command waits CommandReplyDelay plus half a burst time, so that the result can serve as it.
+	// The reply to a new command waits at least CommandReplyDelay, so that the result can serve as it.
 	CommandReplyDelay time.Duration
 
 	// PeerCopies reports, CopyGap apart, go to each peer at a loss of voltage.

@@ -41,8 +41,8 @@ type uplink struct {
 	asked            receivedStamp
 	replyAt          time.Duration
 	replyUsesDetours bool
-	// replyAfter limits the rate of replies.
-	replyAfter time.Duration
+	// replyAfter limits the rate of replies. A repeat of the current command gets none before commandReplyAfter.
+	replyAfter, commandReplyAfter time.Duration
 	// leaderlessPolls holds the stamp of each replica that has polled with no term, and is owed a reply.
 	leaderlessPolls map[int]receivedStamp
 	// sampleAfter keeps status timestamps strictly increasing.
