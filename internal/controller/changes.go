@@ -90,9 +90,6 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 		return false
 	}
 	wait := (schedule.RoundTrip + schedule.BurstTime) << r.sentCount
-	if now < c.uplink.congestedUntil {
-		wait += schedule.BurstTime
-	}
 	if r.urgency < urgencyMove {
 		wait *= time.Duration(c.pacing.RoutineRetryFactor)
 	}
@@ -106,14 +103,14 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 }
 
 // getChangeDetourCount returns through how many peers the report that advanceChangeTimer has just counted is copied.
-func (c *Controller) getChangeDetourCount(now time.Duration) int {
+func (c *Controller) getChangeDetourCount() int {
 	switch r, count := &c.changes, int(c.uplink.schedule.DetourCount); {
-	case r.urgency == urgencyMove && r.sentCount > 2: // The uplink has probably failed.
-		return 1
-	case now < c.uplink.congestedUntil, r.urgency == urgencyRoutine && r.sentCount == 1:
-		return 0
 	case r.urgency == urgencyMove && r.sentCount == 1:
 		return count
+	case r.urgency == urgencyMove && r.sentCount > 2: // The uplink has probably failed.
+		return 1
+	case r.urgency == urgencyRoutine && r.sentCount == 1:
+		return 0
 	default:
 		return min(count, 1)
 	}

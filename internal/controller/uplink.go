@@ -14,7 +14,6 @@ const (
 	unansweredBeforeAllReplicas = 4
 	// One in fullReportInterval unanswered reports is full, for a leader that lacks the base and cannot say so.
 	fullReportInterval = 7
-	congestionHold     = 1500 * time.Millisecond
 	minRoundTrip       = 50 * time.Millisecond
 )
 
@@ -29,8 +28,6 @@ type uplink struct {
 	lastHop fieldlink.Address
 	// A heartbeat before quietUntil is skipped.
 	quietUntil time.Duration
-	// The collector counts as congested until congestedUntil.
-	congestedUntil time.Duration
 	// unansweredCount reports have needed an answer in vain. The first had the time askedAt and the sequence askedSequence.
 	unansweredCount int
 	askedAt         time.Duration
@@ -73,9 +70,7 @@ func (c *Controller) followLeader(now time.Duration, replica int, m *fieldlink.D
 		return false
 	}
 	if m.Clock != u.echo.clock || m.Stamp > u.echo.stamp {
-		if u.leader, u.echo, u.congestedUntil = replica, newReceivedStamp(now, m), 0; m.IsCongested {
-			u.congestedUntil = now + congestionHold
-		}
+		u.leader, u.echo = replica, newReceivedStamp(now, m)
 	}
 	if period := m.Schedule.Heartbeat; period != 0 {
 		if period != u.schedule.Heartbeat {
@@ -136,7 +131,7 @@ func (c *Controller) sendReport(now time.Duration) {
 	switch isChange, isHeartbeat := c.advanceChangeTimer(now), u.advanceHeartbeatTimer(now); {
 	case isChange || isHeartbeat:
 		if report, replica = c.buildScheduledReport(now); isChange {
-			detourCount = c.getChangeDetourCount(now)
+			detourCount = c.getChangeDetourCount()
 		}
 	case now >= u.replyAt:
 		report, replica = c.sampleReport(now, u.echo), u.leader

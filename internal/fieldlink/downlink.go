@@ -69,8 +69,6 @@ type Downlink struct {
 	Poll, SaveWitness bool
 	// UsesDetours has the reply copied through peers, as the message was.
 	UsesDetours bool
-	// IsCongested tells that reports are queueing at the collector, so that copies and early retries would only delay them.
-	IsCongested bool
 	// IsProbe pads a message with no other content to about ProbeBytes on the air. The controller
 	// reports how long after the previous message with the same Stamp it arrived.
 	IsProbe bool
@@ -86,7 +84,7 @@ type Downlink struct {
 // Append appends the encoded message to data.
 func (m *Downlink) Append(data []byte) []byte {
 	s, c := &m.Schedule, &m.Command
-	data = appendUvarints(data, packBits(m.Poll, m.IsCongested, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil, m.UsesDetours, m.IsProbe, m.SaveWitness))
+	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil, m.UsesDetours, m.IsProbe)))
 	data = appendUvarints(appendUint32s(data, m.Clock), ToMilliseconds(m.Stamp), m.WitnessTerm, m.WitnessIndex)
 	if m.HasAcknowledgement {
 		data = appendUvarints(appendUint32s(data, m.Acknowledgement.TimeMS), m.Acknowledgement.Sequence)
@@ -120,7 +118,7 @@ func (m *Downlink) Decode(payload []byte) error {
 	}
 	var hasSchedule, hasCommand, hasGrant bool
 	*m = Downlink{}
-	unpackBits(d.readUvarint(), &m.Poll, &m.IsCongested, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant, &m.UsesDetours, &m.IsProbe, &m.SaveWitness)
+	unpackBits(uint64(d.readFixed(1)), &m.Poll, &m.SaveWitness, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant, &m.UsesDetours, &m.IsProbe)
 	m.Clock, m.Stamp, m.WitnessTerm, m.WitnessIndex = d.readFixed(4), d.readDuration(), d.readUvarint(), d.readUvarint()
 	if m.HasAcknowledgement {
 		m.Acknowledgement = Acknowledgement{d.readFixed(4), d.readUvarint()}

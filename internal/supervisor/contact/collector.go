@@ -50,8 +50,6 @@ type collector struct {
 	byteTime  time.Duration
 	heartbeat time.Duration
 	probedAt  time.Duration
-	// delays holds those of the latest reports, newest first.
-	delays [5]time.Duration
 	// A restoration is probably using the collector until activeUntil.
 	activeUntil time.Duration
 	// answeredAt is when one of its controllers last answered a poll or a command.

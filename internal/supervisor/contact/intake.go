@@ -46,7 +46,6 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	if hasChanged && c.isRequested && !c.isSilent && record.Pending == nil && !c.needsWitness {
 		c.askedAt = state.Never // The awaited report has come, whether or not the poll has.
 	}
-	m.observeQueue(sw)
 	m.checkAnswer(sw)
 	m.observeAcceptance(sw)
 	if hasChanged || link.Status.Sequence != record.Sequence {

@@ -30,7 +30,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	}
 	s, isFirstCopy := m.getShard(sw), isAsking && command != nil && c.askCount == 0 && !c.isAccepted
 	message, byteCount := &s.message, downlinkBytes
-	*message = fieldlink.Downlink{IsCongested: m.getQueueDelay(sw) > 0}
+	*message = fieldlink.Downlink{}
 	if isAsking && command != nil {
 		message.Command, byteCount = encodeCommand(command, c.cancelledEpoch == command.Epoch), byteCount+commandBytes
 	} else {
@@ -68,8 +68,6 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 // getAskDetourCount returns through how many neighbours the poll or the command that was just counted is copied.
 func (m *Manager) getAskDetourCount(sw grid.SwitchIndex, isCommand bool) int {
 	switch c := &m.contacts[sw]; {
-	case c.askCount <= 2 && m.getQueueDelay(sw) > 0:
-		return 0
 	case c.askCount == 1 && (isCommand || c.isUrgent):
 		return m.getDetourCount(sw)
 	case c.askCount%2 == 0:
@@ -90,7 +88,7 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 	if !isCommand || c.isSilent {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
-	interval := max(minAskInterval, m.Links.RoundTrip(sw)/2) + m.GetBurstTime(sw)*3/4 + m.getQueueDelay(sw) + m.inputDelay
+	interval := max(minAskInterval, m.Links.RoundTrip(sw)/2) + m.GetBurstTime(sw)*3/4 + m.inputDelay
 	if !isCommand && !c.isUrgent {
 		interval += m.Links.RoundTrip(sw) * 3 / 2
 	}
