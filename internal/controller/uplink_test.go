@@ -138,3 +138,19 @@ func TestReplayedProbeMeasuresNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedCommandIsAnsweredOnlyOnceItsReplyCanBeLost(t *testing.T) {
+	f := createTie(t)
+	command := f.buildCommand(10, true)
+	announceSchedule(fieldlink.Schedule{}, f)
+	f.sendCommand(command)
+	for range 2 { // One repeat precedes the reply, and one crosses it.
+		f.advanceTime(f.pacing.CommandReplyDelay * 2 / 3)
+		f.sendCommand(command)
+	}
+	f.advanceTime(f.uplink.schedule.RoundTrip)
+	f.expectReplicas(1)
+	f.sendCommand(command)
+	f.advanceTime(ms)
+	f.expectReplicas(1, 1)
+}
