@@ -147,7 +147,7 @@ func describeMove(previous, record *statepb.Switch) string {
 	case record.Closed || record.Held:
 		return verb + " without a command"
 	default:
-		return "opened without a command, to isolate or sectionalize"
+		return "opened without a command, to isolate a fault"
 	}
 }
 

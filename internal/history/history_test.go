@@ -126,7 +126,7 @@ func TestTimelineAndAuditLog(t *testing.T) {
 	f.applyEntries(buildStories(2), 0)
 	expectTexts(t, f.listTexts(GetIncidentTopic(1)), []string{
 		"1 cb tripped", "1 a lost supply (10 customers)", "1 b lost supply (20 customers)", "1 c lost supply (70 customers)", "1 the indications locate a fault in c",
-		"2 s2 opened without a command, to isolate or sectionalize", "2 restoration plan 2 running: close cb",
+		"2 s2 opened without a command, to isolate a fault", "2 restoration plan 2 running: close cb",
 		"3 cb closed under plan 2", "3 a has supply again after 1.0 s (10 customers)", "3 b has supply again after 1.0 s (20 customers)", "3 restoration plan 2 applied",
 		"4 ann reported segment c repaired", "4 s2 closed without a command", "4 c has supply again after 600.0 s (70 customers)",
 	})
