@@ -11,7 +11,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [level-triggered-leader](level-triggered-leader.md) | The leader derives each action from the log and the newest statuses, which every replica holds. |
 | [evidence](evidence.md) | Which status describes the present outage, with the counterexample behind each rule. |
 | [hidden-faults](hidden-faults.md) | How a failed line test is divided to find a fault that no indicator showed. |
-| [sectionalizing](sectionalizing.md) | In a storm, feeders open into sections at the trip, which saves a round of that search. |
+| [sectionalizing](sectionalizing.md) | Opening feeders into sections at the trip, to save a round of that search; since removed. |
 | [close-release](close-release.md) | Peers isolate, and the supervisor closes after it reads the opens back; two other designs lost. |
 | [silence-timeout](silence-timeout.md) | How long to wait for a controller before planning around it. |
 | [planner-search](planner-search.md) | The restoration search, against exhaustive search and the best known plans. |
@@ -43,7 +43,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | --- | --- |
 | [field-link](field-link.md) | The cost of authentication, fresh peer evidence, and the controller's schedule. |
 | [radio-pacing](radio-pacing.md) | Retries, copies and heartbeats, and what makes the tail of `restore_s`. |
-| [peer-relay](peer-relay.md) | Relaying statuses through a neighbour: built, measured and left out. |
+| [peer-relay](peer-relay.md) | Relaying statuses through a neighbour: left out at first, and later built as detours. |
 | [compact-reports](compact-reports.md) | The field format, deferred reports, and learning a narrow collector. |
 | [detours](detours.md) | Copies through neighbours instead of copies on one link. |
 

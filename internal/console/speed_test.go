@@ -30,7 +30,7 @@ const (
 	sampleCount  = 20
 )
 
-// TestMeasureSpeed prints the figures of docs/console.md. It asserts no speed.
+// TestMeasureSpeed prints the times of the console's views. It asserts no speed.
 func TestMeasureSpeed(t *testing.T) {
 	if *measuredFeederCount == 0 {
 		t.Skip("needs -feeders")

@@ -1,6 +1,6 @@
 // Package soak runs real processes through a storm and random failures while
 // concurrent operators use the public API, records every call, and checks the
-// record. It shares no logic with the supervisor. docs/guarantees.md lists the checks.
+// record. It shares no logic with the supervisor. docs/soak.md describes it.
 package soak
 
 import (
