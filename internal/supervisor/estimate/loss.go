@@ -283,7 +283,7 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 			case !b.conducts || far != nil && far.mark == visited.mark:
 			case far != nil:
 				visited.addMember(&far.mark)
-				extend(far, e.memory.borderLists.Append(path, b), isReported && b.isReported)
+				extend(far, e.memory.borderLists.Append(path, b), isReported && b.isReported && !b.isUnmatched)
 			case b.hasCutSupply && isReported:
 				reportedPaths = append(reportedPaths, e.memory.borderLists.Append(slices.Clip(path), b))
 			case b.hasCutSupply || b.isUnmatched || b.farPhase != 0:

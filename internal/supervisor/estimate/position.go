@@ -105,7 +105,7 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	if lossIndex := b.findPhaseStart(l.phase); lossIndex >= 0 && slices.ContainsFunc(b.Events[lossIndex:], isCommandedEvent) {
 		return false
 	}
-	own, boundary := e.collectZone(l, func(*border) bool { return false })
+	_, boundary := e.collectZone(l, func(*border) bool { return false })
 	hasEntry, hasExit, hasUnreported := false, false, false
 	for _, other := range boundary {
 		hasEntry, hasUnreported = hasEntry || other.hasTripped, hasUnreported || !other.isReported
@@ -113,7 +113,8 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 			hasEntry, hasExit = hasEntry || other.passages[0].isEntry, hasExit || !other.passages[0].isEntry && other.passages[0].age < e.settings.SenseTime-2*timeResolution
 		}
 	}
-	hasLeft := hasExit && e.hasCurrentLeft(own, boundary)
+	// The controllers subtract the exits from the entries, so an exit rules it out only against a single entry.
+	hasLeft := hasExit && !slices.ContainsFunc(boundary, func(other *border) bool { return len(other.passages) > 1 }) && !e.mayHaveTwoTrips(l)
 	return !hasLeft && (hasEntry || hasUnreported && slices.ContainsFunc(e.listSupplyPaths(l), func(path []*border) bool { return !path[0].isReported }))
 }
 

@@ -105,7 +105,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	if e.hasCurrentLeft(node, ownBoundary) && !e.hasEarlierEntry(node, ownBoundary) || !e.mayBeShown(l, node, ownBoundary, own) {
 		return l.finding
 	}
-	zone, boundary := e.collectZone(l, func(b *border) bool { return !b.isIndicated() })
+	zone, boundary := e.collectZone(l, isUnindicated)
 	for _, member := range zone {
 		for _, b := range member.borders {
 			if b.conducts && !b.IsSilent && (!b.isReported && (member.phase == 0 || b.getLastPhase() < member.phase) || b.isReported && b.isUnmatched) {
@@ -120,7 +120,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	hasUnseenEntry := slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() && b.device.IsProtective() })
 	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && hasUnseenEntry && isCutByUnseenTrip(boundary)
-	mayBeLocated := (flow.entryCount > 0 || hasUnseenEntry) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
+	mayBeLocated := (flow.entryCount > 0 || slices.ContainsFunc(boundary, isUnindicated)) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
 	case hasEnded && (l.isOutlasted || e.isContradicted(l)):
 		l.finding.verdict = Doubtful
@@ -168,9 +168,9 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 		return true
 	}
 	if own.entryCount == 1 {
-		return len(node) == 1 || !e.isBehindIntactFuse(l)
+		return len(node) == 1 || own.isEntryMissed || !e.isBehindIntactFuse(l)
 	}
-	if !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() }) ||
+	if !slices.ContainsFunc(boundary, isUnindicated) ||
 		slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag && !b.hasOpened }) {
 		return false
 	}
@@ -278,7 +278,7 @@ func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
 	if !own.hasLeft() || own.isEntryCounted() {
 		return own.hasLeft()
 	}
-	if _, outer := e.collectZone(node[0], func(b *border) bool { return !b.isIndicated() }); e.countPassages(outer).isSingleTrip() {
+	if _, outer := e.collectZone(node[0], isUnindicated); e.countPassages(outer).isSingleTrip() {
 		return true
 	}
 	return slices.ContainsFunc(boundary, func(b *border) bool {
@@ -319,6 +319,8 @@ func (e *Estimate) mayHaveTrippedBeyond(exit *border) bool {
 	return containsBorder(beyond, border.mayHaveTripped)
 }
 
+func isUnindicated(b *border) bool { return !b.isIndicated() }
+
 func containsBorder(zone []*loss, isMatch func(border) bool) bool {
 	return slices.ContainsFunc(zone, func(member *loss) bool { return slices.ContainsFunc(member.borders, isMatch) })
 }
@@ -350,7 +352,7 @@ func (e *Estimate) isContradicted(l *loss) bool {
 			return true
 		}
 		f := e.countPassages(boundary)
-		return f.exitCount > 0 && f.entryCount == 0 && !slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() })
+		return f.exitCount > 0 && f.entryCount == 0 && !slices.ContainsFunc(boundary, isUnindicated)
 	}) && !e.mayHaveTwoTrips(l)
 }
 
