@@ -19,6 +19,8 @@ const (
 	agreementDivisor = 8
 	// After maxFirstProbes gaps with no agreement, a collector counts as one that cannot be measured.
 	maxFirstProbes = 2 * probeWindow
+	// A gap above maxProbeGap, which means under 4 kbit/s, measures a stall of the controller, such as a disk write.
+	maxProbeGap = 2 * time.Millisecond * fieldlink.ProbeBytes
 
 	firstProbeInterval        = 200 * time.Millisecond
 	measuredProbeInterval     = 30 * time.Second
@@ -32,6 +34,8 @@ type bandwidth struct {
 	sampleCount     int
 	// byteTime is the latest estimate of one byte's air time, or 0.
 	byteTime time.Duration
+	// isContradicted means that the latest gap was under half of what byteTime predicts.
+	isContradicted bool
 }
 
 func newBandwidths(model *grid.Model) []bandwidth {
@@ -45,7 +49,10 @@ func newBandwidths(model *grid.Model) []bandwidth {
 }
 
 func (b *bandwidth) addSample(gap time.Duration) {
-	b.gaps[b.sampleCount%probeWindow] = gap
+	if gap > maxProbeGap {
+		return
+	}
+	b.gaps[b.sampleCount%probeWindow], b.isContradicted = gap, 2*gap < b.byteTime*fieldlink.ProbeBytes
 	b.sampleCount++
 	sorted := b.gaps
 	slices.Sort(sorted[:])
@@ -59,6 +66,8 @@ func (b *bandwidth) addSample(gap time.Duration) {
 // GetProbeInterval returns how often the collector of sw should be probed.
 func (t *Table) GetProbeInterval(sw grid.SwitchIndex) time.Duration {
 	switch b := &t.bandwidths[t.model.Switches[sw].Substation]; {
+	case b.isContradicted:
+		return firstProbeInterval
 	case b.byteTime != 0:
 		return measuredProbeInterval
 	case b.sampleCount < maxFirstProbes:

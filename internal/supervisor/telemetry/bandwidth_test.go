@@ -1,0 +1,25 @@
+package telemetry
+
+import (
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+func TestStalledControllersDoNotThrottleTheirCollector(t *testing.T) {
+	table := &Table{model: &grid.Model{Switches: make([]grid.Switch, 1)}, bandwidths: make([]bandwidth, 1)}
+	configured := table.GetByteTime(0, 256)
+	addSamples := func(gap time.Duration, count int) {
+		for range count {
+			table.bandwidths[0].addSample(gap)
+		}
+	}
+	if addSamples(2*time.Second, probeWindow); table.GetByteTime(0, 256) != configured {
+		t.Errorf("after gaps of 2 s, the byte time is %v, expected %v", table.GetByteTime(0, 256), configured)
+	}
+	addSamples(300*time.Millisecond, probeWindow)
+	if addSamples(6*time.Millisecond, 1); table.GetProbeInterval(0) != firstProbeInterval {
+		t.Errorf("after a gap that contradicts the estimate, the probe interval is %v, expected %v", table.GetProbeInterval(0), firstProbeInterval)
+	}
+}
