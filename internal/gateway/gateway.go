@@ -54,7 +54,7 @@ func Run(ctx context.Context, socket udpbatch.Socket, replicas []netip.AddrPort,
 		logger.Info("traffic", "controllers", len(r.controllers), "datagrams", r.counters)
 	}
 	defer logCounters()
-	socket.ReceivePackets(ctx, func(packets []udpbatch.Packet) {
+	socket.ReceivePackets(ctx, func() int { return len(r.controllers) }, func(packets []udpbatch.Packet) {
 		r.forwardPackets(packets)
 		if time.Since(loggedAt) > logInterval {
 			logCounters()

@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/server/peernet"
+	"fenmark.example/fenmark/internal/udpbatch"
 )
 
 const (
@@ -24,9 +25,9 @@ const (
 	baseRelayQueueBytes      = 256 << 10
 	relayQueueBytesPerSwitch = 32
 
-	// routineInterval is the longest time for which heartbeats are held. Batching them
+	// Heartbeats are held for at most routineGatherCount gather times of the socket. Batching them
 	// saves a Flush, and a relay message to each peer, for every heartbeat.
-	routineInterval = 5 * time.Millisecond
+	routineGatherCount = 5
 	// After a Flush longer than longFlushTime, the next one waits for the commit, for at most 1/commitWaitDivisor of that duration.
 	longFlushTime     = 4 * time.Millisecond
 	commitWaitDivisor = 5
@@ -40,6 +41,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	defer timer.Stop()
 	s.urgentRelays.maxByteCount = baseRelayQueueBytes + relayQueueBytesPerSwitch*len(s.core.Model().Switches)
 	s.routineRelays.maxByteCount = s.urgentRelays.maxByteCount
+	routineInterval := routineGatherCount * udpbatch.ChooseGatherTime(len(s.core.Model().Switches))
 	var routineDue time.Duration // 0 while no heartbeat is held
 	for {
 		routine := s.field.Routine

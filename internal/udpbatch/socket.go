@@ -16,9 +16,11 @@ import (
 
 const (
 	batchSize = 128
-	// GatherTime is the pause after a read that empties the socket, so that one wake-up
+	// The gather time is the pause after a read that empties the socket, so that one wake-up
 	// serves many packets. A packet that finds the socket idle is handled at once.
-	GatherTime = time.Millisecond
+	minGatherTime       = time.Millisecond
+	maxGatherTime       = 4 * time.Millisecond
+	gatherTimePerSender = 40 * time.Nanosecond
 	// maxWaitTime bounds the time that a waiting goroutine needs to notice a shutdown.
 	maxWaitTime = 50 * time.Millisecond
 )
@@ -40,7 +42,7 @@ type Packet struct {
 
 // ReceivePackets passes each batch of packets to handle, which must not retain them,
 // and each error of a read to handleError. An idle socket gives an empty batch every maxWaitTime. It returns when ctx ends.
-func (s Socket) ReceivePackets(ctx context.Context, handle func([]Packet), handleError func(error)) {
+func (s Socket) ReceivePackets(ctx context.Context, getSenderCount func() int, handle func([]Packet), handleError func(error)) {
 	messages, packets := new(batch), make([]Packet, batchSize)
 	for i := range batchSize {
 		messages.setMessage(i, make([]byte, MaxBundleBytes+1))
@@ -61,9 +63,14 @@ func (s Socket) ReceivePackets(ctx context.Context, handle func([]Packet), handl
 		}
 		handle(packets[:count])
 		if count < batchSize {
-			time.Sleep(GatherTime)
+			time.Sleep(ChooseGatherTime(getSenderCount()))
 		}
 	}
+}
+
+// ChooseGatherTime returns the pause between the reads of a socket that serves senderCount controllers.
+func ChooseGatherTime(senderCount int) time.Duration {
+	return min(max(time.Duration(senderCount)*gatherTimePerSender, minGatherTime), maxGatherTime)
 }
 
 // waitFor blocks until one of the poll events occurs. It returns false if maxWaitTime passes first.

@@ -38,7 +38,7 @@ func TestBundlesKeepEveryDatagramAndItsOrder(t *testing.T) {
 			defer cancel()
 			var received [][]byte
 			packetCount := 0
-			socket.ReceivePackets(ctx, func(packets []udpbatch.Packet) {
+			socket.ReceivePackets(ctx, func() int { return 1 }, func(packets []udpbatch.Packet) {
 				for _, packet := range packets {
 					if packetCount++; packet.Source != self || len(packet.Data) > udpbatch.MaxBundleBytes {
 						t.Errorf("a packet has source %v and %d bytes", packet.Source, len(packet.Data))

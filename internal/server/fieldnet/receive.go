@@ -40,7 +40,7 @@ func (s *Socket) receiveDatagrams(ctx context.Context) {
 	var keys *fieldlink.Keyring
 	var lanes [laneCount]lane
 	pool := workers.Pool(runtime.GOMAXPROCS(0))
-	s.udp.ReceivePackets(ctx, func(packets []udpbatch.Packet) {
+	s.udp.ReceivePackets(ctx, func() int { return int(s.filter.senderCount.Load()) }, func(packets []udpbatch.Packet) {
 		if current := s.replica.Manifest().FieldKeys; current != keys {
 			keys = current
 			s.filter.endpoint.SetKeys(keys)
