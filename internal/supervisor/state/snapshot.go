@@ -77,7 +77,10 @@ func (p *partialSnapshot) noteChanges(entry *statepb.Entry) {
 
 func (p *partialSnapshot) appendEntry(entry *statepb.Entry) error {
 	start, size := len(p.data), entry.SizeVT()
-	p.data = slices.Grow(p.data, size)[:start+size]
+	if start+size > cap(p.data) {
+		p.data = slices.Grow(p.data, start+size) // Doubling copies less than append's growth by a quarter.
+	}
+	p.data = p.data[:start+size]
 	_, err := entry.MarshalToSizedBufferVT(p.data[start:])
 	return err
 }

@@ -63,6 +63,13 @@ func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
 			s.changed = append(s.changed, segment)
 		}
 	}
+	for _, segment := range s.changed { // The estimate memoizes what recordSupply will ask for.
+		if isDead(t, e, segment) {
+			t.BoundLossTime(e, segment)
+		} else {
+			e.ListFailedSets(segment)
+		}
+	}
 	return s
 }
 

@@ -48,6 +48,7 @@ func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 }
 
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
+	v.estimate = cmp.Or(v.FindSharedEstimate(segments), v.estimate)
 	isProbe := v.authority == Probe && v.Links.HasLineTest(sw)
 	for _, segment := range segments {
 		if cause := FindObstacle(v.Term, segment, v.authority); cause != nil {

@@ -18,6 +18,9 @@ const (
 	// The leader counts as backlogged for backlogHold after backlogSeedCount segments were due at once.
 	backlogSeedCount = 256
 	backlogHold      = time.Second
+	// After overloadTime, longer than a failover's backlog, an area is planned at most once in backlogPause.
+	overloadTime = 3 * time.Second
+	backlogPause = 300 * time.Millisecond
 )
 
 // rankDueAreas moves the due areas to the backlog.
@@ -35,3 +38,8 @@ func (r *Restorer) hasBacklog() bool { return r.backlog.GetDeadline() != term.No
 
 // isBacklogged reports that areas have lately waited for their planning. Separate outages are then planned separately, which is faster.
 func (r *Restorer) isBacklogged() bool { return r.Now < r.backloggedUntil }
+
+// isOverloaded reports a lasting backlog, under which one decision should take several reports of its area.
+func (r *Restorer) isOverloaded() bool {
+	return r.isBacklogged() && r.backloggedUntil-backlogHold-r.backloggedSince >= overloadTime
+}

@@ -34,8 +34,8 @@ type Restorer struct {
 	observer *observe.Observer
 	releaser *release.Releaser
 	// backlog holds the due areas by rank, which is a past time.
-	backlog         term.Timers[grid.SegmentIndex]
-	backloggedUntil time.Duration
+	backlog                          term.Timers[grid.SegmentIndex]
+	backloggedSince, backloggedUntil time.Duration
 	// reviews plans areas again in which nothing has happened. Under a backlog, the due areas come first.
 	reviews    []review
 	marks      []segmentMark // by segment
@@ -82,6 +82,9 @@ func (r *Restorer) takeSeeds() (seeds []grid.SegmentIndex) {
 	r.rankDueAreas()
 	r.backlog.RunDue(r.Now, func() bool { return len(seeds) < maxSeedsPerRound }, func(seed grid.SegmentIndex) { seeds = append(seeds, seed) })
 	if len(seeds) >= backlogSeedCount {
+		if !r.isBacklogged() {
+			r.backloggedSince = r.Now
+		}
 		r.backloggedUntil = r.Now + backlogHold
 	}
 	if r.hasBacklog() {
@@ -143,6 +146,9 @@ func (r *Restorer) reconcileAreas(current *round) {
 // applyDecision logs a decision, and schedules the next one for its area.
 func (r *Restorer) applyDecision(d *decision) {
 	notBefore := r.Now + time.Duration(len(d.area))*pausePerSegment + time.Duration(d.work)*pausePerWorkUnit
+	if r.isOverloaded() && !d.survey.ChangesInputs() {
+		notBefore += backlogPause
+	}
 	for index, segment := range d.area {
 		r.MarkPlanned(segment, notBefore)
 		r.Times[segment].LostAfter = d.segments[index].lostAfter
@@ -157,6 +163,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		r.wakeArea(d.area)
 		return
 	}
+	r.ShareEstimate(d.area, d.estimate)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	for _, poll := range d.polls {
 		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)

@@ -1,9 +1,11 @@
 package term
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 )
 
 // Agenda holds the work that is due. An event only marks its subject; the part that
@@ -19,6 +21,8 @@ type Agenda struct {
 	FailedTransfers []grid.SegmentIndex
 
 	areas []areaPace // by segment
+	// areaEstimates holds the estimate from which each segment was planned in this step.
+	areaEstimates map[grid.SegmentIndex]*estimate.Estimate
 }
 
 type areaPace struct {
@@ -61,4 +65,27 @@ func (t *Term) IsStale(segment grid.SegmentIndex) bool {
 func (t *Term) MarkPlanned(segment grid.SegmentIndex, notBefore time.Duration) {
 	t.DueAreas.Cancel(segment)
 	t.areas[segment] = areaPace{notBefore: notBefore}
+}
+
+// ShareEstimate offers the estimate from which area was just planned to the rest of this step.
+func (t *Term) ShareEstimate(area []grid.SegmentIndex, e *estimate.Estimate) {
+	if t.areaEstimates == nil {
+		t.areaEstimates = map[grid.SegmentIndex]*estimate.Estimate{}
+	}
+	for _, segment := range area {
+		t.areaEstimates[segment] = e
+	}
+}
+
+// FindSharedEstimate returns the shared estimate that covers all of segments, or nil. There is none
+// if anything has since been observed at one of them, or a command has been released to one of their switches.
+func (t *Term) FindSharedEstimate(segments []grid.SegmentIndex) *estimate.Estimate {
+	e := t.areaEstimates[segments[0]]
+	isJustCommanded := func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).Pending.GetEpoch() == t.Draft.Version }
+	for _, segment := range segments {
+		if t.areaEstimates[segment] != e || !t.Draft.IsDead(segment) || t.IsStale(segment) || slices.ContainsFunc(t.Model.Segments[segment].Switches, isJustCommanded) {
+			return nil
+		}
+	}
+	return e
 }

@@ -141,7 +141,7 @@ func New(config Config, now time.Duration) *Term {
 
 // SetClocks starts a step.
 func (t *Term) SetClocks(now time.Duration, wall time.Time, progress Progress) {
-	t.Now, t.Wall, t.Progress = now, wall, progress
+	t.Now, t.Wall, t.Progress, t.areaEstimates = now, wall, progress, nil
 	for _, tools := range t.WorkerTools {
 		tools.areEstimatesVoid = true
 	}
