@@ -18,8 +18,8 @@ type Conditions struct {
 	// FailedTests lists the failed line tests that no repair or located fault explains.
 	FailedTests []FailedTest
 	// EliminatesSuspects spends closes in series on switches that can test, and never energizes the last segment of a
-	// Possible set without a test. Where only breakers and reclosers can test, that halves the faults energized.
-	// It is off by default because it adds about 0.8 s to p99 there. Set it where fault current matters more.
+	// Possible set without a test. Where only breakers and reclosers can test, that energizes a fifth fewer faults in a storm.
+	// It is off by default because it adds about 0.3 s to p99 there. Set it where fault current matters more.
 	// It has no effect where every switch can test. See journal/expected-time.md.
 	EliminatesSuspects bool
 

@@ -47,6 +47,8 @@ const (
 	doubtfulProbability = 0.5
 	// Around an outage, a storm's faults are about clusterFactor times as dense as in the whole network.
 	clusterFactor = 10
+	// maxExpectedFaults bounds the prior over a whole area. A large one would otherwise be cut into long chains of closes.
+	maxExpectedFaults = 1.5
 	// stormWindow is the time constant of the fault rate.
 	stormWindow = 30 * time.Second
 )
@@ -62,7 +64,7 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 		travelTime = max(travelTime, v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime())+v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime))
 	}
 	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime
-	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
+	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10, maxExpectedFaults/float64(len(v.area)))
 }
 
 // faultRate counts the recent incidents, with weights that decay over stormWindow.
