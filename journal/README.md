@@ -16,6 +16,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [silence-timeout](silence-timeout.md) | How long to wait for a controller before planning around it. |
 | [planner-search](planner-search.md) | The restoration search, against exhaustive search and the best known plans. |
 | [expected-time](expected-time.md) | Dividing a pickup among closes for the least expected time, and limits for each independent outage. |
+| [early-cuts](early-cuts.md) | Cutting an outage between its ties at the first report, and the storm figures of the planner. |
+| [waiting-closes](waiting-closes.md) | A chain of closes is released at once, and each waits at its switch for supply. |
 | [repair-order](repair-order.md) | Ranking open faults by what their repair restores. |
 | [limit-check](limit-check.md) | A rating and voltage check that stays true when more switches open. |
 | [cold-load-bounds](cold-load-bounds.md) | Load bounds that are safe and within 2%: measured outages, and trips of silent reclosers. |

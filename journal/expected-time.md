@@ -7,7 +7,7 @@ It also knew nothing of slow mechanisms or of switches with no line test.
 
 ## Design
 
-The search for weight is unchanged. A second stage keeps the restored segments, and changes only which close energizes each. Its cost is the expected outage time summed over the segments, plus 0.25 s for each operation.
+The search for weight is unchanged. A second stage keeps the restored segments, and changes only which close energizes each. Its cost is the expected outage time summed over the segments, plus 0.25 s for each operation. The figures below use that value; [early-cuts](early-cuts.md) later lowered it.
 A hidden fault costs its section, and all below it, one more close and 0.7 rounds of an open and a close for each halving of the section. A failed test spreads a probability of 1 over its unproved segments.
 The stage greedily applies the best split (a cut that is closed again in series, or a cut and a tie), and then tries joins by dead closes. An estimate in constant time ranks the splits, and the exact cost and a load flow accept one.
 
