@@ -59,5 +59,6 @@ Operations now cost more in a large outage, early cuts stop at 64 segments, and 
 | 533 buses, 12 | 1.39, 1.33 | 4.84, 5.76 | 39%, 22% |
 | 500 buses on two feeders, 4 | 2.53, 2.04 | 8.68, 7.31 | 64%, 50% |
 
+One Oberrhein run after it (seed 311) leaves two segments dead at the voltage limit, where the auditor finds room. I did not trace which bound is too wide.
 Before it, the 33-bus network had 3.81 and CIGRE 3.44. One fault on the 500-bus network takes 1.75 s, most of it waiting for the last of 250 reports.
 What is left to try: each replanning may add cuts, since it counts earlier ones as sunk, and the supervisor does not release dead closes, which would shorten any chain to two closes.
