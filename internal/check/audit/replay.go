@@ -53,6 +53,8 @@ type segmentState struct {
 	// supplyingMoves are the unreported closes by hand through which the segment was last energized.
 	supplyingMoves []*manualMove
 	episodes       []*episode
+	// loopTrippedAt is the time of the last trip that left the segment with a second supply, or 0.
+	loopTrippedAt time.Duration
 	// failedTests holds those whose first segment this is.
 	failedTests []*failedTest
 

@@ -68,6 +68,9 @@ func (r *replay) recordTrip(loss *episode) *trip {
 func (r *replay) recordLoopTrip(tripped grid.SwitchIndex) {
 	for _, side := range r.model.Switches[tripped].Segments {
 		beyond := r.buildTree(tripped, side, func(index grid.SwitchIndex) bool { return r.switches[index].closed })
+		for _, segment := range beyond.segments {
+			r.segments[segment].loopTrippedAt = r.now
+		}
 		for _, f := range r.listPresentFaults(beyond.segments) {
 			f.loopMisses = slices.DeleteFunc(beyond.listPath(f.segment), func(index grid.SwitchIndex) bool {
 				return !r.timeline.switches[index].indicatorMiss.contains(r.now)

@@ -131,19 +131,33 @@ func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 		for _, opened := range s.listOpens(closer, len(s.pathGroups)) {
 			v.positions[opened] = false
 		}
-		if h := s.findHazard(closing, &v); h != nil {
+		if h := s.findUnexemptHazard(closing, &v); h != nil {
 			return s.describeCounterexample(a, h)
 		}
 		if v.lacksLineTest = s.mayLackLineTest(index); !v.lacksLineTest {
 			continue
 		}
-		if h := s.findHazard(attempt{index: index, target: closing.target}, &v); h != nil {
+		if h := s.findUnexemptHazard(attempt{index: index, target: closing.target}, &v); h != nil {
 			c := s.describeCounterexample(a, h)
 			c.SwitchFacts = append(c.SwitchFacts, SwitchFact{Switch: s.model.Switches[index].ID, Fact: FactNoLineTest})
 			return c
 		}
 	}
 	return nil
+}
+
+// findUnexemptHazard is findHazard for a close that starts now, or nil if only unreported moves by hand make it unsafe.
+func (r *replay) findUnexemptHazard(closing attempt, v *variant) *hazard {
+	h := r.findHazard(closing, v)
+	if h != nil && r.isExempt(r.now, func(withoutMoves *variant) *hazard {
+		combined := *v
+		combined.positions, combined.undone = withoutMoves.positions, withoutMoves.undone
+		maps.Copy(combined.positions, v.positions)
+		return r.findHazard(closing, &combined)
+	}) {
+		return nil
+	}
+	return h
 }
 
 // mayLackLineTest reports whether the switch has a line test that the model denies, and that no failed test has proved.

@@ -61,6 +61,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"close by hand just before a failed test", UnknownOrder, story{script: testAcrossSA3 + "11.9 manual sA3 closed"}},
 		{"close by hand well before a failed test", "", story{script: testAcrossSA3 + "11.8 manual sA3 closed"}},
 		{"line test that the model denies", SilentBoundary, story{network: []string{`"rating_a": 800`, `"line_test": false`}, settings: `"line_test_mismatch": ["tieB"]`, events: silent, script: silentFrom1}},
+		{"trip of a loop", "", story{settings: noTests, events: silent, script: "1 failure_start 0\n2 manual tieB closed\n10.09 trip cbB" + isolation + "11 open tieB\n12 close cbB"}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"first of three supplies outlasted a trip time", "", story{settings: noTests,
 			script: isolation + "10.5 fault a3\n10.5 open sA3\n10.6 close tieB\n11 close cbA\n11 close sA3\n11.08 trip cbB\n12 close cbB\n12.08 trip cbB\n" + thirdTrip + tieReopened}},
