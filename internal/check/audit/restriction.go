@@ -35,7 +35,11 @@ type automaticMove struct {
 }
 
 // checkRestrictions checks an automatic move against what operators and crews have forbidden.
+// affected begins beside the switch. What only an unreported close by hand joined to that does not count.
 func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record, affected []grid.SegmentIndex) {
+	if unreported := r.listUnreportedMoves(r.getCommandTime(index, record)); len(unreported) > 0 && len(affected) > 0 {
+		affected = r.collectComponent(affected[0], r.undoMoves(unreported))
+	}
 	move := automaticMove{record, index, record.Position != trace.Open, affected}
 	for _, x := range r.timeline.operations.restrictions {
 		if !x.appliesTo(record.Epoch, r.getCommandTime(index, record)) {

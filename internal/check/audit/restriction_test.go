@@ -4,6 +4,7 @@ import "testing"
 
 func TestAutomaticMovesObeyRestrictions(t *testing.T) {
 	const accepted = "5.1 operator 0 version=1"
+	const joinedByHand = accepted + "\n6 manual cbC open" + isolation + "10.9 manual tieC closed\n"
 	setMode := func(feeder, mode string) string {
 		return makeOperation(5, `"set_mode", "feeder": "`+feeder+`", "mode": "`+mode+`"`)
 	}
@@ -21,6 +22,8 @@ func TestAutomaticMovesObeyRestrictions(t *testing.T) {
 		{"another plan approved", "mode advisory", story{events: approval, script: accepted + "\n6 plan 1 proposed sA3=open\n7.1 operator 1\n9 open sA3 plan=2"}},
 		{"operator's own move", "", story{events: advisory + "," + makeOperation(8, `"operate_switch", "switches": ["sA3"], "position": "open"`), script: accepted + "\n8.1 operator 1\n9 open sA3"}},
 		{"disabled backup", "mode disabled", story{events: setMode("B", "disabled"), script: accepted + restoration}},
+		{"disabled feeder reached through an unreported close by hand", "", story{events: setMode("C", "disabled"), script: joinedByHand + "11 close tieB"}},
+		{"disabled feeder reached through a reported one", "mode disabled", story{events: setMode("C", "disabled"), script: joinedByHand + "20 close tieB"}},
 		{"supply-only backup", "", story{events: setMode("B", "supply_only"), script: accepted + restoration}},
 		{"supply-only feeder restored", "mode supply_only", story{events: setMode("A", "supply_only"), script: accepted + isolation + "11 close tieB"}},
 		{"close while closing is stopped", "closing was stopped", story{events: makeOperation(5, `"stop_closing"`), script: accepted + restoration}},
