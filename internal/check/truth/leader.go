@@ -62,11 +62,13 @@ func (c comparison) convertSegment(segment grid.SegmentIndex) grid.SegmentIndex 
 }
 
 // checkPosition requires the estimate to allow the position of sw. An open that no
-// command caused counts once the log holds the latest outage of both sides.
+// command caused counts once the log holds the latest outage of both sides. An open switch
+// beside an unreported close by hand is excused until the log agrees, since the estimate assumes no such close.
 func (c comparison) checkPosition(sw grid.SwitchIndex) {
 	actual, index, position := &c.switches[sw], c.convertSwitch(sw), estimate.Open
 	switch {
 	case actual.isClosed == c.leader.Draft.IsClosed(index) || actual.isMovedByHand:
+		actual.isExcused = false
 		return
 	case actual.isClosed && !(release.WorstCase{LoadView: term.LoadView{Term: c.leader}, Opened: grid.None}).IsClosed(index):
 		c.fail("switch %q is closed, but admission counts it as open", c.model.Switches[sw].ID)
@@ -75,9 +77,23 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 	case actual.cause != trace.CauseCommand && slices.ContainsFunc(c.model.Switches[sw].Segments[:], c.hasUnloggedOutage):
 		return
 	}
-	if c.leader.NewEstimate().GetPosition(index)&position == 0 {
+	actual.isExcused = actual.isExcused || !actual.isClosed && c.isJoinedToUnreportedClose(sw)
+	if !actual.isExcused && c.leader.NewEstimate().GetPosition(index)&position == 0 {
 		c.fail("switch %q is %s by %s, which the estimate excludes", c.model.Switches[sw].ID, trace.PositionOf(actual.isClosed), actual.cause)
 	}
+}
+
+// isJoinedToUnreportedClose reports that closed switches join a side of sw to one that a person has closed, and that is logged as open.
+func (c comparison) isJoinedToUnreportedClose(sw grid.SwitchIndex) bool {
+	for other := range grid.SwitchIndex(len(c.switches)) {
+		if c.switches[other].isMovedByHand && c.switches[other].isClosed && !c.leader.Draft.IsClosed(c.convertSwitch(other)) {
+			joined := c.listJoined(c.model.Switches[other].Segments[grid.From])
+			if slices.ContainsFunc(c.model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {

@@ -33,6 +33,8 @@ type switchState struct {
 	closeEpoch uint64
 	// isMovedByHand means that no commanded move has followed a move by hand.
 	isMovedByHand bool
+	// isExcused means that the log has differed since a close by hand was unreported.
+	isExcused bool
 }
 
 type segmentState struct {
