@@ -18,8 +18,6 @@ import (
 const (
 	// stepInterval separates the steps of a counterexample. It is short, so that nothing else happens between them.
 	stepInterval = 10 * time.Microsecond
-	// repairLeadS is how long an earlier repair precedes the added fault. The real fault then goes by itself.
-	repairLeadS = 1
 	// minInoperableDelayS is the uplink delay from which a switch is not operable.
 	minInoperableDelayS = 0.5
 )
@@ -93,7 +91,7 @@ func isRepairedEarlier(model *grid.Model, example *audit.Counterexample, bus str
 func (p *plantReplay) scheduleDifferences(example *audit.Counterexample) {
 	for i := range p.scenario.Events {
 		if e := &p.scenario.Events[i]; e.Type == scenario.Repair && isRepairedEarlier(p.model, example, e.Bus) {
-			e.AtS, e.After = example.AddedFault.T-repairLeadS, nil
+			e.AtS, e.After = 0, nil // The repair precedes the real fault too, which then goes by itself.
 		}
 	}
 	if tag := example.AddedTag; tag.Bus != "" {
