@@ -10,7 +10,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
 // recordState logs what a status shows beyond its events, all of which the draft holds.
@@ -69,11 +68,20 @@ func getResult(command *statepb.Command, status *fieldlink.Status) (result field
 	return fieldlink.ResultExpired, status.Time > term.FromMS(command.TimeMs)+fieldlink.CommandLifetime
 }
 
-// hasReached reports that sw has the position of command, or that command moved it there.
+// hasReached reports that sw has the position of command, or has had it since the release.
+// That followed the status to which the command is bound by about half a round trip.
 func (o *Observer) hasReached(sw grid.SwitchIndex, command *statepb.Command) bool {
-	return o.Draft.IsClosed(sw) == command.Close || slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool {
-		return event.Closed == command.Close && (event.Epoch == command.Epoch || command.TimeMs != 0 && event.Time > term.FromMS(command.TimeMs)+o.Links.RoundTrip(sw))
-	})
+	events := o.Draft.Observation(sw).Events
+	for index, event := range events {
+		heldUntil := event.Time
+		if next := index + 1; next < len(events) && events[next].Sequence == event.Sequence+1 {
+			heldUntil = max(heldUntil, events[next].Time-o.Settings.SenseTime)
+		}
+		if event.Closed == command.Close && (event.Epoch == command.Epoch || command.TimeMs != 0 && heldUntil > term.FromMS(command.TimeMs)+o.Links.RoundTrip(sw)/2) {
+			return true
+		}
+	}
+	return o.Draft.IsClosed(sw) == command.Close
 }
 
 func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) {
@@ -83,7 +91,8 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 		o.Counters["in_doubt_close_resolved"]++
 	}
 	o.Logger.Debug("command resolved", "switch", o.Model.Switches[sw].ID, "epoch", command.Epoch, "result", result.String())
-	o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, Result: result, IsReached: result == fieldlink.ResultDone || o.hasReached(sw, command)})
+	isReached := result == fieldlink.ResultDone || result != fieldlink.ResultLineTestFailed && o.hasReached(sw, command)
+	o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, Result: result, IsReached: isReached})
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Pending, record.Stuck = nil, result == fieldlink.ResultNoMotion || record.Stuck && result != fieldlink.ResultDone
 	})
