@@ -219,7 +219,7 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 // findSightedCut returns the loss that a sighted open beside a segment implies, if no other loss explains why the segment has no supply.
 func (e *Estimate) findSightedCut(s *segmentState) *loss {
 	for _, t := range s.terminals {
-		if t.Sighting == nil || t.Sighting.IsClosed || slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved }) {
+		if t.Sighting == nil || t.Sighting.IsClosed || slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !l.precedesSightedTrip(t) }) {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
@@ -233,6 +233,12 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 		}
 	}
 	return nil
+}
+
+// precedesSightedTrip reports that the switch of t stayed closed through l, and has been inferred to have tripped since.
+func (l *loss) precedesSightedTrip(t terminal) bool {
+	b := l.findBorder(t.index)
+	return t.Sighting.HasTripped && b.isFinal && b.conducts && !b.hasOpened
 }
 
 // getFarLoss returns the loss on the other side of a border that belongs to the same trip, or nil.

@@ -88,15 +88,24 @@ func (e *Estimate) mayHaveOpenedAlone(s *switchState) bool {
 		}
 		for _, l := range e.getMatchedSegment(segment).losses {
 			b := l.findBorder(s.index)
-			if l.phase != 0 && b.getLastPhase() > l.phase || s.Sighting != nil && e.isBefore(e.getLossStamp(l), getLogStamp(s.Sighting.LogTime)) && l.isProved {
+			isOver := l.phase != 0 && b.getLastPhase() > l.phase && b.isFinal == b.isReported
+			if isOver || s.Sighting != nil && e.isBefore(e.getLossStamp(l), getLogStamp(s.Sighting.LogTime)) && l.isProved {
 				continue
 			}
-			if s.device.IsProtective() && (!b.isReported || b.isUnmatched) || s.device.Remote && e.mayIsolate(l, b) {
+			if s.device.IsProtective() && (!b.isReported || b.isUnmatched) && e.mayHaveCarriedFaultCurrent(l) || s.device.Remote && e.mayIsolate(l, b) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// mayHaveCarriedFaultCurrent is false if l belongs to a single trip, and no indicator around its segment has sensed a passage.
+func (e *Estimate) mayHaveCarriedFaultCurrent(l *loss) bool {
+	_, boundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
+	return slices.ContainsFunc(boundary, func(b *border) bool {
+		return !b.isFinal || !b.isIndicated() || b.hasTripped || len(b.passages) > 0
+	}) || e.mayHaveTwoTrips(l)
 }
 
 // mayIsolate reports whether the boundary controllers may have placed a fault in the segment of l, so that the switch of b opens

@@ -261,11 +261,12 @@ func (e *Estimate) countPassages(boundary []*border) (f flow) {
 
 // hasEarlierEntry reports current that entered a zone before its boundary lost voltage, and that may
 // have tripped a switch inside it which has not said so. The zone's losses may then belong to two trips.
+// A loss that no switch has observed may be as early as that entry.
 func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
 	return containsBorder(zone, func(b border) bool { return b.isUnmatched && b.far != nil && b.device.IsProtective() }) && slices.ContainsFunc(boundary, func(b *border) bool {
 		return slices.ContainsFunc(b.passages, func(p passage) bool {
 			return p.isEntry && p.age > e.settings.SenseTime && slices.ContainsFunc(zone, func(member *loss) bool {
-				return !e.isBefore(e.getLatestCause(b.switchState, p.time), e.getLossStamp(member))
+				return member.phase == 0 || !e.isBefore(e.getLatestCause(b.switchState, p.time), e.getLossStamp(member))
 			})
 		})
 	})
@@ -278,7 +279,8 @@ func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
 	if !own.hasLeft() || own.isEntryCounted() {
 		return own.hasLeft()
 	}
-	if _, outer := e.collectZone(node[0], isUnindicated); e.countPassages(outer).isSingleTrip() {
+	zone, outer := e.collectZone(node[0], isUnindicated)
+	if e.countPassages(outer).isSingleTrip() && !e.hasEarlierEntry(zone, outer) {
 		return true
 	}
 	return slices.ContainsFunc(boundary, func(b *border) bool {
