@@ -4,11 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -17,10 +15,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
-const (
-	regressionDirectory = "testdata/regressions"
-	openFailuresPath    = "testdata/open-failures.txt"
-)
+const regressionDirectory = "testdata/regressions"
 
 var regressionSeedCount = flag.Uint64("regression-seeds", 6, "number of seeds under which TestRegressions plays each case")
 
@@ -36,45 +31,18 @@ func TestRegressions(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	unmatched := readOpenFailures(t)
 	for _, entry := range entries {
 		for conditions, changeScenario := range regressionConditions {
-			name := entry.Name() + "/" + conditions
-			cause, isOpen := unmatched[name]
-			delete(unmatched, name)
-			t.Run(name, func(t *testing.T) {
+			t.Run(entry.Name()+"/"+conditions, func(t *testing.T) {
 				t.Parallel()
-				report, hasFailed := playRegression(t, entry.Name(), changeScenario)
-				if isOpen {
-					fmt.Printf("open failure %s (%s): %s\n", name, cause, report)
-				} else if hasFailed {
-					t.Error(report)
-				}
+				playRegression(t, entry.Name(), changeScenario)
 			})
 		}
 	}
-	for name := range unmatched {
-		t.Errorf("%s lists %q, which is not CASE/CONDITIONS", openFailuresPath, name)
-	}
 }
 
-// readOpenFailures returns the stated cause of each open failure, by the name of its subtest.
-func readOpenFailures(t *testing.T) map[string]string {
-	data, err := os.ReadFile(openFailuresPath)
-	if err != nil {
-		t.Fatal(err)
-	}
-	causes := map[string]string{}
-	for line := range strings.Lines(string(data)) {
-		if words := strings.Fields(line); len(words) > 0 && !strings.HasPrefix(line, "#") {
-			causes[words[0]] = strings.Join(words[1:], " ")
-		}
-	}
-	return causes
-}
-
-// playRegression plays one case under each of its seeds. The report has the number that failed, and the first failure.
-func playRegression(t *testing.T, name string, changeScenario func(*scenario.Scenario)) (report string, hasFailed bool) {
+// playRegression plays one case under each of its seeds.
+func playRegression(t *testing.T, name string, changeScenario func(*scenario.Scenario)) {
 	model, err := grid.Load(filepath.Join(regressionDirectory, name, audit.NetworkFileName))
 	if err != nil {
 		t.Fatal(err)
@@ -84,21 +52,15 @@ func playRegression(t *testing.T, name string, changeScenario func(*scenario.Sce
 		t.Fatal(err)
 	}
 	changeScenario(played)
-	var failures []string
-	allOptions := listRegressionOptions(t, name)
-	for _, options := range allOptions {
+	for _, options := range listRegressionOptions(t, name) {
 		outcome, err := (&Case{model, played, options}).Run(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
 		if outcome.Failure != nil {
-			failures = append(failures, fmt.Sprintf("seed %d: %s: %s", options.Seed, outcome.Failure.Kind, outcome.Failure.Message))
+			t.Errorf("seed %d: %s: %s", options.Seed, outcome.Failure.Kind, outcome.Failure.Message)
 		}
 	}
-	if len(failures) == 0 {
-		return fmt.Sprintf("all %d seeds pass", len(allOptions)), false
-	}
-	return fmt.Sprintf("%d of %d seeds fail; %s", len(failures), len(allOptions), failures[0]), true
 }
 
 // listRegressionOptions returns the fixed seeds, and the options with which the case
