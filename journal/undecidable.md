@@ -34,6 +34,8 @@ the readings of operable switches are compared, and the steps must then fail the
 - I had left out lost tags. Three stressed seeds needed them. Events that no sensor orders came later still (398003d).
 - The plant refuted four more errors: a switch with no controller was made operable, an added fault stayed live until a later close,
   a close was exempt after a move by hand, and a fault's current took another path through a loop. The auditor now derives no history across the trip of a loop.
+- ae37619 let another history lack a line test that the network file denies. A review noted that the switch reports its test, so that load
+  is now only labelled `untested_suspect`.
 - 3610145 counted an indicator as wrong for every fault whose current flowed during its error. The estimator then learned to keep two trips
   apart, so aa1e60b took that back. Only a fault fed from two sides keeps it, since the indicator missed that very fault.
 - A repair on one segment of a zone with no controller left the rest undecidable, in 63 of 20,000 seeds with the other causes of that kind.

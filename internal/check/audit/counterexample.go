@@ -33,9 +33,8 @@ const (
 	FactTrip             = "trip"
 	FactOpen             = "open"
 	FactLineTestFailed   = "line_test_failed"
-	FactNoLineTest       = "no_line_test" // as the network file says
-	FactMoveTime         = "move_time"    // of the real move that is nearest
-	FactOperable         = "operable"     // for long enough that the fault is located
+	FactMoveTime         = "move_time" // of the real move that is nearest
+	FactOperable         = "operable"  // for long enough that the fault is located
 	FactIndicatorCorrect = "indicator_correct"
 	FactIndicatorMiss    = "indicator_miss"
 	FactIndicatorFalse   = "indicator_false"

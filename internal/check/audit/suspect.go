@@ -9,7 +9,8 @@ import (
 )
 
 // UntestedSuspect labels a late or stranded segment that only a close with no line test onto a
-// member of a failed test could restore. Promise 1 allows that close, so the label excuses nothing.
+// member of a failed test could restore, or only a line test that the model denies.
+// Promise 1 allows that close, so the label excuses nothing.
 const UntestedSuspect = "untested_suspect"
 
 // closesOntoSuspect reports whether a close of the switch onto groups would energize, with no

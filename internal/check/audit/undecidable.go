@@ -45,7 +45,7 @@ func (r *replay) listUndecidable(o *outage, indexes map[*Counterexample]int) {
 // still join, so that a line test further back covers them.
 type safeSearch struct {
 	*pathSearch
-	// avoidsSuspects also forbids the closes that closesOntoSuspect reports.
+	// avoidsSuspects also forbids the closes that closesOntoSuspect reports, and those that need a line test which the model denies.
 	avoidsSuspects bool
 	alternatives   map[grid.SegmentIndex][]*alternative
 	// closers[i] indexes the switch of the present path whose close ends a safe sequence to pathGroups[i].
@@ -97,7 +97,7 @@ func (s *safeSearch) isPathSafe() bool {
 	for closer := last; closer == last || (closer >= 0 && s.switches[s.pathSwitches[closer+1]].closed); closer-- {
 		index := s.pathSwitches[closer]
 		// A close of the same type from further back only reaches more.
-		isDominated := closer < last && s.hasLineTest[index] == s.hasLineTest[s.pathSwitches[last]] && !s.avoidsSuspects && !s.mayLackLineTest(s.pathSwitches[last])
+		isDominated := closer < last && s.hasLineTest[index] == s.hasLineTest[s.pathSwitches[last]] && !s.avoidsSuspects
 		if isDominated || (s.avoidsSuspects && s.closesOntoSuspect(index, s.pathGroups[closer:])) {
 			continue
 		}
@@ -134,13 +134,11 @@ func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 		if h := s.findUnexemptHazard(closing, &v); h != nil {
 			return s.describeCounterexample(a, h)
 		}
-		if v.lacksLineTest = s.mayLackLineTest(index); !v.lacksLineTest {
+		if v.lacksLineTest = s.avoidsSuspects && closing.isTest && !s.model.Switches[index].LineTest; !v.lacksLineTest {
 			continue
 		}
 		if h := s.findUnexemptHazard(attempt{index: index, target: closing.target}, &v); h != nil {
-			c := s.describeCounterexample(a, h)
-			c.SwitchFacts = append(c.SwitchFacts, SwitchFact{Switch: s.model.Switches[index].ID, Fact: FactNoLineTest})
-			return c
+			return s.describeCounterexample(a, h)
 		}
 	}
 	return nil
@@ -158,15 +156,6 @@ func (r *replay) findUnexemptHazard(closing attempt, v *variant) *hazard {
 		return nil
 	}
 	return h
-}
-
-// mayLackLineTest reports whether the switch has a line test that the model denies, and that no failed test has proved.
-func (r *replay) mayLackLineTest(index grid.SwitchIndex) bool {
-	s := &r.model.Switches[index]
-	hasFailedTest := func(side grid.SegmentIndex) bool {
-		return slices.ContainsFunc(r.segments[side].episodes, func(e *episode) bool { return e.isFailedTest() && e.root == index })
-	}
-	return r.hasLineTest[index] && !s.LineTest && !slices.ContainsFunc(s.Segments[:], hasFailedTest)
 }
 
 func (s *safeSearch) collectAlternatives(groups []*group) (all []*alternative) {

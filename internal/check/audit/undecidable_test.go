@@ -60,7 +60,6 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"repair just after a failed test", UnknownOrder, story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: strings.Replace(testOfA3, "12 line", "19.9 line", 1)}},
 		{"close by hand just before a failed test", UnknownOrder, story{script: testAcrossSA3 + "11.9 manual sA3 closed"}},
 		{"close by hand well before a failed test", "", story{script: testAcrossSA3 + "11.8 manual sA3 closed"}},
-		{"line test that the model denies", SilentBoundary, story{network: []string{`"rating_a": 800`, `"line_test": false`}, settings: `"line_test_mismatch": ["tieB"]`, events: silent, script: silentFrom1}},
 		{"trip of a loop", "", story{settings: noTests, events: silent, script: "1 failure_start 0\n2 manual tieB closed\n10.09 trip cbB" + isolation + "11 open tieB\n12 close cbB"}},
 		{"three energizations", EnergizationLimit, story{settings: noTests, script: twoTrips + thirdTrip + tieReopened}},
 		{"first of three supplies outlasted a trip time", "", story{settings: noTests,
@@ -141,5 +140,15 @@ func TestRepairDuringASilenceIsUnorderedOnlyAcrossAMajorityLoss(t *testing.T) {
 		s := story{events: repairInSilence, script: faultInSilence + restart}.audit(t)
 		expectNear(t, "stranded_kw", s.StrandedKW, 1000)
 		expectNear(t, "undecidable_kw", s.UndecidableKW, expectedKW)
+	}
+}
+
+func TestLineTestThatTheModelDeniesIsLabelledAndNotUndecidable(t *testing.T) {
+	s := story{
+		network: []string{`"rating_a": 800`, `"line_test": false`}, settings: `"line_test_mismatch": ["tieB"]`,
+		events: failSwitch("radio_down", "sA3"), script: "1 failure_start 0" + isolation + "11 close cbA",
+	}.audit(t)
+	if len(s.Violations) != 2 || s.Violations[0].Label != UntestedSuspect || s.UndecidableKW != 0 {
+		t.Errorf("violations = %+v and undecidable_kw = %g, expected two with label %q, and 0", s.Violations, s.UndecidableKW, UntestedSuspect)
 	}
 }

@@ -30,14 +30,14 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	records = slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > end })
 	actual, actualErr := c.newPlantReplay(records)
 	reorderErr := c.reorderRecords(records, example)
-	other, otherErr := c.removeLineTests(example).newPlantReplay(records)
+	other, otherErr := c.newPlantReplay(records)
 	if err := cmp.Or(actualErr, reorderErr, otherErr); err != nil {
 		return err
 	}
 	other.scheduleDifferences(example)
 	actual.playUntil(end)
 	other.playUntil(end)
-	if err := compareSensing(actual, other, c.findInoperableSwitches(records), audit.GetOrderingWindow(c.Scenario)); err != nil {
+	if err := c.compareSensing(actual, other, c.findInoperableSwitches(records), example); err != nil {
 		return err
 	}
 	for _, step := range example.Steps {
@@ -49,16 +49,6 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 		return errors.New("its steps do not break promise 1")
 	}
 	return nil
-}
-
-// removeLineTests returns the case without the line tests that example denies. Only those that the network file denies too can go.
-func (c *Case) removeLineTests(example *audit.Counterexample) *Case {
-	changed := *c
-	changed.Scenario = new(*c.Scenario)
-	changed.Scenario.LineTestMismatch = slices.DeleteFunc(slices.Clone(c.Scenario.LineTestMismatch), func(id string) bool {
-		return slices.Contains(example.SwitchFacts, audit.SwitchFact{Switch: id, Fact: audit.FactNoLineTest})
-	})
-	return &changed
 }
 
 // reorderRecords gives moves and repair reports their times in example. A move may shift only by as much as no sensor resolves.
@@ -136,16 +126,19 @@ func (p *plantReplay) removeFailures(index grid.SwitchIndex) {
 }
 
 // compareSensing returns an error for a difference in what an operable switch has
-// sensed. Times within audit.TripWindow count as one, and for contacts, those that no sensor orders.
-func compareSensing(actual, other *plantReplay, isInoperable []bool, orderingWindow time.Duration) error {
+// sensed. Times within audit.TripWindow count as one, and for a move that example reorders, those that no sensor orders.
+func (c *Case) compareSensing(actual, other *plantReplay, isInoperable []bool, example *audit.Counterexample) error {
 	changes := slices.AppendSeq(slices.Collect(maps.Keys(actual.sensed)), maps.Keys(other.sensed))
 	slices.SortFunc(changes, func(a, b sensedChange) int {
 		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.description, b.description))
 	})
 	for _, change := range changes {
 		tolerance := audit.TripWindow
-		if strings.HasPrefix(change.description, "contacts") {
-			tolerance += orderingWindow
+		isReordered := func(fact audit.SwitchFact) bool {
+			return fact.Fact == audit.FactMoveTime && fact.Switch == actual.model.Switches[change.index].ID
+		}
+		if strings.HasPrefix(change.description, "contacts") && slices.ContainsFunc(example.SwitchFacts, isReordered) {
+			tolerance += audit.GetOrderingWindow(c.Scenario)
 		}
 		isSimultaneous := func(a, b time.Duration) bool { return (a - b).Abs() <= tolerance }
 		actualTimes := slices.CompactFunc(slices.Clone(actual.sensed[change]), isSimultaneous)
