@@ -45,7 +45,7 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
 		}
 		for _, set := range e.ListFailedSets(segment) {
-			isChecked := slices.Contains(checked, set) || set.IsUnanswered && !hasLineTest
+			isChecked := slices.Contains(checked, set) || set.IsUnanswered && !hasLineTest && !e.getSwitch(sw).ReportsLineTest
 			if !hasLineTest && set.IsOpen() && set.isSuspect(segment) || !isChecked && e.mayRepeat(set, segments) {
 				return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
 			}

@@ -138,12 +138,16 @@ func (e *Estimate) hasHadSupplySince(s *segmentState, set *FailedSet) bool {
 	if !e.IsDead(s.index) {
 		return true
 	}
+	start := getLogStamp(set.ReleasedAt)
+	if set.ReleasedAt == 0 { // The entry that released it is lost.
+		start = set.moment
+	}
 	return slices.ContainsFunc(s.terminals, func(t terminal) bool {
 		phase := unmeasured
 		if len(t.Events) > 0 {
 			phase = e.findLastingSupply(t, e.settings.MaxTripTime)
 		}
-		return phase >= s.firstPhase && phase != unmeasured && e.isBefore(getLogStamp(set.ReleasedAt), e.getPhaseStart(s, phase+1))
+		return phase >= s.firstPhase && phase != unmeasured && e.isBefore(start, e.getPhaseStart(s, phase+1))
 	})
 }
 

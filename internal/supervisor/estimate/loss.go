@@ -60,6 +60,14 @@ func (b border) mayHaveTripped() bool {
 	return b.hasJustTripped || b.device.IsProtective() && b.conducts && !b.isFinal
 }
 
+// findPrevious returns the loss of the same segment before l, or nil.
+func (l *loss) findPrevious() *loss {
+	if index := slices.Index(l.segment.losses, l); index > 0 {
+		return l.segment.losses[index-1]
+	}
+	return nil
+}
+
 func (l *loss) findBorder(sw grid.SwitchIndex) *border {
 	return &l.borders[slices.IndexFunc(l.borders, func(b border) bool { return b.index == sw })]
 }

@@ -68,8 +68,9 @@ type SwitchRecord struct {
 	// IsSilent means that the controller does not answer now. IsUnreachable means that it has
 	// not for so long that a working link is ruled out. Both hold with no controller.
 	IsSilent, IsUnreachable bool
-	HasLineTest             bool
-	HasBadIndicator         bool
+	// HasLineTest is that of the model too. A switch that only reports one may test a line, but is not relied on to.
+	HasLineTest, ReportsLineTest bool
+	HasBadIndicator              bool
 }
 
 // Sighting is a position that the neighbours' voltages proved, or that a person reported.

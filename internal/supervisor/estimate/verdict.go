@@ -57,11 +57,11 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	record := e.records.GetSegmentRecord(segment)
 	verdict, supplyCount := record.CarriedVerdict, 0
-	for index, l := range e.getMatchedSegment(segment).losses {
+	for _, l := range e.getMatchedSegment(segment).losses {
 		if l.isProved || e.isRepaired(l) || record.HasCarriedVerdict && l.precedesRecord() {
 			continue
 		}
-		if index > 0 && !l.segment.losses[index-1].isProved && e.mayBeTrip(l) {
+		if e.mayHaveTrippedOnSupply(l) {
 			supplyCount++
 		}
 		f := e.judgeLoss(l)
@@ -73,6 +73,20 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*s
 		return max(verdict, Unproved)
 	}
 	return verdict
+}
+
+// mayHaveTrippedOnSupply reports whether the return of supply to the segment of l may have caused l. It has not
+// if the supply outlasted the usual trip, and a later close, whose segments did not, explains this one.
+func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
+	previous := l.findPrevious()
+	if previous == nil || previous.isProved || !e.mayBeTrip(l) {
+		return false
+	}
+	lost, _ := e.collectZone(l, func(*border) bool { return true })
+	return !previous.isOutlasted || !slices.ContainsFunc(lost, func(member *loss) bool {
+		before := member.findPrevious()
+		return member.phase != 0 && before != nil && !before.isOutlasted
+	})
 }
 
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.
@@ -275,17 +289,17 @@ func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
 // hasCurrentLeft reports that fault current left node in the trip of its first loss, and not only in
 // the trip of a switch further out just before. A single counted entry rules out that there were two.
 func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
-	own := e.countPassages(boundary)
-	if !own.hasLeft() || own.isEntryCounted() {
-		return own.hasLeft()
-	}
-	zone, outer := e.collectZone(node[0], isUnindicated)
-	if e.countPassages(outer).isSingleTrip() && !e.hasEarlierEntry(zone, outer) {
-		return true
+	if own := e.countPassages(boundary); own.hasLeft() {
+		if own.isEntryCounted() {
+			return true
+		}
+		if _, outer := e.collectZone(node[0], isUnindicated); e.countPassages(outer).isSingleTrip() {
+			return true
+		}
 	}
 	return slices.ContainsFunc(boundary, func(b *border) bool {
-		return (!hasInnerFuse(node) || b.device.Segments[b.side] == node[0].segment.index) &&
-			len(b.passages) > 0 && !b.passages[0].isEntry && b.passages[0].age <= e.settings.SenseTime && !e.mayHaveTrippedBeyond(b)
+		return len(b.passages) > 0 && !b.passages[0].isEntry && b.passages[0].age <= e.settings.SenseTime &&
+			(b.device.Segments[b.side] == node[0].segment.index || !hasInnerFuse(node)) && !e.mayHaveTrippedBeyond(b)
 	})
 }
 

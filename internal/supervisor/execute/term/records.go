@@ -30,7 +30,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
 	record := estimate.SwitchRecord{
 		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(logged),
-		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), HasBadIndicator: logged.IndicatorBad,
+		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetSilentSince(sw)+UnreachableTime)
 	if r.IsLogged(sw) {
@@ -91,6 +91,11 @@ func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
 		tests = append(tests, converted)
 	}
 	return tests
+}
+
+// MayTestLine reports that sw says it has a line test or, before it is heard, that the model does.
+func (t *Term) MayTestLine(sw grid.SwitchIndex) bool {
+	return t.Model.Switches[sw].LineTest != t.Links.HasLineTestMismatch(sw)
 }
 
 // IsLogged reports that the draft holds exactly the events up to the newest status of sw.
