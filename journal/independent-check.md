@@ -116,7 +116,7 @@ hardware must provide, one more poll before a switch tag is confirmed, and a reg
 
 ## The checks at 08533b3 and 8299808
 
-Two further helpers each ran the six-machine scenario once, and found no violation. The first added a separate script for restoration time, stranded load and repeated line tests, which only the auditor had checked.
+Two further independent checks each ran the six-machine scenario once, and found no violation. The first added a separate script for restoration time, stranded load and repeated line tests, which only the auditor had checked.
 At 8299808, `restore_s` was 0.91 / 10.8 / 18.4 s with nothing stranded. By the wall clock, 227 healthy outages lasted over 60 s, with no majority or no supply path for most of that time.
 
 After one election, most commands resumed only 3.4 s later. The next check traced such a pause to the wait after an unproved election, and a failed plan to a stuck switch.
@@ -124,7 +124,7 @@ The scenario was the same in every check so far, and has a line test on every sw
 
 ## A harder scenario
 
-The next helper used a new seed, 7003, and added 2,970 switches with no line test, 242 indicator failures and 53 stuck switches. At f3ee9de the check **failed**.
+The next check used a new seed, 7003, and added 2,970 switches with no line test, 242 indicator failures and 53 stuck switches. At f3ee9de the check **failed**.
 
 | finding | outcome |
 | --- | --- |
