@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -128,9 +127,6 @@ func readFile(fileSystem vfs.FS, path string, visit func(Batch) error) error {
 	return read(file, info.Size(), visit)
 }
 
-// commandLogger serves the commands that use a database outside a replica.
-var commandLogger = pebbleLogger{slog.New(slog.DiscardHandler), func(cause error) { panic(cause) }}
-
 // ReadStopped returns the history of a stopped replica, whose database is at path.
 // It changes no file, and includes a legacy file that the replica has not yet migrated.
 func ReadStopped(path string) BatchSource {
@@ -138,7 +134,7 @@ func ReadStopped(path string) BatchSource {
 		if err := readFile(vfs.Default, path+legacySuffix, visit); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		d, err := openDatabase(path, &pebble.Options{FS: pebblefs.ReadOnly, ReadOnly: true, Logger: commandLogger})
+		d, err := openDatabase(path, &pebble.Options{FS: pebblefs.ReadOnly, ReadOnly: true, Logger: pebblefs.DiscardLogger})
 		if err != nil {
 			return err
 		}
@@ -162,7 +158,7 @@ func RestoreArchive(path, archivePath string, through uint64) error {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	d, err := openDatabase(path, &pebble.Options{Logger: commandLogger})
+	d, err := openDatabase(path, &pebble.Options{Logger: pebblefs.DiscardLogger})
 	if err != nil {
 		return err
 	}

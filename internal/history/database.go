@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"os"
 	"regexp"
@@ -42,22 +41,6 @@ type database struct {
 	// mutex keeps a deletion, or the close, from falling between a read of coverage and the read of its events.
 	mutex    sync.RWMutex
 	isClosed bool
-}
-
-// pebbleLogger adapts slog to pebble.Logger. handleFatal must not return.
-type pebbleLogger struct {
-	logger      *slog.Logger
-	handleFatal func(error)
-}
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, values ...any) {
-	l.logger.Error("history: " + fmt.Sprintf(format, values...))
-}
-
-func (l pebbleLogger) Fatalf(format string, values ...any) {
-	l.handleFatal(fmt.Errorf(format, values...))
 }
 
 // openDatabase opens or creates the database at path. options gives the file system, the logger and the mode.

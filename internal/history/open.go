@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"fenmark.example/fenmark/internal/pebblefs"
 )
 
 const openRetryDelay = 10 * time.Second
@@ -57,7 +59,7 @@ func (s *Store) openAndMigrate() (*database, error) {
 	if err := s.checkSpace(pruneReserveBytes); err != nil {
 		return nil, err
 	}
-	d, err := openDatabase(s.path, &pebble.Options{FS: s.fs, Logger: pebbleLogger{s.logger, s.handleFatal}})
+	d, err := openDatabase(s.path, &pebble.Options{FS: s.fs, Logger: pebblefs.Logger{Logger: s.logger.With("store", "history"), HandleFatal: s.handleFatal}})
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,6 @@ package diskstore
 
 import (
 	"errors"
-	"fmt"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -27,16 +25,3 @@ func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	return file, nil
 }
-
-// pebbleLogger adapts slog to pebble.Logger.
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, values ...any) {
-	l.logger.Debug("pebble: " + fmt.Sprintf(format, values...))
-}
-
-func (l pebbleLogger) Errorf(format string, values ...any) {
-	l.logger.Error("pebble: " + fmt.Sprintf(format, values...))
-}
-
-func (pebbleLogger) Fatalf(format string, values ...any) { panic(fmt.Sprintf(format, values...)) }

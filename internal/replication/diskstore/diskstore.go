@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"fenmark.example/fenmark/internal/pebblefs"
 	"fenmark.example/fenmark/internal/replication"
 )
 
@@ -86,7 +87,7 @@ func (s *Store) openDatabase() error {
 		FS: orderedFS{s.fs},
 		// This format tells a damaged write-ahead log from one with a torn tail.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
-		Logger:             pebbleLogger{s.logger},
+		Logger:             pebblefs.Logger{Logger: s.logger},
 		CacheSize:          1 << 20, // The store is read only at startup.
 		MemTableSize:       8 << 20,
 		EventListener: &pebble.EventListener{

@@ -2,7 +2,6 @@ package diskstore
 
 import (
 	"fmt"
-	"log/slog"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,7 +13,7 @@ import (
 // a store that is absent or damaged is an error, here or from Load.
 func OpenReadOnly(directory string) (*Store, error) {
 	database, err := pebble.Open(filepath.Join(directory, databaseName), &pebble.Options{
-		FS: pebblefs.ReadOnly, ReadOnly: true, Logger: pebbleLogger{slog.New(slog.DiscardHandler)},
+		FS: pebblefs.ReadOnly, ReadOnly: true, Logger: pebblefs.DiscardLogger,
 		// The default handler is fatal. The read that found the damage fails too.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
