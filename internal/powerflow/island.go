@@ -8,7 +8,7 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 	m, r := s.model, &s.result
 	source := &m.Sources[sourceIndex]
 	baseOhm := 1000 * source.KV * source.KV
-	r.Nodes, s.phasors, r.LoadKW = r.Nodes[:0], s.phasors[:0], 0
+	r.Nodes, s.phasors = r.Nodes[:0], s.phasors[:0]
 	s.addNode(Node{Bus: source.Bus, Parent: grid.None, Line: grid.None, Switch: grid.None, Feeder: grid.None},
 		phasor{
 			impedance: complex(source.ROhm/baseOhm, source.XOhm/baseOhm),
@@ -24,7 +24,6 @@ func (s *Solver) traceIsland(sourceIndex grid.SourceIndex, state State, options 
 			power -= complex(bus.GenKW, bus.GenKVAR)
 		}
 		s.phasors[index].power += power
-		r.LoadKW += real(power)
 		for _, lineIndex := range bus.Lines {
 			if lineIndex == node.Line {
 				continue

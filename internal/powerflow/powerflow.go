@@ -71,8 +71,6 @@ type Result struct {
 	Feeders []FeederLoad
 	// SourceKVA is measured behind the source impedance, so it includes every loss.
 	SourceKVA float64
-	// LoadKW is the load that was counted, net of generation if that was requested.
-	LoadKW float64
 	// LossKW covers the lines, the source impedance and the no-load loss.
 	LossKW       float64
 	MinVoltagePU float64

@@ -27,11 +27,6 @@ type Estimate struct {
 	timeline
 }
 
-// New returns the estimate for records.
-func New(model *grid.Model, settings Settings, records Records) *Estimate {
-	return new(Memory).NewEstimate(model, settings, records)
-}
-
 // timeResolution is the most by which a cabinet time is truncated.
 const timeResolution = time.Millisecond
 

@@ -149,8 +149,3 @@ func (e *Estimate) isKnownBeyond(s *segmentState, moment eventorder.Stamp) bool 
 func (e *Estimate) isCompleteBeyond(s *switchState, moment eventorder.Stamp) bool {
 	return len(s.Events) > 0 && e.isBefore(moment, e.getEarliestCause(s, s.CompleteUntil))
 }
-
-// IsCompleteBeyond reports that the record of sw holds every change up to a log time.
-func (e *Estimate) IsCompleteBeyond(sw grid.SwitchIndex, logTime time.Duration) bool {
-	return e.isCompleteBeyond(e.getSwitch(sw), getLogStamp(logTime))
-}

@@ -30,7 +30,7 @@ func TestUnverifiedTiesDoNotJoinLiveFeeders(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := model.Feeders[0].Segments
-	if section := New(model, Settings{}, unverifiedRecords{model}).ListSection(expected[0]); len(section) != len(expected) {
+	if section := new(Memory).NewEstimate(model, Settings{}, unverifiedRecords{model}).ListSection(expected[0]); len(section) != len(expected) {
 		t.Errorf("the section is %v, expected the feeder's segments %v", section, expected)
 	}
 }

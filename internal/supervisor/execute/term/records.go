@@ -56,7 +56,7 @@ func (r records) getCommand(logged *statepb.Switch) *estimate.Command {
 		CanClose: pending.Close, CanOpen: !pending.Close, CanInterrupt: !pending.Close && !pending.OnlyIfDead,
 		Target: grid.None, ReleasedAt: FromMS(pending.ReleasedMs), SettledAt: FromMS(pending.SettledMs),
 	}
-	if pending.Close && !pending.Dead {
+	if pending.Close {
 		command.Target = grid.SegmentIndex(pending.Energizes[0])
 	}
 	return command

@@ -839,8 +839,6 @@ type Command struct {
 	// For a close: the side that must be live, 0 for `from` and 1 for `to`, and whether to wait for that.
 	SupplySide   int32 `protobuf:"varint,16,opt,name=supply_side,json=supplySide,proto3" json:"supplySide,omitempty"`
 	AwaitsSupply bool  `protobuf:"varint,17,opt,name=awaits_supply,json=awaitsSupply,proto3" json:"awaitsSupply,omitempty"`
-	// The close needs both sides dead, and tests nothing.
-	Dead bool `protobuf:"varint,18,opt,name=dead,proto3" json:"dead,omitempty"`
 	// The contacts can move only between these log times.
 	ReleasedMs uint64 `protobuf:"varint,19,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
 	SettledMs  uint64 `protobuf:"varint,20,opt,name=settled_ms,json=settledMs,proto3" json:"settledMs,omitempty"`
@@ -925,13 +923,6 @@ func (x *Command) GetSupplySide() int32 {
 func (x *Command) GetAwaitsSupply() bool {
 	if x != nil {
 		return x.AwaitsSupply
-	}
-	return false
-}
-
-func (x *Command) GetDead() bool {
-	if x != nil {
-		return x.Dead
 	}
 	return false
 }
@@ -1959,7 +1950,6 @@ func (m *Command) CloneVT() *Command {
 	r.Probe = m.Probe
 	r.SupplySide = m.SupplySide
 	r.AwaitsSupply = m.AwaitsSupply
-	r.Dead = m.Dead
 	r.ReleasedMs = m.ReleasedMs
 	r.SettledMs = m.SettledMs
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
@@ -2953,13 +2943,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x98
-	}
-	if m.Dead {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Dead)
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.AwaitsSupply {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AwaitsSupply)
@@ -4050,7 +4033,6 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Cabinet)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SupplySide)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.AwaitsSupply)
-	n += protobuf_go_lite.SizeBoolNonZero(2, m.Dead)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReleasedMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SettledMs)
 	n += len(m.unknownFields)
@@ -5475,16 +5457,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.AwaitsSupply = bool(v)
-		case 18:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dead", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.Dead = bool(v)
 		case 19:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
