@@ -1,0 +1,223 @@
+package supervisor
+
+import (
+	"math"
+	"strings"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// writer checks one caller's write.
+type writer struct {
+	leader  *execute.Leader
+	draft   *state.State
+	advisor *advice.Advisor
+	caller  Caller
+	reason  string
+}
+
+func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
+	model := w.draft.Model
+	switch r := request.(type) {
+	case *fenmarkv1.PlaceTagRequest:
+		return w.placeTag(r)
+	case *fenmarkv1.ReleaseTagRequest:
+		return w.releaseTag(r)
+	case *fenmarkv1.ReportRepairRequest:
+		return w.reportRepair(r)
+	case *fenmarkv1.ReturnToNormalRequest:
+		feeder, refusal := findElement(model.FeederByID, "feeder", r.GetFeeder())
+		return withoutID(func() { w.leader.RequestReturn(feeder) }), refusal
+	case *fenmarkv1.SetForecastRequest:
+		return w.setForecast(r)
+	case *fenmarkv1.SetModeRequest:
+		return w.setMode(r)
+	case *fenmarkv1.SetClosingStoppedRequest:
+		return withoutID(func() { w.leader.SetClosingStopped(r.GetStopped(), w.reason) }), nil
+	case *fenmarkv1.OperateSwitchRequest:
+		return w.operateSwitch(r)
+	case *fenmarkv1.DecidePlanRequest:
+		return w.decidePlan(r)
+	case *fenmarkv1.ProbeSegmentRequest:
+		return w.probeSegment(r)
+	case *fenmarkv1.ReleaseHoldRequest:
+		segment, refusal := w.findSegment(r.GetBus())
+		return withoutID(func() { w.leader.ReleaseHold(segment) }), refusal
+	case *fenmarkv1.MarkSwitchRequest:
+		return w.markSwitch(r)
+	case *fenmarkv1.CancelWriteRequest:
+		if r.GetOptions().GetIdempotencyKey() == "" {
+			return nil, refuseInvalid("idempotency_key is empty; expected that of the write to cancel")
+		}
+		return withoutID(func() {}), nil // Its receipt bars the key.
+	}
+	return nil, refuseInvalid("unknown request %s", request.ProtoReflect().Descriptor().Name())
+}
+
+func (w writer) findSegment(busID string) (grid.SegmentIndex, *fenmarkv1.Refusal) {
+	bus, refusal := findElement(w.draft.Model.BusByID, "bus", busID)
+	if refusal != nil {
+		return grid.None, refusal
+	}
+	return w.draft.Model.Buses[bus].Segment, nil
+}
+
+// findRepaired returns the distinct segments that a repair report names.
+func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.SegmentIndex, refusal *fenmarkv1.Refusal) {
+	if count := len(r.GetMoreBuses()); count > maxRepairedBuses {
+		return nil, refuseInvalid("more_buses has %d ids; expected at most %d", count, maxRepairedBuses)
+	}
+	for _, bus := range append([]string{r.GetBus()}, r.GetMoreBuses()...) {
+		segment, refusal := w.findSegment(bus)
+		if refusal != nil {
+			return nil, refusal
+		}
+		if actual := w.draft.Segment(segment).Incident; r.GetIncident() != 0 && actual != 0 && actual != r.GetIncident() {
+			return nil, refuseInvalid("incident is %d, but bus %q is dead in incident %d; have the crew check the segment again", r.GetIncident(), bus, actual)
+		}
+		segments = appendUnique(segments, segment)
+	}
+	return segments, nil
+}
+
+func (w writer) reportRepair(r *fenmarkv1.ReportRepairRequest) (action, *fenmarkv1.Refusal) {
+	segments, refusal := w.findRepaired(r)
+	return withoutID(func() {
+		for _, segment := range segments {
+			w.leader.ReportRepair(segment)
+			if feeder := w.draft.Model.Segments[segment].Feeder; r.GetReturnToNormal() && feeder != grid.None {
+				w.leader.RequestReturn(feeder)
+			}
+		}
+	}), refusal
+}
+
+func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refusal) {
+	bus, sw := grid.BusIndex(grid.None), grid.SwitchIndex(grid.None)
+	var refusal *fenmarkv1.Refusal
+	switch {
+	case (r.GetBus() == "") == (r.GetSwitch() == ""):
+		refusal = refuseInvalid("set exactly one of bus and switch")
+	case w.draft.TagCount() >= maxTags:
+		refusal = refuseInvalid("the limit of %d tags is reached", maxTags)
+	case r.GetBus() != "":
+		bus, refusal = findElement(w.draft.Model.BusByID, "bus", r.GetBus())
+	default:
+		sw, refusal = findElement(w.draft.Model.SwitchByID, "switch", r.GetSwitch())
+	}
+	return func() uint64 { return w.leader.PlaceTag(bus, sw, w.caller.Name, w.reason) }, refusal
+}
+
+func (w writer) releaseTag(r *fenmarkv1.ReleaseTagRequest) (action, *fenmarkv1.Refusal) {
+	tag := w.draft.Tag(r.GetId())
+	switch {
+	case tag == nil:
+		return nil, Refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no tag has the id %d", r.GetId())
+	case tag.Holder == w.caller.Name:
+	case !r.GetOverride() || w.caller.Role < fenmarkv1.Role_ROLE_ADMINISTRATOR:
+		return nil, Refuse(fenmarkv1.Refusal_CODE_FORBIDDEN, "tag %d is held by %q; only the holder, or an administrator with override, can release it", tag.Id, tag.Holder)
+	case strings.TrimSpace(w.reason) == "":
+		return nil, refuseInvalid("an override needs a reason")
+	}
+	return withoutID(func() { w.leader.ReleaseTag(tag) }), nil
+}
+
+func (w writer) setForecast(r *fenmarkv1.SetForecastRequest) (action, *fenmarkv1.Refusal) {
+	if count := len(r.GetProfile()); count == 0 || count > maxForecastSteps {
+		return nil, refuseInvalid("profile has %d steps; expected 1 to %d", count, maxForecastSteps)
+	}
+	var steps []execute.ForecastStep
+	for i, step := range r.GetProfile() {
+		if !(step.GetScale() >= 0) || math.IsInf(step.GetScale(), 0) || !(math.Abs(step.GetAtS()) <= maxForecastS) ||
+			i > 0 && step.GetAtS() < r.GetProfile()[i-1].GetAtS() {
+			return nil, refuseInvalid("profile[%d] has at_s %v and scale %v; expected ascending at_s and a finite scale of at least 0", i, step.GetAtS(), step.GetScale())
+		}
+		steps = append(steps, execute.ForecastStep{After: time.Duration(step.GetAtS() * float64(time.Second)), Scale: step.GetScale()})
+	}
+	return withoutID(func() { w.leader.SetForecast(steps) }), nil
+}
+
+func (w writer) setMode(r *fenmarkv1.SetModeRequest) (action, *fenmarkv1.Refusal) {
+	mode, feeder, substation := state.Mode(r.GetMode()), grid.FeederIndex(grid.None), grid.SubstationIndex(grid.None)
+	var refusal *fenmarkv1.Refusal
+	switch {
+	case mode < state.Automatic || mode > state.Disabled:
+		refusal = refuseInvalid("mode is %v; expected automatic, advisory, supply-only or disabled", r.GetMode())
+	case r.GetFeeder() != "" && r.GetSubstation() != "":
+		refusal = refuseInvalid("set at most one of feeder and substation")
+	case r.GetFeeder() != "":
+		feeder, refusal = findElement(w.draft.Model.FeederByID, "feeder", r.GetFeeder())
+	case r.GetSubstation() != "":
+		substation, refusal = findElement(w.draft.Model.SubstationByID, "substation", r.GetSubstation())
+	}
+	return withoutID(func() { w.leader.SetMode(feeder, substation, mode) }), refusal
+}
+
+func (w writer) operateSwitch(r *fenmarkv1.OperateSwitchRequest) (action, *fenmarkv1.Refusal) {
+	sw, refusal := findElement(w.draft.Model.SwitchByID, "switch", r.GetSwitch())
+	if refusal != nil {
+		return nil, refusal
+	}
+	closing := r.GetPosition() == fenmarkv1.Position_POSITION_CLOSED
+	if !closing && r.GetPosition() != fenmarkv1.Position_POSITION_OPEN {
+		return nil, refuseInvalid("position is %v; expected open or closed", r.GetPosition())
+	}
+	if err := w.leader.CheckOperation(sw, closing); err != nil {
+		return nil, refuseUnsafe(w.advisor.AdviseOnRefusedMove(sw, closing), "switch %s: %v", r.GetSwitch(), err)
+	}
+	return func() uint64 { return w.leader.OperateSwitch(sw, closing) }, nil
+}
+
+func (w writer) decidePlan(r *fenmarkv1.DecidePlanRequest) (action, *fenmarkv1.Refusal) {
+	plan := w.draft.ActivePlan(r.GetId())
+	if plan == nil {
+		return nil, Refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no unfinished plan has the id %d", r.GetId())
+	}
+	switch r.GetDecision() {
+	case fenmarkv1.DecidePlanRequest_DECISION_APPROVE:
+		if plan.State != statepb.PlanState_PLAN_STATE_PROPOSED {
+			return nil, refuseUnsafe(advice.Advise("It is already running, so nothing needs to be done."), "plan %d does not wait for approval", plan.Id)
+		}
+		if r.GetVersion() != plan.Version {
+			return nil, refuseUnsafe(advice.AdviseApproval(plan), "plan %d is at version %d, not %d; review it again", plan.Id, plan.Version, r.GetVersion())
+		}
+		return withoutID(func() { w.leader.ApprovePlan(plan) }), nil
+	case fenmarkv1.DecidePlanRequest_DECISION_REJECT, fenmarkv1.DecidePlanRequest_DECISION_ABORT:
+		return withoutID(func() { w.leader.AbortPlan(plan, "cancelled by "+w.caller.Name) }), nil
+	}
+	return nil, refuseInvalid("decision is %v; expected approve, reject or abort", r.GetDecision())
+}
+
+func (w writer) probeSegment(r *fenmarkv1.ProbeSegmentRequest) (action, *fenmarkv1.Refusal) {
+	segment, refusal := w.findSegment(r.GetBus())
+	if refusal != nil {
+		return nil, refusal
+	}
+	sw, err := w.leader.FindProbeSwitch(segment)
+	if err != nil {
+		return nil, refuseUnsafe(w.advisor.AdviseOnRefusedProbe(segment), "%v", err)
+	}
+	return func() uint64 { return w.leader.Probe(sw) }, nil
+}
+
+func (w writer) markSwitch(r *fenmarkv1.MarkSwitchRequest) (action, *fenmarkv1.Refusal) {
+	sw, refusal := findElement(w.draft.Model.SwitchByID, "switch", r.GetSwitch())
+	switch mark := r.GetMark(); mark {
+	case fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD, fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_GOOD:
+		return withoutID(func() { w.leader.MarkIndicator(sw, mark == fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD) }), refusal
+	case fenmarkv1.MarkSwitchRequest_MARK_FIXED:
+		return withoutID(func() { w.leader.MarkFixed(sw) }), refusal
+	case fenmarkv1.MarkSwitchRequest_MARK_OPEN, fenmarkv1.MarkSwitchRequest_MARK_CLOSED:
+		if refusal == nil && w.draft.Model.Switches[sw].Remote {
+			refusal = refuseInvalid("switch %q has a controller, which reports its position", r.GetSwitch())
+		}
+		return withoutID(func() { w.leader.MarkPosition(sw, mark == fenmarkv1.MarkSwitchRequest_MARK_CLOSED) }), refusal
+	}
+	return nil, refuseInvalid("mark is %v; expected indicator-bad, indicator-good, fixed, open or closed", r.GetMark())
+}
