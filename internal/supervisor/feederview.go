@@ -5,12 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/switchio"
-
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 var switchKindNames = map[grid.SwitchKind]string{grid.Sectionalizer: "sectionalizer", grid.Recloser: "recloser", grid.Breaker: "breaker"}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/supervisor/contact"
-
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 )
 

@@ -27,8 +27,8 @@ type cabinet struct {
 	controllers *process
 }
 
-// The processes run in the fleet's directory. Relative paths keep a socket's
-// path within the kernel's limit of 107 bytes.
+// getSocketPath is relative to the fleet's directory, in which the processes run.
+// That keeps it within the kernel's limit of 107 bytes.
 func (c *cabinet) getSocketPath() string { return filepath.Join(socketDirectory, c.name) }
 func (c *cabinet) getKeyPath() string    { return filepath.Join(keyDirectory, c.name) }
 

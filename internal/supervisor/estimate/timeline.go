@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
 )

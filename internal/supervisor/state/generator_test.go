@@ -6,11 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/supervisor/estimate"
-	"fenmark.example/fenmark/internal/switchio"
-
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // generator makes random changes to a draft. Its choices depend only on the seed

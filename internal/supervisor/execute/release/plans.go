@@ -3,9 +3,8 @@ package release
 import (
 	"slices"
 
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
-
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"

@@ -3,9 +3,8 @@ package restore
 import (
 	"slices"
 
-	"fenmark.example/fenmark/internal/supervisor/estimate"
-
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/plan"
