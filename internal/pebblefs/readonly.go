@@ -1,4 +1,4 @@
-// Package pebblefs adapts the file system for the Pebble databases of a replica.
+// Package pebblefs adapts the file system and the logger for the Pebble databases of a replica.
 package pebblefs
 
 import (
