@@ -92,8 +92,6 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 	wait := (schedule.RoundTrip + schedule.BurstTime) << r.sentCount
 	if r.urgency < urgencyMove {
 		wait *= time.Duration(c.pacing.RoutineRetryFactor)
-	} else { // A full queue drops without priority, so a move must not back off as far as the reports that fill it.
-		wait = schedule.RoundTrip<<r.sentCount + schedule.BurstTime
 	}
 	if r.dueAt = Never; wait < schedule.Heartbeat {
 		r.dueAt = now + c.drawDelay(wait, wait*9/8)
