@@ -62,7 +62,7 @@ The row without yielding also broke promise 4 once.
   controllers and most segments have two or three, so few reports share a header. Once those reports are deferred, little is left to gather: the uplink stayed at 10.9 kbit/s. Gathering a whole feeder would take
   up to 20 hops, each with 30 ms and 5% loss, and was not built. Nor were gathered commands, since the commands of one round seldom go to neighbours.
 - **Announcing a new leader to every controller** (`ANNOUNCE`, ade253a). Without it the top 5% was 1.49 against 1.61 s on the reference radio, and 4.60 against 4.95 s at 19.2 kbit/s. Detours already reach another replica.
-- **Congestion feedback** (added in the commit "Stop copies and slow the retries while a collector queues" and removed in the next commit). The leader stopped copies and slowed the retries while a collector's reports arrived late. In full-size storms
+- **Congestion feedback** (added in ba79ed0 and removed in fdb9317). The leader stopped copies and slowed the retries while a collector's reports arrived late. In full-size storms
   from seed 7003, p99 went from 3.16 to 3.42 s at 64 kbit/s, from 7.60 to 7.39 s at 19.2 kbit/s (6 storms each), and from 5.19 to 5.17 s on the crowded collector (18 storms). Only p90 gained, by 6 to 9% in the last two.
 - Polls driven by operators' queries were not built.
 
@@ -84,17 +84,19 @@ The randomized simulation found that replayed probes all show the same gap, whic
 
 ## Result
 
-`fenmark bench WORKLOAD --mode simulate --runs 8 --seed 7001` at b0a9b4e, at full size (24 runs of `crowded-collector`).
+`fenmark bench WORKLOAD --mode simulate --runs 8 --seed 7001` at e6e76d9, at full size (24 runs of `crowded-collector`). No run stranded any load.
 
-| Workload | p50 | p99 | Second baseline's p99 | Unknown, worst run | Promise 4 broken | Stranded load |
+| Workload | p50 | p99 | Target | Second baseline's p99 | Unknown, worst run | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| `collector-19` | 1.38 | 7.57 | 38.5 | 14.8% | 5 | yes |
-| `collector-64` | 0.92 | 3.32, which misses 3 | 8.21 | 1.4% | 2 | yes |
-| `slow-mesh` | 1.68 | 4.88 | 12.86 | 0.9% | 1 | no |
-| `burst` | 0.83 | 2.78, which misses 2.5 | | 0.5% | 1 | yes |
-| `crowded-collector` | 0.85 | 4.31 | | 3.5% | 0 | no |
+| `collector-19` | 1.36 | 7.50 | 8 | 38.5 | 14.8% | 2 |
+| `collector-64` | 0.92 | 3.06 | 3, missed | 8.21 | 1.1% | 0 |
+| `slow-mesh` | 1.69 | 5.17 | 5, missed | 12.86 | 0.8% | 0 |
+| `burst` | 0.83 | 2.67 | 2.5, missed | | 0.5% | 0 |
+| `crowded-collector` | 0.86 | 4.42 | | | 3.3% | 0 |
 
-In eight of the nine violations a finished plan still showed as running. In the ninth it showed as applied too late.
+Both violations (seeds 7002 and 7003) are of promise 4: a plan showed as applied 5.1 and 5.7 s after its last step, where the audit allows 5 s. No report of the move arrived for 5 s,
+presumably because the collector's queue was full. Retrying such a report without doubling the burst time (2f51a03, removed in the next commit) still gave 2 violations in 48 storms, against 2 in 18.
+Retrying after half a burst time gave none in 18, but raised p99 from 7.78 to 8.38 s. This is open.
 
-Afterwards a controller stopped answering a repeat of a command that crosses its reply, and on a narrow collector it lets the result of a close be the reply. Over 6 storms from seed 7003,
+Since e8abea0 a controller does not answer a repeat of a command that crosses its reply, and on a narrow collector it lets the result of a close be the reply. Over 6 storms from seed 7003,
 the top 5% went from 2.84 to 2.70 s at 64 kbit/s and from 5.95 to 5.84 s at 19.2 kbit/s, which is close to the noise. It stays because it only removes datagrams.
