@@ -199,6 +199,13 @@ func (h *host) hasEvent(eventType string) bool {
 }
 
 func (h *host) reconcileReplicas() error {
+	var exits sync.WaitGroup // No kill waits for the exit of another replica.
+	for _, replica := range h.replicas {
+		if replica.killed {
+			exits.Go(replica.stopProcess)
+		}
+	}
+	exits.Wait()
 	for _, replica := range h.replicas {
 		if err := replica.reconcile(); err != nil {
 			return err
