@@ -126,7 +126,7 @@ func (e *Estimate) readReport(b *border, phase int) {
 	}
 	b.hasJustTripped = group.HasTripped || !b.Events[index].Closed && b.Events[index].Cause == switchio.CauseProtection && b.wasClosedWithin(index, e.getOverlapTime())
 	if !b.conducts {
-		b.hasFalseFlag = b.isFinal && b.Events[index].Passage != switchio.NoPassage && len(b.passages) == 0
+		b.hasFalseFlag = b.isFinal && group.Passage != switchio.NoPassage && !group.HasSag
 		return
 	}
 	b.hasSag, b.hasOpened, b.hasTripped = group.HasSag, group.HasOpened, group.HasTripped

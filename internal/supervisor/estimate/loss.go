@@ -56,6 +56,11 @@ func (b *border) startsAfter(l *loss) bool {
 	return l.phase != 0 && len(b.Events) > 0 && b.getPhase(0) >= l.phase
 }
 
+// isProvedWrong reports a flag at an open switch, or none at the switch whose trip caused the loss.
+func (b border) isProvedWrong() bool {
+	return b.hasFalseFlag || b.hasTripped && b.hasCutSupply && b.isFinal && !b.HasBadIndicator && len(b.passages) == 0
+}
+
 func (b border) mayHaveTripped() bool {
 	return b.hasJustTripped || b.device.IsProtective() && b.conducts && !b.isFinal
 }

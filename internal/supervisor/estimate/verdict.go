@@ -148,7 +148,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		l.finding.verdict = Pending
 	case hasEnded && len(l.finding.trippers) == 0:
 		l.finding.verdict = Doubtful
-	case !hasEnded && slices.ContainsFunc(l.borders, func(b border) bool { return b.hasFalseFlag }):
+	case !hasEnded && slices.ContainsFunc(l.borders, border.isProvedWrong):
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:
@@ -178,7 +178,7 @@ func isCutByUnseenTrip(boundary []*border) bool {
 // segments that switches with no controller join to that of l. It needs no hypothesis about other
 // indicators: one on the boundary that is wrong means that no fault here was shown.
 func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flow) bool {
-	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) || e.mayHaveBlownFuse(node) {
+	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) || e.mayHaveBlownFuse(node) || e.hasUnknownSupply(l) {
 		return true
 	}
 	if own.entryCount == 1 {
@@ -202,6 +202,15 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 	}
 	l.finding.trippers = trippers
 	return len(trippers) > 0
+}
+
+// hasUnknownSupply reports that no known position explains the supply before l, so that a person may have closed a switch that has not reported.
+func (e *Estimate) hasUnknownSupply(l *loss) bool {
+	if l.findPrevious() == nil || len(e.listSupplyPaths(l)) > 0 {
+		return false
+	}
+	lost, _ := e.collectZone(l, func(*border) bool { return true })
+	return containsBorder(lost, func(b border) bool { return b.device.Remote && !b.isReported && !b.conducts })
 }
 
 // isBehindIntactFuse reports, for a loss with one passage, that the nearest protective switch has no controller, and that another one tripped.
@@ -362,9 +371,7 @@ func (e *Estimate) isContradicted(l *loss) bool {
 	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.mayHaveTripped() })
 	return slices.ContainsFunc(trip, func(member *loss) bool {
 		_, boundary := e.collectZone(member, func(b *border) bool { return !b.device.Remote && !b.device.IsProtective() })
-		if slices.ContainsFunc(member.borders, func(b border) bool {
-			return b.hasFalseFlag || b.hasTripped && !b.HasBadIndicator && len(b.passages) == 0
-		}) {
+		if slices.ContainsFunc(member.borders, border.isProvedWrong) {
 			return true
 		}
 		f := e.countPassages(boundary)
