@@ -82,3 +82,4 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [undecidable](undecidable.md) | Another history as the only excuse for a dead segment, and what stays a violation. |
 | [audit-speed](audit-speed.md) | A path search that no longer gives up, and a million switches. |
 | [simulator-review](simulator-review.md) | The plant, the radio and the fuzzer's draws, read by a second reviewer. |
+| [estimator-oracle](estimator-oracle.md) | The estimator against enumerated histories and against the plant, and what that found. |

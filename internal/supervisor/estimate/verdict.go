@@ -229,10 +229,10 @@ func (e *Estimate) mayHaveTrippedNearest(l *loss, path []*border) bool {
 			return !b.isReported || b.hasTripped || b.isUnmatched || !b.isFinal
 		}
 	}
-	// The supply was cut at the end of the path, unless the records beyond it no longer reach back to the loss.
+	// The supply was cut at the end of the path, unless the loss was not followed beyond it, or the records there no longer reach back to it.
 	last := path[len(path)-1]
 	far := e.getSegment(last.getFarSegment())
-	return !last.hasCutSupply && (last.farPhase != 0 || far.phase == unmeasured || !e.isBefore(e.getPhaseStart(far, far.firstPhase), e.getLossStamp(l)))
+	return !last.hasCutSupply && (last.farPhase != 0 || !e.mayJoin(last.terminal) || far.phase == unmeasured || !e.isBefore(e.getPhaseStart(far, far.firstPhase), e.getLossStamp(l)))
 }
 
 // flow counts the passages of fault current through the boundary of a zone. Each trip whose

@@ -1,0 +1,50 @@
+# Checking the estimator against enumeration and against the plant
+
+The estimator answers promise 1 with closed forms. The auditor notices a wrong answer only when it leads to a wrong move, which
+took tens of thousands of seeds. Two checks, by a reviewer who had not written the estimator, look at the answers themselves.
+
+## The oracle
+
+A plain enumeration of 4 events on 5 segments would take roughly 300,000 histories for each network. Its limit on events would
+also cut histories out of a group, and so make correct refusals look needless. It was not built. Instead a seed draws only what the
+supervisor knows: the network, 8 steps, the silent switches and the sensing delays. Everything unseen is enumerated at each step:
+up to 3 faults, both orders of two trips, 2 defective indicators, grant opens and unanswered commands. Every group is compared,
+with all reports and with some missing, and the run goes on from one. Moves by hand, loops and stopped clocks are not modelled.
+
+Its first 300 seeds had 108 closes that the estimator allowed and some history forbade. Longer runs found the rarer kinds.
+
+| what was wrong | change |
+| --- | --- |
+| With two trips less than about 120 ms apart, an exit, a missing sag or a wrong flag of one cleared the fault of the other. | An exit counts only if the entries were counted, or no switch beyond it can have tripped. |
+| A switch that had just tripped counted as the cut of a supply that its far side no longer had. | The far side must be live. |
+| A loss did not pass a switch whose record has a gap. | It does. |
+| A recloser had sensed its trip but not yet its loss. Behind a silent switch, a line test was allowed. | Any unindicated boundary may be the entry. |
+| The controllers had begun to count passages, and the estimator still excluded those grant opens. | An exit rules out a grant open only against one entry. |
+| An unanswered open was taken as a trip, which refused line tests needlessly. | A sighting says whether it is a trip. |
+
+The first model let an indicator's defect begin between two trips 30 ms apart, and gave 2,070 such closes. Counting entries is then
+unsound, and every segment above a silent recloser would need a line test. So a defect is taken to last through one step.
+
+In 12,000 later seeds, with 5.2 million histories and 9.9 million closes, 1,880,238 closes were allowed and 3,703,978 rightly refused.
+The deliberate refusals were 3,406,717 in an indicated zone, 951,445 while reports were awaited, 5,133 onto a suspect of a failed test
+and 1,461 after lost events. Another 2,553 were needless, all with a silent switch or overlapping trips. Three closes were
+unsound, and **that case is open**: a fuse and its breaker trip 70 ms apart while both indicators above the fuse miss (`-oracle-seed 208305`).
+
+The changes from the first runs cost no time. Over 64 storms of 150 feeders, pooled p99 `restore_s` was 2.541 s before them and 2.547 s after.
+
+## The assertion
+
+`check/truth` compares the leader with the plant after every step, and takes 6% of a seed. An estimate must lag the plant, so a
+trip or a grant open counts only once the log holds that outage. It failed 15 of its first 6,000 seeds, none of which broke a promise.
+Most were the oracle's kinds. The others need more than the oracle models:
+
+- A segment behind a blown fuse was logged as live when its neighbour was restored. Only heartbeats contradicted that, so the outage left the log for good.
+- After a restart stopped log time, a supply path through a close in doubt was matched with a later trip, and preferred to the real one.
+- A loss was not followed through an unverified tie, and the end of that path counted as proof that nothing had tripped.
+- A loss that no known position explained cleared its segment, although a crew's close had yet to be reported.
+
+## Direct tests of the leader
+
+One fixture runs a replica against real controllers, and can replace a cabinet or overflow its events, neither of which `fuzz` draws.
+Writing it showed that an unanswered line test was forgotten when its switch came back without the events. The tests caught 28 of
+31 mutations, and 30 once two of them were tightened. The survivor drops the early wake-up after capacity is freed, which a periodic review replaces.
