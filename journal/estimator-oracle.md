@@ -25,7 +25,7 @@ Its first 300 seeds had 108 closes that the estimator allowed and some history f
 The first model let an indicator's defect begin between two trips 30 ms apart, and gave 2,070 such closes. Counting entries is then
 unsound, and every segment above a silent recloser would need a line test. So a defect is taken to last through one step.
 
-In 12,000 later seeds, with 5.2 million histories and 9.9 million closes, 1,880,238 closes were allowed and 3,703,978 rightly refused.
+In 12,000 later seeds, with 5.2 million histories and 10 million closes, 1,880,238 closes were allowed and 3,703,978 rightly refused.
 The deliberate refusals were 3,406,717 in an indicated zone, 951,445 while reports were awaited, 5,133 onto a suspect of a failed test
 and 1,461 after lost events. Another 2,553 were needless, all with a silent switch or overlapping trips. Three closes were
 unsound, and **that case is open**: a fuse and its breaker trip 70 ms apart while both indicators above the fuse miss (`-oracle-seed 208305`).

@@ -340,8 +340,9 @@ func (e *Estimate) mayHaveTrippedBeyond(exit *border) bool {
 	if exit.mayHaveTripped() || e.getFarLoss(exit) == nil {
 		return true
 	}
-	beyond, _ := e.collectZone(exit.far, func(b *border) bool { return b.index != exit.index })
-	return containsBorder(beyond, border.mayHaveTripped)
+	beyond, ends := e.collectZone(exit.far, func(b *border) bool { return b.index != exit.index })
+	// The events of a switch further out may have been compacted.
+	return containsBorder(beyond, border.mayHaveTripped) || slices.ContainsFunc(ends, func(b *border) bool { return b.index != exit.index })
 }
 
 func isUnindicated(b *border) bool { return !b.isIndicated() }
@@ -388,6 +389,6 @@ func (e *Estimate) mayHaveTwoTrips(l *loss) bool {
 		}
 	}
 	return containsBorder(lost, func(b border) bool {
-		return b.mayHaveTripped() && containsBorder(lost, func(other border) bool { return other.index != b.index && other.mayHaveTripped() })
+		return e.hasTwoPassages(b) || b.mayHaveTripped() && containsBorder(lost, func(other border) bool { return other.index != b.index && other.mayHaveTripped() })
 	})
 }
