@@ -3,7 +3,7 @@
 ## Problem
 
 The leader plans around a controller that has not answered a poll or a command for the longer of `minSilenceTimeout` and `silenceRoundTrips` round trips
-(`internal/supervisor/execute/settings.go`). A long timeout delays every restoration beside a dead radio. A short one takes a lost datagram for a dead radio,
+(`internal/supervisor/contact/silence.go`). A long timeout delays every restoration beside a dead radio. A short one takes a lost datagram for a dead radio,
 and opens switches further out than needed. The timeout decides only what to wait for.
 
 ## Measurements

@@ -15,20 +15,20 @@ import (
 // Each answer costs the leader's event loop a search. So the leader is asked about few segments
 // at a time, and not about those that automation has had no time to restore.
 const (
-	maxQuestions  = 16
-	questionDelay = 3 * time.Second
-	// recheckDelay puts off a question about a segment for which the log already shows a cause.
+	maxQueries = 16
+	queryDelay = 3 * time.Second
+	// recheckDelay delays a query about a segment for which the log already shows a cause.
 	recheckDelay = 10 * time.Second
 )
 
-// question identifies a dead segment and what the log says about it, so that an answer ends with either.
-type question struct {
+// leaderQuery identifies a dead segment and what the log says about it, so that an answer ends with either.
+type leaderQuery struct {
 	segment, loggedDetail string
 	deadSinceMS           int64
 }
 
-func buildQuestion(current *state.State, segment grid.SegmentIndex, logged advice.Reason) question {
-	return question{current.Model.SegmentID(segment), logged.Detail, current.Segment(segment).DeadSinceWallMs}
+func buildLeaderQuery(current *state.State, segment grid.SegmentIndex, logged advice.Reason) leaderQuery {
+	return leaderQuery{current.Model.SegmentID(segment), logged.Detail, current.Segment(segment).DeadSinceWallMs}
 }
 
 type leaderAnswer struct {
@@ -37,32 +37,32 @@ type leaderAnswer struct {
 }
 
 // leaderAnswers holds the causes that only the leader knows, such as a limit that binds.
-type leaderAnswers map[question]leaderAnswer
+type leaderAnswers map[leaderQuery]leaderAnswer
 
-func (answers leaderAnswers) getDueTime(q question) time.Time {
+func (answers leaderAnswers) getDueTime(q leaderQuery) time.Time {
 	if q.loggedDetail != "" {
 		return answers[q].answeredAt.Add(recheckDelay)
 	}
 	return answers[q].answeredAt
 }
 
-// askLeader returns the previous answers that still apply, with the most overdue ones renewed.
-func (s *Service) askLeader(ctx context.Context, previous leaderAnswers) (leaderAnswers, error) {
+// queryLeader returns the previous answers that still apply, with the most overdue ones renewed.
+func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (leaderAnswers, error) {
 	links, err := s.getLinks(ctx)
 	if err != nil {
 		return previous, err
 	}
 	now, answers := time.Now(), leaderAnswers{}
-	var due []question
+	var due []leaderQuery
 	s.recorder.ReadState(func(current *state.State) {
 		advisor := links.newAdvisor(current)
 		for _, segment := range current.DeadSegments() {
 			logged := advisor.ExplainSegment(segment)
-			q := buildQuestion(current, segment, logged)
+			q := buildLeaderQuery(current, segment, logged)
 			if answer, ok := previous[q]; ok {
 				answers[q] = answer
 			}
-			if logged.NeedsLeader && now.Sub(time.UnixMilli(q.deadSinceMS)).Abs() > questionDelay && now.After(previous.getDueTime(q)) {
+			if logged.NeedsLeader && now.Sub(time.UnixMilli(q.deadSinceMS)).Abs() > queryDelay && now.After(previous.getDueTime(q)) {
 				due = append(due, q)
 			}
 		}
@@ -70,9 +70,9 @@ func (s *Service) askLeader(ctx context.Context, previous leaderAnswers) (leader
 	if len(due) == 0 {
 		return answers, nil
 	}
-	slices.SortStableFunc(due, func(a, b question) int { return previous.getDueTime(a).Compare(previous.getDueTime(b)) })
+	slices.SortStableFunc(due, func(a, b leaderQuery) int { return previous.getDueTime(a).Compare(previous.getDueTime(b)) })
 	request := &fenmarkv1.ListOutagesRequest{}
-	for _, q := range due[:min(len(due), maxQuestions)] {
+	for _, q := range due[:min(len(due), maxQueries)] {
 		request.Buses = append(request.Buses, q.segment)
 	}
 	cluster, err := s.describeCluster(ctx)

@@ -91,7 +91,7 @@ func (s surveyor) groupDeadSegments() (rows []*outageRow) {
 			continue
 		}
 		reason := s.advisor.ExplainSegment(segment)
-		if answer, ok := s.answers[buildQuestion(s.current, segment, reason)]; ok {
+		if answer, ok := s.answers[buildLeaderQuery(s.current, segment, reason)]; ok {
 			reason = s.advisor.CompleteReason(segment, reason, answer.reason)
 		}
 		key := rowKey{s.model.Segments[segment].Feeder, s.current.Segment(segment).Incident, reason.Detail}

@@ -59,7 +59,7 @@ func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 		// The alarms are correct without these two, so a failure or a delay leaves them out.
 		optional, cancel := context.WithTimeout(ctx, optionalInputTimeout)
 		defer cancel()
-		input.answers, _ = s.answers.getValue(optional, s.askLeader)
+		input.answers, _ = s.answers.getValue(optional, s.queryLeader)
 		input.ranking, _ = s.ranking.getValue(optional, s.rankRepairs)
 		if s.host.ListAlarms != nil {
 			input.hostAlarms = s.host.ListAlarms()

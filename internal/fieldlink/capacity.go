@@ -39,6 +39,6 @@ func ChooseHeartbeat(controllerCount int, byteTime, roundTrip time.Duration) tim
 // GetMaxDeferral returns how long a controller may defer a report that no restoration needs.
 // It is 0 if a burst takes no longer than the isolating opens, since it then delays nothing.
 func GetMaxDeferral(burstTime time.Duration) time.Duration {
-	const harmlessBurstTime, factor = 100 * time.Millisecond, 10
-	return factor * max(burstTime-harmlessBurstTime, 0)
+	const negligibleBurstTime, factor = 100 * time.Millisecond, 10
+	return factor * max(burstTime-negligibleBurstTime, 0)
 }

@@ -118,16 +118,16 @@ func (c *fieldCheck) reviewLinks() {
 	c.ownScore = score
 }
 
-// judgeLink updates the verdict on the link of replica. It returns its highest score, and the reachable rival that gives it.
+// judgeLink updates the verdict on the link of replica. It returns its highest score, and the reachable peer that gives it.
 func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, best int) {
-	isSound, rivals := false, c.relay.getReachableMask()&^(1<<replica)
-	for rival := range c.config.Count {
-		if rivals&(1<<rival) == 0 || c.health.peers[rival].GetDiskFull() {
+	isSound, peers := false, c.relay.getReachableMask()&^(1<<replica)
+	for peer := range c.config.Count {
+		if peers&(1<<peer) == 0 || c.health.peers[peer].GetDiskFull() {
 			continue
 		}
-		isSound = isSound || c.history.IsLinkSound(replica, rival, c.now-c.getReplyTimeout()-followerAllowance)
-		if score := c.history.ScoreLink(replica, rival, overdueAt); score > highest {
-			highest, best = score, rival
+		isSound = isSound || c.history.IsLinkSound(replica, peer, c.now-c.getReplyTimeout()-followerAllowance)
+		if score := c.history.ScoreLink(replica, peer, overdueAt); score > highest {
+			highest, best = score, peer
 		}
 	}
 	if highest >= linkscore.Impaired {

@@ -25,7 +25,7 @@ type intakeShard struct {
 	// urgent and routine are to be relayed. incomplete holds the addresses of the reports that lacked a base.
 	urgent, routine fieldlink.ReportBatch
 	incomplete      []uint32
-	// witnesses holds those that may be news to the replication layer.
+	// witnesses holds those that may be new to the replication layer.
 	witnesses                   []witness
 	replayedCount, invalidCount int
 	_                           cpu.CacheLinePad

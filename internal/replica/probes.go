@@ -71,7 +71,7 @@ func (p *prober) startProbe() {
 	p.roundTrip += (p.supervisor.Links.RoundTrip(sw) - p.roundTrip) / time.Duration(min(len(p.history)+1, 16))
 	address, asked := uint32(p.Model().GetAddress(sw)), p.health.getListenerMask()
 	p.byteTime = p.supervisor.Links.GetByteTime(sw, p.config.Settings.CollectorKbitS)
-	p.sendProbe(linkscore.Probe{Sequence: p.drawCount, Address: address, Asked: asked})
+	p.sendProbe(linkscore.Probe{Sequence: p.drawCount, Address: address, Polled: asked})
 	p.sendToPeers(asked, kindProbes, &relaypb.Probes{Term: p.term, Sequences: []uint64{p.drawCount}, Addresses: []uint32{address}})
 }
 

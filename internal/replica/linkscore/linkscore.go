@@ -7,12 +7,12 @@ package linkscore
 
 import "time"
 
-// What a probe adds to the score of a link against that of a rival. Against a rival on the
+// What a probe adds to the score of a link against that of a peer. Against a peer on the
 // reference radio, the sum rises if the link loses more than about 45% of the remaining exchanges.
 const (
-	onlyRivalAnswered = 2
-	bothAnswered      = -1
-	onlyLinkAnswered  = -6
+	onlyPeerAnswered = 2
+	bothAnswered     = -1
+	onlyLinkAnswered = -6
 )
 
 const (
@@ -31,8 +31,8 @@ type Probe struct {
 	Sequence uint64
 	Address  uint32
 	SentAt   time.Duration
-	// Bit i of Asked is set if replica i was asked to poll, and of Answered if it got a reply.
-	Asked, Answered uint32
+	// Bit i of Polled is set if replica i was asked to poll, and of Answered if it got a reply.
+	Polled, Answered uint32
 }
 
 // History holds the newest probes, oldest first.
@@ -51,25 +51,25 @@ func (h History) FindProbe(since time.Duration, matches func(*Probe) bool) *Prob
 	return nil
 }
 
-// getWeight returns what the probe adds to the score of the link of replica against that of rival.
-func (p *Probe) getWeight(replica, rival int) int {
-	own, other := uint32(1)<<replica, uint32(1)<<rival
+// getWeight returns what the probe adds to the score of the link of replica against that of peer.
+func (p *Probe) getWeight(replica, peer int) int {
+	own, other := uint32(1)<<replica, uint32(1)<<peer
 	switch answered := p.Answered & (own | other); {
 	case answered == own|other:
 		return bothAnswered
 	case answered == own:
 		return onlyLinkAnswered
-	case answered == other && p.Asked&own != 0:
-		return onlyRivalAnswered
+	case answered == other && p.Polled&own != 0:
+		return onlyPeerAnswered
 	}
 	return 0
 }
 
-// ScoreLink returns the score of the link of replica against that of rival: the highest sum of any run of
+// ScoreLink returns the score of the link of replica against that of peer: the highest sum of any run of
 // the newest probes. A probe sent after overdueAt may still be answered, so it does not count against the link.
-func (h History) ScoreLink(replica, rival int, overdueAt time.Duration) (score int) {
+func (h History) ScoreLink(replica, peer int, overdueAt time.Duration) (score int) {
 	for i, sum := len(h)-1, 0; i >= 0 && sum > -Impaired; i-- {
-		if weight := h[i].getWeight(replica, rival); weight < 0 || h[i].SentAt <= overdueAt {
+		if weight := h[i].getWeight(replica, peer); weight < 0 || h[i].SentAt <= overdueAt {
 			sum += weight
 			score = max(score, sum)
 		}
@@ -78,11 +78,11 @@ func (h History) ScoreLink(replica, rival int, overdueAt time.Duration) (score i
 }
 
 // IsLinkSound reports that the newest probes sent by overdueAt sum to the sound limit.
-func (h History) IsLinkSound(replica, rival int, overdueAt time.Duration) bool {
+func (h History) IsLinkSound(replica, peer int, overdueAt time.Duration) bool {
 	sum := 0
 	for i := len(h) - 1; i >= 0 && sum > sound && sum < Suspect; i-- {
 		if h[i].SentAt <= overdueAt {
-			sum += h[i].getWeight(replica, rival)
+			sum += h[i].getWeight(replica, peer)
 		}
 	}
 	return sum <= sound

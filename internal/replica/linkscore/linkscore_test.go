@@ -12,7 +12,7 @@ func countProbesUntilImpaired(seed uint64, success [2]float64, silentShare float
 	var history History
 	random := rand.New(rand.NewPCG(seed, 0))
 	for count := range limit {
-		probe, isSilent := Probe{Asked: 0b11}, random.Float64() < silentShare
+		probe, isSilent := Probe{Polled: 0b11}, random.Float64() < silentShare
 		for replica, probability := range success {
 			if random.Float64() < probability && !isSilent {
 				probe.Answered |= 1 << replica
@@ -55,30 +55,30 @@ func TestWorseLinkIsImpaired(t *testing.T) {
 }
 
 func TestOnlyOverdueProbesThatWereRequestedCountAgainstALink(t *testing.T) {
-	history := History{{Asked: 0b10, Answered: 0b10}, {Asked: 0b11, Answered: 0b10}, {Asked: 0b11, Answered: 0b10, SentAt: time.Second}}
-	if score := history.ScoreLink(0, 1, 0); score != onlyRivalAnswered {
-		t.Errorf("score is %d, expected %d", score, onlyRivalAnswered)
+	history := History{{Polled: 0b10, Answered: 0b10}, {Polled: 0b11, Answered: 0b10}, {Polled: 0b11, Answered: 0b10, SentAt: time.Second}}
+	if score := history.ScoreLink(0, 1, 0); score != onlyPeerAnswered {
+		t.Errorf("score is %d, expected %d", score, onlyPeerAnswered)
 	}
 }
 
 func TestRepairedLinkBecomesSound(t *testing.T) {
 	var history History
 	for range capacity {
-		history.AddProbe(Probe{Asked: 0b11, Answered: 0b10})
+		history.AddProbe(Probe{Polled: 0b11, Answered: 0b10})
 	}
 	for range -sound {
 		if history.IsLinkSound(0, 1, 0) {
 			t.Fatal("the link is sound too early")
 		}
-		history.AddProbe(Probe{Asked: 0b11, Answered: 0b11})
+		history.AddProbe(Probe{Polled: 0b11, Answered: 0b11})
 	}
 	if !history.IsLinkSound(0, 1, 0) {
 		t.Error("the link is not sound")
 	}
 	for range 5 {
-		history.AddProbe(Probe{Asked: 0b11, Answered: 0b10})
+		history.AddProbe(Probe{Polled: 0b11, Answered: 0b10})
 	}
-	if score := history.ScoreLink(0, 1, 0); score != 5*onlyRivalAnswered {
-		t.Errorf("score is %d after five more losses, expected %d", score, 5*onlyRivalAnswered)
+	if score := history.ScoreLink(0, 1, 0); score != 5*onlyPeerAnswered {
+		t.Errorf("score is %d after five more losses, expected %d", score, 5*onlyPeerAnswered)
 	}
 }

@@ -17,12 +17,12 @@ func dropToSectionalizer(_, to fieldlink.Address) bool {
 	return to == fieldlink.ControllerAddress(int(sectionalizer))
 }
 
-func TestUnchangedHeartbeatsAreNoNewsAndSeldomAnswered(t *testing.T) {
+func TestUnchangedHeartbeatsCauseNoUpdateAndFewReplies(t *testing.T) {
 	f := startFixture(t, removeDelayTail)
 	f.advanceTime(time.Minute)
 	heartbeatCount := 3 * int(time.Minute/f.getCollector(breaker).heartbeat)
-	if f.newsCount != 0 || len(f.sent) == 0 || len(f.sent) > heartbeatCount/2 {
-		t.Errorf("%d heartbeats gave %d news and %d messages, expected no news and at most half as many messages", heartbeatCount, f.newsCount, len(f.sent))
+	if f.updateCount != 0 || len(f.sent) == 0 || len(f.sent) > heartbeatCount/2 {
+		t.Errorf("%d heartbeats gave %d updates and %d messages, expected no update and at most half as many messages", heartbeatCount, f.updateCount, len(f.sent))
 	}
 	if f.expectSilence(manualTie, true); !f.IsReady(breaker, 0) {
 		t.Error("the breaker is not ready")
@@ -114,10 +114,10 @@ func TestFailedDownlinkIsSilenceUntilItWorksAgain(t *testing.T) {
 	f.expectSilence(sectionalizer, true)
 	f.advanceTime(10 * time.Second)
 	f.expectSilence(sectionalizer, true)
-	f.isDropped, f.newsCount = nil, 0
+	f.isDropped, f.updateCount = nil, 0
 	f.advanceTime(f.GetHeartbeatTimeout(sectionalizer))
-	if f.expectSilence(sectionalizer, false); f.newsCount == 0 {
-		t.Error("the end of the silence was no news")
+	if f.expectSilence(sectionalizer, false); f.updateCount == 0 {
+		t.Error("the end of the silence was no update")
 	}
 }
 

@@ -43,7 +43,7 @@ type fixture struct {
 	// isDropped, if set, loses the datagrams of a link.
 	isDropped    func(from, to fieldlink.Address) bool
 	isLogStalled bool
-	newsCount    int
+	updateCount  int
 	sent         []fieldlink.Downlink
 }
 
@@ -79,7 +79,7 @@ func startFixture(t *testing.T, change func(*scenario.Radio)) *fixture {
 		Counters: map[string]uint64{}, Logger: slog.New(slog.DiscardHandler), Term: 1,
 	}, 0)
 	f.advanceTime(10 * time.Second)
-	f.newsCount, f.sent = 0, nil
+	f.updateCount, f.sent = 0, nil
 	return f
 }
 
@@ -147,7 +147,7 @@ func (f *fixture) receiveDatagram(data []byte) {
 
 func (f *fixture) runLeader() {
 	for _, sw := range f.Begin(f.clock, f.Committed.Version) {
-		f.newsCount++
+		f.updateCount++
 		link, record := f.Links.Link(sw), f.Draft.Switch(sw)
 		if link.IsHeard() && record.Cabinet != link.Status.Cabinet {
 			record.Cabinet, record.Sequence = link.Status.Cabinet, link.Status.Sequence

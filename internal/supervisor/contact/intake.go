@@ -31,7 +31,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	}
 	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getHeartbeatGap(sw)
 	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil || record.Unverified || record.Inferred != nil {
-		m.addNews(sw)
+		m.addUpdate(sw)
 	}
 	c.wasRequested = c.isRequested
 	if link.Flags.Has(fieldlink.FlagWitnessSaved) {
@@ -44,7 +44,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		m.updateBandwidth(sw)
 	}
 	if hasChanged && c.isRequested && !c.isSilent && record.Pending == nil && !c.needsWitness {
-		c.askedAt = state.Never // The awaited report has come, whether or not the poll has.
+		c.firstAttemptAt = state.Never // The awaited report has come, whether or not the poll has.
 	}
 	m.checkAnswer(sw)
 	m.observeAcceptance(sw)
@@ -54,8 +54,8 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	m.answerStatus(sw, flags)
 }
 
-// IsNewsAwaited reports that the news of sw in the last Begin is a requested status, or a change of its silence.
-func (m *Manager) IsNewsAwaited(sw grid.SwitchIndex) bool {
+// IsUpdateAwaited reports that the update of sw in the last Begin is a requested status, or a change of its silence.
+func (m *Manager) IsUpdateAwaited(sw grid.SwitchIndex) bool {
 	return m.contacts[sw].wasRequested || m.contacts[sw].silentSince == m.now
 }
 
@@ -67,14 +67,14 @@ func (m *Manager) hasReceived(sw grid.SwitchIndex, sentAt time.Duration) bool {
 // checkAnswer ends the polling if the status answers a poll or a command, or has come before the first.
 func (m *Manager) checkAnswer(sw grid.SwitchIndex) {
 	c := &m.contacts[sw]
-	if c.askedAt != state.Never {
-		if !m.hasReceived(sw, max(c.askedAt, m.now-m.getMaxAnswerDelay(sw))) {
+	if c.firstAttemptAt != state.Never {
+		if !m.hasReceived(sw, max(c.firstAttemptAt, m.now-m.getMaxAnswerDelay(sw))) {
 			return
 		}
 		m.observeCollectorAnswer(sw)
 		m.setSilent(sw, false)
 	}
-	c.askedAt, c.askCount = state.Never, 0
+	c.firstAttemptAt, c.attemptCount = state.Never, 0
 	c.isRequested, c.isPolling, c.isUrgent = false, false, false
 }
 

@@ -59,11 +59,11 @@ type Config struct {
 
 // contact is the exchange with one controller.
 type contact struct {
-	// sentAt is when the last message left, and askedAt when the oldest unanswered poll or command did. Each may be state.Never.
-	sentAt, askedAt time.Duration
+	// sentAt is when the last message left, and firstAttemptAt when the oldest unanswered poll or command did. Each may be state.Never.
+	sentAt, firstAttemptAt time.Duration
 	// changeCount is the link's ChangeCount that the leader has been told of.
 	changeCount uint32
-	// isRequested makes the next status news. isPolling has polls sent until one is answered.
+	// isRequested makes the next status an update. isPolling has polls sent until one is answered.
 	isRequested, isPolling bool
 	// wasRequested is isRequested as of the newest status.
 	wasRequested bool
@@ -73,18 +73,18 @@ type contact struct {
 	needsAnswer bool
 	// needsWitness makes polls ask for a saved witness.
 	needsWitness bool
-	// isReceived, hasNews and isDue mark membership of the Manager's lists.
-	isReceived, hasNews, isDue bool
+	// isReceived, hasUpdate and isDue mark membership of the Manager's lists.
+	isReceived, hasUpdate, isDue bool
 	// flags accumulates those of the reports since the last Begin.
 	flags fieldlink.Flags
 	// priority is the collector's queue that holds the contact, or priorityNone.
 	priority priority
-	// askCount counts the polls or the copies of a command since the last answer.
-	askCount int32
-	// askAt is when the next of them is due, and timerAt is the contact's earliest entry in the timers.
-	askAt, timerAt time.Duration
-	silentSince    time.Duration
-	// lastCountedAt is when the last of the first minAskCount attempts was sent.
+	// attemptCount counts the polls or the copies of a command since the last answer.
+	attemptCount int32
+	// nextAttemptAt is when the next of them is due, and timerAt is the contact's earliest entry in the timers.
+	nextAttemptAt, timerAt time.Duration
+	silentSince            time.Duration
+	// lastCountedAt is when the last of the first minAttemptCount attempts was sent.
 	lastCountedAt time.Duration
 	// A silent controller is asked often until neededUntil.
 	neededUntil time.Duration
@@ -116,8 +116,8 @@ type Manager struct {
 	sweepStart int
 	collectors []collector // by substation
 	shards     []shard
-	// news joins those of the shards.
-	news          []grid.SwitchIndex
+	// updates joins those of the shards.
+	updates       []grid.SwitchIndex
 	witnessRounds witnessRounds
 }
 
@@ -145,7 +145,7 @@ func NewManager(config Config, now time.Duration) *Manager {
 func (m *Manager) startContact(sw grid.SwitchIndex) {
 	m.discardUnprovedCabinet(sw)
 	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
-	*c = contact{sentAt: state.Never, askedAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
+	*c = contact{sentAt: state.Never, firstAttemptAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
 	m.overdueAt[sw] = m.now + m.getHeartbeatGap(sw)
 	switch {
 	case !m.Model.Switches[sw].Remote:
@@ -153,7 +153,7 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	case link.IsHeard():
 		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
-			m.addNews(sw)
+			m.addUpdate(sw)
 			m.markDue(sw)
 		}
 	case record.Pending != nil:
@@ -196,15 +196,15 @@ func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
 	m.minMatch = minMatch
 	m.runShards(func(s *shard) int { return len(s.received) }, (*Manager).beginShard)
 	m.pollOverdueHeartbeats()
-	m.news = m.news[:0]
+	m.updates = m.updates[:0]
 	for index := range m.shards {
 		s := &m.shards[index]
-		m.news, s.news = append(m.news, s.news...), s.news[:0]
+		m.updates, s.updates = append(m.updates, s.updates...), s.updates[:0]
 	}
-	for _, sw := range m.news {
-		m.contacts[sw].hasNews = false
+	for _, sw := range m.updates {
+		m.contacts[sw].hasUpdate = false
 	}
-	return m.news
+	return m.updates
 }
 
 // SetTime takes the place of Begin before a Flush that follows only commits.
@@ -229,7 +229,7 @@ func (m *Manager) NextDeadline() time.Duration {
 	deadline := min(m.sweepAt, m.witnessRounds.getDeadline())
 	for index := range m.shards {
 		s := &m.shards[index]
-		if len(s.received)+len(s.news)+len(s.due) > 0 {
+		if len(s.received)+len(s.updates)+len(s.due) > 0 {
 			return m.now
 		}
 		deadline = min(deadline, s.timers.getDeadline(), s.drainAt)
@@ -237,10 +237,10 @@ func (m *Manager) NextDeadline() time.Duration {
 	return deadline
 }
 
-func (m *Manager) addNews(sw grid.SwitchIndex) {
-	if c := &m.contacts[sw]; !c.hasNews {
+func (m *Manager) addUpdate(sw grid.SwitchIndex) {
+	if c := &m.contacts[sw]; !c.hasUpdate {
 		s := m.getShard(sw)
-		c.hasNews, s.news = true, append(s.news, sw)
+		c.hasUpdate, s.updates = true, append(s.updates, sw)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 // neededTime is how long after a request or a release a silent controller is asked often.
 const neededTime = 3 * time.Second
 
-// RequestStatus makes the next status of sw news, and polls after delay unless one arrives first. It is idempotent.
+// RequestStatus makes the next status of sw an update, and polls after delay unless one arrives first. It is idempotent.
 func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrgent bool) {
 	c := &m.contacts[sw]
 	if !c.isRequested || isUrgent && !c.isUrgent {
@@ -27,7 +27,7 @@ func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrge
 // With a maxContactAge of 0, it is enough that no heartbeat is overdue and that no message is known to be lost.
 func (m *Manager) IsReady(sw grid.SwitchIndex, maxContactAge time.Duration) bool {
 	c, link := &m.contacts[sw], m.Links.Link(sw)
-	isAnswering := c.askedAt == state.Never || m.now-c.askedAt < m.getReplyTimeout(sw)
+	isAnswering := c.firstAttemptAt == state.Never || m.now-c.firstAttemptAt < m.getReplyTimeout(sw)
 	if maxContactAge != 0 {
 		isAnswering = m.now-link.ContactAt < maxContactAge+m.inputDelay
 	}
@@ -44,7 +44,7 @@ func (m *Manager) HandleRelease(sw grid.SwitchIndex) { m.markDue(sw) }
 // CancelCommand has the controller consume the epoch of the pending command, unless its mechanism has started. It is idempotent.
 func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
 	if c, pending := &m.contacts[sw], m.Draft.Switch(sw).Pending; pending != nil && c.cancelledEpoch != pending.Epoch {
-		c.cancelledEpoch, c.askAt = pending.Epoch, m.now
+		c.cancelledEpoch, c.nextAttemptAt = pending.Epoch, m.now
 		m.markDue(sw)
 	}
 }
@@ -53,8 +53,8 @@ func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
 func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
 	c := &m.contacts[sw]
 	isIdle := !c.isPolling && m.Draft.Switch(sw).Pending == nil
-	if c.askedAt == state.Never && (isIdle || m.now+delay < c.askAt && !c.isAccepted) {
-		c.askAt = m.now + delay
+	if c.firstAttemptAt == state.Never && (isIdle || m.now+delay < c.nextAttemptAt && !c.isAccepted) {
+		c.nextAttemptAt = m.now + delay
 	} else if c.isPolling {
 		return
 	}
@@ -70,7 +70,7 @@ func (m *Manager) getSendableCommand(sw grid.SwitchIndex) *statepb.Command {
 		return nil
 	}
 	if pending.Epoch != c.epoch {
-		c.epoch, c.isAccepted, c.askAt, c.askCount, c.neededUntil = pending.Epoch, false, m.now, 0, m.now+neededTime
+		c.epoch, c.isAccepted, c.nextAttemptAt, c.attemptCount, c.neededUntil = pending.Epoch, false, m.now, 0, m.now+neededTime
 	}
 	return pending
 }
@@ -86,7 +86,7 @@ func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
 	if pending.Close {
 		travelTime = m.Model.Switches[sw].GetCloseTime(m.Settings.CloseTime)
 	}
-	c.isAccepted, c.askAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)
+	c.isAccepted, c.nextAttemptAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)
 	m.markDue(sw)
 }
 
@@ -105,22 +105,22 @@ func (m *Manager) serviceContact(sw grid.SwitchIndex) {
 	switch {
 	case !hasCommand && !c.isPolling:
 		if !c.isSilent {
-			c.askedAt, c.askCount = state.Never, 0
+			c.firstAttemptAt, c.attemptCount = state.Never, 0
 		}
 		return
-	case m.now < c.askAt:
-		m.scheduleContact(sw, c.askAt)
+	case m.now < c.nextAttemptAt:
+		m.scheduleContact(sw, c.nextAttemptAt)
 	default:
-		m.queueMessage(sw, c.getAskPriority(hasCommand))
+		m.queueMessage(sw, c.getAttemptPriority(hasCommand))
 	}
 	m.scheduleContact(sw, m.getSilenceDeadline(sw))
 }
 
-func (c *contact) getAskPriority(hasCommand bool) priority {
+func (c *contact) getAttemptPriority(hasCommand bool) priority {
 	switch {
 	case c.isSilent:
 		return prioritySilentPoll
-	case hasCommand && c.askCount == 0 && !c.isAccepted:
+	case hasCommand && c.attemptCount == 0 && !c.isAccepted:
 		return priorityCommand
 	case hasCommand || c.isUrgent:
 		return priorityUrgentPoll

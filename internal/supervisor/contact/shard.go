@@ -14,8 +14,8 @@ import (
 // shard holds the pending work of the substations of one telemetry shard. While the shards run
 // concurrently, each changes only itself and its own contacts and collectors.
 type shard struct {
-	received, news, due []grid.SwitchIndex
-	timers              timerHeap
+	received, updates, due []grid.SwitchIndex
+	timers                 timerHeap
 	// busyCollectors have queued messages, of which the first is due at drainAt.
 	busyCollectors []*collector
 	drainAt        time.Duration

@@ -14,8 +14,8 @@ const (
 	// The silence timeout is the longer of these, plus one and a half burst times.
 	minSilenceTimeout = 400 * time.Millisecond
 	silenceRoundTrips = 2
-	// It also takes minAskCount attempts, the last of them a round trip ago.
-	minAskCount = 3
+	// It also takes minAttemptCount attempts, the last of them a round trip ago.
+	minAttemptCount = 3
 	// maxAnswerDelay is the slowest answer that shows a usable link, unless the silence timeout is longer.
 	maxAnswerDelay = 1500 * time.Millisecond
 
@@ -62,10 +62,10 @@ func (m *Manager) getMaxAnswerDelay(sw grid.SwitchIndex) time.Duration {
 // getSilenceDeadline returns when the controller becomes silent unless it answers, or noDeadline.
 func (m *Manager) getSilenceDeadline(sw grid.SwitchIndex) time.Duration {
 	c := &m.contacts[sw]
-	if c.askCount < minAskCount || c.isSilent {
+	if c.attemptCount < minAttemptCount || c.isSilent {
 		return noDeadline
 	}
-	return max(max(c.askedAt, m.resumedAt)+m.getSilenceTimeout(sw), c.lastCountedAt+m.Links.RoundTrip(sw)+m.GetBurstTime(sw)+m.inputDelay)
+	return max(max(c.firstAttemptAt, m.resumedAt)+m.getSilenceTimeout(sw), c.lastCountedAt+m.Links.RoundTrip(sw)+m.GetBurstTime(sw)+m.inputDelay)
 }
 
 func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
@@ -73,7 +73,7 @@ func (m *Manager) setSilent(sw grid.SwitchIndex, isSilent bool) {
 	if c.isSilent == isSilent {
 		return
 	}
-	m.addNews(sw)
+	m.addUpdate(sw)
 	if c.isSilent, c.silentSince = isSilent, m.now; isSilent {
 		m.getShard(sw).silenceCount++
 		m.getCollector(sw).silentCount++
@@ -92,7 +92,7 @@ func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
 	}
 	for _, other := range m.Model.Substations[m.Model.Switches[sw].Substation].Switches {
 		if c := &m.contacts[other]; c.isSilent && m.Model.Switches[other].Remote {
-			c.askedAt, c.askCount, c.askAt, m.overdueAt[other] = state.Never, 0, m.now, m.now+m.getHeartbeatGap(other)
+			c.firstAttemptAt, c.attemptCount, c.nextAttemptAt, m.overdueAt[other] = state.Never, 0, m.now, m.now+m.getHeartbeatGap(other)
 			m.setSilent(other, false)
 			m.markDue(other)
 		}

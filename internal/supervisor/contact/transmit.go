@@ -15,34 +15,34 @@ const (
 	// Typical sizes on the air: of any message, and what a command adds.
 	downlinkBytes = 62
 	commandBytes  = 12
-	// A command or an urgent poll is repeated after half a round trip, or minAskInterval if that is longer, plus most of a burst time.
-	minAskInterval = 60 * time.Millisecond
-	// A silent controller that is needed is asked every silentAskInterval.
-	silentAskInterval = 200 * time.Millisecond
+	// A command or an urgent poll is repeated after half a round trip, or minAttemptInterval if that is longer, plus most of a burst time.
+	minAttemptInterval = 60 * time.Millisecond
+	// A silent controller that is needed is asked every silentAttemptInterval.
+	silentAttemptInterval = 200 * time.Millisecond
 )
 
 // sendMessage sends one message with all that is due to the controller of sw.
 func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	c, collector, command := &m.contacts[sw], m.getCollector(sw), m.getSendableCommand(sw)
-	isAsking := (command != nil || c.isPolling) && m.now >= c.askAt || c.isSilent && c.needsAnswer
-	if !isAsking && !c.needsAnswer {
+	isAttemptDue := (command != nil || c.isPolling) && m.now >= c.nextAttemptAt || c.isSilent && c.needsAnswer
+	if !isAttemptDue && !c.needsAnswer {
 		return
 	}
-	s, isFirstCopy := m.getShard(sw), isAsking && command != nil && c.askCount == 0 && !c.isAccepted
+	s, isFirstCopy := m.getShard(sw), isAttemptDue && command != nil && c.attemptCount == 0 && !c.isAccepted
 	message, byteCount := &s.message, downlinkBytes
 	*message = fieldlink.Downlink{}
-	if isAsking && command != nil {
+	if isAttemptDue && command != nil {
 		message.Command, byteCount = encodeCommand(command, c.cancelledEpoch == command.Epoch), byteCount+commandBytes
 	} else {
-		message.Poll, message.Grant = isAsking, m.buildMissingGrant(sw)
+		message.Poll, message.Grant = isAttemptDue, m.buildMissingGrant(sw)
 		message.Schedule = fieldlink.Schedule{
 			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, BurstTime: m.GetBurstTime(sw), DetourCount: uint8(m.getDetourCount(sw)),
 		}
 		byteCount += message.Grant.SizeVT()
 	}
-	if isAsking {
+	if isAttemptDue {
 		message.SaveWitness, c.needsWitness = c.needsWitness, false
-		m.recordAsk(sw, command != nil)
+		m.recordAttempt(sw, command != nil)
 	}
 	if link := m.Links.Link(sw); link.IsHeard() && !link.NeedsFull {
 		c.answeredSequence, message.HasAcknowledgement = m.getCommittedSequence(sw), true
@@ -52,8 +52,8 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	c.needsAnswer, c.sentAt = false, m.now
 	collector.downlink.spendTokens(m.now, time.Duration(byteCount)*collector.byteTime)
 	detourCount := 0
-	if isAsking && message.Grant == nil {
-		detourCount = m.getAskDetourCount(sw, command != nil)
+	if isAttemptDue && message.Grant == nil {
+		detourCount = m.getAttemptDetourCount(sw, command != nil)
 	}
 	if message.UsesDetours = detourCount > 0; message.UsesDetours || command != nil {
 		s.shared = append(s.shared, sharedMessage{*message, sw, detourCount, byteCount, isFirstCopy})
@@ -65,22 +65,22 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	}
 }
 
-// getAskDetourCount returns through how many neighbours the poll or the command that was just counted is copied.
-func (m *Manager) getAskDetourCount(sw grid.SwitchIndex, isCommand bool) int {
+// getAttemptDetourCount returns through how many neighbours the poll or the command that was just counted is copied.
+func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int {
 	switch c := &m.contacts[sw]; {
-	case c.askCount == 1 && (isCommand || c.isUrgent):
+	case c.attemptCount == 1 && (isCommand || c.isUrgent):
 		return m.getDetourCount(sw)
-	case c.askCount%2 == 0:
+	case c.attemptCount%2 == 0:
 		return min(1, maxDetours)
 	}
 	return 0
 }
 
-// recordAsk starts the silence timeout, charges the reply to the budgets, and schedules the next attempt.
-func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
+// recordAttempt starts the silence timeout, charges the reply to the budgets, and schedules the next attempt.
+func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 	c, collector := &m.contacts[sw], m.getCollector(sw)
-	if c.askCount++; c.askedAt == state.Never {
-		c.askedAt = m.now
+	if c.attemptCount++; c.firstAttemptAt == state.Never {
+		c.firstAttemptAt = m.now
 	}
 	if !isCommand {
 		m.getShard(sw).pollCount++
@@ -88,19 +88,19 @@ func (m *Manager) recordAsk(sw grid.SwitchIndex, isCommand bool) {
 	if !isCommand || c.isSilent {
 		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
-	interval := max(minAskInterval, m.Links.RoundTrip(sw)/2) + m.GetBurstTime(sw)*3/4 + m.inputDelay
+	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.GetBurstTime(sw)*3/4 + m.inputDelay
 	if !isCommand && !c.isUrgent {
 		interval += m.Links.RoundTrip(sw) * 3 / 2
 	}
-	if c.askCount <= minAskCount {
+	if c.attemptCount <= minAttemptCount {
 		c.lastCountedAt = m.now
 	}
 	if c.isSilent {
 		m.getShard(sw).silentPolls.spendTokens(m.now, silentPollGap*time.Duration(len(m.shards)))
-		if interval = max(interval, silentAskInterval); m.now >= c.neededUntil {
+		if interval = max(interval, silentAttemptInterval); m.now >= c.neededUntil {
 			interval = collector.heartbeat
 		}
 	}
-	c.askAt = m.now + interval
-	m.scheduleContact(sw, min(c.askAt, m.getSilenceDeadline(sw)))
+	c.nextAttemptAt = m.now + interval
+	m.scheduleContact(sw, min(c.nextAttemptAt, m.getSilenceDeadline(sw)))
 }

@@ -80,7 +80,7 @@ func (l *Leader) SendCommitted(now time.Duration) {
 func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	l.SetClocks(now, wall, progress)
 	l.Contacts.SetDelays(progress.CommitLatency, progress.InputDelay)
-	news := l.Contacts.Begin(now, progress.MinMatch)
+	updates := l.Contacts.Begin(now, progress.MinMatch)
 	if !l.hasResumed {
 		l.hasResumed = true
 		l.observer.Resume()
@@ -95,11 +95,11 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.EntriesLost = true })
 		l.Logger.Error("committed log entries were lost; all closing is stopped")
 	}
-	for _, sw := range news {
+	for _, sw := range updates {
 		l.observer.RecordStatus(sw)
 		l.reviewer.NoteCurrent(sw)
 		// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.
-		if !l.IsUnderWay(sw) || l.Contacts.IsNewsAwaited(sw) {
+		if !l.IsUnderWay(sw) || l.Contacts.IsUpdateAwaited(sw) {
 			l.WakeSwitch(sw)
 		}
 	}

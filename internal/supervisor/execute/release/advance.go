@@ -16,7 +16,7 @@ func (r *Releaser) advancePlan(id uint64) {
 	if active == nil {
 		return
 	}
-	r.cancelFutileCloses(active)
+	r.cancelUnsuppliedCloses(active)
 	switch {
 	case active.Purpose != statepb.Purpose_PURPOSE_RESTORATION:
 		r.advanceSequence(active)

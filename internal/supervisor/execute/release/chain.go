@@ -23,7 +23,7 @@ func (r *Releaser) isSupplyComing(segment grid.SegmentIndex) bool {
 		if !r.Draft.IsInDoubt(sw) {
 			continue
 		}
-		if record.Unverified || record.Stuck || r.Contacts.IsSilent(sw) || !r.IsUnderWay(sw) || r.isFutile(sw) {
+		if record.Unverified || record.Stuck || r.Contacts.IsSilent(sw) || !r.IsUnderWay(sw) || r.hasNoPossibleSupply(sw) {
 			return false
 		}
 		arrivesAt := r.ToLocalTime(record.Pending.ReleasedMs) + r.Progress.CommitLatency + r.Links.RoundTrip(sw)
@@ -43,8 +43,8 @@ func (r *Releaser) wakeNextCloses(command *statepb.Command) {
 	}
 }
 
-// isFutile reports a close that waits for a supply which no switch can bring any more.
-func (r *Releaser) isFutile(sw grid.SwitchIndex) bool {
+// hasNoPossibleSupply reports a close that waits for a supply which no switch can bring any more.
+func (r *Releaser) hasNoPossibleSupply(sw grid.SwitchIndex) bool {
 	pending := r.Draft.Switch(sw).Pending
 	if !pending.GetAwaitsSupply() {
 		return false
@@ -55,12 +55,12 @@ func (r *Releaser) isFutile(sw grid.SwitchIndex) bool {
 	return !r.Walker.WalkToSource(conducts, r.Model.Switches[sw].Segments[pending.SupplySide]).IsSupplied()
 }
 
-// cancelFutileCloses withdraws the waiting closes of a plan that have lost their supply, or that an operator no longer wants.
-func (r *Releaser) cancelFutileCloses(active *statepb.Plan) {
+// cancelUnsuppliedCloses withdraws the waiting closes of a plan that have lost their supply, or that an operator has cancelled or stopped.
+func (r *Releaser) cancelUnsuppliedCloses(active *statepb.Plan) {
 	for _, step := range active.Steps {
 		sw := grid.SwitchIndex(step.Switch)
 		pending := r.Draft.Switch(sw).Pending
-		if pending.GetAwaitsSupply() && pending.Plan == active.Id && (active.Cancelled || r.Draft.Policy().ClosingStopped || r.isFutile(sw) ||
+		if pending.GetAwaitsSupply() && pending.Plan == active.Id && (active.Cancelled || r.Draft.Policy().ClosingStopped || r.hasNoPossibleSupply(sw) ||
 			slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](pending.Energizes), r.Draft.IsSegmentTagged)) {
 			r.cancelClose(sw)
 		}
@@ -68,9 +68,9 @@ func (r *Releaser) cancelFutileCloses(active *statepb.Plan) {
 }
 
 func (r *Releaser) cancelClose(sw grid.SwitchIndex) {
-	if s := r.setbacks[sw]; !r.IsCancelled(sw) {
+	if s := r.stepFailures[sw]; !r.IsCancelled(sw) {
 		s.cancelledEpoch = r.Draft.Switch(sw).Pending.Epoch
-		r.setbacks[sw] = s
+		r.stepFailures[sw] = s
 		r.Contacts.CancelCommand(sw)
 		r.WakeSwitch(sw)
 	}
@@ -79,7 +79,7 @@ func (r *Releaser) cancelClose(sw grid.SwitchIndex) {
 // IsCancelled reports that the pending close of sw is being withdrawn. The switch stays in doubt until it confirms that.
 func (r *Releaser) IsCancelled(sw grid.SwitchIndex) bool {
 	pending := r.Draft.Switch(sw).Pending
-	return pending.GetAwaitsSupply() && r.setbacks[sw].cancelledEpoch == pending.Epoch
+	return pending.GetAwaitsSupply() && r.stepFailures[sw].cancelledEpoch == pending.Epoch
 }
 
 // GetRemainingTime returns the expected time until the pending command of sw is read back, or 0.

@@ -19,11 +19,11 @@ const retryInterval = 2 * time.Second
 type Releaser struct {
 	*term.Term
 	blockedSince map[uint64]time.Duration // by plan
-	setbacks     map[grid.SwitchIndex]setback
+	stepFailures map[grid.SwitchIndex]stepFailure
 }
 
-// setback is the latest failure of a switch's step.
-type setback struct {
+// stepFailure is the latest failure of a switch's step.
+type stepFailure struct {
 	// avoidUntil keeps the switch out of plans.
 	avoidUntil time.Duration
 	// refusal is why admission last refused its close.
@@ -35,7 +35,7 @@ type setback struct {
 
 // New returns the Releaser of a term.
 func New(t *term.Term) *Releaser {
-	return &Releaser{Term: t, blockedSince: map[uint64]time.Duration{}, setbacks: map[grid.SwitchIndex]setback{}}
+	return &Releaser{Term: t, blockedSince: map[uint64]time.Duration{}, stepFailures: map[grid.SwitchIndex]stepFailure{}}
 }
 
 // Step advances the plans that are due.
@@ -47,23 +47,25 @@ func (r *Releaser) IsOperable(sw grid.SwitchIndex) bool {
 }
 
 // GetRetryTime returns when a switch that failed a command may be planned with again.
-func (r *Releaser) GetRetryTime(sw grid.SwitchIndex) time.Duration { return r.setbacks[sw].avoidUntil }
+func (r *Releaser) GetRetryTime(sw grid.SwitchIndex) time.Duration {
+	return r.stepFailures[sw].avoidUntil
+}
 
-// ForgetSetbacks lets sw be planned with at once.
-func (r *Releaser) ForgetSetbacks(sw grid.SwitchIndex) { delete(r.setbacks, sw) }
+// ClearStepFailure lets sw be planned with at once.
+func (r *Releaser) ClearStepFailure(sw grid.SwitchIndex) { delete(r.stepFailures, sw) }
 
 // GetRefusal returns why admission has lately refused a close of sw, or nil.
 func (r *Releaser) GetRefusal(sw grid.SwitchIndex) error {
-	if s := r.setbacks[sw]; r.Now-s.refusedAt < term.TransferInterval {
+	if s := r.stepFailures[sw]; r.Now-s.refusedAt < term.TransferInterval {
 		return s.refusal
 	}
 	return nil
 }
 
 func (r *Releaser) avoidSwitch(sw grid.SwitchIndex) {
-	s := r.setbacks[sw]
+	s := r.stepFailures[sw]
 	s.avoidUntil = r.Now + retryInterval
-	r.setbacks[sw] = s
+	r.stepFailures[sw] = s
 	r.WakeSwitch(sw)
 }
 

@@ -82,6 +82,6 @@ func (h *Handler) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 // MarkFixed clears the stuck flag of sw.
 func (h *Handler) MarkFixed(sw grid.SwitchIndex) {
 	h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Stuck = false })
-	h.releaser.ForgetSetbacks(sw)
+	h.releaser.ClearStepFailure(sw)
 	h.WakeSwitch(sw)
 }
