@@ -6,7 +6,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"log/slog"
 	"maps"
@@ -113,107 +112,6 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	r.node, r.status = node, node.Status()
 	r.gateway.reserveShards()
 	return r, r.failure
-}
-
-// machine connects the supervisor to the log.
-type machine struct{ *Replica }
-
-func (m machine) Apply(index, term uint64, data []byte) {
-	if leader := m.supervisor.Leader; leader != nil && leader.Term != term {
-		m.stepDown()
-	}
-	_, err := m.supervisor.Apply(m.now, index, data)
-	m.failure = cmp.Or(m.failure, err)
-	if m.failure == nil && m.config.Observer != nil {
-		m.config.Observer.ObserveEntry(m.Model(), index, data)
-	}
-	m.answerCommitted(index)
-}
-
-func (m machine) Snapshot() []byte {
-	data, err := m.supervisor.Snapshot()
-	m.failure = cmp.Or(m.failure, err)
-	return data
-}
-
-// snapshotStepIndexCount keeps one step of a snapshot to about a millisecond.
-const snapshotStepIndexCount = 2048
-
-func (m machine) prepareSnapshot() bool {
-	isReady, err := m.supervisor.Committed.PrepareSnapshot(snapshotStepIndexCount)
-	m.failure = cmp.Or(m.failure, err)
-	return isReady
-}
-
-func (m machine) Restore(index uint64, data []byte) error {
-	m.stepDown()
-	err := m.supervisor.Restore(m.now, index, data)
-	if err == nil && m.config.Observer != nil {
-		m.config.Observer.ObserveSnapshot(m.Model(), index, data)
-	}
-	return err
-}
-
-// The last byte of a message between replicas tells its kind.
-const (
-	kindRaft byte = iota + 1
-	kindRelayControl
-	_ // The first release sends statuses of an older format.
-	kindBusy
-	kindHealth
-	kindProbes
-	kindRoutineRelay
-	kindUrgentRelay
-)
-
-// ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
-// may delay or drop under overload, and whether those are events and replies.
-func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
-	isUrgent = bytes.HasSuffix(data, []byte{kindUrgentRelay})
-	return isUrgent || bytes.HasSuffix(data, []byte{kindRoutineRelay}), isUrgent
-}
-
-// EncodeBusyNotice returns the message that a runtime may send to the other replicas
-// while a call on its Replica takes long. See replication.Node.ObserveBusy.
-func EncodeBusyNotice() []byte { return []byte{kindBusy} }
-
-// sendToPeers sends message to the other replicas that have a bit in mask.
-func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ MarshalVT() ([]byte, error) }) {
-	data, err := message.MarshalVT()
-	r.failure = cmp.Or(r.failure, err)
-	r.sendData(mask, append(data, kind))
-}
-
-// sendData is sendToPeers for an encoded message.
-func (r *Replica) sendData(mask uint32, data []byte) {
-	for to := range r.config.Count {
-		if to != r.config.Index && mask&(1<<to) != 0 {
-			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
-		}
-	}
-}
-
-// HandlePeer takes a message from the replica with index from.
-func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
-	r.now = now
-	switch last := len(data) - 1; {
-	case from < 0 || from >= r.config.Count || last < 0:
-		r.supervisor.Counters["peer_message_malformed"]++
-	case data[last] == kindRaft:
-		r.node.HandleMessage(now, from, data[:last])
-	case data[last] == kindRoutineRelay || data[last] == kindUrgentRelay:
-		r.queueReports(data[:last], true)
-	case data[last] == kindRelayControl:
-		r.relay.handleMessage(from, data[:last])
-	case data[last] == kindHealth:
-		r.health.handleMessage(from, data[:last])
-	case data[last] == kindProbes:
-		r.fieldCheck.handleMessage(from, data[:last])
-	case data[last] == kindBusy:
-		r.node.ObserveBusy(now, from)
-	default:
-		r.supervisor.Counters["peer_message_unknown_kind"]++
-	}
 }
 
 // FinishSave takes the result of the write that Config.StartSave began.

@@ -29,7 +29,7 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		return
 	}
 	envelope := &n.received
-	*envelope = reuseVectors(envelope)
+	*envelope = replicationpb.Envelope{}
 	if from < 0 || from >= len(n.peers) || from == n.config.Index || len(data) == 0 || envelope.UnmarshalVT(data[1:]) != nil ||
 		len(envelope.Incarnations) != len(n.peers) || len(envelope.WriteCounts) != len(n.peers) {
 		n.counters["malformed_message"]++

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"fenmark.example/fenmark/internal/replication"
+)
+
+// ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
+// may delay or drop under overload, and whether those are events and replies.
+func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
+	isUrgent = bytes.HasSuffix(data, []byte{kindUrgentRelay})
+	return isUrgent || bytes.HasSuffix(data, []byte{kindRoutineRelay}), isUrgent
+}
+
+// EncodeBusyNotice returns the message that a runtime may send to the other replicas
+// while a call on its Replica takes long. See replication.Node.ObserveBusy.
+func EncodeBusyNotice() []byte { return []byte{kindBusy} }
+
+// sendToPeers sends message to the other replicas that have a bit in mask.
+func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ MarshalVT() ([]byte, error) }) {
+	data, err := message.MarshalVT()
+	r.failure = cmp.Or(r.failure, err)
+	r.sendData(mask, append(data, kind))
+}
+
+// sendData is sendToPeers for an encoded message.
+func (r *Replica) sendData(mask uint32, data []byte) {
+	for to := range r.config.Count {
+		if to != r.config.Index && mask&(1<<to) != 0 {
+			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
+		}
+	}
+}
+
+// HandlePeer takes a message from the replica with index from.
+func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
+	r.now = now
+	switch last := len(data) - 1; {
+	case from < 0 || from >= r.config.Count || last < 0:
+		r.supervisor.Counters["peer_message_malformed"]++
+	case data[last] == kindRaft:
+		r.node.HandleMessage(now, from, data[:last])
+	case data[last] == kindRoutineRelay || data[last] == kindUrgentRelay:
+		r.queueReports(data[:last], true)
+	case data[last] == kindRelayControl:
+		r.relay.handleMessage(from, data[:last])
+	case data[last] == kindHealth:
+		r.health.handleMessage(from, data[:last])
+	case data[last] == kindProbes:
+		r.fieldCheck.handleMessage(from, data[:last])
+	case data[last] == kindBusy:
+		r.node.ObserveBusy(now, from)
+	default:
+		r.supervisor.Counters["peer_message_unknown_kind"]++
+	}
+}
