@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -23,6 +22,7 @@ const (
 	// uneliminatedShare scales both without Conditions.EliminatesSuspects, since a failed test then only defers such a close.
 	uneliminatedShare = 0.05
 	// roundsPerHalving is the number of further rounds of an open and a close for each halving of a failed section.
+	roundsPerHalving = 0.7
 	// priorWeight discounts the delay from a prior probability. Many segments of a section that fails cannot be restored at all.
 	priorWeight = 0.5
 )
@@ -238,5 +238,3 @@ func (f *forest) listSteps() (opens, closes []Step) {
 	}
 	return opens, slices.Concat(deadCloses, closes)
 }
-
-var roundsPerHalving = experiment.GetParameter("ROUNDS", 0.7)

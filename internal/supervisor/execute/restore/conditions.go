@@ -2,10 +2,8 @@ package restore
 
 import (
 	"math"
-	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/experiment"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -17,7 +15,7 @@ import (
 func (v *planView) buildConditions() *plan.Conditions {
 	settings := &v.Settings
 	conditions := &plan.Conditions{
-		OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime, SupplyDelay: settings.SenseTime/2 + time.Duration(seriesPenalty*float64(time.Second)),
+		OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime, SupplyDelay: settings.SenseTime / 2,
 		RoundTrip:           v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
 		HasLineTest:         v.Links.HasLineTest,
 		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
@@ -48,6 +46,7 @@ const (
 	// doubtfulProbability is that of a fault in a segment at which contradictory indications point.
 	doubtfulProbability = 0.5
 	// Around an outage, a storm's faults are about clusterFactor times as dense as in the whole network.
+	clusterFactor = 10
 	// maxExpectedFaults bounds the prior over a whole area. A large one would otherwise be cut into long chains of closes.
 	maxExpectedFaults = 1.5
 	// stormWindow is the time constant of the fault rate.
@@ -59,20 +58,13 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 	if v.getSegment(segment).verdict == estimate.Doubtful {
 		return doubtfulProbability
 	}
-	if onceOnly > 0 && slices.ContainsFunc(v.ownPlans, func(id uint64) bool {
-		return slices.ContainsFunc(v.Draft.ActivePlan(id).Steps, func(step *statepb.Step) bool {
-			return step.Close && step.State == statepb.StepState_STEP_STATE_RELEASED
-		})
-	}) {
-		return 0
-	}
 	// It stays dead for at least the open and the close of a switch like its own.
 	var travelTime time.Duration
 	for _, sw := range v.Model.Segments[segment].Switches {
 		travelTime = max(travelTime, v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime())+v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime))
 	}
 	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime
-	return min(v.faultsPerSecond*exposure.Seconds(), priorLimit, maxExpectedFaults/float64(len(v.area)))
+	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10, maxExpectedFaults/float64(len(v.area)))
 }
 
 // faultRate counts the recent incidents, with weights that decay over stormWindow.
@@ -98,10 +90,3 @@ func (f *faultRate) observeIncident(t *term.Term, record *statepb.Segment) {
 func (f *faultRate) getPerSegment(t *term.Term) float64 {
 	return clusterFactor * max(0, f.getCount(t.Now)-1) / stormWindow.Seconds() / float64(max(len(t.Model.Segments), 1000))
 }
-
-var (
-	seriesPenalty = experiment.GetParameter("SERIES", 0)
-	priorLimit    = experiment.GetParameter("PRIOR", 0.05)
-	onceOnly      = experiment.GetParameter("ONCE", 0)
-	clusterFactor = experiment.GetParameter("CLUSTER", 10)
-)
