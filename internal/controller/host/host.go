@@ -128,13 +128,17 @@ func (h *Host) deliverFrame(frame switchio.SwitchFrame) {
 }
 
 // sendDatagram admits one sender at a time, because the runtime starts another
-// thread for each system call that is descheduled.
-func (h *Host) sendDatagram(data []byte) {
+// thread for each system call that is descheduled. A sender enters its gate only once
+// it is admitted, so that stopping it does not wait for the senders ahead of it.
+func (h *Host) sendDatagram(gate *effectGate, data []byte) {
 	h.sendMutex.Lock()
 	defer h.sendMutex.Unlock()
-	for _, radio := range h.radios {
-		radio.Send(data, netip.AddrPort{})
-	}
+	_ = gate.runEffect(func() error { // A datagram may be lost, so a send has no error.
+		for _, radio := range h.radios {
+			radio.Send(data, netip.AddrPort{})
+		}
+		return nil
+	})
 }
 
 func (h *Host) deliverDatagram(data []byte, _ netip.AddrPort) {

@@ -54,7 +54,7 @@ func (i *instance) updateInput(change func()) {
 
 func (i *instance) sendFrame(frame switchio.ControllerFrame) error {
 	frame.Switch, frame.Attachment = uint32(i.identity.Switch), i.boot
-	return switchio.WriteFrame(i.host.link.writer, frame)
+	return i.gate.runEffect(func() error { return switchio.WriteFrame(i.host.link.writer, frame) })
 }
 
 // runController returns when the instance is stopped or its switch link fails.
@@ -69,7 +69,7 @@ func (i *instance) runController() error {
 	if err != nil {
 		return err
 	}
-	if err := i.gate.runEffect(func() error { return i.sendFrame(switchio.ControllerFrame{Attach: true}) }); err != nil {
+	if err := i.sendFrame(switchio.ControllerFrame{Attach: true}); err != nil {
 		return err
 	}
 	timer := time.NewTimer(time.Hour)
@@ -109,7 +109,7 @@ func (i *instance) stepController(machine *controller.Controller) error {
 			datagrams = datagrams[1:]
 		}
 		output := machine.Flush(now)
-		if err := i.gate.runEffect(func() error { return i.sendOutput(output) }); err != nil || len(datagrams) == 0 {
+		if err := i.sendOutput(output); err != nil || len(datagrams) == 0 {
 			return err
 		}
 	}
@@ -122,7 +122,7 @@ func (i *instance) sendOutput(output *controller.Output) error {
 		}
 	}
 	for _, datagram := range output.Datagrams {
-		i.host.sendDatagram(datagram.Data)
+		i.host.sendDatagram(&i.gate, datagram.Data)
 	}
 	return nil
 }

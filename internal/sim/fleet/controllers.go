@@ -94,12 +94,12 @@ func (f *Fleet) applyVerb(verb string, switches []grid.SwitchIndex) error {
 			members[f.cabinetOf[index]] = append(members[f.cabinetOf[index]], index)
 		}
 	}
-	var killed []*process
+	var killed, awaited []*process
 	for c, indexes := range members {
 		var err error
 		switch {
 		case f.config.Packed:
-			err = f.sendVerb(c.controllers, verb, indexes)
+			awaited, err = append(awaited, c.controllers), sendVerb(c.controllers, verb, indexes)
 		case verb == host.VerbStop:
 			killed = append(killed, c.controllers)
 		case verb == host.VerbStart:
@@ -114,10 +114,17 @@ func (f *Fleet) applyVerb(verb string, switches []grid.SwitchIndex) error {
 		}
 	}
 	killProcesses(killed)
+	ctx, cancel := context.WithTimeout(context.Background(), replyTimeout)
+	defer cancel()
+	for _, p := range awaited {
+		if err := f.waitForReply(ctx, p); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-func (f *Fleet) sendVerb(p *process, verb string, switches []grid.SwitchIndex) error {
+func sendVerb(p *process, verb string, switches []grid.SwitchIndex) error {
 	line := []byte(verb)
 	for _, index := range switches {
 		line = fmt.Appendf(line, " %d", index)
@@ -125,9 +132,7 @@ func (f *Fleet) sendVerb(p *process, verb string, switches []grid.SwitchIndex) e
 	if _, err := p.control.Write(append(line, '\n')); err != nil {
 		return fmt.Errorf("%s: %w", p.name, err)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), replyTimeout)
-	defer cancel()
-	return f.waitForReply(ctx, p)
+	return nil
 }
 
 func (f *Fleet) pauseControllers(switches []grid.SwitchIndex, paused bool) error {
