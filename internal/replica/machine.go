@@ -42,15 +42,3 @@ func (m machine) Restore(index uint64, data []byte) error {
 	}
 	return err
 }
-
-// The last byte of a message between replicas tells its kind.
-const (
-	kindRaft byte = iota + 1
-	kindRelayControl
-	_ // The first release sends statuses of an older format.
-	kindBusy
-	kindHealth
-	kindProbes
-	kindRoutineRelay
-	kindUrgentRelay
-)

@@ -8,6 +8,18 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 )
 
+// The last byte of a message between replicas tells its kind.
+const (
+	kindRaft byte = iota + 1
+	kindRelayControl
+	_ // The first release sends statuses of an older format.
+	kindBusy
+	kindHealth
+	kindProbes
+	kindRoutineRelay
+	kindUrgentRelay
+)
+
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
 // may delay or drop under overload, and whether those are events and replies.
 func ClassifyPeerMessage(data []byte) (isRelay, isUrgent bool) {
