@@ -302,7 +302,7 @@ func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
 		if own.isEntryCounted() {
 			return true
 		}
-		if _, outer := e.collectZone(node[0], isUnindicated); e.countPassages(outer).isSingleTrip() {
+		if zone, outer := e.collectZone(node[0], isUnindicated); e.countPassages(outer).isSingleTrip() && !e.hasEarlierEntry(zone, outer) {
 			return true
 		}
 	}
