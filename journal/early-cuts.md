@@ -62,3 +62,22 @@ Operations now cost more in a large outage, early cuts stop at 64 segments, and 
 One Oberrhein run after it (seed 311) leaves two segments dead at the voltage limit, where the auditor finds room. I did not trace which bound is too wide.
 Before it, the 33-bus network had 3.81 and CIGRE 3.44. One fault on the 500-bus network takes 1.75 s, most of it waiting for the last of 250 reports.
 What is left to try: each replanning may add cuts, since it counts earlier ones as sunk, and the supervisor does not release dead closes, which would shorten any chain to two closes.
+
+## What stands between `leader-kill` and 2 s
+
+Commit d0a7bb0 has six more variants. None gained in `fenmark bench leader-kill --mode simulate --runs 24 --seed 9101 --tail 8s`, so the constants are at a local optimum.
+
+| variant | p50 | p99 | over 2 s | operations a fault |
+| --- | --- | --- | --- | --- |
+| **unchanged** | 0.825 | 2.30 | 1.62% | 5.63 |
+| a close in series costs 0.25 s more | 0.824 | 2.34 | 1.60% | 5.60 |
+| no cut from the prior once a close is under way | 0.823 | 2.39 | 1.75% | 5.58 |
+| a segment's prior is at most 0.015, not 0.05 | 0.825 | 2.29 | 1.64% | 5.63 |
+| 2.5 times the prior | 0.845 | 2.29 | 1.65% | 6.34 |
+| 1.3 rounds for each halving, not 0.7 | 0.830 | 2.39 | 1.83% | 5.88 |
+| 0.4 rounds | 0.817 | 2.40 | 1.69% | 5.44 |
+
+In the slow incidents of seeds 9001 to 9003, a hidden fault fails the first test at about 0.9 s. Its report, the opens, their read-back and the next command take 0.45 s,
+so the second close ends at 1.75 s and the next in series at 2.15 s. Most of the rest is a backup feeder that trips during the close, or a long chain after a collector returns.
+With hidden faults at their floor, seed 9001 would have a p99 of 1.43 s instead of 2.05.
+Two changes to the protocol would each save about 0.1 s of that round, by estimate, and neither is built: a close that waits at its switch for its peers' opens, and opens that a peer's failed test starts.
