@@ -65,6 +65,8 @@ type clock struct {
 	owner  int32
 	// searchLevel is 1 once a search has followed its constraints to the clocks that can stop, and 2 once one has followed all.
 	searchLevel uint8
+	// lastBound is the index, plus 1, of the running search's latest bound on this clock, or 0.
+	lastBound int32
 }
 
 // boundElapsed returns the least real time from one reading to another, which is negative if `to` is the earlier.
@@ -228,6 +230,8 @@ type bound struct {
 	// parent is the index of the bound from which this one follows, and depth the number of constraints in its chain.
 	parent int32
 	depth  uint8
+	// previous is the lastBound of its clock before this one was found.
+	previous int32
 }
 
 // extendBounds returns the best bound on stamp that those on its own clock give.
@@ -240,6 +244,17 @@ func (c *Clocks) extendBounds(bounds []bound, stamp Stamp, d direction) (best ti
 		}
 	}
 	return best, isBounded
+}
+
+// isImplied reports whether the running search's bounds on this clock already prove delay for one of its readings.
+func (c *clock) isImplied(bounds []bound, reading, delay time.Duration, d direction) bool {
+	for link := c.lastBound; link != 0; link = bounds[link-1].previous {
+		b := &bounds[link-1]
+		if elapsed, ok := c.boundElapsed(b.stamp.Time, reading, d); ok && b.delay+elapsed >= delay {
+			return true
+		}
+	}
+	return false
 }
 
 // hasVisited reports whether the chain that ends at a bound passes through a clock.
@@ -269,10 +284,15 @@ func (c *Clocks) searchFrom(origin Stamp, d direction, radius uint8) []bound {
 			}
 			elapsed, _ := source.boundElapsed(reached.stamp.Time, next.own, d)
 			delay := reached.delay + elapsed + next.minDelay
-			if known, ok := c.extendBounds(bounds, next.other, d); (!ok || delay > known) && !hasVisited(bounds, index, next.other.Clock) {
-				bounds = c.Memory.bounds.Append(bounds, bound{next.other, delay, index, reached.depth + 1})
+			target := &c.clocks[next.other.Clock]
+			if !target.isImplied(bounds, next.other.Time, delay, d) && !hasVisited(bounds, index, next.other.Clock) {
+				bounds = c.Memory.bounds.Append(bounds, bound{next.other, delay, index, reached.depth + 1, target.lastBound})
+				target.lastBound = int32(len(bounds))
 			}
 		}
+	}
+	for i := range bounds {
+		c.clocks[bounds[i].stamp.Clock].lastBound = 0
 	}
 	if c.searches == nil {
 		c.searches = map[searchKey][]bound{}
