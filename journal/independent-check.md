@@ -30,7 +30,7 @@ A second model, which also wrote none of the product, compared the docs with the
 | A tag is confirmed in 10 s. | It applied only to a tag held for 10 s with no failure anywhere, which the storm hardly allows. | Each operator places a last tag after the last failure, and keeps it. |
 | A valid token is accepted. | `unauthenticated` counted as an unknown outcome. | `unexpected_refusal` |
 
-Still outside the soak: modes, stopped closing, approvals, probes, forecasts, model changes and credential changes.
+Outside the soak at that time: modes, stopped closing, approvals, probes, forecasts, model changes and credential changes.
 
 On several machines the operators run on the client host, so that their calls and the trace share one clock. Operators on
 several hosts were rejected without a trial: the clock error, up to 4 ms, is as long as a call. Their tokens moved from an
@@ -142,3 +142,41 @@ The next check used a new seed, 7003, and added 2,970 switches with no line test
 | A supply-only feeder's tie is inoperable while closed. | Accepted. It also waives the 5 s rule for the plan that closes the tie. |
 
 The first two stricter checks failed none of 12,000 seeds.
+
+## The second release
+
+A model that wrote none of the product listed the promises again, and extended the soak.
+
+| question | choice | rejected without a trial |
+| --- | --- | --- |
+| How are modes and stops linearized? | Each such write is retried or cancelled until it has an answer, so it has a version. Versions must follow real time, and each read must be the state at its version. | Porcupine: `GetSettings` may be 5 s stale, so it is no linearizable read. |
+| Which approval covers a move? | One of that plan, with that step in the version that the operator saw, at a version up to the command's epoch. | The auditor's rule alone, which accepts any approval after the plan was proposed. |
+| How much is restricted? | Three faults in ten get a mode on their feeder or a backup, and closing stops about every 30 s. | More, since a restriction suspends the time limits. |
+
+Twenty further doctored histories each give the expected violation. A separate script, with its own topology and load flow, read the raw files for
+promises 1 to 7, tags, modes, stops and approvals. It caught all 12 doctored records. It does not check that a located fault is never tested, the isolation limit, or the 5% limits.
+
+### The first check, at `807c889`
+
+Six storms of 6 minutes ran side by side on 32 virtual machines, each with 12,000 controllers, six operators, and two gateways that were killed in turn for 17 s.
+The external failures were 12 power cuts of a replica machine (of one, two and all three), pauses, real partitions in one or both directions, two replicas cut
+off from the field in either or both directions, and disks capped at 50 and 25 operations a second.
+
+| seed | replica failures | equipment | `restore_s` p50 / p99 / max | result |
+| --- | --- | --- | --- | --- |
+| 8101 | the soak's | | 0.91 / 7.0 / 8.8 | Status 3: a controller kill was 0.50 s late. |
+| 8102 | the soak's, five replicas | | 0.90 / 3.3 / 9.9 | Passed. |
+| 8103 | the soak's | mixed line tests, 0.2 device failures a fault | 0.95 / 5.1 / 20.0 | Status 3: a controller kill was 0.89 s late. |
+| 8104 | external | | 0.93 / 4.7 / 10.6 | Passed. |
+| 8105 | external | 0.2 device failures a fault | 0.94 / 7.0 / 12.3 | Passed. |
+| 8106 | external, and the soak's partitions, delays and field losses | | 0.97 / 5.5 / 13.4 | Status 3, by a mistake in the test: events were due on hosts that it had paused. |
+
+All six records were checked, the three invalid ones too, and none broke a promise. The script at first reported segments that waited for minutes in 8103 and 8105. Each bordered an
+indicator that was wrong at its trip, which the contract counts as blocked.
+
+| finding | outcome |
+| --- | --- |
+| Both late kills followed a change of the system's mode, to which 12,000 controllers answer at once. The first guess was the disk. Timers showed that a kill waited up to 0.44 s for its controller to pass the process's send queue. | Fixed in `b7708b6`: no such wait over 50 ms remains. A command can still wait 0.4 s for a processor when 6,000 controllers share a process on a busy machine, and a reproduction with six mode changes in 18 s still fails there. |
+| For 6 s after an unproved election the leader's turns took 100 to 400 ms, and it once handed over to a replica that was no closer. Half of that time went to scanning all bounds at each step of a clock search. | An index by clock cut the leader's time in those 6 s, in simulation, from 4.6 s to 2.9 s, with an identical trace. |
+| One flipped bit in the last record of Pebble's manifest dropped a table with no error. An overwritten entry returned under newer ones, or the log rolled back. The earlier damage test always ended in a compaction, whose loss is noticed. | The header sums the entries' checksums, and each start rewrites it. Numbered marker records, as in the history, were rejected without a trial: a store of the first release has none. A table with no later write can still vanish, which is an old disk. |
+| A failed rotation of the write-ahead log ends the process. | Safe: every saved entry survives. The cause was not printed, and is now logged. |
