@@ -168,6 +168,9 @@ func (e *Estimate) isOnlyCut(s *switchState) bool {
 // findOnlyCut returns the one switch that may have cut the supply at l, or nil.
 func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 	for _, path := range e.listSupplyPaths(l) {
+		if e.mayExtendBeyond(l, path[len(path)-1]) {
+			return nil
+		}
 		for index, b := range path {
 			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1
 			if isPlausible && only != nil && only != b.switchState {

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // loss is one loss of voltage of one segment. The losses of one trip form a tree, joined by their borders.
@@ -62,7 +63,8 @@ func (b border) isProvedWrong() bool {
 }
 
 func (b border) mayHaveTripped() bool {
-	return b.hasJustTripped || b.device.IsProtective() && b.conducts && !b.isFinal
+	hasUndatedTrip := !b.isReported && len(b.Events) > 0 && b.Events[len(b.Events)-1].Cause == switchio.CauseProtection
+	return b.hasJustTripped || hasUndatedTrip || b.device.IsProtective() && b.conducts && !b.isFinal
 }
 
 // findPrevious returns the loss of the same segment before l, or nil.

@@ -33,7 +33,7 @@ const (
 	resultIndicatedZone   = "deliberate: member of an unrepaired indicated zone"
 	resultUntestedSuspect = "deliberate: untested close onto a suspect of a failed test"
 	resultReportsAwaited  = "deliberate: reports are awaited"
-	resultEventsLost      = "deliberate: a switch has lost events, so its past is unknown"
+	resultEventsLost      = "deliberate: events were lost or compacted, so the past is unknown"
 )
 
 // The estimator bounds what each silent switch, and each of two overlapping trips, has done by itself. So it misses a few proofs that combine several.
@@ -284,7 +284,18 @@ func (o *oracle) playStep(t *timing) {
 	for _, g := range partialGroups {
 		o.compareCloses(g, true)
 	}
-	o.removeVoidTests(o.current.records)
+	if o.removeVoidTests(o.current.records); o.seed%4 == 1 {
+		o.compactEvents(o.current.records)
+	}
+}
+
+// compactEvents keeps only the last event of each switch in contact between two live segments, as the leader does after a while.
+func (o *oracle) compactEvents(r *records) {
+	for sw := range o.inContact.iterateMembers {
+		if record := &r.switches[sw]; len(record.Events) > 1 && record.Events[len(record.Events)-1].Live == [2]bool{true, true} && o.random.IntN(2) == 0 {
+			record.Events, record.Anchors, o.hasLostEvents = record.Events[len(record.Events)-1:], slices.Clone(record.StatusAnchors[:]), true
+		}
+	}
 }
 
 func encodeNewEvents(previous, next *records) string {

@@ -229,10 +229,17 @@ func (e *Estimate) mayHaveTrippedNearest(l *loss, path []*border) bool {
 			return !b.isReported || b.hasTripped || b.isUnmatched || !b.isFinal
 		}
 	}
-	// The supply was cut at the end of the path, unless the loss was not followed beyond it, or the records there no longer reach back to it.
-	last := path[len(path)-1]
+	return e.mayExtendBeyond(l, path[len(path)-1])
+}
+
+// mayExtendBeyond reports that the supply may not have been cut at last, the end of a supply
+// path of l: the loss was not followed beyond it, or the records there no longer reach back to it.
+func (e *Estimate) mayExtendBeyond(l *loss, last *border) bool {
+	if last.hasCutSupply || e.isSource(last.getFarSegment()) {
+		return false
+	}
 	far := e.getSegment(last.getFarSegment())
-	return !last.hasCutSupply && (last.farPhase != 0 || !e.mayJoin(last.terminal) || far.phase == unmeasured || !e.isBefore(e.getPhaseStart(far, far.firstPhase), e.getLossStamp(l)))
+	return last.farPhase != 0 || !e.mayJoin(last.terminal) || far.phase == unmeasured || !e.isBefore(e.getPhaseStart(far, far.firstPhase), e.getLossStamp(l))
 }
 
 // flow counts the passages of fault current through the boundary of a zone. Each trip whose
@@ -241,10 +248,12 @@ type flow struct {
 	entryCount, exitCount int
 	// isEntryMissed means that a trip stands in for the entries, of which there may have been more.
 	isEntryMissed bool
+	// isPartial means that a border is unindicated, so that current may have entered uncounted.
+	isPartial bool
 }
 
 func (f flow) isEntryCounted() bool { return f.entryCount > 0 && !f.isEntryMissed }
-func (f flow) isSingleTrip() bool   { return f.entryCount == 1 && !f.isEntryMissed }
+func (f flow) isSingleTrip() bool   { return f.entryCount == 1 && !f.isEntryMissed && !f.isPartial }
 func (f flow) hasLeft() bool        { return f.exitCount > 0 && f.exitCount >= f.entryCount }
 func (f flow) hasEnded() bool       { return f.entryCount > f.exitCount }
 
@@ -256,7 +265,7 @@ func (e *Estimate) getOverlapTime() time.Duration { return 4 * e.settings.SenseT
 func (e *Estimate) countPassages(boundary []*border) (f flow) {
 	sense := e.settings.SenseTime
 	for window, counted := sense, time.Duration(-1); window > counted; {
-		f, counted = flow{}, window
+		f, counted = flow{isPartial: slices.ContainsFunc(boundary, isUnindicated)}, window
 		missedCount := 0
 		for _, b := range boundary {
 			before := f
