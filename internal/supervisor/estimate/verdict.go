@@ -315,6 +315,11 @@ func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
 			return true
 		}
 	}
+	return e.hasCertainExit(node, boundary)
+}
+
+// hasCertainExit reports an exit from node that no trip further out can have caused.
+func (e *Estimate) hasCertainExit(node []*loss, boundary []*border) bool {
 	return slices.ContainsFunc(boundary, func(b *border) bool {
 		return len(b.passages) > 0 && !b.passages[0].isEntry && b.passages[0].age <= e.settings.SenseTime &&
 			(b.device.Segments[b.side] == node[0].segment.index || !hasInnerFuse(node)) && !e.mayHaveTrippedBeyond(b)
@@ -364,7 +369,8 @@ func containsBorder(zone []*loss, isMatch func(border) bool) bool {
 func (e *Estimate) isTraversed(l *loss, zone []*loss, boundary []*border) bool {
 	outer := e.countPassages(boundary)
 	return outer.hasLeft() && slices.ContainsFunc(zone[1:], func(member *loss) bool {
-		if !e.hasCurrentLeft(e.collectZone(member, func(*border) bool { return false })) {
+		node, own := e.collectZone(member, func(*border) bool { return false })
+		if e.countPassages(own).exitCount == 0 || !outer.isSingleTrip() && !e.hasCertainExit(node, own) {
 			return false
 		}
 		paths := e.listSupplyPaths(member)
