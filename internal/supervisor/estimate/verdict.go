@@ -136,7 +136,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && hasUnseenEntry && isCutByUnseenTrip(boundary)
 	mayBeLocated := (flow.entryCount > 0 || slices.ContainsFunc(boundary, isUnindicated)) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
-	case hasEnded && (l.isOutlasted || e.isContradicted(l)):
+	case hasEnded && (l.isOutlasted || !isAwaited && e.isContradicted(l)):
 		l.finding.verdict = Doubtful
 	case own.hasEnded() && len(zone) == len(node) && !isAwaited && (!hasUnmonitoredTie(node) || !slices.ContainsFunc(zone, e.isRepaired)):
 		l.finding.verdict = Faulted
