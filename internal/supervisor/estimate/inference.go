@@ -131,6 +131,9 @@ func (e *Estimate) hasEnergizedNothing(s *switchState) bool {
 
 // mayHaveReturned reports whether voltage may have returned to a terminal after the end of its record, while its switch could still close.
 func (e *Estimate) mayHaveReturned(t terminal) bool {
+	if index := t.findPhaseStart(t.getLastPhase()); index >= 0 && t.Events[index].Live[t.side] && t.CompleteUntil-t.Events[index].Time <= e.settings.SenseTime+timeResolution {
+		return true // The switch may have sensed the voltage before its own move.
+	}
 	s := e.getSegment(t.device.Segments[t.side])
 	nextLive := t.getLastPhase() | 1 + 1
 	return nextLive <= s.firstPhase || !e.followsLastClose(t.switchState, e.getPhaseStart(s, min(nextLive, s.phase+1)))
