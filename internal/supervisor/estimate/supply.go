@@ -93,6 +93,8 @@ type Outage struct {
 	// MaxDuration bounds its length, if IsBounded is set.
 	MaxDuration time.Duration
 	IsBounded   bool
+	// MinAge is a lower bound on the time since the supply returned.
+	MinAge time.Duration
 }
 
 // ListOutages returns the ended outages of segment that its switches have recorded, from the number after `after`.
@@ -101,7 +103,13 @@ func (e *Estimate) ListOutages(segment grid.SegmentIndex, after uint32) (outages
 	for phase := max(s.firstPhase|1, 2*int(after)+1); phase < s.phase; phase += 2 {
 		outage := Outage{Number: uint32(phase+1) / 2}
 		for _, t := range s.terminals {
-			if lost, returned := t.findPhaseStart(phase), t.findPhaseStart(phase+1); lost >= 0 && returned >= 0 {
+			returned := t.findPhaseStart(phase + 1)
+			if returned < 0 {
+				continue
+			}
+			age := t.CompleteUntil - t.Events[returned].Time - timeResolution
+			outage.MinAge = max(outage.MinAge, age-fieldlink.GetMaxDrift(age))
+			if lost := t.findPhaseStart(phase); lost >= 0 {
 				outage.MaxDuration, outage.IsBounded = e.boundDuration(t.Events[returned].Time-t.Events[lost].Time), true
 			}
 		}

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -23,28 +24,27 @@ func (o *Observer) recordColdLoads(e *estimate.Estimate, segment grid.SegmentInd
 			// A plan's rejection holds only the outage in which it was made.
 			record.Held = record.Held && (record.HeldByOpen || estimated >= 0 || !e.IsDead(segment))
 			if record.OutageCount = outage.Number; estimated >= 0 {
-				record.ColdLoads = slices.Clone(coldLoads)
-				record.ColdLoads[estimated] = &statepb.ColdLoad{Factor: factor, UntilMs: coldLoads[estimated].UntilMs}
+				record.ColdLoads = slices.Delete(slices.Clone(coldLoads), estimated, estimated+1)
 			}
 		})
+		o.addColdLoad(segment, factor, outage.MinAge, false)
 		if estimated >= 0 && factor <= coldLoads[estimated].Factor {
 			continue
 		}
-		o.addColdLoad(segment, factor, false)
 		// An outage that began and ended unlogged has also reached the segments whose own switches are silent.
 		for _, other := range section {
 			if !o.Draft.IsDead(segment) && !o.Draft.IsDead(other) && !e.IsMeasuredLive(other) && !e.IsDead(other) {
-				o.addColdLoad(other, factor, true)
+				o.addColdLoad(other, factor, 0, true)
 			}
 		}
 	}
 }
 
-// addColdLoad logs the multiplier of a pickup that has just happened. An estimated one is
+// addColdLoad logs the multiplier of a pickup that happened at least minAge ago. An estimated one is
 // an upper bound, which the outage's measured duration replaces.
-func (o *Observer) addColdLoad(segment grid.SegmentIndex, factor float64, isEstimated bool) {
+func (o *Observer) addColdLoad(segment grid.SegmentIndex, factor float64, minAge time.Duration, isEstimated bool) {
 	logTime := o.StampLogTime()
-	added := &statepb.ColdLoad{Factor: factor, UntilMs: term.RoundUpMS(logTime + telemetry.Lengthen(o.Settings.ColdLoad.Hold) + term.ExpiryMargin), Estimated: isEstimated}
+	added := &statepb.ColdLoad{Factor: factor, UntilMs: term.RoundUpMS(logTime + telemetry.Lengthen(max(0, o.Settings.ColdLoad.Hold-minAge)) + term.ExpiryMargin), Estimated: isEstimated}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.ColdLoads = append(slices.DeleteFunc(slices.Clone(record.ColdLoads), func(cold *statepb.ColdLoad) bool {
 			return logTime >= term.FromMS(cold.UntilMs) || !isEstimated && !cold.Estimated && cold.Factor <= factor

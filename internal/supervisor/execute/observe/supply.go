@@ -143,7 +143,7 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 // markLive ends the outage of segment.
 func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsMeasuredLive(segment) {
-		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), true)
+		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
 	}
 	wasHeld := o.Draft.Segment(segment).Held
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
