@@ -34,3 +34,27 @@ example, and does not prove that no gap remains.
 The reviewer also read 194ddde, which follows the rule of dbc0e02, and ea48eb8, which evaluates blocking less often. On the
 traces of 600 fuzz cases, the auditors before and after ea48eb8 gave the same numbers of violations and the same stranded and
 undecidable load. One case's samples differed, the first of them by 0.08 s in the stricter direction.
+
+## A second review
+
+Another reviewer, who wrote none of them, read the auditor's commits from 10be032 to 9914f84, some as diffs and the rest in their
+resulting files. The last two open rows above are closed by 10be032. The first stays, since the promise binds only operable switches.
+
+| commit | verdict |
+| --- | --- |
+| 3610145, 79fd5d4: an indicator that was wrong in an overlapping trip excuses a close | **They hid violations.** [The oracle](estimator-oracle.md) showed that the estimator could avoid those closes. Without the excuse, 9,000 fuzz traces had no further violation. Reverted in aa1e60b. d6bd78a keeps it only for a fault's own missed passage in a loop, which is sound. |
+| ae37619: another history may lack a line test that the model denies | **It hid stranded load**, since the switch reports its test. 9914f84 makes it a label. |
+| 398003d: another history may reorder events | Its tolerance covered the contacts of every switch. Narrowed in 9914f84. The window of 4 times `sense_ms` is a worst case, so a few orders that the readings did prove are still excused. |
+| f813427, e5ae71b, 5173a5d: fewer evaluations | Sound. An auditor that evaluates everything after each record gave the same violation counts and the same stranded and undecidable load on those 9,000 traces. In 7, `restore_s` differed, and the faster auditor's was always the longer. These traces are too small to use more than one shard. |
+| fc43757: the crew reports its whole zone | No gain in a measured time, since those segments were blocked. `fuzz` now seldom leaves a zone partly reported, which the oracle does. |
+| 919427d, ae888a8, 4c9f10b, ded770f, a6594a7, 0ce4f60, dd2c52b, a41948e, a53aa56, d32e913 | No gap found. |
+
+The same reader checked the simulator's changes. 11bd0dd dated a kill of several replicas by the first signal, so a second could die
+up to a second after its record; fbce8fb fixes that. No gain or gap was found in these:
+
+- The plant, the radio and the driver: aa9f8c8, b089bd3, 1d70b00, 902e5d3, 5d932dc, 7cd39bc, eeb64c4, d834c58, 5ed1ed1, 917a727, aec7e4c, and the switches' event log.
+- The generator and the draws: b837a4c, f999c26, 84302f9, fb0b376, b13afc8.
+- Stories and other checks: 1cccd5f, 2cf6baa, 79b9cf8, 2e8a389, 3f0234b, 29398be, d550eff. Two commits expect less than before, for stated reasons: 343744c and 9814064.
+  Since 79b9cf8, the four stories of a mode change may never plan their transfer, so a direct test now checks the mode at its release.
+
+a5fb01d stopped following a loss through an unverified tie, and the estimator then took that as proof that nothing had tripped. Fixed in ba4b5a3.

@@ -25,12 +25,17 @@ Its first 300 seeds had 108 closes that the estimator allowed and some history f
 The first model let an indicator's defect begin between two trips 30 ms apart, and gave 2,070 such closes. Counting entries is then
 unsound, and every segment above a silent recloser would need a line test. So a defect is taken to last through one step.
 
-In 12,000 later seeds, with 5.2 million histories and 10 million closes, 1,880,238 closes were allowed and 3,703,978 rightly refused.
-The deliberate refusals were 3,406,717 in an indicated zone, 951,445 while reports were awaited, 5,133 onto a suspect of a failed test
-and 1,461 after lost events. Another 2,553 were needless, all with a silent switch or overlapping trips. Three closes were
-unsound, and **that case is open**: a fuse and its breaker trip 70 ms apart while both indicators above the fuse miss (`-oracle-seed 208305`).
+At 2faf8e5, 10,000 new seeds had 4.4 million histories and 8.3 million closes. Of those, 2,455,361 were allowed and 3,120,824 rightly refused.
+The deliberate refusals were 2,032,726 in an indicated zone, 683,594 while reports were awaited, 4,858 onto a suspect of a failed test
+and 1,447 after lost events. Another 1,294 were needless, all with a silent switch or overlapping trips. **16 closes and 24 positions were
+unsound, and they are open.** The examples that were read all have two close trips. In most, a fuse and its breaker trip while an
+indicator above the fuse misses (`-oracle-seed` 502757, 500139 and 507639).
 
-The changes from the first runs cost no time. Over 64 storms of 150 feeders, pooled p99 `restore_s` was 2.541 s before them and 2.547 s after.
+The changes cost no measurable time. In storms of 150 feeders, pooled p99 `restore_s` went from 2.541 to 2.547 s with the first ones
+(64 storms), and from 2.172 to 2.181 s with the later ones (48 storms, on a later planner).
+
+One change was wrong. Letting an exit clear a segment whenever nothing beyond it had tripped passed the oracle, and then cleared a
+real fault once the events beyond were compacted. The assertion caught that, and the oracle now compacts events too.
 
 ## The assertion
 
@@ -42,6 +47,9 @@ Most were the oracle's kinds. The others need more than the oracle models:
 - After a restart stopped log time, a supply path through a close in doubt was matched with a later trip, and preferred to the real one.
 - A loss was not followed through an unverified tie, and the end of that path counted as proof that nothing had tripped.
 - A loss that no known position explained cleared its segment, although a crew's close had yet to be reported.
+
+At 2faf8e5 it failed none of 5,000 new seeds. Two earlier failures are open: in a loop closed by hand, a shown fault is clear
+until the next report (fuzz seeds 9001244 and 9004175).
 
 ## Direct tests of the leader
 
