@@ -137,7 +137,8 @@ func (r *Releaser) finishPlan(active *statepb.Plan) {
 	isReached := func(step *statepb.Step) bool { return r.Draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close }
 	mayBeReached := func(step *statepb.Step) bool {
 		sw := grid.SwitchIndex(step.Switch)
-		return isReached(step) || r.IsUnderWay(sw) && r.Draft.Switch(sw).Pending.Close == step.Close
+		isMoving := r.Links.Link(sw).Status.Moving && !r.Contacts.IsSilent(sw) // Its peers may open it just as its command expires.
+		return isReached(step) || isMoving && !step.Close || r.IsUnderWay(sw) && r.Draft.Switch(sw).Pending.Close == step.Close
 	}
 	if !slices.ContainsFunc(finished.Steps, func(step *statepb.Step) bool { return isFailed(step) && !mayBeReached(step) }) {
 		for _, step := range finished.Steps {
