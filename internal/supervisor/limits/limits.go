@@ -178,6 +178,9 @@ func (c *Checker) collectExcesses(in scope, feeder grid.FeederIndex) (margin flo
 		feeder = grid.None
 	}
 	c.excesses, margin = f.findExcesses(c.excesses[:0], feeder)
+	if rest, isMarginal := f.removeDisprovedVoltages(c.excesses); isMarginal {
+		c.excesses, margin = rest, 0
+	}
 	if in.feeder == grid.None {
 		c.excesses = f.findSourceExcess(c.excesses)
 		margin = min(margin, 1-f.getSourceKVA()/f.source.RatingKVA)

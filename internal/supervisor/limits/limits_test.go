@@ -86,7 +86,10 @@ func TestCheckFeederA(t *testing.T) {
 		}, 1, 1, "bus a1"},
 		{"a picked-up capacitor gives no help", pickup, func(n *grid.Network) {
 			n.Buses[6].KVAR, n.MinVoltagePU = -2000, new(0.975)
-		}, 1, 1, "bus a1"},
+		}, 1, 1.3, "bus a1"},
+		{"load that can only come with its capacitor", pickup, func(n *grid.Network) {
+			n.Buses[6].KVAR, n.MinVoltagePU = -2000, new(0.975)
+		}, 1, 1, ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			network := newNetwork()
@@ -191,6 +194,32 @@ func TestCheckCoversEveryStateWithMoreSwitchesOpen(t *testing.T) {
 		}
 		if seed%4 == 3 && solveState(t, opened).MinVoltagePU < full.model.MinVoltagePU && checker.Check(opened, 0, 0) == nil {
 			t.Errorf("seed %d: an undervoltage after opening %v passes", seed, opened.moved)
+		}
+	}
+}
+
+func TestVoltageBoundIsCloseBelowTheWorstSetOfOpens(t *testing.T) {
+	const segmentCount = 6
+	for seed := range uint64(200) {
+		network := generateTree(rand.New(rand.NewPCG(seed, 2)), segmentCount, true)
+		model, lowest := buildModel(t, network), 1.0
+		for mask := range 1 << (segmentCount - 1) {
+			opened := &testState{model, nil, 1, 1}
+			for index := 1; index < segmentCount; index++ {
+				if mask>>(index-1)&1 == 1 {
+					opened.moved = append(opened.moved, fmt.Sprint("s", index))
+				}
+			}
+			lowest = min(lowest, solveState(t, opened).MinVoltagePU)
+		}
+		for _, offset := range []float64{1e-7, -5e-5} {
+			if network.MinVoltagePU = new(lowest + offset); lowest > 0.9999 {
+				continue
+			}
+			model = buildModel(t, network)
+			if violation := limits.NewChecker(model).Check(&testState{model, nil, 1, 1}, 0, 0); (violation != nil) != (offset > 0) {
+				t.Errorf("seed %d, minimum %g pu above the lowest voltage: Check gives %v", seed, offset, violation)
+			}
 		}
 	}
 }

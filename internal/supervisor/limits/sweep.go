@@ -30,13 +30,13 @@ func (f *flow) solve(worstCase bool) bool {
 func (f *flow) startSweeps(worstCase bool) {
 	sourceVoltage := f.source.VoltagePU * f.source.KV
 	f.worstCase, f.sourceVoltage2 = worstCase, sourceVoltage*sourceVoltage
-	hasSupport := false
+	f.hasSupport = false
 	for i := range f.nodes {
 		n := &f.nodes[i]
 		n.voltage2 = f.sourceVoltage2
-		hasSupport = hasSupport || n.ownP < 0 || n.ownQ < 0 || n.shunt != 0
+		f.hasSupport = f.hasSupport || n.ownP < 0 || n.ownQ < 0 || n.shunt != 0
 	}
-	if worstCase && hasSupport {
+	if worstCase && f.hasSupport {
 		f.boundReverseFlow()
 	}
 }

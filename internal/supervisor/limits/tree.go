@@ -48,6 +48,8 @@ type flow struct {
 	loops  []closedLoop
 
 	worstCase      bool
+	hasSupport     bool       // some load is negative, or some line has charging
+	terms          []dropTerm // the buffer of boundVoltage
 	sourceVoltage2 float64
 	work           int // see Assessment.Work
 
