@@ -410,6 +410,8 @@ const (
 	Plan_PURPOSE_RELIEF           Plan_Purpose = 5
 	// Moves live load off a backup to make room.
 	Plan_PURPOSE_TRANSFER Plan_Purpose = 6
+	// Interrupts live load, so that a line test can pass through a switch that has none.
+	Plan_PURPOSE_RETEST Plan_Purpose = 7
 )
 
 // Enum value maps for Plan_Purpose.
@@ -422,6 +424,7 @@ var (
 		4: "PURPOSE_PROBE",
 		5: "PURPOSE_RELIEF",
 		6: "PURPOSE_TRANSFER",
+		7: "PURPOSE_RETEST",
 	}
 	Plan_Purpose_value = map[string]int32{
 		"PURPOSE_UNSPECIFIED":      0,
@@ -431,6 +434,7 @@ var (
 		"PURPOSE_PROBE":            4,
 		"PURPOSE_RELIEF":           5,
 		"PURPOSE_TRANSFER":         6,
+		"PURPOSE_RETEST":           7,
 	}
 )
 
@@ -1456,7 +1460,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\rindicator_bad\x18\b \x01(\bR\findicatorBad\x12\x16\n" +
 	"\x06tagged\x18\t \x01(\bR\x06tagged\x12\x12\n" +
 	"\x04held\x18\n" +
-	" \x01(\bR\x04held\"\xcb\x04\n" +
+	" \x01(\bR\x04held\"\xdf\x04\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.fenmark.v1.Plan.StateR\x05state\x122\n" +
@@ -1471,7 +1475,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\rSTATE_RUNNING\x10\x02\x12\x11\n" +
 	"\rSTATE_APPLIED\x10\x03\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\x05\"\xac\x01\n" +
+	"\x0fSTATE_CANCELLED\x10\x05\"\xc0\x01\n" +
 	"\aPurpose\x12\x17\n" +
 	"\x13PURPOSE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13PURPOSE_RESTORATION\x10\x01\x12\x1c\n" +
@@ -1479,7 +1483,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x10PURPOSE_OPERATOR\x10\x03\x12\x11\n" +
 	"\rPURPOSE_PROBE\x10\x04\x12\x12\n" +
 	"\x0ePURPOSE_RELIEF\x10\x05\x12\x14\n" +
-	"\x10PURPOSE_TRANSFER\x10\x06\"G\n" +
+	"\x10PURPOSE_TRANSFER\x10\x06\x12\x12\n" +
+	"\x0ePURPOSE_RETEST\x10\a\"G\n" +
 	"\x0fFeederCustomers\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1c\n" +
 	"\tcustomers\x18\x02 \x01(\x05R\tcustomers\"\xb6\x02\n" +

@@ -6,6 +6,7 @@
 package admit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,10 +23,22 @@ type View interface {
 	// CheckEnergize returns why closing the switch must not energize these
 	// segments together, or nil.
 	CheckEnergize(grid.SwitchIndex, []grid.SegmentIndex) error
+	// CheckJoin returns why a dead close of the switch must not join these segments, or nil.
+	CheckJoin(grid.SwitchIndex, []grid.SegmentIndex) error
+	// MayBeClosingDead reports that a dead close may still move the switch.
+	MayBeClosingDead(grid.SwitchIndex) bool
 }
 
 // ErrNoSupply refuses a close that no source could reach.
 var ErrNoSupply = errors.New("neither side has a supply")
+
+// ErrDeadClose refuses a close that could supply a switch during its dead close, which no interlock stops.
+var ErrDeadClose = errors.New("a dead close among the segments may not have ended")
+
+var (
+	errClosed = errors.New("the switch is closed or in doubt")
+	errLoop   = errors.New("the close could make a loop")
+)
 
 // Checker admits closes.
 type Checker struct {
@@ -51,7 +64,7 @@ func (v withClosed) IsClosed(sw grid.SwitchIndex) bool { return sw == v.sw || v.
 func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) ([]grid.SegmentIndex, error) {
 	device := &c.model.Switches[sw]
 	if view.IsClosed(sw) {
-		return nil, errors.New("the switch is closed or in doubt")
+		return nil, errClosed
 	}
 	var sides [2]topology.Component
 	for side, segment := range device.Segments {
@@ -69,16 +82,17 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 	case !live.IsSupplied():
 		return nil, ErrNoSupply
 	case slices.Contains(live.Segments, device.Segments[supply.Opposite()]):
-		return nil, errors.New("the close could make a loop")
+		return nil, errLoop
 	case dead.IsSupplied():
 		return nil, errors.New("the close could join two supplies")
 	case live.HasLoop || dead.HasLoop || len(live.Breakers) > 1:
 		return nil, errors.New("closed or in-doubt switches could form a loop on one side")
 	}
-	for _, segment := range dead.Segments {
-		if !view.IsDead(segment) {
-			return nil, fmt.Errorf("segment %s is live from an unknown supply", c.model.SegmentID(segment))
-		}
+	if slices.ContainsFunc(dead.Parents[1:], view.MayBeClosingDead) {
+		return nil, ErrDeadClose
+	}
+	if err := c.checkDead(view, dead.Segments); err != nil {
+		return nil, err
 	}
 	if err := view.CheckEnergize(sw, dead.Segments); err != nil {
 		return nil, err
@@ -88,4 +102,35 @@ func (c *Checker) CheckClose(view View, sw grid.SwitchIndex, peakScale float64) 
 		return nil, errors.New(violation.String())
 	}
 	return dead.Segments, nil
+}
+
+// CheckDeadClose returns the segments that a dead close of sw joins, or the reason why it is unsafe.
+func (c *Checker) CheckDeadClose(view View, sw grid.SwitchIndex) ([]grid.SegmentIndex, error) {
+	sides := c.model.Switches[sw].Segments
+	if view.IsClosed(sw) {
+		return nil, errClosed
+	}
+	if err := c.checkDead(view, sides[:]); err != nil {
+		return nil, err
+	}
+	joined := c.walker.WalkClosed(withClosed{view, sw}.IsClosed, sides[grid.From])
+	switch {
+	case joined.IsSupplied():
+		return nil, errors.New("a side could have supply during the dead close")
+	case joined.HasLoop:
+		return nil, errLoop
+	}
+	if err := cmp.Or(c.checkDead(view, joined.Segments), view.CheckJoin(sw, joined.Segments)); err != nil {
+		return nil, err
+	}
+	return joined.Segments, nil
+}
+
+func (c *Checker) checkDead(view View, segments []grid.SegmentIndex) error {
+	for _, segment := range segments {
+		if !view.IsDead(segment) {
+			return fmt.Errorf("segment %s is live from an unknown supply", c.model.SegmentID(segment))
+		}
+	}
+	return nil
 }

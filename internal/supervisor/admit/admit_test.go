@@ -57,9 +57,9 @@ func drawModel(t *testing.T, random *rand.Rand) *grid.Model {
 
 // testView implements View, and judges single states independently of the Checker.
 type testView struct {
-	model           *grid.Model
-	closed, inDoubt []grid.SwitchIndex
-	tagged, cold    grid.SegmentIndex
+	model                        *grid.Model
+	closed, inDoubt, closingDead []grid.SwitchIndex
+	tagged, cold                 grid.SegmentIndex
 }
 
 func (v *testView) IsClosed(sw grid.SwitchIndex) bool {
@@ -85,6 +85,14 @@ func (v *testView) CheckEnergize(_ grid.SwitchIndex, segments []grid.SegmentInde
 		return errors.New("tagged")
 	}
 	return nil
+}
+
+func (v *testView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
+	return v.CheckEnergize(sw, segments)
+}
+
+func (v *testView) MayBeClosingDead(sw grid.SwitchIndex) bool {
+	return slices.Contains(v.closingDead, sw)
 }
 
 // judgeState returns the live segments with exactly these switches closed, and a hazard or "".
@@ -180,5 +188,37 @@ func TestCloseIsAdmittedExactlyIfEveryPossibleStateIsSafe(t *testing.T) {
 	// Four hazards, each with and without an in-doubt switch, and the two other outcomes.
 	if len(outcomeCounts) != 10 {
 		t.Errorf("the seeds reached only the outcomes %v", outcomeCounts)
+	}
+}
+
+// Each seed offers every switch a dead close and then a close, and no dead close ever ends.
+func TestNoSupplyOrTagReachesADeadClose(t *testing.T) {
+	deadCloseCount, deferredCount := 0, 0
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		model := drawModel(t, random)
+		view := &testView{model: model, tagged: grid.SegmentIndex(len(model.Sources) + random.IntN(loadCount)), cold: grid.None}
+		checker := NewChecker(model, limits.NewChecker(model))
+		for _, index := range random.Perm(len(model.Switches)) {
+			sw := grid.SwitchIndex(index)
+			if _, err := checker.CheckDeadClose(view, sw); err == nil && random.IntN(2) == 0 {
+				view.inDoubt, view.closingDead = append(view.inDoubt, sw), append(view.closingDead, sw)
+			} else if _, err := checker.CheckClose(view, sw, 1); err == nil {
+				view.inDoubt = append(view.inDoubt, sw)
+			} else if errors.Is(err, ErrDeadClose) {
+				deferredCount++
+			}
+		}
+		deadCloseCount += len(view.closingDead)
+		for _, sw := range view.closingDead {
+			for _, side := range model.Switches[sw].Segments {
+				if !view.IsDead(side) || side == view.tagged {
+					t.Fatalf("seed %d: segment %s is live or tagged during the dead close of %s", seed, model.SegmentID(side), model.Switches[sw].ID)
+				}
+			}
+		}
+	}
+	if deadCloseCount == 0 || deferredCount == 0 {
+		t.Errorf("the seeds admitted %d dead closes and deferred %d closes, expected some of each", deadCloseCount, deferredCount)
 	}
 }

@@ -133,7 +133,7 @@ func (c *contact) getAttemptPriority(hasCommand bool) priority {
 func encodeCommand(command *statepb.Command, isCancelled bool) fieldlink.Command {
 	return fieldlink.Command{
 		Epoch: command.Epoch, Plan: command.Plan, Boot: command.Boot, Time: fieldlink.FromMilliseconds(command.TimeMs),
-		Close: command.Close, OnlyIfDead: command.OnlyIfDead, Probe: command.Probe,
+		Close: command.Close, OnlyIfDead: command.OnlyIfDead, DeadClose: command.Dead, Probe: command.Probe,
 		SupplySide: uint8(command.SupplySide), AwaitSupply: command.AwaitsSupply, Cancel: isCancelled,
 	}
 }

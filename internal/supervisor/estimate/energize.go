@@ -55,6 +55,16 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 	return nil
 }
 
+// CheckJoin returns a Refusal if a dead close that joins segments could join a shown fault.
+func (e *Estimate) CheckJoin(segments []grid.SegmentIndex) error {
+	for _, segment := range segments {
+		if verdict, _ := e.judgeOutages(segment, func(*switchState) bool { return false }); verdict != Clear {
+			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
+		}
+	}
+	return nil
+}
+
 // NeedsLineTest reports that no switch without a line test may energize segment.
 func (e *Estimate) NeedsLineTest(segment grid.SegmentIndex) bool {
 	return e.getVerdictThrough(segment, func(*switchState) bool { return true }) != Clear || slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool { return set.IsOpen() && set.isSuspect(segment) })

@@ -79,9 +79,10 @@ func (set *FailedSet) isRepaired(segment grid.SegmentIndex) bool {
 	return slices.Contains(set.repaired, segment)
 }
 
-// isNarrowedBy reports that other failed on some of the segments that set reached.
+// isNarrowedBy reports that other failed on some of the segments that set reached, or that it came later and leaves no other suspects.
 func (set *FailedSet) isNarrowedBy(other *FailedSet) bool {
-	return !other.IsUnanswered && !other.IsVoid && len(other.Possible) < len(set.Possible) && isSubset(other.Possible, set.Possible)
+	return !other.IsUnanswered && !other.IsVoid && (len(other.Possible) < len(set.Possible) && isSubset(other.Possible, set.Possible) ||
+		other.ID > set.ID && !other.HasRepair() && isSubset(other.Suspects, set.Suspects))
 }
 
 func (e *Estimate) dateTest(test Test) eventorder.Stamp {

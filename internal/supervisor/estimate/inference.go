@@ -115,7 +115,7 @@ func (e *Estimate) wasLiveBetween(series []*switchState, live *segmentState, sta
 
 // hasEnergizedNothing reports that a close in doubt cannot have happened, since it brings voltage to one side from the other.
 func (e *Estimate) hasEnergizedNothing(s *switchState) bool {
-	if s.isKnownClosed() || len(s.Events) == 0 {
+	if sides := s.device.Segments; s.isKnownClosed() || len(s.Events) == 0 || s.Command.CanCloseDead && e.IsDead(sides[grid.From]) && e.IsDead(sides[grid.To]) {
 		return false
 	}
 	for side, target := range s.device.Segments {

@@ -87,6 +87,8 @@ type Sighting struct {
 type Command struct {
 	// CanClose and CanOpen both hold for the commands that a lost log entry may have released.
 	CanClose, CanOpen bool
+	// CanCloseDead means that the close may need no supply.
+	CanCloseDead bool
 	// CanInterrupt means that the open may happen under load.
 	CanInterrupt bool
 	// Target is the segment that a close energizes, or grid.None if it may be either.

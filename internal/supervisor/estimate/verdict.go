@@ -55,6 +55,15 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 // getVerdictThrough is GetVerdict for a supply that reaches segment only through the switches for which isOnPath holds. If one of
 // those has tripped, the supply stops there, so a fault that needs such a trip to have been shown is no obstacle.
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
+	verdict, supplyCount := e.judgeOutages(segment, isOnPath)
+	if supplyCount >= maxBriefSupplies {
+		return max(verdict, Unproved)
+	}
+	return verdict
+}
+
+// judgeOutages returns the verdict of the indications alone, and how many supplies may have energized a fault in segment.
+func (e *Estimate) judgeOutages(segment grid.SegmentIndex, isOnPath func(*switchState) bool) (Verdict, int) {
 	record := e.records.GetSegmentRecord(segment)
 	verdict, supplyCount := record.CarriedVerdict, 0
 	for _, l := range e.getMatchedSegment(segment).losses {
@@ -69,10 +78,7 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*s
 			verdict = max(verdict, f.verdict)
 		}
 	}
-	if supplyCount >= maxBriefSupplies {
-		return max(verdict, Unproved)
-	}
-	return verdict
+	return verdict, supplyCount
 }
 
 // mayHaveTrippedOnSupply reports whether the return of supply to the segment of l may have caused l. It has not

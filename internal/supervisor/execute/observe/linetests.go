@@ -84,7 +84,7 @@ func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) 
 
 // assumeFailedTest logs that the unanswered close of sw may have failed its line test.
 func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
-	if command := o.Draft.Switch(sw).Pending; command.GetClose() && o.MayTestLine(sw) &&
+	if command := o.Draft.Switch(sw).Pending; command.GetClose() && !command.Dead && o.MayTestLine(sw) &&
 		o.Draft.IsDead(grid.SegmentIndex(command.Energizes[0])) && o.findTest(sw, command.Epoch) == nil {
 		test := o.newTest(sw, command)
 		test.Assumed, test.Command = true, &statepb.Command{Epoch: command.Epoch, Cabinet: command.Cabinet, Boot: command.Boot, TimeMs: command.TimeMs}

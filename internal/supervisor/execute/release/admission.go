@@ -50,10 +50,10 @@ func (v admissionView) LoadScale(segment grid.SegmentIndex) float64 {
 func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	v.estimate = cmp.Or(v.FindSharedEstimate(segments), v.estimate)
 	isProbe := v.authority == Probe && v.Links.HasLineTest(sw)
+	if err := v.checkObstacles(segments); err != nil {
+		return err
+	}
 	for _, segment := range segments {
-		if cause := FindObstacle(v.Term, segment, v.authority); cause != nil {
-			return fmt.Errorf("segment %s: %w", v.Model.SegmentID(segment), cause)
-		}
 		isProbe = isProbe && !v.Draft.Segment(segment).Probed
 		if v.Draft.IsDead(segment) {
 			v.Times[segment].LostAfter = v.BoundLossTime(v.estimate, segment)
@@ -63,6 +63,28 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 		return nil
 	}
 	return cmp.Or(v.estimate.CheckEnergize(sw, segments), checkSegmentModes(v.Draft, segments, v.authority))
+}
+
+func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
+	if v.Model.Switches[sw].LineTest || v.Links.HasLineTestMismatch(sw) {
+		return errors.New("a dead close would bypass the switch's own line test")
+	}
+	return cmp.Or(v.checkObstacles(segments), v.estimate.CheckJoin(segments), checkSegmentModes(v.Draft, segments, v.authority))
+}
+
+// MayBeClosingDead also covers a dead close that a lost log entry may have released.
+func (v admissionView) MayBeClosingDead(sw grid.SwitchIndex) bool {
+	record := v.Draft.Switch(sw)
+	return (record.Pending.GetDead() || record.Unverified && !v.Model.Switches[sw].LineTest) && v.Now < v.GetSettledTime(sw)
+}
+
+func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
+	for _, segment := range segments {
+		if cause := FindObstacle(v.Term, segment, v.authority); cause != nil {
+			return fmt.Errorf("segment %s: %w", v.Model.SegmentID(segment), cause)
+		}
+	}
+	return nil
 }
 
 // The obstacles that people, and the loss of what people logged, put in the way of a close.

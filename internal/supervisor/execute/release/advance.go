@@ -78,7 +78,9 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 		r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 	default:
 		var err error
-		if step.UnderLoad && index+1 < len(active.Steps) {
+		if step.UnderLoad && active.Purpose == statepb.Purpose_PURPOSE_RETEST {
+			err = r.prepareRetest(active)
+		} else if step.UnderLoad && index+1 < len(active.Steps) {
 			err = r.prepareTransfer(sw, grid.SwitchIndex(active.Steps[index+1].Switch), active.Purpose)
 		}
 		if err == nil {

@@ -22,7 +22,7 @@ var (
 	errAwaitingOpen   = errors.New("an open that the close needs has not been read back")
 )
 
-var transientErrors = []error{errAwaitingStatus, errAwaitingClose, errAwaitingOpen, admit.ErrNoSupply}
+var transientErrors = []error{errAwaitingStatus, errAwaitingClose, errAwaitingOpen, admit.ErrNoSupply, admit.ErrDeadClose}
 
 // releaseStep logs the command of a waiting step, or returns why it cannot yet. The command leaves when its entry
 // commits, and that entry's index is its epoch. Its stamp is a cabinet time that provably precedes the proposal.
@@ -114,7 +114,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if r.isAwaitingOpen(active, sw) {
 		return errAwaitingOpen
 	}
-	if command.AwaitsSupply = r.IsDeadSwitch(sw); command.AwaitsSupply && !slices.ContainsFunc(device.Segments[:], r.isSupplyComing) {
+	if command.AwaitsSupply = !step.Dead && r.IsDeadSwitch(sw); command.AwaitsSupply && !slices.ContainsFunc(device.Segments[:], r.isSupplyComing) {
 		return admit.ErrNoSupply
 	}
 	// A controller that fell silent just before the outage would leave the close in doubt.
@@ -123,6 +123,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	}) {
 		r.Contacts.RequestStatus(sw, 0, true)
 		return errAwaitingStatus
+	}
+	if step.Dead {
+		return r.admitDeadClose(e, sw, command)
 	}
 	energized, err := r.checkClose(e, sw, getAuthority(active, step))
 	if err != nil {

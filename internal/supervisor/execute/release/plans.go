@@ -15,8 +15,13 @@ func IsWaiting(step *statepb.Step) bool { return step.State == statepb.StepState
 func isDone(step *statepb.Step) bool    { return step.State == statepb.StepState_STEP_STATE_DONE }
 func isFailed(step *statepb.Step) bool  { return step.State == statepb.StepState_STEP_STATE_FAILED }
 
+// InterruptsForOutage reports a plan that interrupts live load so that its dead segments can be restored.
+func InterruptsForOutage(active *statepb.Plan) bool {
+	return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER || active.Purpose == statepb.Purpose_PURPOSE_RETEST
+}
+
 func newStep(move plan.Step) *statepb.Step {
-	return &statepb.Step{Switch: int32(move.Switch), Close: move.Close, UnderLoad: move.UnderLoad && !move.Close, State: statepb.StepState_STEP_STATE_WAITING}
+	return &statepb.Step{Switch: int32(move.Switch), Close: move.Close, UnderLoad: move.UnderLoad && !move.Close, Dead: move.Dead, State: statepb.StepState_STEP_STATE_WAITING}
 }
 
 func (r *Releaser) newPlan(purpose statepb.Purpose) *statepb.Plan {

@@ -15,6 +15,8 @@ import (
 // minContactAge is how recently, beyond two round trips, both controllers of a transfer must have answered.
 const minContactAge = 400 * time.Millisecond
 
+var errSilentRecloser = errors.New("a silent recloser could hide a fault in the interrupted segments, and the switch that would pick them up has no line test")
+
 // prepareTransfer allows an interruption only when the pickup would be admitted
 // and both controllers have just answered.
 func (r *Releaser) prepareTransfer(opened, closed grid.SwitchIndex, purpose statepb.Purpose) error {
@@ -27,6 +29,11 @@ func (r *Releaser) prepareTransfer(opened, closed grid.SwitchIndex, purpose stat
 	if err := r.CheckTransfer(opened, closed, getAuthority(&statepb.Plan{Purpose: purpose}, nil)); err != nil {
 		return err
 	}
+	return r.checkContact(opened, closed)
+}
+
+// checkContact polls the controllers of two switches, and returns errAwaitingStatus unless both have just answered.
+func (r *Releaser) checkContact(opened, closed grid.SwitchIndex) error {
 	maxContactAge := minContactAge + 2*max(r.Links.RoundTrip(opened), r.Links.RoundTrip(closed))
 	if isOpenReady, isCloseReady := r.Contacts.IsReady(opened, maxContactAge), r.Contacts.IsReady(closed, maxContactAge); !isOpenReady || !isCloseReady {
 		return errAwaitingStatus
@@ -34,14 +41,19 @@ func (r *Releaser) prepareTransfer(opened, closed grid.SwitchIndex, purpose stat
 	return nil
 }
 
+// newInterruptedView returns the state after opened has opened under load.
+func (r *Releaser) newInterruptedView(opened grid.SwitchIndex, authority Authority) admissionView {
+	return admissionView{WorstCase{r.NewLoadView(r.Now), opened}, r.NewEstimate(), authority, r.FindInterrupted(opened)}
+}
+
 // CheckTransfer checks that closing one switch would be admitted after opening another under load.
 func (r *Releaser) CheckTransfer(opened, closed grid.SwitchIndex, authority Authority) error {
 	if err := cmp.Or(r.CheckSwitchModes(opened, false, authority), r.CheckSwitchModes(closed, true, authority)); err != nil {
 		return err
 	}
-	view := admissionView{WorstCase{r.NewLoadView(r.Now), opened}, r.NewEstimate(), authority, r.FindInterrupted(opened)}
+	view := r.newInterruptedView(opened, authority)
 	if slices.ContainsFunc(view.interrupted, func(segment grid.SegmentIndex) bool { return !r.CanResupply(closed, segment) }) {
-		return errors.New("a silent recloser could hide a fault in the interrupted segments, and the switch that would pick them up has no line test")
+		return errSilentRecloser
 	}
 	energized, err := r.Admission.CheckClose(view, closed, view.PeakScale)
 	if err == nil && (len(energized) != len(view.interrupted) || r.Draft.IsDead(r.Model.Switches[closed].Across(energized[0]))) {

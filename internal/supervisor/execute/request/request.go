@@ -77,7 +77,7 @@ func (h *Handler) listWaitingSegments(active *statepb.Plan) []grid.SegmentIndex 
 	isServed := func(segment grid.SegmentIndex) bool {
 		return h.Draft.IsDead(segment) && slices.Contains(active.Segments, int32(segment)) && (active.NeedsApproval || !h.Draft.HoldsKnownFault(segment))
 	}
-	if active.Purpose == statepb.Purpose_PURPOSE_TRANSFER {
+	if release.InterruptsForOutage(active) {
 		return slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), func(segment grid.SegmentIndex) bool { return !isServed(segment) })
 	}
 	var sides []grid.SegmentIndex

@@ -38,6 +38,7 @@ func (d *decision) chooseSteps() {
 		return
 	}
 	d.encloseUnknownSwitches()
+	d.reopenJoints()
 	// What can be restored without an approval does not wait for one.
 	d.isAutomaticOnly = true
 	result := d.planPickups(plan.Options{})

@@ -43,6 +43,7 @@ type Restorer struct {
 	// competitors lists, for each source, dead segments that have a use for its capacity.
 	competitors  map[grid.SourceIndex][]grid.SegmentIndex
 	transfers    map[grid.SegmentIndex]pacedOutage
+	retests      map[grid.SegmentIndex]pacedOutage
 	explanations map[grid.SegmentIndex]explanation
 	faultRate    faultRate
 	workInStep   int
@@ -63,6 +64,7 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 		backlog:      term.NewDenseTimers[grid.SegmentIndex](len(t.Model.Segments)),
 		marks:        make([]segmentMark, len(t.Model.Segments)),
 		transfers:    map[grid.SegmentIndex]pacedOutage{},
+		retests:      map[grid.SegmentIndex]pacedOutage{},
 		explanations: map[grid.SegmentIndex]explanation{},
 	}
 }
@@ -164,6 +166,7 @@ func (r *Restorer) applyDecision(d *decision) {
 		return
 	}
 	r.ShareEstimate(d.area, d.estimate)
+	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	for _, poll := range d.polls {
 		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)

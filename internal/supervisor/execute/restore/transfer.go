@@ -27,19 +27,19 @@ const (
 	maxTransferPauseDoublings = 6
 )
 
-// getTransferPace returns the pace after transferCount transfers for one outage.
-func (r *Restorer) getTransferPace(transferCount int) transferPace {
-	if transferCount < maxTransfersPerOutage {
-		return transferPace{count: transferCount}
+// getPace returns the pace after count interruptions for one outage, of which freeCount need no pause before them.
+func (r *Restorer) getPace(count, freeCount int) transferPace {
+	if count < freeCount {
+		return transferPace{count: count}
 	}
-	return transferPace{transferCount, r.Now + transferPause<<min(transferCount-maxTransfersPerOutage, maxTransferPauseDoublings)}
+	return transferPace{count, r.Now + transferPause<<min(count-freeCount, maxTransferPauseDoublings)}
 }
 
 // pauseFailedTransfers follows the transfers that interrupted customers and did not move them.
 func (r *Restorer) pauseFailedTransfers() {
 	for _, segment := range r.FailedTransfers {
 		if r.Draft.IsDead(segment) {
-			r.putTransferPace(segment, r.getTransferPace(max(r.findTransferPace(segment).count, maxTransfersPerOutage)))
+			r.putPace(r.transfers, segment, r.getPace(max(r.findPace(r.transfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
 		}
 	}
 	r.FailedTransfers = nil
@@ -51,15 +51,15 @@ type pacedOutage struct {
 	pace     transferPace
 }
 
-func (r *Restorer) findTransferPace(segment grid.SegmentIndex) transferPace {
-	if paced := r.transfers[segment]; paced.incident == r.Draft.Segment(segment).Incident {
+func (r *Restorer) findPace(outages map[grid.SegmentIndex]pacedOutage, segment grid.SegmentIndex) transferPace {
+	if paced := outages[segment]; paced.incident == r.Draft.Segment(segment).Incident {
 		return paced.pace
 	}
 	return transferPace{}
 }
 
-func (r *Restorer) putTransferPace(segment grid.SegmentIndex, pace transferPace) {
-	r.transfers[segment] = pacedOutage{r.Draft.Segment(segment).Incident, pace}
+func (r *Restorer) putPace(outages map[grid.SegmentIndex]pacedOutage, segment grid.SegmentIndex, pace transferPace) {
+	outages[segment] = pacedOutage{r.Draft.Segment(segment).Incident, pace}
 }
 
 // transferChoice is a plan that may move live load, and the number of transfers that its outage has had.
@@ -75,7 +75,7 @@ func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
 	}
 	transferCount := 0
 	for _, segment := range d.area {
-		pace := r.findTransferPace(segment)
+		pace := r.findPace(r.transfers, segment)
 		if d.isUnsettled(segment) || r.Now < pace.notBefore || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
 			return !r.releaser.IsStalled(r.Draft.ActivePlan(id))
 		}) {
@@ -105,27 +105,31 @@ func (r *Restorer) startTransfer(d *decision) {
 		// An earlier request for the normal configuration would undo the transfer before the pickup.
 		r.releaser.CancelReturn(pair[0].Switch)
 		r.releaser.CancelReturn(pair[1].Switch)
-		if next = r.getTransferPace(next.count + 1); next.count >= maxTransfersPerOutage {
+		if next = r.getPace(next.count+1, maxTransfersPerOutage); next.count >= maxTransfersPerOutage {
 			break
 		}
 	}
 	for _, segment := range d.area {
-		r.putTransferPace(segment, next)
+		r.putPace(r.transfers, segment, next)
 	}
 }
 
-// excludeAwaitingTransfer keeps out of the plan the segments for which a transfer is freeing
-// capacity. It reports whether the area has others, which need not wait for that.
+// excludeAwaitingTransfer keeps out of the plan the segments that wait for a transfer
+// or a retest. It reports whether the area has others, which need not wait for that.
 func (v *planView) excludeAwaitingTransfer() (hasOthers bool) {
 	for index, segment := range v.area {
-		if slices.ContainsFunc(v.Draft.PlansServing(segment), func(id uint64) bool {
-			active := v.Draft.ActivePlan(id)
-			return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER && !v.releaser.IsStalled(active)
-		}) {
+		if v.isAwaitingInterruption(segment) {
 			v.segments[index].isExcluded = true
 		} else {
 			hasOthers = true
 		}
 	}
 	return hasOthers
+}
+
+func (v *planView) isAwaitingInterruption(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(v.Draft.PlansServing(segment), func(id uint64) bool {
+		active := v.Draft.ActivePlan(id)
+		return release.InterruptsForOutage(active) && !v.releaser.IsStalled(active)
+	})
 }

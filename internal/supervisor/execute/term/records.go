@@ -29,7 +29,7 @@ type records struct{ *Term }
 func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
 	record := estimate.SwitchRecord{
-		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(logged),
+		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw),
 		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetSilentSince(sw)+UnreachableTime)
@@ -44,16 +44,17 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	return record
 }
 
-func (r records) getCommand(logged *statepb.Switch) *estimate.Command {
+func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
+	logged := r.Draft.Switch(sw)
 	pending := logged.Pending
 	switch {
 	case logged.Unverified:
-		return &estimate.Command{CanClose: true, CanOpen: true, Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs()))}
+		return &estimate.Command{CanClose: true, CanOpen: true, CanCloseDead: !r.Model.Switches[sw].LineTest, Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs()))}
 	case pending == nil:
 		return nil
 	}
 	command := &estimate.Command{
-		CanClose: pending.Close, CanOpen: !pending.Close, CanInterrupt: !pending.Close && !pending.OnlyIfDead,
+		CanClose: pending.Close, CanCloseDead: pending.Dead, CanOpen: !pending.Close, CanInterrupt: !pending.Close && !pending.OnlyIfDead,
 		Target: grid.None, ReleasedAt: FromMS(pending.ReleasedMs), SettledAt: FromMS(pending.SettledMs),
 	}
 	if pending.Close {

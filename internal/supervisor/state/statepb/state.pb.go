@@ -120,6 +120,7 @@ const (
 	Purpose_PURPOSE_PROBE            Purpose = 4
 	Purpose_PURPOSE_RELIEF           Purpose = 5
 	Purpose_PURPOSE_TRANSFER         Purpose = 6
+	Purpose_PURPOSE_RETEST           Purpose = 7
 )
 
 // Enum value maps for Purpose.
@@ -132,6 +133,7 @@ var (
 		4: "PURPOSE_PROBE",
 		5: "PURPOSE_RELIEF",
 		6: "PURPOSE_TRANSFER",
+		7: "PURPOSE_RETEST",
 	}
 	Purpose_value = map[string]int32{
 		"PURPOSE_UNSPECIFIED":      0,
@@ -141,6 +143,7 @@ var (
 		"PURPOSE_PROBE":            4,
 		"PURPOSE_RELIEF":           5,
 		"PURPOSE_TRANSFER":         6,
+		"PURPOSE_RETEST":           7,
 	}
 )
 
@@ -834,11 +837,13 @@ type Command struct {
 	OnlyIfDead bool   `protobuf:"varint,6,opt,name=only_if_dead,json=onlyIfDead,proto3" json:"onlyIfDead,omitempty"`
 	Plan       uint64 `protobuf:"varint,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	Probe      bool   `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
-	// For a close: the segments that it may energize, starting with the adjacent one.
+	// For a close: the segments that it may energize, starting with the adjacent one. For a dead close: those that it joins.
 	Energizes []int32 `protobuf:"varint,9,rep,packed,name=energizes,proto3" json:"energizes,omitempty"`
 	// For a close: the side that must be live, 0 for `from` and 1 for `to`, and whether to wait for that.
 	SupplySide   int32 `protobuf:"varint,16,opt,name=supply_side,json=supplySide,proto3" json:"supplySide,omitempty"`
 	AwaitsSupply bool  `protobuf:"varint,17,opt,name=awaits_supply,json=awaitsSupply,proto3" json:"awaitsSupply,omitempty"`
+	// The close needs both sides dead, and tests nothing.
+	Dead bool `protobuf:"varint,18,opt,name=dead,proto3" json:"dead,omitempty"`
 	// The contacts can move only between these log times.
 	ReleasedMs uint64 `protobuf:"varint,19,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
 	SettledMs  uint64 `protobuf:"varint,20,opt,name=settled_ms,json=settledMs,proto3" json:"settledMs,omitempty"`
@@ -923,6 +928,13 @@ func (x *Command) GetSupplySide() int32 {
 func (x *Command) GetAwaitsSupply() bool {
 	if x != nil {
 		return x.AwaitsSupply
+	}
+	return false
+}
+
+func (x *Command) GetDead() bool {
+	if x != nil {
+		return x.Dead
 	}
 	return false
 }
@@ -1228,6 +1240,8 @@ type Step struct {
 	Failure  string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// A command of the step ended late without moving the switch, so the plan keeps the step even if it no longer needs it.
 	WasLate bool `protobuf:"varint,8,opt,name=was_late,json=wasLate,proto3" json:"wasLate,omitempty"`
+	// The close needs both sides dead, and tests nothing.
+	Dead bool `protobuf:"varint,9,opt,name=dead,proto3" json:"dead,omitempty"`
 }
 
 func (x *Step) Reset() {
@@ -1288,6 +1302,13 @@ func (x *Step) GetFailure() string {
 func (x *Step) GetWasLate() bool {
 	if x != nil {
 		return x.WasLate
+	}
+	return false
+}
+
+func (x *Step) GetDead() bool {
+	if x != nil {
+		return x.Dead
 	}
 	return false
 }
@@ -1950,6 +1971,7 @@ func (m *Command) CloneVT() *Command {
 	r.Probe = m.Probe
 	r.SupplySide = m.SupplySide
 	r.AwaitsSupply = m.AwaitsSupply
+	r.Dead = m.Dead
 	r.ReleasedMs = m.ReleasedMs
 	r.SettledMs = m.SettledMs
 	r.Energizes = protobuf_go_lite.CloneSlice(m.Energizes)
@@ -2077,6 +2099,7 @@ func (m *Step) CloneVT() *Step {
 	r.Approved = m.Approved
 	r.Failure = m.Failure
 	r.WasLate = m.WasLate
+	r.Dead = m.Dead
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2944,6 +2967,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if m.Dead {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Dead)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.AwaitsSupply {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.AwaitsSupply)
 		i--
@@ -3344,6 +3374,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Dead {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Dead)
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.WasLate {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WasLate)
@@ -4033,6 +4068,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Cabinet)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SupplySide)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.AwaitsSupply)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Dead)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReleasedMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SettledMs)
 	n += len(m.unknownFields)
@@ -4135,6 +4171,7 @@ func (m *Step) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Approved)
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Failure)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasLate)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Dead)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5457,6 +5494,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.AwaitsSupply = bool(v)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dead", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Dead = bool(v)
 		case 19:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedMs", wireType)
@@ -6066,6 +6113,16 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.WasLate = bool(v)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dead", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Dead = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,166 @@
+package restore
+
+import (
+	"cmp"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// A switch with no line test never energizes a suspect of a failed test. Where no other switch
+// reaches the suspects, a retest divides them from further upstream. journal/retests.md has the measurements.
+
+// maxRetestsPerOutage is enough to divide a failed set, and bounds the interruptions if retests keep failing.
+const maxRetestsPerOutage = 8
+
+// retestCandidate is a retest whose joint leads to the suspect target, and the live segments that it interrupts.
+type retestCandidate struct {
+	release.Retest
+	target        grid.SegmentIndex
+	interrupted   []grid.SegmentIndex
+	customerCount int
+}
+
+// retestSuspects starts a retest, or adds to d the opens that one needs, for each failed set
+// that no step divides, and for the unproved segments that no step tests.
+func (r *Restorer) retestSuspects(d *decision) {
+	if d.approvalFrom < len(d.steps) {
+		return
+	}
+	isBusy := func(segment grid.SegmentIndex) bool {
+		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || r.Now < r.findPace(r.retests, segment).notBefore
+	}
+	for _, set := range d.failedSets {
+		if set.IsOpen() && len(set.Suspects) > 1 && len(set.Awaited) == 0 && !slices.ContainsFunc(set.Suspects, isBusy) {
+			r.retestSegments(d, set.Suspects, len(set.Suspects)/2)
+		}
+	}
+	var unproved []grid.SegmentIndex
+	for index, segment := range d.area {
+		if d.segments[index].verdict == estimate.Unproved && !isBusy(segment) {
+			unproved = append(unproved, segment)
+		}
+	}
+	r.retestSegments(d, unproved, len(unproved))
+}
+
+// startRetest paces the retests for one segment as transfers are paced, once there have been maxRetestsPerOutage.
+func (r *Restorer) startRetest(retest release.Retest, suspects []grid.SegmentIndex) {
+	r.Counters["retest_started"]++
+	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, retest.ListSteps(), slices.Sorted(slices.Values(suspects)))
+	for _, segment := range suspects {
+		r.putPace(r.retests, segment, r.getPace(r.findPace(r.retests, segment).count+1, maxRetestsPerOutage))
+	}
+}
+
+// bordersStep reports that a step has been decided or logged for a switch of segment whose controller answers.
+func (v *planView) bordersStep(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		_, isDecided := v.positions[sw]
+		return isDecided || v.Draft.IsReserved(sw) && !v.Contacts.IsSilent(sw)
+	})
+}
+
+// retestSegments tests up to maxCount of suspects or, if those cannot be tested together, one.
+func (r *Restorer) retestSegments(d *decision, suspects []grid.SegmentIndex, maxCount int) {
+	d.allowsApproval, d.isAutomaticOnly = false, true
+	for _, candidate := range d.listRetestCandidates(suspects) {
+		for _, suspectCount := range slices.Compact([]int{maxCount, 1}) {
+			tested, opens := d.selectTested(suspects, candidate.target, suspectCount)
+			if !d.canRetest(tested, candidate.interrupted) || d.releaser.CheckRetest(candidate.Retest, opens) != nil {
+				continue
+			}
+			if len(opens) == 0 {
+				r.startRetest(candidate.Retest, suspects)
+			}
+			for _, sw := range opens {
+				d.addSteps(plan.Step{Switch: sw})
+			}
+			d.approvalFrom = len(d.steps)
+			d.proposals = d.listProposals()
+			return
+		}
+	}
+}
+
+// listRetestCandidates returns the retests that reach one of suspects, by ascending number of interrupted customers.
+func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidates []retestCandidate) {
+	for _, target := range suspects {
+		for _, joint := range v.Model.Segments[target].Switches {
+			supply := v.Model.Switches[joint].Across(target)
+			if v.Draft.IsDead(supply) || v.Model.Switches[joint].LineTest || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) || v.Draft.Switch(joint).Stuck {
+				continue
+			}
+			path := v.Walker.FindSupplyPath(v.Draft.IsClosed, supply)
+			index := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return v.Links.HasLineTest(sw) && v.CanOpenUnderLoad(sw) })
+			if index < 0 {
+				continue
+			}
+			candidate := retestCandidate{Retest: release.Retest{Tester: path[index], Joint: joint}, target: target, interrupted: v.FindInterrupted(path[index])}
+			for _, segment := range candidate.interrupted {
+				candidate.customerCount += v.Model.Segments[segment].Customers
+			}
+			if !slices.ContainsFunc(candidate.interrupted, v.bordersStep) {
+				candidates = append(candidates, candidate)
+			}
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b retestCandidate) int { return cmp.Compare(a.customerCount, b.customerCount) })
+	return candidates
+}
+
+// selectTested returns up to suspectCount suspects that closed switches join to target, with
+// the segments that no operable switch separates from them, and the opens that enclose them.
+func (v *planView) selectTested(suspects []grid.SegmentIndex, target grid.SegmentIndex, suspectCount int) (tested []grid.SegmentIndex, opens []grid.SwitchIndex) {
+	tested = v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !v.IsClosed(sw) {
+			return false
+		}
+		if v.CanOpen(sw) && (suspectCount <= 1 || !slices.Contains(suspects, far) || !v.CanEnergize(far)) {
+			opens = append(opens, sw)
+			return false
+		}
+		suspectCount--
+		return true
+	}, target).Segments
+	return tested, opens
+}
+
+// canRetest reports that the segments may be energized, and that no failed set proves that their test would fail.
+func (v *planView) canRetest(tested, interrupted []grid.SegmentIndex) bool {
+	reached := slices.Concat(tested, interrupted)
+	isUnreached := func(segment grid.SegmentIndex) bool { return !slices.Contains(reached, segment) }
+	return !slices.ContainsFunc(reached, func(segment grid.SegmentIndex) bool { return !v.CanEnergize(segment) }) &&
+		!slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
+			return !slices.ContainsFunc(set.Reached, isUnreached) || set.IsOpen() && !slices.ContainsFunc(set.Suspects, isUnreached)
+		})
+}
+
+// reopenJoints opens each switch with no line test that divides the suspects of a failed set into those that were suspect
+// before it, and the others. After a failed retest, the interrupted customers then get their supply back in one close.
+func (v *planView) reopenJoints() {
+	for _, set := range v.failedSets {
+		if !set.IsOpen() {
+			continue
+		}
+		for _, segment := range set.Suspects {
+			for _, sw := range v.Model.Segments[segment].Switches {
+				far := v.Model.Switches[sw].Across(segment)
+				if !v.Model.Switches[sw].LineTest && slices.Contains(set.Suspects, far) &&
+					v.wasSuspectBefore(segment, set) && !v.wasSuspectBefore(far, set) && v.IsClosed(sw) && v.CanOpen(sw) {
+					v.addSteps(plan.Step{Switch: sw})
+				}
+			}
+		}
+	}
+}
+
+func (v *planView) wasSuspectBefore(segment grid.SegmentIndex, later *estimate.FailedSet) bool {
+	return v.getSegment(segment).verdict == estimate.Unproved || slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
+		return set.ID < later.ID && !set.IsUnanswered && slices.Contains(set.Suspects, segment)
+	})
+}
