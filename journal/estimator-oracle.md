@@ -48,8 +48,8 @@ Most were the oracle's kinds. The others need more than the oracle models:
 - A loss was not followed through an unverified tie, and the end of that path counted as proof that nothing had tripped.
 - A loss that no known position explained cleared its segment, although a crew's close had yet to be reported.
 
-At 2faf8e5 it failed none of 5,000 new seeds. Two earlier failures are open: in a loop closed by hand, a shown fault is clear
-until the next report (fuzz seeds 9001244 and 9004175).
+At 2faf8e5 it failed none of 5,000 new seeds. Longer sweeps found more in loops closed by hand, where passages from the two supplies
+cancelled each other. One of those is open: a shown fault is clear until the next report (fuzz seed 9001244).
 
 ## Direct tests of the leader
 

@@ -159,6 +159,9 @@ func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []pas
 			break
 		}
 		if event.Passage != switchio.NoPassage && event.HasSag && (t.conducts || t.wasClosedWithin(index, e.settings.SenseTime)) {
+			if len(passages) > 0 && passages[0].isEntry != t.isEntry(event) {
+				break // It came from another supply, as in a loop.
+			}
 			passages = e.memory.passages.Append(passages, passage{t.Events[lossIndex].Time - event.Time, t.isEntry(event), event.Time})
 		}
 	}

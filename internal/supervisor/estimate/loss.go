@@ -313,7 +313,8 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 		}
 	}
 	if extend(l, nil, true); len(reportedPaths) > 0 {
-		return reportedPaths
+		// A loop has a second supply, which a trip may have cut.
+		return append(reportedPaths, slices.DeleteFunc(paths, func(path []*border) bool { return !path[len(path)-1].hasTripped || !path[len(path)-1].hasCutSupply })...)
 	}
 	return paths
 }
