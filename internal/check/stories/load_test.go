@@ -31,6 +31,8 @@ type story struct {
 	MaxFaultsEnergized int `json:"max_faults_energized"`
 	// Counters names counters that must be above 0, to prove that the story reaches its path.
 	Counters []string `json:"counters"`
+	// MinSeedCount raises the number of seeds, for a story in which a later seed reaches a race.
+	MinSeedCount uint64 `json:"min_seed_count"`
 
 	model  *grid.Model
 	played *scenario.Scenario

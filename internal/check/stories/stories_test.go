@@ -41,7 +41,7 @@ func TestStories(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for seed := uint64(1); seed <= *seedCount; seed++ {
+			for seed := uint64(1); seed <= max(*seedCount, told.MinSeedCount); seed++ {
 				playStory(t, told, removeRadioLoss(told.played), seed, true)
 				playStory(t, told, told.played, seed, false)
 			}

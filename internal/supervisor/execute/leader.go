@@ -138,4 +138,4 @@ func (l *Leader) NextDeadline() time.Duration {
 func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason { return l.restorer.Explain(segment) }
 
 // RequestReturn asks for feeder to be brought back to its normal configuration.
-func (l *Leader) RequestReturn(feeder grid.FeederIndex) { l.reviewer.RequestReturn(feeder) }
+func (l *Leader) RequestReturn(feeder grid.FeederIndex) { l.releaser.RequestReturn(feeder) }

@@ -11,15 +11,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// RequestReturn asks for feeder to be brought back to its normal configuration,
-// as far as the remaining faults and the limits allow, and further as they clear.
-func (r *Reviewer) RequestReturn(feeder grid.FeederIndex) {
-	if !r.Draft.Feeder(feeder).ReturnRequested {
-		r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = true })
-	}
-	r.DueFeeders.Schedule(feeder, r.Now)
-}
-
 // returnFeeder starts the next break-before-make exchange, working outward from the source.
 func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 	switches := r.Model.Feeders[feeder].Switches
@@ -58,11 +49,6 @@ func (r *Reviewer) startReturn(closed grid.SwitchIndex, segment grid.SegmentInde
 	}
 	tie := path[index]
 	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETURN_TO_NORMAL, []plan.Step{{Switch: tie, UnderLoad: true}, {Switch: closed, Close: true}}, nil)
-	// The backup may have shed live load to make room.
-	for _, side := range r.Model.Switches[tie].Segments {
-		if backup := r.Model.Segments[side].Feeder; backup != grid.None && !r.Draft.Feeder(backup).ReturnRequested {
-			r.RequestReturn(backup)
-		}
-	}
+	r.releaser.RequestReturnsBeside(tie)
 	return true
 }

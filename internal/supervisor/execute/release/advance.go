@@ -107,13 +107,6 @@ func (r *Releaser) cancelSequence(active *statepb.Plan, reason string) {
 	}
 }
 
-// CancelReturn withdraws the request to return the feeder of sw to normal.
-func (r *Releaser) CancelReturn(sw grid.SwitchIndex) {
-	if feeder := r.Model.Switches[sw].Feeder; feeder != grid.None && r.Draft.Feeder(feeder).ReturnRequested {
-		r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
-	}
-}
-
 func (r *Releaser) isBlockedTooLong(id uint64, isBlocked bool) bool {
 	since, wasBlocked := r.blockedSince[id]
 	switch {

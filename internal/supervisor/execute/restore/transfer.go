@@ -102,9 +102,7 @@ func (r *Restorer) startTransfer(d *decision) {
 			continue
 		}
 		r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, pair, d.area)
-		// An earlier request for the normal configuration would undo the transfer before the pickup.
-		r.releaser.CancelReturn(pair[0].Switch)
-		r.releaser.CancelReturn(pair[1].Switch)
+		r.releaser.UpdateReturns(pair[0].Switch, pair[1].Switch)
 		if next = r.getPace(next.count+1, maxTransfersPerOutage); next.count >= maxTransfersPerOutage {
 			break
 		}
