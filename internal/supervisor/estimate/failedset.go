@@ -123,15 +123,10 @@ func (e *Estimate) listReached(set *FailedSet, closed []grid.SwitchIndex) []grid
 	return listIndexes(reached)
 }
 
-// isRepairedSince reports a repair after the test. A report holds until any test under way has ended, so
-// for a test of one segment, whose failure would contradict the report, it suffices that the repair may have followed.
+// isRepairedSince reports a repair that provably followed the test.
 func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, set *FailedSet) bool {
 	repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
-	if repairedAt == 0 {
-		return false
-	}
-	order := e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt))
-	return order == eventorder.Before || order == eventorder.Unknown && len(set.Possible) == 1
+	return repairedAt != 0 && e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt)) == eventorder.Before
 }
 
 // hasHadSupplySince reports that a segment has been live since the test, other than until a trip.
