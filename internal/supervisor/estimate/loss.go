@@ -312,11 +312,14 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 			}
 		}
 	}
-	if extend(l, nil, true); len(reportedPaths) > 0 {
-		// A loop has a second supply, which a trip may have cut.
-		return append(reportedPaths, slices.DeleteFunc(paths, func(path []*border) bool { return !path[len(path)-1].hasTripped || !path[len(path)-1].hasCutSupply })...)
+	extend(l, nil, true)
+	// A loop has a second supply, which a trip may have cut. Any path may be that one while no reported trip explains a sag.
+	endsInTrip := func(path []*border) bool { return path[len(path)-1].hasTripped && path[len(path)-1].hasCutSupply }
+	hasSag := slices.ContainsFunc(l.borders, func(b border) bool { return b.hasSag })
+	if len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) {
+		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
 	}
-	return paths
+	return slices.Insert(paths, 0, reportedPaths...)
 }
 
 // precedesRecord reports that the record of a switch starts after the loss that dates l.
