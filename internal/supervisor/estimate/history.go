@@ -122,7 +122,7 @@ func (e *Estimate) readReport(b *border, phase int) {
 	b.isReported, b.isFinal = true, completeUntil-lostAt > sense
 	b.conducts = group.WasClosed || !b.isFinal && b.Command != nil && b.Command.CanClose
 	if !b.HasBadIndicator {
-		b.passages = e.listPassages(b, first, index)
+		b.passages, b.hasReversal = e.listPassages(b, first, index)
 	}
 	b.hasJustTripped = group.HasTripped || !b.Events[index].Closed && b.Events[index].Cause == switchio.CauseProtection && b.wasClosedWithin(index, e.getOverlapTime())
 	if !b.conducts {
@@ -151,8 +151,8 @@ func (t terminal) isEntry(event *switchio.Event) bool {
 }
 
 // listPassages returns the passages from the terminal's previous loss to the one in the event at lossIndex, latest first.
-// A flag that came with no sag, or at an open switch, is an indicator's error.
-func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []passage) {
+// A flag that came with no sag, or at an open switch, is an indicator's error. The list ends at a reversal of direction.
+func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []passage, hasReversal bool) {
 	for index := lossIndex; index > first; index-- {
 		event := &t.Events[index]
 		if index < lossIndex && event.LossCounts[t.side] != t.Events[index-1].LossCounts[t.side] {
@@ -160,12 +160,12 @@ func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []pas
 		}
 		if event.Passage != switchio.NoPassage && event.HasSag && (t.conducts || t.wasClosedWithin(index, e.settings.SenseTime)) {
 			if len(passages) > 0 && passages[0].isEntry != t.isEntry(event) {
-				break // It came from another supply, as in a loop.
+				return slices.Clip(passages), true // It came from another supply, as in a loop.
 			}
 			passages = e.memory.passages.Append(passages, passage{t.Events[lossIndex].Time - event.Time, t.isEntry(event), event.Time})
 		}
 	}
-	return slices.Clip(passages)
+	return slices.Clip(passages), false
 }
 
 func isCommandedEvent(event switchio.Event) bool { return event.Epoch != 0 }

@@ -36,6 +36,8 @@ type border struct {
 	conducts                                    bool
 	hasSag, hasOpened, hasTripped, hasCutSupply bool
 	passages                                    []passage
+	// hasReversal means that a passage in the opposite direction preceded passages.
+	hasReversal bool
 	// hasJustTripped means that the switch tripped at the loss, or so shortly before that its passages may be counted with it.
 	hasJustTripped bool
 	// hasFalseFlag means that the switch was open, and yet flagged a passage with this loss.
@@ -320,6 +322,12 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
 	}
 	return slices.Insert(paths, 0, reportedPaths...)
+}
+
+// mayHaveLoop reports that a person has closed one of the switches that may have conducted at the trip of l.
+func (e *Estimate) mayHaveLoop(l *loss) bool {
+	lost, _ := e.collectZone(l, func(*border) bool { return true })
+	return containsBorder(lost, func(b border) bool { return b.conducts && b.wasClosedByHand() })
 }
 
 // precedesRecord reports that the record of a switch starts after the loss that dates l.

@@ -117,14 +117,25 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	_, boundary := e.collectZone(l, func(*border) bool { return false })
 	hasEntry, hasExit, hasUnreported := false, false, false
 	for _, other := range boundary {
-		hasEntry, hasUnreported = hasEntry || other.hasTripped, hasUnreported || !other.isReported
+		if other.hasReversal {
+			return true // The controllers' sum includes passages that the border omits.
+		}
+		// The controllers count a trip as an entry, and the switch may sense its trip after the loss.
+		mayHaveCutSupply := other.isReported && other.isUnmatched && other.device.IsProtective()
+		hasEntry, hasUnreported = hasEntry || other.hasTripped || mayHaveCutSupply, hasUnreported || !other.isReported
 		if len(other.passages) > 0 && other.passages[0].age <= e.settings.SenseTime {
 			hasEntry, hasExit = hasEntry || other.passages[0].isEntry, hasExit || !other.passages[0].isEntry && other.passages[0].age < e.settings.SenseTime-2*timeResolution
 		}
 	}
 	// The controllers subtract the exits from the entries, so an exit rules it out only against a single entry.
 	hasLeft := hasExit && !slices.ContainsFunc(boundary, func(other *border) bool { return len(other.passages) > 1 }) && !e.mayHaveTwoTrips(l)
-	return !hasLeft && (hasEntry || hasUnreported && slices.ContainsFunc(e.listSupplyPaths(l), func(path []*border) bool { return !path[0].isReported }))
+	return !hasLeft && (hasEntry || hasUnreported && e.mayHaveUnreportedSupply(l))
+}
+
+// mayHaveUnreportedSupply reports whether the supply may have entered the segment of l through a switch that has not reported l.
+func (e *Estimate) mayHaveUnreportedSupply(l *loss) bool {
+	paths := e.listSupplyPaths(l)
+	return len(paths) == 0 || slices.ContainsFunc(paths, func(path []*border) bool { return !path[0].isReported }) || e.mayHaveLoop(l)
 }
 
 // getPositionAt returns the positions that a switch may have had at a moment. With isOpenIrrelevant, the result

@@ -184,14 +184,13 @@ func isCutByUnseenTrip(boundary []*border) bool {
 // segments that switches with no controller join to that of l. It needs no hypothesis about other
 // indicators: one on the boundary that is wrong means that no fault here was shown.
 func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flow) bool {
-	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) || e.mayHaveBlownFuse(node) || e.hasUnknownSupply(l) {
+	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) || e.mayHaveBlownFuse(node) || e.hasUnknownSupply(l) || l.mayHideSightedTrip() {
 		return true
 	}
 	if own.entryCount == 1 {
 		return len(node) == 1 || own.isEntryMissed || !e.isBehindIntactFuse(l)
 	}
-	if !slices.ContainsFunc(boundary, isUnindicated) ||
-		slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag && !b.hasOpened }) {
+	if !slices.ContainsFunc(boundary, isUnindicated) || e.hasNoSag(l) {
 		return false
 	}
 	var trippers []*switchState
@@ -208,6 +207,16 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 	}
 	l.finding.trippers = trippers
 	return len(trippers) > 0
+}
+
+// hasNoSag reports that a closed switch lost voltage at l with no sag, so that no fault caused l. A switch in a loop may sense none.
+func (e *Estimate) hasNoSag(l *loss) bool {
+	return slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag && !b.hasOpened }) && !e.mayHaveLoop(l)
+}
+
+// mayHideSightedTrip reports an inherited loss beside a switch whose trip was inferred. No record dates that trip, so l stands for it too.
+func (l *loss) mayHideSightedTrip() bool {
+	return l.phase == 0 && slices.ContainsFunc(l.borders, func(b border) bool { return b.far != nil && b.Sighting != nil && b.Sighting.HasTripped })
 }
 
 // hasUnknownSupply reports that no known position explains the supply before l, so that a person may have closed a switch that has not reported.
@@ -314,7 +323,7 @@ func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
 // the trip of a switch further out just before. A single counted entry rules out that there were two.
 func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
 	if own := e.countPassages(boundary); own.hasLeft() {
-		if own.isEntryCounted() {
+		if own.isEntryCounted() && !mayShareFuseTrip(node, boundary, own) {
 			return true
 		}
 		if zone, outer := e.collectZone(node[0], isUnindicated); e.countPassages(outer).isSingleTrip() && !e.hasEarlierEntry(zone, outer) {
@@ -322,6 +331,12 @@ func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
 		}
 	}
 	return e.hasCertainExit(node, boundary)
+}
+
+// mayShareFuseTrip reports that the exits at several borders may belong to one trip of a fuse in node, and so account for only one entry.
+func mayShareFuseTrip(node []*loss, boundary []*border, own flow) bool {
+	return own.entryCount > 1 && hasInnerFuse(node) &&
+		!slices.ContainsFunc(boundary, func(b *border) bool { return len(b.passages) >= own.entryCount && !b.passages[0].isEntry })
 }
 
 // hasCertainExit reports an exit from node that no trip further out can have caused.
