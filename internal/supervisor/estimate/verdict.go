@@ -405,7 +405,7 @@ func (e *Estimate) isTraversed(l *loss, zone []*loss, boundary []*border) bool {
 // isContradicted reports that some indicator was wrong at the trip of l, so that the trip located no fault.
 // If two trips coincided, the wrong indicator may belong to the other.
 func (e *Estimate) isContradicted(l *loss) bool {
-	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.mayHaveTripped() })
+	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.mayHaveTripped() && !b.hasOpened })
 	return slices.ContainsFunc(trip, func(member *loss) bool {
 		_, boundary := e.collectZone(member, func(b *border) bool { return !b.device.Remote && !b.device.IsProtective() })
 		if slices.ContainsFunc(member.borders, border.isProvedWrong) {
