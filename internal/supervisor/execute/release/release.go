@@ -95,7 +95,15 @@ func (r *Releaser) HandleOutcome(outcome observe.Outcome) {
 	case hasFailed:
 		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		r.avoidSwitch(sw)
+	case r.isStaleRequest(sw, command):
+		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the command expired while the controller was out of contact; request it again")
 	default:
 		r.retryStep(sw, command)
 	}
+}
+
+// isStaleRequest reports an operator's command that ended so late that nobody expects its switch to move any more.
+func (r *Releaser) isStaleRequest(sw grid.SwitchIndex, command *statepb.Command) bool {
+	active, step := r.Draft.FindStep(sw)
+	return active != nil && getAuthority(active, step) >= ByOperator && r.Now > r.ToLocalTime(command.ReleasedMs)+r.GetSettleDelay(0)+term.BlockedTimeout
 }
