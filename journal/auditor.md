@@ -25,3 +25,4 @@ The randomized simulation found all three; the hand-written doctored traces had 
 | A failed plan "had every step reached" | A reclose added by amendment counted as reached, because the breaker had been closed earlier in the plan's life, before it tripped. | Two bounds on the time of reaching: the earliest possible to judge `applied`, a proved one to judge the 5 s rule. |
 | The same, after a failed line test | The next plan closed the switch before the client's poll saw the first plan fail. | A failed test, or a successor's move, does not reach the step. Seeing such a plan as applied is now caught too. |
 | A close without line test onto a "shown" fault | The fault's entry switch had no controller, so nothing could indicate it, and another fault masked it at the next boundary. | The boundary extends past closed switches with no controller. |
+| A mode forbade a close from a supply-only feeder | After any unreported move by hand, the segments that a close affects were collected again, through the closed switch into its supply. | The move only removes segments from those that the close did affect. |

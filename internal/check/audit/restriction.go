@@ -38,7 +38,8 @@ type automaticMove struct {
 // affected begins beside the switch. What only an unreported close by hand joined to that does not count.
 func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record, affected []grid.SegmentIndex) {
 	if unreported := r.listUnreportedMoves(r.getCommandTime(index, record)); len(unreported) > 0 && len(affected) > 0 {
-		affected = r.collectComponent(affected[0], r.undoMoves(unreported))
+		intended := r.collectComponent(affected[0], r.undoMoves(unreported))
+		affected = slices.DeleteFunc(slices.Clone(affected), func(segment grid.SegmentIndex) bool { return !slices.Contains(intended, segment) })
 	}
 	move := automaticMove{record, index, record.Position != trace.Open, affected}
 	for _, x := range r.timeline.operations.restrictions {
