@@ -114,7 +114,7 @@ func (n *Node) buildUpdate() Update {
 // FinishSave takes the result of the write that Config.StartSave began.
 func (n *Node) FinishSave(now time.Duration, err error) {
 	w := n.disk.running
-	w.isDone, w.err = true, err
+	w.isDone, w.err, n.election.saveSeenAt = true, err, now
 	n.now, n.hasInput, n.disk.syncTime = now, true, now-w.startedAt
 }
 

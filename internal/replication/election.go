@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"fenmark.example/fenmark/internal/replication/replicationpb"
 )
 
 // Election timing. Safety depends on none of these values.
@@ -23,6 +25,8 @@ const (
 	voteSyncCount = 3
 	// maxVoteDelay bounds the time for which slow disks postpone the next campaign.
 	maxVoteDelay = 10 * time.Second
+	// saveNoticeTimeout is how long a campaign waits after the last sign of a voter's write. It covers a round trip and a heartbeatInterval.
+	saveNoticeTimeout = 300 * time.Millisecond
 	// stepDownHeartbeats is how many unanswered heartbeats make a follower unreachable.
 	// Counting heartbeats rather than time excludes the leader's own stalls.
 	stepDownHeartbeats = 7
@@ -57,6 +61,8 @@ type election struct {
 	ledTerm       uint64
 	leaderHeardAt time.Duration
 	termStartedAt time.Duration
+	// saveSeenAt is when a voter last announced a write, or this replica finished one. saveNoticeAt is when this replica last announced one.
+	saveSeenAt, saveNoticeAt time.Duration
 	// shortTermCount counts recent short terms, as of shortTermAt.
 	shortTermCount int
 	shortTermAt    time.Duration
@@ -164,7 +170,8 @@ func (n *Node) runElectionTimer() {
 }
 
 // getVotesDeadline returns until when the votes of a term with no leader yet may still be waiting
-// for this replica's disk, or for the fastest majority of the voters heard.
+// for this replica's disk, or for the fastest majority of the voters heard. A sync time may date
+// from a pause or from a disk that has recovered, so the wait also ends once no voter is writing.
 func (n *Node) getVotesDeadline() time.Duration {
 	e := &n.election
 	if e.decidedTerm == n.log.term {
@@ -179,7 +186,31 @@ func (n *Node) getVotesDeadline() time.Duration {
 	}
 	slices.Sort(syncTimes)
 	syncTime := max(own, syncTimes[min(n.getQuorum(), len(syncTimes))-1])
-	return e.termStartedAt + min(voteSyncCount*syncTime, maxVoteDelay)
+	deadline := e.termStartedAt + min(voteSyncCount*syncTime, maxVoteDelay)
+	if n.disk.running != nil {
+		return deadline
+	}
+	return min(deadline, max(e.termStartedAt, e.saveSeenAt)+saveNoticeTimeout*n.getTimeoutScale())
+}
+
+// getSaveNoticeDeadline returns when to tell the peers that a write is still running in a term with no leader yet.
+func (n *Node) getSaveNoticeDeadline() time.Duration {
+	if n.disk.running == nil || !n.recovery.hasJoined || n.election.decidedTerm == n.log.term {
+		return never
+	}
+	return max(n.disk.running.startedAt, n.election.saveNoticeAt) + heartbeatInterval
+}
+
+func (n *Node) sendSaveNotices() {
+	if n.now < n.getSaveNoticeDeadline() {
+		return
+	}
+	n.election.saveNoticeAt = n.now
+	for replica := range n.peers {
+		if replica != n.config.Index {
+			n.sendEnvelope(replica, &replicationpb.Envelope{Saving: true})
+		}
+	}
 }
 
 // sendHeartbeats is the leader's timer. It steps down when a majority is silent.

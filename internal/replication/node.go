@@ -275,6 +275,7 @@ func (n *Node) advance() error {
 	}
 	n.finishTransfer()
 	n.runElectionTimer()
+	n.sendSaveNotices()
 	n.sendProofRequest()
 	if err := n.drainReady(); err != nil {
 		return err
@@ -293,7 +294,7 @@ func (n *Node) NextDeadline() time.Duration {
 	case n.hasInput:
 		return n.now
 	case n.recovery.hasJoined && !n.status.DiskFull:
-		return min(deadline, n.election.deadline, n.proofs.getDeadline())
+		return min(deadline, n.election.deadline, n.proofs.getDeadline(), n.getSaveNoticeDeadline())
 	}
 	return deadline
 }

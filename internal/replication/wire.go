@@ -50,6 +50,10 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	case envelope.Probe || !isCurrent:
 		// The report also tells the sender the current incarnations.
 		sender.isReportDue = true
+	case envelope.Saving:
+		if envelope.Voting {
+			n.election.saveSeenAt = n.now
+		}
 	case envelope.Divergence != nil:
 		n.handleDivergence(from, envelope.Divergence)
 	case !n.recovery.hasJoined || n.status.DiskFull:

@@ -44,6 +44,8 @@ type Envelope struct {
 	ClocksSince []int64 `protobuf:"varint,13,rep,packed,name=clocks_since,json=clocksSince,proto3" json:"clocksSince,omitempty"`
 	// The sender takes part in elections.
 	Voting bool `protobuf:"varint,14,opt,name=voting,proto3" json:"voting,omitempty"`
+	// saving means that the sender knows no leader of its term, and that its vote may be waiting for a write.
+	Saving bool `protobuf:"varint,15,opt,name=saving,proto3" json:"saving,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -146,6 +148,13 @@ func (x *Envelope) GetClocksSince() []int64 {
 func (x *Envelope) GetVoting() bool {
 	if x != nil {
 		return x.Voting
+	}
+	return false
+}
+
+func (x *Envelope) GetSaving() bool {
+	if x != nil {
+		return x.Saving
 	}
 	return false
 }
@@ -302,6 +311,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.DiscardedIndex = m.DiscardedIndex
 	r.SyncTime = m.SyncTime
 	r.Voting = m.Voting
+	r.Saving = m.Saving
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
@@ -406,6 +416,11 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Saving {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Saving)
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Voting {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Voting)
@@ -688,6 +703,7 @@ func (m *Envelope) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Clocks)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ClocksSince)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Voting)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Saving)
 	n += len(m.unknownFields)
 	return n
 }
@@ -989,6 +1005,16 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Voting = bool(v)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saving", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Saving = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
