@@ -18,6 +18,8 @@ const (
 	kindProbes
 	kindRoutineRelay
 	kindUrgentRelay
+	kindForwardedRead
+	kindForwardedAnswer
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
@@ -63,6 +65,8 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.health.handleMessage(from, data[:last])
 	case data[last] == kindProbes:
 		r.fieldCheck.handleMessage(from, data[:last])
+	case data[last] == kindForwardedRead || data[last] == kindForwardedAnswer:
+		r.handleForwarded(from, data[last], data[:last])
 	case data[last] == kindBusy:
 		r.node.ObserveBusy(now, from)
 	default:

@@ -72,6 +72,8 @@ type Replica struct {
 	intake     intake
 	requests   requests
 	reads      reads
+	// forwardedReads is ascending by deadline.
+	forwardedReads []forwardedRead
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
 	clockLag time.Duration
 	// output collects what the next Flush returns, as released.
@@ -141,6 +143,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	r.keysChanged, r.inputsPending = false, false
 	r.serveRequests()
 	r.serveReads()
+	r.expireForwardedReads()
 	if leader := r.GetActiveLeader(); leader != nil {
 		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
 			r.supervisor.Counters["proposal_refused"]++
@@ -227,7 +230,7 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.inputsPending || r.keysChanged {
 		return r.now
 	}
-	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt)
+	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt)
 	if r.needsWitnesses() {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}

@@ -114,6 +114,8 @@ type Status struct {
 	// that contradicts this replica's log: committed entries were lost, and may not
 	// be replaceable. It stays set until a restart.
 	HistoryConflict bool
+	// Diverged means that a leader contradicted this replica's committed entries, and that none has committed here since.
+	Diverged bool
 }
 
 // Node is one replica of the group. It is not safe for concurrent use.
@@ -314,6 +316,7 @@ func (n *Node) updateStatus() {
 	s.Term, s.Applied, s.AppliedTerm = n.log.term, n.log.applied.index, n.log.applied.term
 	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term
 	s.Recovering = !n.recovery.hasJoined || n.recovery.isLost
+	s.Diverged = n.divergence != nil && n.divergence.Commit == n.log.commit
 	s.NeedsWitnesses = n.recovery.witnessPhase == witnessesCollecting
 	if !s.Leading {
 		s.UnprovedElection, s.MinMatch, s.CommitLatency = false, 0, 0
