@@ -135,6 +135,14 @@ func (r *Releaser) CancelPlan(id uint64, reason string) {
 	r.putPlan(cancelled)
 }
 
+// mayHaveClosedUnsensed reports that both sides of sw are live, and that its last status is
+// within SenseTime of its last event. A close by hand may show in the voltage before the contacts.
+func (r *Releaser) mayHaveClosedUnsensed(sw grid.SwitchIndex) bool {
+	status, events := &r.Links.Link(sw).Status, r.Draft.Observation(sw).Events
+	return status.Live[grid.From] && status.Live[grid.To] && !r.Contacts.IsSilent(sw) &&
+		len(events) > 0 && (status.Time-events[len(events)-1].Time).Abs() <= r.Settings.SenseTime
+}
+
 // finishPlan logs the final state of a plan that has no unfinished step. A failed step counts as
 // done if its switch has reached the position by other means, so the plan waits for a command that may do that.
 func (r *Releaser) finishPlan(active *statepb.Plan) {
@@ -143,11 +151,15 @@ func (r *Releaser) finishPlan(active *statepb.Plan) {
 	mayBeReached := func(step *statepb.Step) bool {
 		sw := grid.SwitchIndex(step.Switch)
 		isMoving := r.Links.Link(sw).Status.Moving && !r.Contacts.IsSilent(sw) // Its peers may open it just as its command expires.
-		return isReached(step) || isMoving && !step.Close || r.IsUnderWay(sw) && r.Draft.Switch(sw).Pending.Close == step.Close
+		return isReached(step) || isMoving && !step.Close || r.IsUnderWay(sw) && r.Draft.Switch(sw).Pending.Close == step.Close ||
+			step.Close && r.mayHaveClosedUnsensed(sw)
 	}
 	if !slices.ContainsFunc(finished.Steps, func(step *statepb.Step) bool { return isFailed(step) && !mayBeReached(step) }) {
 		for _, step := range finished.Steps {
 			if isFailed(step) && !isReached(step) {
+				if sw := grid.SwitchIndex(step.Switch); step.Close && r.mayHaveClosedUnsensed(sw) {
+					r.Contacts.RequestStatus(sw, r.Settings.SenseTime, false)
+				}
 				r.DuePlans.Schedule(active.Id, r.Now+term.StepInterval)
 				return
 			}
