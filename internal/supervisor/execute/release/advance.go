@@ -42,7 +42,7 @@ func (r *Releaser) advanceRestoration(active *statepb.Plan) {
 		sw := grid.SwitchIndex(step.Switch)
 		switch {
 		case !IsWaiting(step):
-		case !step.Close && !r.Draft.MayBeClosed(sw):
+		case !step.Close && (!r.Draft.MayBeClosed(sw) || IsAwaitingApproval(active, step) && r.isOpenUnverified(sw)):
 			r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
 		case !isNeeded || !step.Close && !r.IsDeadSwitch(sw):
 			r.withdrawStep(sw)

@@ -36,11 +36,20 @@ func (r *Releaser) AmendPlans(ids []uint64, proposals []Proposal) {
 	}
 	for _, proposal := range proposals {
 		// A switch that a plan reserves is either in it already, or waits until that plan lets it go.
-		proposal.Moves = slices.DeleteFunc(slices.Clone(proposal.Moves), func(move plan.Step) bool { return r.Draft.IsReserved(move.Switch) })
+		proposal.Moves = slices.DeleteFunc(slices.Clone(proposal.Moves), func(move plan.Step) bool {
+			return r.Draft.IsReserved(move.Switch) || proposal.NeedsApproval && !move.Close && r.isOpenUnverified(move.Switch)
+		})
 		if len(proposal.Moves) > 0 {
 			r.addMoves(ids, proposal)
 		}
 	}
+}
+
+// isOpenUnverified reports that sw is logged as open, and is in doubt only until its controller's
+// status verifies it. No operator is asked to approve an open of such a switch.
+func (r *Releaser) isOpenUnverified(sw grid.SwitchIndex) bool {
+	record := r.Draft.Switch(sw)
+	return !record.Closed && record.Unverified && record.Pending == nil
 }
 
 func isEnding(active *statepb.Plan) bool {
