@@ -57,6 +57,8 @@ type election struct {
 	successor uint64
 	// decidedTerm is the last term in which a leader was known.
 	decidedTerm uint64
+	// campaignTerm is the last term in which this replica sent or received a request for a vote.
+	campaignTerm uint64
 	// ledTerm is the last term in which this boot was leader.
 	ledTerm       uint64
 	leaderHeardAt time.Duration
@@ -108,6 +110,9 @@ func (n *Node) observeRole(role raft.StateType, leader int) {
 	}
 	if leader >= 0 {
 		e.decidedTerm = n.log.term
+	}
+	if role == raft.StateCandidate {
+		e.campaignTerm = n.log.term
 	}
 	e.role, n.status.Leader = role, leader
 	if role != raft.StateLeader {
@@ -169,12 +174,17 @@ func (n *Node) runElectionTimer() {
 	}
 }
 
+// isElectionOpen reports that the term has a candidate and no known leader. A term that a recovery skipped to has neither.
+func (n *Node) isElectionOpen() bool {
+	return n.election.campaignTerm == n.log.term && n.election.decidedTerm != n.log.term
+}
+
 // getVotesDeadline returns until when the votes of a term with no leader yet may still be waiting
 // for this replica's disk, or for the fastest majority of the voters heard. A sync time may date
 // from a pause or from a disk that has recovered, so the wait also ends once no voter is writing.
 func (n *Node) getVotesDeadline() time.Duration {
 	e := &n.election
-	if e.decidedTerm == n.log.term {
+	if !n.isElectionOpen() {
 		return longAgo
 	}
 	own := n.disk.getSyncTime(n.now)
@@ -195,7 +205,7 @@ func (n *Node) getVotesDeadline() time.Duration {
 
 // getSaveNoticeDeadline returns when to tell the peers that a write is still running in a term with no leader yet.
 func (n *Node) getSaveNoticeDeadline() time.Duration {
-	if n.disk.running == nil || !n.recovery.hasJoined || n.election.decidedTerm == n.log.term {
+	if n.disk.running == nil || !n.recovery.hasJoined || !n.isElectionOpen() {
 		return never
 	}
 	return max(n.disk.running.startedAt, n.election.saveNoticeAt) + heartbeatInterval

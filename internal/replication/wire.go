@@ -87,6 +87,9 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 		if kind == raftpb.MsgPreVote && (n.hasLiveLeader() || n.now < n.getVotesDeadline()) {
 			return
 		}
+		if kind == raftpb.MsgVote {
+			n.election.campaignTerm = max(n.election.campaignTerm, message.GetTerm())
+		}
 		if !n.mayVoteFor(position{message.GetLogTerm(), message.GetIndex()}) {
 			n.counters["vote_withheld"]++
 			return
