@@ -1,0 +1,77 @@
+package estimate
+
+import (
+	"slices"
+)
+
+// getFarLoss returns the loss on the other side of a border that belongs to the same trip, or nil.
+func (e *Estimate) getFarLoss(b *border) *loss {
+	if b.far == nil && b.farPhase != 0 && !e.isSource(b.getFarSegment()) {
+		losses := e.getMatchedSegment(b.getFarSegment()).losses
+		if index := slices.IndexFunc(losses, func(l *loss) bool { return l.phase == b.farPhase }); index >= 0 {
+			b.far = losses[index]
+		}
+	}
+	return b.far
+}
+
+// collectZone returns start and the losses of the same trip that the borders for which joins holds lead to, and the other borders that may have carried current.
+func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members []*loss, boundary []*border) {
+	members = e.memory.lossLists.Append(nil, start)
+	visited := e.memory.beginTraversal()
+	defer visited.endTraversal()
+	visited.addMember(&start.mark)
+	for next := 0; next < len(members); next++ {
+		for i := range members[next].borders {
+			switch b := &members[next].borders[i]; {
+			case !b.conducts && len(b.passages) == 0:
+			case !joins(b) || e.getFarLoss(b) == nil:
+				boundary = e.memory.borderLists.Append(boundary, b)
+			case b.far.mark != visited.mark:
+				visited.addMember(&b.far.mark)
+				members = e.memory.lossLists.Append(members, b.far)
+			}
+		}
+	}
+	return members, boundary
+}
+
+// listSupplyPaths returns each chain of borders, from l outward, through which its segment may have had supply.
+// The last border of a chain is that of the switch that cut it.
+func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
+	var paths, reportedPaths [][]*border
+	visited := e.memory.beginTraversal()
+	defer visited.endTraversal()
+	visited.addMember(&l.mark)
+	var extend func(from *loss, path []*border, isReported bool)
+	extend = func(from *loss, path []*border, isReported bool) {
+		for i := range from.borders {
+			b := &from.borders[i]
+			far := e.getFarLoss(b)
+			switch {
+			case !b.conducts || far != nil && far.mark == visited.mark:
+			case far != nil:
+				visited.addMember(&far.mark)
+				extend(far, e.memory.borderLists.Append(path, b), isReported && b.isReported && !b.isUnmatched)
+			case b.hasCutSupply && isReported:
+				reportedPaths = append(reportedPaths, e.memory.borderLists.Append(slices.Clip(path), b))
+			case b.hasCutSupply || b.isUnmatched || b.farPhase != 0:
+				paths = append(paths, e.memory.borderLists.Append(slices.Clip(path), b))
+			}
+		}
+	}
+	extend(l, nil, true)
+	// A loop has a second supply, which a trip may have cut. Any path may be that one while no reported trip explains a sag.
+	endsInTrip := func(path []*border) bool { return path[len(path)-1].hasTripped && path[len(path)-1].hasCutSupply }
+	hasSag := slices.ContainsFunc(l.borders, func(b border) bool { return b.hasSag })
+	if len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) {
+		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
+	}
+	return slices.Insert(paths, 0, reportedPaths...)
+}
+
+// mayHaveLoop reports that a person has closed one of the switches that may have conducted at the trip of l.
+func (e *Estimate) mayHaveLoop(l *loss) bool {
+	lost, _ := e.collectZone(l, func(*border) bool { return true })
+	return containsBorder(lost, func(b border) bool { return b.conducts && b.wasClosedByHand() })
+}
