@@ -31,7 +31,7 @@ const (
 // IsSilent reports that plans should go around the controller of sw, or that it has none. It changes only in Begin.
 func (m *Manager) IsSilent(sw grid.SwitchIndex) bool { return m.contacts[sw].isSilent }
 
-// GetSilentSince returns when a silent controller became so, or state.Never for a switch with no controller.
+// GetSilentSince returns when a controller last became or stopped being silent, or state.Never for a switch with no controller.
 func (m *Manager) GetSilentSince(sw grid.SwitchIndex) time.Duration {
 	return m.contacts[sw].silentSince
 }

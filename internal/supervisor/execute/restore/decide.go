@@ -37,15 +37,18 @@ func (d *decision) chooseSteps() {
 	if d.approvalFrom = len(d.steps); d.Draft.Policy().ClosingStopped || !d.excludeAwaitingTransfer() {
 		return
 	}
-	d.encloseUnknownSwitches()
 	d.reopenJoints()
 	// What can be restored without an approval does not wait for one.
 	d.isAutomaticOnly = true
-	result := d.planPickups(plan.Options{})
+	result := d.planWithFewNewCuts()
+	if d.encloseUnknownSwitches(result.Steps) {
+		result = d.planWithFewNewCuts()
+	}
 	d.addSteps(result.Steps...)
 	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder) {
+		d.encloseUnknownSwitches(d.planPickups(plan.Options{}).Steps)
 		d.addSteps(d.planPickups(plan.Options{}).Steps...)
 	}
 	if d.isLimited = result.Limited; d.isLimited || len(d.steps) > 0 {
@@ -59,6 +62,27 @@ func (v *planView) bordersAdvisoryFeeder(segment grid.SegmentIndex) bool {
 
 func (v *planView) touchesAdvisoryFeeder(sw grid.SwitchIndex) bool {
 	return slices.ContainsFunc(v.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return v.Draft.SegmentMode(side) == state.Advisory })
+}
+
+// planWithFewNewCuts plans the pickups. Once closes have been planned, it adds opens only if they restore more. Earlier
+// cuts cost a new plan nothing, so each would otherwise choose other routes with further cuts, which delay the closes again.
+func (v *planView) planWithFewNewCuts() plan.Result {
+	result := v.planPickups(plan.Options{})
+	if isOff("STICKY") || !slices.ContainsFunc(result.Steps, func(step plan.Step) bool { return !step.Close && !v.Draft.IsReserved(step.Switch) }) ||
+		!slices.ContainsFunc(v.ownPlans, func(id uint64) bool { return hasWaitingClose(v.Draft.ActivePlan(id)) }) {
+		return result
+	}
+	v.keepsCuts = true
+	kept := v.planPickups(plan.Options{})
+	share := 0.95
+	if isOff("SHARE") {
+		share = 0.9999
+	}
+	if v.keepsCuts = false; kept.RestoredWeight < share*result.RestoredWeight || len(kept.Steps) == 0 {
+		return result
+	}
+	kept.Limited = result.Limited
+	return kept
 }
 
 // maxPlanAttempts bounds how often one pickup is planned around closes that the estimator refuses.

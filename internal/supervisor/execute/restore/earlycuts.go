@@ -40,7 +40,7 @@ func (v *planView) cutUnsettled() {
 			expectedFaults += v.getFaultProbability(segment)
 		}
 	}
-	if expectedFaults < minExpectedFaults || segmentCount > maxEarlySegments {
+	if expectedFaults < minExpectedFaults || segmentCount > maxEarlySegments || v.returnDeadline != 0 {
 		return
 	}
 	conditions := v.buildConditions()

@@ -1,7 +1,9 @@
 package restore
 
 import (
+	"os"
 	"slices"
+	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -13,6 +15,9 @@ import (
 func (v *planView) isolateFaults() {
 	var faults, doubtful []grid.SegmentIndex
 	for index, segment := range v.area {
+		if v.awaitsReturn(segment) {
+			continue
+		}
 		if v.segments[index].holdsFault || v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) {
 			faults = append(faults, segment)
 		} else if v.segments[index].verdict == estimate.Doubtful {
@@ -27,30 +32,56 @@ func (v *planView) isolateFaults() {
 
 // encloseSegments opens the nearest operable switches around seeds, and returns the enclosed segments.
 func (v *planView) encloseSegments(seeds []grid.SegmentIndex) []grid.SegmentIndex {
-	zone := v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+	zone, opens := v.findEnclosure(seeds)
+	v.addSteps(opens...)
+	return zone
+}
+
+// findEnclosure returns the segments within the nearest operable switches around seeds, and the opens of those switches.
+func (v *planView) findEnclosure(seeds []grid.SegmentIndex) (zone []grid.SegmentIndex, opens []plan.Step) {
+	zone = v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return v.Draft.IsDead(far) && v.IsClosed(sw) && !v.CanOpen(sw)
 	}, seeds...).Segments
 	for _, segment := range zone {
 		for _, sw := range v.Model.Segments[segment].Switches {
 			if v.IsClosed(sw) && v.CanOpen(sw) {
-				v.addSteps(plan.Step{Switch: sw})
+				opens = append(opens, plan.Step{Switch: sw})
 			}
 		}
 	}
-	return zone
+	return zone, opens
 }
 
-// encloseUnknownSwitches opens the operable switches around each silent one that may have opened by itself.
-// A line test through it would reach an unknown set of segments. If that test failed, no division of
-// the far side could be tested without perhaps repeating it.
-func (v *planView) encloseUnknownSwitches() {
+// encloseUnknownSwitches opens the operable switches around each silent one that may have opened by itself, and that
+// steps would energize. A line test through it would reach an unknown set of segments. If that test failed, no division
+// of the far side could be tested without perhaps repeating it. It reports whether it has added a step.
+func (v *planView) encloseUnknownSwitches(steps []plan.Step) bool {
+	isUnknown := func(sw grid.SwitchIndex) bool {
+		// The reports of a large area delay some of its controllers until they seem silent.
+		return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && v.estimate.GetPosition(sw) == estimate.Unknown &&
+			(isOff("UNREACHABLE") || len(v.area) <= maxEarlySegments || v.isUnreachable(sw))
+	}
+	isClosedAfterSteps := func(sw grid.SwitchIndex) bool {
+		return slices.Contains(steps, plan.Step{Switch: sw, Close: true}) || v.IsClosed(sw) && !slices.Contains(steps, plan.Step{Switch: sw})
+	}
+	// The planner does not know that the side from which a close reaches such a switch matters to the estimator.
+	hasRefusal := len(v.refused) > 0
 	var unknown []grid.SegmentIndex
 	for index, segment := range v.area {
-		if !v.segments[index].isExcluded && !v.Draft.Segment(segment).Held && slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-			return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && v.estimate.GetPosition(sw) == estimate.Unknown
-		}) {
+		if !v.segments[index].isExcluded && !v.Draft.Segment(segment).Held && slices.ContainsFunc(v.Model.Segments[segment].Switches, isUnknown) &&
+			(hasRefusal || isOff("LAZY") || v.Walker.FindSupplyPath(isClosedAfterSteps, segment) != nil) {
 			unknown = append(unknown, segment)
 		}
 	}
-	v.encloseSegments(unknown)
+	// A switch with no line test could not close again onto a segment that the missing report leaves unproved.
+	_, opens := v.findEnclosure(unknown)
+	opens = slices.DeleteFunc(opens, func(open plan.Step) bool {
+		return !hasRefusal && !v.Links.HasLineTest(open.Switch) && !isOff("TESTERS")
+	})
+	if v.addSteps(opens...); len(opens) > 0 {
+		v.refused = nil
+	}
+	return len(opens) > 0
 }
+
+func isOff(name string) bool { return strings.Contains(os.Getenv("PLAN_OFF"), name) }

@@ -27,6 +27,7 @@ type planView struct {
 	failedSets []*estimate.FailedSet
 	// faultsPerSecond is the rate at which one segment is expected to fail.
 	faultsPerSecond float64
+	returnDeadline  time.Duration
 	// ownPlans are the area's restoration plans, whose waiting steps are decided anew.
 	ownPlans []uint64
 	// steps are those decided so far, and positions their targets.
@@ -40,6 +41,8 @@ type planView struct {
 	isAutomaticOnly bool
 	// avoidsStuck leaves out the closes that only retry a stuck mechanism.
 	avoidsStuck bool
+	// keepsCuts permits no open that is not logged already.
+	keepsCuts bool
 
 	work, plannerRunCount int
 }
@@ -73,6 +76,7 @@ func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
 	}
 	v.GetLossTime = v.getLossTime
 	slices.Sort(v.ownPlans)
+	v.returnDeadline = v.findReturnDeadline()
 	v.markUntestedSections()
 	v.excludeUnsettled()
 	return v
@@ -133,7 +137,7 @@ func (v *planView) excludeUnsettled() {
 	for index, segment := range v.area {
 		unexplained := v.findUnexplainedSwitch(segment)
 		v.segments[index].isExcluded = unexplained != grid.None
-		if v.isUnsettled(segment) || unexplained != grid.None && !v.Contacts.IsSilent(unexplained) || len(v.listUncheckedWitnesses(segment)) > 0 {
+		if v.isUnsettled(segment) || v.awaitsReturn(segment) || unexplained != grid.None && !v.Contacts.IsSilent(unexplained) || len(v.listUncheckedWitnesses(segment)) > 0 {
 			unsettled = append(unsettled, segment)
 		}
 	}
@@ -235,7 +239,7 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 		return false // An operator rejected the plan, its opens included.
 	}
 	_, isDecided := v.positions[sw]
-	return !isDecided && !v.isFrozen(sw) && v.IsDeadSwitch(sw) && v.isAvailable(sw) && v.Draft.SwitchMode(sw) <= state.Advisory
+	return !isDecided && (!v.keepsCuts || v.Draft.IsReserved(sw)) && !v.isFrozen(sw) && v.IsDeadSwitch(sw) && v.isAvailable(sw) && v.Draft.SwitchMode(sw) <= state.Advisory
 }
 
 // CanOpenUnderLoad implements plan.View.

@@ -23,6 +23,7 @@ func (d *decision) choosePolls() time.Duration {
 			wakeAt = min(wakeAt, at)
 		}
 	}
+	wakeIfLater(d.returnDeadline)
 	for index, segment := range d.area {
 		for _, sw := range d.estimate.ListMissingReports(segment) {
 			d.pollEvidence(sw, segment, d.isUnsettled(segment))
