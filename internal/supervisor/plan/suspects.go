@@ -1,9 +1,7 @@
 package plan
 
 import (
-	"os"
 	"slices"
-	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
 )
@@ -115,12 +113,7 @@ func (f *forest) listRestrictions() (r restrictions) {
 	}
 	for _, set := range f.suspectSets {
 		if f.isEnergizedAtOnce(set) {
-			lastFirst := slices.SortedFunc(slices.Values(set.segments), func(a, b grid.SegmentIndex) int { return int(f.segments[b].node - f.segments[a].node) })
-			count := 1
-			if strings.Contains(os.Getenv("PLAN_ON"), "THIRD") {
-				count = max(1, len(lastFirst)/3)
-			}
-			r.segments = append(r.segments, lastFirst[:count]...)
+			r.segments = append(r.segments, slices.MaxFunc(set.segments, func(a, b grid.SegmentIndex) int { return int(f.segments[a].node - f.segments[b].node) }))
 		}
 	}
 	return r
@@ -129,9 +122,6 @@ func (f *forest) listRestrictions() (r restrictions) {
 func (f *forest) scaleFaultCost(cost float64) float64 {
 	if f.EliminatesSuspects {
 		return cost
-	}
-	if strings.Contains(os.Getenv("PLAN_ON"), "COST") {
-		return cost / 2
 	}
 	return uneliminatedShare * cost
 }

@@ -64,21 +64,25 @@ func (v *planView) touchesAdvisoryFeeder(sw grid.SwitchIndex) bool {
 	return slices.ContainsFunc(v.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return v.Draft.SegmentMode(side) == state.Advisory })
 }
 
+// A plan with no new cuts must restore minKeptShare of the best weight. The rest is planned once its closes are released.
+const minKeptShare = 0.95
+
 // planWithFewNewCuts plans the pickups. Once closes have been planned, it adds opens only if they restore more. Earlier
 // cuts cost a new plan nothing, so each would otherwise choose other routes with further cuts, which delay the closes again.
 func (v *planView) planWithFewNewCuts() plan.Result {
 	result := v.planPickups(plan.Options{})
-	if isOff("STICKY") || !slices.ContainsFunc(result.Steps, func(step plan.Step) bool { return !step.Close && !v.Draft.IsReserved(step.Switch) }) ||
+	newOpens := slices.DeleteFunc(slices.Clone(result.Steps), func(step plan.Step) bool { return step.Close || v.Draft.IsReserved(step.Switch) })
+	// Slow switches gain from further cuts, since those overlap the opens under way.
+	isSlow := func(step plan.Step) bool {
+		return v.Model.Switches[step.Switch].GetCloseTime(v.Settings.CloseTime) > maxEarlyCloseTime
+	}
+	if len(newOpens) == 0 || slices.ContainsFunc(newOpens, isSlow) ||
 		!slices.ContainsFunc(v.ownPlans, func(id uint64) bool { return hasWaitingClose(v.Draft.ActivePlan(id)) }) {
 		return result
 	}
 	v.keepsCuts = true
 	kept := v.planPickups(plan.Options{})
-	share := 0.95
-	if isOff("SHARE") {
-		share = 0.9999
-	}
-	if v.keepsCuts = false; kept.RestoredWeight < share*result.RestoredWeight || len(kept.Steps) == 0 {
+	if v.keepsCuts = false; kept.RestoredWeight < minKeptShare*result.RestoredWeight || len(kept.Steps) == 0 {
 		return result
 	}
 	kept.Limited = result.Limited

@@ -1,9 +1,7 @@
 package restore
 
 import (
-	"os"
 	"slices"
-	"strings"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -59,7 +57,7 @@ func (v *planView) encloseUnknownSwitches(steps []plan.Step) bool {
 	isUnknown := func(sw grid.SwitchIndex) bool {
 		// The reports of a large area delay some of its controllers until they seem silent.
 		return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.IsDeadSwitch(sw) && v.IsClosed(sw) && v.estimate.GetPosition(sw) == estimate.Unknown &&
-			(isOff("UNREACHABLE") || len(v.area) <= maxEarlySegments || v.isUnreachable(sw))
+			(len(v.area) <= maxEarlySegments || v.isUnreachable(sw))
 	}
 	isClosedAfterSteps := func(sw grid.SwitchIndex) bool {
 		return slices.Contains(steps, plan.Step{Switch: sw, Close: true}) || v.IsClosed(sw) && !slices.Contains(steps, plan.Step{Switch: sw})
@@ -69,19 +67,17 @@ func (v *planView) encloseUnknownSwitches(steps []plan.Step) bool {
 	var unknown []grid.SegmentIndex
 	for index, segment := range v.area {
 		if !v.segments[index].isExcluded && !v.Draft.Segment(segment).Held && slices.ContainsFunc(v.Model.Segments[segment].Switches, isUnknown) &&
-			(hasRefusal || isOff("LAZY") || v.Walker.FindSupplyPath(isClosedAfterSteps, segment) != nil) {
+			(hasRefusal || v.Walker.FindSupplyPath(isClosedAfterSteps, segment) != nil) {
 			unknown = append(unknown, segment)
 		}
 	}
 	// A switch with no line test could not close again onto a segment that the missing report leaves unproved.
 	_, opens := v.findEnclosure(unknown)
 	opens = slices.DeleteFunc(opens, func(open plan.Step) bool {
-		return !hasRefusal && !v.Links.HasLineTest(open.Switch) && !isOff("TESTERS")
+		return !hasRefusal && !v.Links.HasLineTest(open.Switch)
 	})
 	if v.addSteps(opens...); len(opens) > 0 {
 		v.refused = nil
 	}
 	return len(opens) > 0
 }
-
-func isOff(name string) bool { return strings.Contains(os.Getenv("PLAN_OFF"), name) }

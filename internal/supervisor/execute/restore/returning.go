@@ -25,7 +25,7 @@ func (v *planView) findReturnDeadline() time.Duration {
 			}
 		}
 	}
-	if len(returnTimes) < minReturnCount || isOff("RETURN") {
+	if len(returnTimes) < minReturnCount {
 		return 0
 	}
 	slices.Sort(returnTimes)
