@@ -51,6 +51,19 @@ Most were the oracle's kinds. The others need more than the oracle models:
 At 2faf8e5 it failed none of 5,000 new seeds. Longer sweeps found more in loops closed by hand, where passages from the two supplies
 cancelled each other. One of those is open: a shown fault is clear until the next report (fuzz seed 9001244).
 
+A sweep of 225,000 seeds failed it 28 times. Each of these causes now has a regression case, which fails without its fix:
+
+- The controllers isolated where the estimate ruled it out: on passages in both directions, on a trip sensed after its loss, and after a supply that no position explained.
+- A missing sag cleared a segment, although the switch was part of a loop closed by hand.
+- One trip of a fuse flagged two exits, which cancelled the entry of a second trip. Another fuse blew after the only loss that its segment had inherited.
+- The search for supply paths visited each loss once, so a tie in doubt hid the real path. Other paths ended at a switch that cannot interrupt.
+- A close in doubt counted as conducting at a loss before which both sides were live, and so matched a later trip with that loss.
+- An unproved election replaced a logged close with one of unknown target, through which no loss was followed. The wrong segment was marked faulted.
+- A failed test whose command had left the log omitted the segments restored since.
+
+Five seeds still fail. A repair report is delayed past a new fault (20516973). A segment whose switches are all silent counts as proved by its
+neighbour's supply (20532666). A close by hand is unreported 2 ms after its trip (2514813). A stale status counts as contact while an uplink is down (20388369, 20569150).
+
 ## Direct tests of the leader
 
 One fixture runs a replica against real controllers, and can replace a cabinet or overflow its events, neither of which `fuzz` draws.

@@ -120,7 +120,8 @@ func (e *Estimate) readReport(b *border, phase int) {
 	}
 	group := switchio.GroupLoss(b.Events[first:end], index-first, int(b.side), sense)
 	b.isReported, b.isFinal = true, completeUntil-lostAt > sense
-	b.conducts = group.WasClosed || !b.isFinal && b.Command != nil && b.Command.CanClose
+	// No command closes a switch between two live sides.
+	b.conducts = group.WasClosed || !b.isFinal && b.Command != nil && b.Command.CanClose && (first > 0 || slices.ContainsFunc(b.Events[:index], hasDeadSide))
 	if !b.HasBadIndicator {
 		b.passages, b.hasReversal = e.listPassages(b, first, index)
 	}
@@ -167,6 +168,8 @@ func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []pas
 	}
 	return slices.Clip(passages), false
 }
+
+func hasDeadSide(event switchio.Event) bool { return event.Live != [2]bool{true, true} }
 
 func isCommandedEvent(event switchio.Event) bool { return event.Epoch != 0 }
 

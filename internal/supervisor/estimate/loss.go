@@ -135,7 +135,7 @@ func (e *Estimate) mayJoinByCommand(s *switchState) bool {
 		segment := s.device.Segments[side]
 		return e.isSource(segment) || e.getSegment(segment).phase >= (terminal{s, side}.getLastPhase()+1)|1
 	}
-	return s.Command.Target != grid.None || hasUnreportedLoss(grid.From) && hasUnreportedLoss(grid.To)
+	return s.Command.Target != grid.None || s.Command.HasLoggedClose || hasUnreportedLoss(grid.From) && hasUnreportedLoss(grid.To)
 }
 
 // getMatchedSegment returns a segment with all of its losses, the inherited ones included. A loss passes

@@ -93,6 +93,8 @@ type Command struct {
 	CanInterrupt bool
 	// Target is the segment that a close energizes, or grid.None if it may be either.
 	Target grid.SegmentIndex
+	// HasLoggedClose means that the log holds one of the closes, although a lost entry leaves Target unknown.
+	HasLoggedClose bool
 	// The contacts can move only from the log time ReleasedAt to SettledAt.
 	ReleasedAt, SettledAt time.Duration
 }

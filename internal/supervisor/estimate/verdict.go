@@ -193,7 +193,11 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 		return false
 	}
 	var trippers []*switchState
-	for _, path := range e.listSupplyPaths(l) {
+	paths := e.listSupplyPaths(l)
+	if l.findPrevious() != nil && len(paths) > 0 && !slices.ContainsFunc(paths, mayEndInCut) {
+		return true // The losses were matched wrongly, so the paths rule nothing out.
+	}
+	for _, path := range paths {
 		entry := slices.IndexFunc(path, func(b *border) bool { return slices.Contains(boundary, b) })
 		if entry >= 0 && path[entry].isIndicated() || !e.mayHaveTrippedNearest(l, path) {
 			continue
@@ -206,6 +210,12 @@ func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flo
 	}
 	l.finding.trippers = trippers
 	return len(trippers) > 0
+}
+
+// mayEndInCut reports whether the last switch of a supply path can have cut the supply.
+func mayEndInCut(path []*border) bool {
+	last := path[len(path)-1]
+	return last.hasCutSupply || last.canInterrupt() || last.IsSilent
 }
 
 // hasNoSag reports that a closed switch lost voltage at l with no sag, so that no fault caused l. A switch in a loop may sense none.

@@ -36,6 +36,9 @@ func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members [
 	return members, boundary
 }
 
+// maxBacktrackCount bounds the search for supply paths, which is exponential in the number of loops. Beyond it, no loss is visited again.
+const maxBacktrackCount = 256
+
 // listSupplyPaths returns each chain of borders, from l outward, through which its segment may have had supply.
 // The last border of a chain is that of the switch that cut it.
 func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
@@ -43,6 +46,7 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 	visited := e.memory.beginTraversal()
 	defer visited.endTraversal()
 	visited.addMember(&l.mark)
+	backtrackCount := 0
 	var extend func(from *loss, path []*border, isReported bool)
 	extend = func(from *loss, path []*border, isReported bool) {
 		for i := range from.borders {
@@ -51,8 +55,12 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 			switch {
 			case !b.conducts || far != nil && far.mark == visited.mark:
 			case far != nil:
+				earlierMark := far.mark
 				visited.addMember(&far.mark)
 				extend(far, e.memory.borderLists.Append(path, b), isReported && b.isReported && !b.isUnmatched)
+				if backtrackCount++; backtrackCount <= maxBacktrackCount {
+					far.mark = earlierMark // Switches in doubt may form a loop, which offers a second path to far.
+				}
 			case b.hasCutSupply && isReported:
 				reportedPaths = append(reportedPaths, e.memory.borderLists.Append(slices.Clip(path), b))
 			case b.hasCutSupply || b.isUnmatched || b.farPhase != 0:

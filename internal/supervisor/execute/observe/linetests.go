@@ -62,12 +62,15 @@ func (o *Observer) wakeTested(test *statepb.FailedTest) {
 func (o *Observer) recordFailedTest(sw grid.SwitchIndex, event *switchio.Event) {
 	test, command := o.findTest(sw, event.Epoch).CloneVT(), o.Draft.Switch(sw).Pending
 	if test == nil && command.GetEpoch() != event.Epoch {
-		// The entry that released the close is lost, so any dead segment around may have been tested.
+		// The entry that released the close is lost, so any segment around that is dead, or was recently, may have been tested.
 		target := o.Model.Switches[sw].Segments[grid.To]
 		if event.Live[grid.To] {
 			target = o.Model.Switches[sw].Segments[grid.From]
 		}
-		around := o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return o.Draft.IsDead(far) }, target).Segments
+		e := o.NewEstimate()
+		around := o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return o.Draft.IsDead(far) || o.Model.Segments[far].Source == grid.None && len(e.ListOutages(far, 0)) > 0
+		}, target).Segments
 		command = &statepb.Command{Epoch: event.Epoch, Energizes: state.ConvertIndexes[int32](around)}
 	}
 	if test == nil {

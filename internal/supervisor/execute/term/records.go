@@ -49,7 +49,10 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 	pending := logged.Pending
 	switch {
 	case logged.Unverified:
-		return &estimate.Command{CanClose: true, CanOpen: true, CanCloseDead: !r.Model.Switches[sw].LineTest, Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs()))}
+		return &estimate.Command{
+			CanClose: true, CanOpen: true, CanCloseDead: !r.Model.Switches[sw].LineTest, HasLoggedClose: pending.GetClose(),
+			Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs())),
+		}
 	case pending == nil:
 		return nil
 	}
