@@ -136,9 +136,8 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		return slices.ContainsFunc(member.borders, func(b border) bool { return !b.isReported && slices.Contains(l.finding.awaited, b.index) })
 	})
 	flow := e.countPassages(boundary)
-	hasUnseenEntry := slices.ContainsFunc(boundary, func(b *border) bool { return !b.isIndicated() && b.device.IsProtective() })
 	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
-	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && hasUnseenEntry && isCutByUnseenTrip(boundary)
+	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && isCutByUnseenTrip(l, boundary)
 	mayBeLocated := (flow.entryCount > 0 || slices.ContainsFunc(boundary, isUnindicated)) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
 	case hasEnded && (l.isOutlasted || !isAwaited && e.isContradicted(l)):
@@ -172,11 +171,12 @@ func hasUnmonitoredTie(zone []*loss) bool {
 // isOverdue reports a switch whose report is missing, and whose link may yet prove to work.
 func isOverdue(b *border) bool { return !b.isReported && b.IsSilent && !b.IsUnreachable }
 
-// isCutByUnseenTrip reports that no switch on the boundary of a zone saw its supply cut, and that one has been inferred to have tripped.
-func isCutByUnseenTrip(boundary []*border) bool {
-	return slices.ContainsFunc(boundary, func(b *border) bool {
-		return b.Sighting != nil && b.Sighting.HasTripped
-	}) && !slices.ContainsFunc(boundary, func(b *border) bool { return b.hasCutSupply })
+// isCutByUnseenTrip reports that no switch on the boundary of the zone of l saw its supply cut, and that one there has been
+// inferred to have tripped. One beside an observed loss counts too, since the zone may extend past it into unmeasured segments.
+func isCutByUnseenTrip(l *loss, boundary []*border) bool {
+	hasTripped := func(b border) bool { return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped }
+	return (slices.ContainsFunc(boundary, func(b *border) bool { return hasTripped(*b) }) || l.phase != 0 && slices.ContainsFunc(l.borders, hasTripped)) &&
+		!slices.ContainsFunc(boundary, func(b *border) bool { return b.hasCutSupply })
 }
 
 // mayBeShown reports whether the nearest protective switch may have tripped on current that entered node, the

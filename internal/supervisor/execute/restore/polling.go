@@ -27,6 +27,9 @@ func (d *decision) choosePolls() time.Duration {
 	for index, segment := range d.area {
 		for _, sw := range d.estimate.ListMissingReports(segment) {
 			d.pollEvidence(sw, segment, d.isUnsettled(segment))
+			if d.isUnsettled(segment) && len(d.listDeadSides(sw)) == 0 { // Its answer wakes no area.
+				wakeIfLater(d.Now + d.Links.RoundTrip(sw))
+			}
 		}
 		for _, sw := range d.listUncheckedWitnesses(segment) {
 			d.addPoll(sw, 0, false)
