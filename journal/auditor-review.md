@@ -58,3 +58,17 @@ up to a second after its record; fbce8fb fixes that. No gain or gap was found in
   Since 79b9cf8, the four stories of a mode change may never plan their transfer, so a direct test now checks the mode at its release.
 
 a5fb01d stopped following a loss through an unverified tie, and the estimator then took that as proof that nothing had tripped. Fixed in ba4b5a3.
+
+## A third review
+
+A third reviewer, who wrote none of them, read the remaining commits up to d4bc038. The check was by reading alone.
+
+| commit | verdict |
+| --- | --- |
+| d6bd78a: a passage missed in a loop's first trip | The rule is sound, with one narrow gap. The miss has no expiry, and only a trip of the fault's nearest protection clears it. If the second supply ends in another way, a later trip with correct indicators does not show the fault. |
+| d4bc038: only affected segments count against a mode | Sound. It removes only segments that the move neither energized, tested nor interrupted. |
+| 0800320: no excuse by the stated cause | Sound in its verdicts. The replay of counterexamples, which can only add failures, was not read. |
+| 1fdea57, b342dc7, d550eff: the estimate contains the truth | They only add failures, so they hide no violation. The position check exempts a switch from a move by hand until its next commanded move, even once it is reported. |
+| 6ac1823: a complete group resumes with no witness | Sound. Every log is known, and the votes are unproved, so the leader takes each open switch as in doubt. |
+| 953fcef: a voltage test gets a higher load | The old load stays as a case, and a new test compares the bound with every set of opens. |
+| b9e0b5f, 5dc343d, 504f87e, b7708b6, fbce8fb, and the simulator's part of d586212 | No gap, and no gain that real equipment would not give. |
