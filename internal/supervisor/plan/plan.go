@@ -111,15 +111,6 @@ func NewPlanner(model *grid.Model) *Planner {
 	}
 }
 
-// ReserveTables makes the tables of the whole network resident, which the first Plan would otherwise do.
-func (p *Planner) ReserveTables() {
-	n := &p.network
-	n.reset(nil)
-	clear(n.segments)
-	clear(n.switches)
-	clear(n.feeders)
-}
-
 // Plan returns the best plan for the dead segments in outage, considered
 // jointly. It never energizes any other dead segment.
 func (p *Planner) Plan(v View, outage []grid.SegmentIndex, o Options) Result {

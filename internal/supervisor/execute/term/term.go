@@ -83,9 +83,6 @@ func NewTools(model *grid.Model, pool workers.Pool) (tools []*Tools) {
 			Solver: powerflow.NewSolver(model), convertedTests: map[*statepb.FailedTest]estimate.Test{},
 		})
 	}
-	if pool > 1 { // With 1,000,000 switches, the page faults would delay a new leader's first step by a second.
-		pool.RunTasks(len(tools), func(_, index int) { tools[index].Planner.ReserveTables() })
-	}
 	return tools
 }
 
