@@ -27,6 +27,8 @@ func failf(format string, values ...any) { panic(violation(fmt.Sprintf(format, v
 type hashMachine struct {
 	index, hash uint64
 	check       func(*hashMachine)
+	// paddingBytes enlarges each snapshot.
+	paddingBytes int
 }
 
 func (m *hashMachine) Apply(index, term uint64, data []byte) {
@@ -37,7 +39,9 @@ func (m *hashMachine) Apply(index, term uint64, data []byte) {
 	m.check(m)
 }
 
-func (m *hashMachine) Snapshot() []byte { return binary.BigEndian.AppendUint64(nil, m.hash) }
+func (m *hashMachine) Snapshot() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, m.hash), make([]byte, m.paddingBytes)...)
+}
 
 func (m *hashMachine) Restore(index uint64, data []byte) error {
 	m.index, m.hash = index, binary.BigEndian.Uint64(data)

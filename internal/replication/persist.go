@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -64,6 +66,7 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 			return err
 		}
 		n.disk.snapshot, n.disk.isDirty = &snapshot, true
+		n.recovery.installedBy = n.now + time.Duration(len(snapshot.Data))*snapshotTimeoutPerByte
 	}
 	if len(ready.Entries) > 0 {
 		n.log.appendEntries(ready.Entries)

@@ -46,6 +46,8 @@ type recovery struct {
 	phaseStartedAt time.Duration
 	probeAt        time.Duration
 	deadline       time.Duration
+	// installedBy is when the latest snapshot should be installed. Until then, the leader's messages may wait unhandled.
+	installedBy time.Duration
 
 	witnessPhase    witnessPhase
 	witnessDeadline time.Duration
@@ -237,7 +239,7 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 // only replica that holds its uncommitted end has failed since it reported.
 func (n *Node) handleUnreachableFloor() {
 	r := &n.recovery
-	if n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < recoveryTimeout*n.getTimeoutScale() || !n.log.getLast().isBehind(r.floor) {
+	if n.now-max(r.phaseStartedAt, r.installedBy, n.election.leaderHeardAt) < recoveryTimeout*n.getTimeoutScale() || !n.log.getLast().isBehind(r.floor) {
 		return
 	}
 	if r.isLost {

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -276,4 +277,29 @@ func TestStoreOfAnotherGroupIsRefused(t *testing.T) {
 	if _, err := replication.NewNode(replication.Config{Count: 5, Store: store}, 0); err == nil {
 		t.Error("NewNode accepted a store of 3 replicas with count 5")
 	}
+}
+
+// The transfer and the installation of a large snapshot each keep the leader's heartbeats from being handled.
+func TestReplicaStaysInGroupWhileItInstallsLargeSnapshot(t *testing.T) {
+	const snapshotBytes = 10 << 20
+	runStory(t, 5, func(c *cluster, order []int) {
+		leader, follower := order[0], order[1]
+		c.replicas[leader].machine.paddingBytes = snapshotBytes
+		c.commitEntries(60, time.Second)
+		c.restartOnStore(follower, memstore.New())
+		isSnapshot := func(p packet) bool { return len(p.data) > snapshotBytes }
+		c.waitUntil("the snapshot", time.Second, func() bool { return slices.ContainsFunc(c.packets, isSnapshot) })
+		snapshot := c.packets[slices.IndexFunc(c.packets, isSnapshot)]
+		c.packets, c.isBlocked[leader][follower], snapshot.at = slices.DeleteFunc(c.packets, isSnapshot), true, c.now+700*millisecond
+		c.enqueuePacket(snapshot)
+		c.commitEntries(3, time.Second)
+		getCount := func(name string) uint64 { return c.replicas[follower].node.Counters()[name] }
+		c.waitUntil("the installation", time.Second, func() bool { return getCount("snapshot_installed") > 0 })
+		expected := getCount("recovery_proved")
+		if c.runFor(time.Second); getCount("recovery_proved") != expected {
+			failf("the replica has joined %d times, expected %d", getCount("recovery_proved"), expected)
+		}
+		c.healLinks()
+		c.waitForConvergence(500 * millisecond)
+	})
 }
