@@ -36,6 +36,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [runtime-steady-state](runtime-steady-state.md) | The leader's CPU cost with no fault. |
 | [runtime-stalls](runtime-stalls.md) | Priorities in the event loop, and long turns that caused elections. |
 | [runtime-overload](runtime-overload.md) | What happens past the supervisor's capacity. |
+| [leader-capacity](leader-capacity.md) | Planning on workers, what each step gained in a blackout, and why its target is missed. |
+| [million-controllers](million-controllers.md) | Sharded intake against gathering at a gateway, the cost by size, and a storm at a million controllers. |
 | [gateway](gateway.md) | Two gateways for a substation with no probes, and what bundling datagrams saves. |
 | [first-release-data](first-release-data.md) | Testing the upgrade with data that the released programs wrote in a storm. |
 | [credentials](credentials.md) | Tokens, certificates and field keys in a signed manifest outside the log. |
