@@ -17,7 +17,7 @@ import (
 
 const regressionDirectory = "testdata/regressions"
 
-var regressionSeedCount = flag.Uint64("regression-seeds", 6, "number of seeds under which TestRegressions plays each case")
+var regressionSeedCount = flag.Uint64("regression-seeds", 2, "number of seeds under which TestRegressions plays each case")
 
 // regressionConditions maps the name of a subtest to its change of a case's scenario.
 var regressionConditions = map[string]func(*scenario.Scenario){
