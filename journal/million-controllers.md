@@ -63,11 +63,38 @@ For comparison, `bench leader-kill --mode simulate --runs 12 --seed 1` gave a p9
 An earlier run of seed 2 was void, because a field host tripped 264 ms late. In it, three other elections followed the kill and the empty replica's return.
 
 - **The empty replica was in a livelock.** Installing the snapshot of 90 MB takes 1.5 s. It took that for a silent leader, left the group, and was sent another every 12 s.
-  2897ee2 allows for the installation. A unit test reproduces the cause, but the storm was not run again.
+  2897ee2 allows for the installation. A unit test reproduces the cause, and the next section repeats the storm.
   Why a leader was deposed while it served such a replica was not established. It encodes that snapshot in one turn of 0.5 to 0.9 s.
 - **A new leader's first turn takes 1.0 to 1.5 s**, against 0.2 s in a storm of 40 s. I blamed the planners' tables, and made them resident in advance (a79711d). That gained nothing, and was reverted (d12d897).
   A profile then showed 0.58 s in clearing the term's large allocations on one core. Busy notices cover only 1 s, so such a leader is sometimes deposed at once. Cold starts needed up to ten elections.
 - **2,200 controllers once stayed without grants** for minutes after a cold start, with their collectors reported down. The probable cause is a bandwidth probe that had timed a controller's disk write. Four starts since 4e4d359 were all ready.
+
+## The storm again, with the livelock fixed
+
+Two new seeds ran at b489cb1, on 18 machines each, with the same network and failures. No other run was made at that commit.
+**The empty replica now catches up and no promise is violated, but p99 still misses its target, and leaders are still deposed under load.**
+
+```sh
+fenmark generate network --feeders 125000 --switches 1000000 --seed 1 -o network.json
+fenmark generate storm --network network.json --faults 30000 --duration 10m --replicas 5 --replica-failures 0 --kill-leader-at-peak --seed N -o storm.json
+# Add this event: {"at_s": 390, "type": "replica_kill", "replicas": ["follower"], "disk": "empty", "for_s": 5}
+```
+
+The bundles were prepared with `--gateways 1` for a small network, and their network and scenario files were then replaced by these. The p99 target is the one above; `leader-kill` was not measured again for it.
+
+| | target | seed 3 | seed 4 |
+| --- | --- | --- | --- |
+| `restore_s` p50 / p99 / max | p99 2.79 | 0.88 / **3.18** / 12.6 | 0.87 / **3.24** / 27.6 |
+| first close after the kill | 1 s | **1.08** | 0.94 |
+| greatest resident size | 8 GiB | 6.8 | 7.5 |
+| leader's cores, mean / max | | 2.5 / 5.0 | 2.5 / 4.8 |
+| the empty replica | catches up | 42 s after its restart, of which 34 s is startup | 58 s after its restart, of which 39 s is startup |
+| violations; stranded load | none | none; none | none; none |
+| other elections | | 3 | 5 |
+
+- **In both runs the killed leader's successor was deposed after 15 to 16 s**, during one turn of 0.31 or 0.37 s. What that turn did was not established. In seed 3, two more elections followed within 2 s, during the new leaders' first turns.
+- In seed 4, three elections came between the empty replica's joining and its snapshot, and one more at 503 s. In seed 3 it caught up with no election.
+- Seed 4's cold start took ten elections, and 132 s from the first replica's start until all controllers held grants. Seed 3's took three elections and 31 s.
 
 ## What limits it next
 
