@@ -180,3 +180,36 @@ indicator that was wrong at its trip, which the contract counts as blocked.
 | For 6 s after an unproved election the leader's turns took 100 to 400 ms, and it once handed over to a replica that was no closer. Half of that time went to scanning all bounds at each step of a clock search. | An index by clock cut the leader's time in those 6 s, in simulation, from 4.6 s to 2.9 s, with an identical trace. |
 | One flipped bit in the last record of Pebble's manifest dropped a table with no error. An overwritten entry returned under newer ones, or the log rolled back. The earlier damage test always ended in a compaction, whose loss is noticed. | The header sums the entries' checksums, and each start rewrites it. Numbered marker records, as in the history, were rejected without a trial: a store of the first release has none. A table with no later write can still vanish, which is an old disk. |
 | A failed rotation of the write-ahead log ends the process. | Safe: every saved entry survives. The cause was not printed, and is now logged. |
+
+### The repeated check, at `b489cb1`
+
+The seeds and the external failures were the same, on 51 machines. Each field had three machines instead of one, so this does not show what `b7708b6` gains by itself.
+Seed 8106 left out the events that were due during pauses. A seventh run had six single faults under the external failures, with no operators.
+
+| seed | `restore_s` p50 / p99 / max | result |
+| --- | --- | --- |
+| 8101 | 0.96 / 6.0 / 9.5 | Passed. |
+| 8102 | 0.95 / 3.6 / 9.9 | Passed. |
+| 8103 | 0.96 / 5.0 / 11.6 | Passed. |
+| 8104 | 0.95 / 5.2 / 10.7 | Passed. |
+| 8105 | 1.06 / 6.1 / 23.2 | Passed. |
+| 8106 | 0.99 / 5.5 / 11.2 | Status 3: a `replica_delay` was 1.5 s late on a host that had been cut off from the client host until 4 s before. Its record broke no promise, and is not counted below. |
+| single faults | 1.26 / 1.68 / 1.68 | Passed. `isolate_s` was at most 0.38. |
+
+| promise | evidence from the six valid runs, with no violation |
+| --- | --- |
+| 1 | 5,966 faults, 23,339 closes and 1,144 failed line tests. In 8103, 24 closes with no line test energized faults, all of which had begun on dead buses. |
+| 2 | 37,261 commands. |
+| 3 | A second load flow after each close: at most 99.994% of a rating, and at least 0.92005 pu. |
+| 4 | 18,129 applied plans. |
+| 5 | 51 losses of the majority, 21 of them over 2.4 s. The latest close came 2.03 s after one. All 6,552 opens under a grant were dead. |
+| 6 | The 35,536 storm samples of `restore_s` are 0.97 / 5.7 / 23.2. Nothing was stranded. |
+| 7 | 641,095 positions in 47,076 queries. All 60,000 final positions of the storms match the plant. |
+| linearizable writes | 208,248 calls, with 16,970 unknown outcomes, 3,559 repeats, 2,957 reused keys and 1,179 cancellations. |
+| tags | 11,698 confirmed, and 3,379 closes refused. |
+| modes, stops and approvals | 4,894 mode changes, 58 stops, 3,263 reads, and 671 accepted approvals with 1,504 moves. |
+| event streams and the audit log | 316,595 events, with no gap. |
+
+The script at first rejected the two dead closes of 8103, which the first check's commit never made. It passed once it had the contract's rule for them.
+Eight located faults in the storms took 4.3 to 8.3 s to isolate. Each had a controller failure, a radio outage or a recent mode change on its feeder, and the auditor applied no limit to them.
+The real partitions took 1 to 2.6 s to start or end, and the auditor was given the time of each request.
