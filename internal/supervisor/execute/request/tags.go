@@ -78,13 +78,13 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 
 // mayBeEnergizedUnseen reports whether an in-doubt close could energize segment.
 func (h *Handler) mayBeEnergizedUnseen(segment grid.SegmentIndex) bool {
-	// A live segment is safe from any close that is not on its supply path.
-	if !h.Draft.IsDead(segment) && h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
+	// A live segment is safe from any close that is not on its supply path, unless that close was admitted for it.
+	isSupplied := !h.Draft.IsDead(segment) && h.Walker.WalkClosed(func(sw grid.SwitchIndex) bool {
 		return h.Draft.IsClosed(sw) && !h.Draft.IsInDoubt(sw)
-	}, segment).IsSupplied() {
-		return false
-	}
+	}, segment).IsSupplied()
 	return slices.ContainsFunc(h.Walker.WalkClosed(h.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
-		return slices.ContainsFunc(h.Model.Segments[member].Switches, h.Draft.IsInDoubt)
+		return slices.ContainsFunc(h.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
+			return h.Draft.IsInDoubt(sw) && (!isSupplied || slices.Contains(h.Draft.Switch(sw).Pending.GetEnergizes(), int32(segment)))
+		})
 	})
 }
