@@ -13,5 +13,5 @@ func PeekPayload(data []byte) []byte {
 // IsHeartbeat reports, without authentication, that a datagram for a replica is a report that can wait.
 func IsHeartbeat(data []byte) bool {
 	flags, _, ok := PeekReport(PeekPayload(data))
-	return ok && data[0] == kindPlain && flags.IsHeartbeat()
+	return ok && flags.IsHeartbeat()
 }
