@@ -71,7 +71,7 @@ func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int
 	case c.attemptCount == 1 && (isCommand || c.isUrgent):
 		return m.getDetourCount(sw)
 	case c.attemptCount%2 == 0:
-		return min(1, maxDetours)
+		return 1
 	}
 	return 0
 }
