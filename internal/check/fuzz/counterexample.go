@@ -132,7 +132,7 @@ func (c *Case) compareSensing(actual, other *plantReplay, isInoperable []bool, e
 	slices.SortFunc(changes, func(a, b sensedChange) int {
 		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.description, b.description))
 	})
-	for _, change := range changes {
+	for _, change := range slices.Compact(changes) {
 		tolerance := audit.TripWindow
 		isReordered := func(fact audit.SwitchFact) bool {
 			return fact.Fact == audit.FactMoveTime && fact.Switch == actual.model.Switches[change.index].ID
