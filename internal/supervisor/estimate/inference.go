@@ -74,11 +74,6 @@ func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchSt
 	return slices.DeleteFunc(members, func(s *segmentState) bool { return s.phase == unmeasured }), joints
 }
 
-// followsLastClose reports that the switch could no longer close at a moment.
-func (e *Estimate) followsLastClose(s *switchState, moment eventorder.Stamp) bool {
-	return !e.mayHaveClosedSince(s, moment)
-}
-
 // haveVoltagesDiffered reports that one side of a switch was dead while the other was live, after its last close.
 func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 	for side, segment := range s.device.Segments {
@@ -98,6 +93,7 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 	return false
 }
 
+// followsLastCloses reports that no switch of series can have closed after a moment.
 func (e *Estimate) followsLastCloses(series []*switchState, moment eventorder.Stamp) bool {
 	return !slices.ContainsFunc(series, func(s *switchState) bool { return e.mayHaveClosedSince(s, moment) })
 }
@@ -136,7 +132,7 @@ func (e *Estimate) mayHaveReturned(t terminal) bool {
 	}
 	s := e.getSegment(t.device.Segments[t.side])
 	nextLive := t.getLastPhase() | 1 + 1
-	return nextLive <= s.firstPhase || !e.followsLastClose(t.switchState, e.getPhaseStart(s, min(nextLive, s.phase+1)))
+	return nextLive <= s.firstPhase || e.mayHaveClosedSince(t.switchState, e.getPhaseStart(s, min(nextLive, s.phase+1)))
 }
 
 // wouldJoinSupplies reports that a switch in doubt would close a loop with switches that have reported since. No leader admitted a loop.
@@ -160,7 +156,7 @@ func (e *Estimate) isOnlyCut(s *switchState) bool {
 	}
 	for _, member := range e.getMatchedSegment(side).section {
 		for _, l := range member.losses {
-			if l.phase != 0 && !l.isProved && e.findOnlyCut(l) == s && e.followsLastClose(s, e.getLossStamp(l)) {
+			if l.phase != 0 && !l.isProved && e.findOnlyCut(l) == s && !e.mayHaveClosedSince(s, e.getLossStamp(l)) {
 				return true
 			}
 		}
@@ -274,7 +270,7 @@ func (e *Estimate) checkSupply(s *switchState) (isSupply, isOnlySupply bool) {
 			}
 			start, end := e.getPhaseStart(live, live.phase), e.getPhaseStart(live, live.phase+1)
 			isEnclosed, isOnly := e.checkEnclosure(island, s, start, end)
-			if isEnclosed && e.followsLastClose(s, end) && e.isBeforeBy(start, end, e.settings.MaxTripTime) {
+			if isEnclosed && !e.mayHaveClosedSince(s, end) && e.isBeforeBy(start, end, e.settings.MaxTripTime) {
 				return true, isOnly
 			}
 		}

@@ -35,7 +35,7 @@ const (
 	maxKeptSwitches  = 200
 )
 
-// NewEstimate is New in m.
+// NewEstimate returns the Estimate for records. It is valid until Reset.
 func (m *Memory) NewEstimate(model *grid.Model, settings Settings, records Records) *Estimate {
 	if m.usedCount++; m.usedCount > len(m.estimates) && m.usedCount <= maxKeptEstimates {
 		m.estimates = append(m.estimates, new(Estimate))

@@ -105,7 +105,7 @@ func (e *Estimate) mayHaveBlownFuse(node []*loss) bool {
 	if !hasInnerFuse(node) {
 		return false
 	}
-	lost, _ := e.collectZone(node[0], func(*border) bool { return true })
+	lost, _ := e.collectTrip(node[0])
 	return containsBorder(lost, e.hasTwoPassages) && !slices.ContainsFunc(lost, func(member *loss) bool {
 		isEntered := !slices.Contains(node, member) && slices.ContainsFunc(member.borders, func(b border) bool { return len(b.passages) > 0 })
 		return slices.ContainsFunc(member.borders, func(b border) bool {
@@ -160,13 +160,13 @@ func (e *Estimate) isContradicted(l *loss) bool {
 			return true
 		}
 		f := e.countPassages(boundary)
-		return f.exitCount > 0 && f.entryCount == 0 && !slices.ContainsFunc(boundary, isUnindicated)
+		return f.exitCount > 0 && f.entryCount == 0 && !f.isPartial
 	}) && !e.mayHaveTwoTrips(l)
 }
 
 // mayHaveTwoTrips reports whether two switches may have tripped at about the time of l. Both currents passed the one that cut the supply.
 func (e *Estimate) mayHaveTwoTrips(l *loss) bool {
-	lost, boundary := e.collectZone(l, func(*border) bool { return true })
+	lost, boundary := e.collectTrip(l)
 	for _, b := range boundary {
 		if b.hasCutSupply && b.isFinal && len(b.passages) > 0 {
 			return e.hasTwoPassages(*b)

@@ -167,7 +167,7 @@ func (e *Estimate) IsCurrent(sw grid.SwitchIndex, segment grid.SegmentIndex) boo
 // ListTripSegments returns the segments that lost voltage together with segment at its latest loss.
 func (e *Estimate) ListTripSegments(segment grid.SegmentIndex) (segments []grid.SegmentIndex) {
 	if losses := e.getMatchedSegment(segment).losses; len(losses) > 0 {
-		trip, _ := e.collectZone(losses[len(losses)-1], func(*border) bool { return true })
+		trip, _ := e.collectTrip(losses[len(losses)-1])
 		for _, member := range trip {
 			segments = append(segments, member.segment.index)
 		}

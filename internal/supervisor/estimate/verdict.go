@@ -87,7 +87,7 @@ func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
 	if previous == nil || previous.isProved || !e.mayBeTrip(l) {
 		return false
 	}
-	lost, _ := e.collectZone(l, func(*border) bool { return true })
+	lost, _ := e.collectTrip(l)
 	return !previous.isOutlasted || !slices.ContainsFunc(lost, func(member *loss) bool {
 		before := member.findPrevious()
 		return member.phase != 0 && before != nil && !before.isOutlasted
@@ -132,13 +132,11 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 			}
 		}
 	}
-	isAwaited := slices.ContainsFunc(zone, func(member *loss) bool {
-		return slices.ContainsFunc(member.borders, func(b border) bool { return !b.isReported && slices.Contains(l.finding.awaited, b.index) })
-	})
+	isAwaited := containsBorder(zone, func(b border) bool { return !b.isReported && slices.Contains(l.finding.awaited, b.index) })
 	flow := e.countPassages(boundary)
 	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && isCutByUnseenTrip(l, boundary)
-	mayBeLocated := (flow.entryCount > 0 || slices.ContainsFunc(boundary, isUnindicated)) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
+	mayBeLocated := (flow.entryCount > 0 || flow.isPartial) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
 	case hasEnded && (l.isOutlasted || !isAwaited && e.isContradicted(l)):
 		l.finding.verdict = Doubtful
@@ -233,7 +231,7 @@ func (e *Estimate) hasUnknownSupply(l *loss) bool {
 	if l.findPrevious() == nil || len(e.listSupplyPaths(l)) > 0 {
 		return false
 	}
-	lost, _ := e.collectZone(l, func(*border) bool { return true })
+	lost, _ := e.collectTrip(l)
 	return containsBorder(lost, func(b border) bool { return b.device.Remote && !b.isReported && !b.conducts })
 }
 

@@ -36,6 +36,11 @@ func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members [
 	return members, boundary
 }
 
+// collectTrip is collectZone for all the losses of the trip of start.
+func (e *Estimate) collectTrip(start *loss) (members []*loss, boundary []*border) {
+	return e.collectZone(start, func(*border) bool { return true })
+}
+
 // maxBacktrackCount bounds the search for supply paths, which is exponential in the number of loops. Beyond it, no loss is visited again.
 const maxBacktrackCount = 256
 
@@ -80,6 +85,6 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 
 // mayHaveLoop reports that a person has closed one of the switches that may have conducted at the trip of l.
 func (e *Estimate) mayHaveLoop(l *loss) bool {
-	lost, _ := e.collectZone(l, func(*border) bool { return true })
+	lost, _ := e.collectTrip(l)
 	return containsBorder(lost, func(b border) bool { return b.conducts && b.wasClosedByHand() })
 }
