@@ -134,9 +134,7 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 		if o.Draft.Switch(sw).Held && o.Model.Switches[sw].Remote {
 			o.newlyHeld = append(o.newlyHeld, sw)
 		}
-		if active, _ := o.Draft.FindStep(sw); active != nil {
-			o.DuePlans.Schedule(active.Id, o.Now)
-		}
+		o.WakePlanOfSwitch(sw)
 	}
 }
 

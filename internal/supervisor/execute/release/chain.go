@@ -36,9 +36,7 @@ func (r *Releaser) isSupplyComing(segment grid.SegmentIndex) bool {
 func (r *Releaser) wakeNextCloses(command *statepb.Command) {
 	for _, segment := range command.Energizes {
 		for _, sw := range r.Model.Segments[segment].Switches {
-			if next, _ := r.Draft.FindStep(sw); next != nil {
-				r.DuePlans.Schedule(next.Id, r.Now)
-			}
+			r.WakePlanOfSwitch(sw)
 		}
 	}
 }

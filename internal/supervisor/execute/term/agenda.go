@@ -44,6 +44,11 @@ func (t *Term) WakeSwitch(sw grid.SwitchIndex) {
 	for _, segment := range t.Model.Switches[sw].Segments {
 		t.WakeSegment(segment)
 	}
+	t.WakePlanOfSwitch(sw)
+}
+
+// WakePlanOfSwitch schedules the plan, if any, that has an unfinished step for sw.
+func (t *Term) WakePlanOfSwitch(sw grid.SwitchIndex) {
 	if active, _ := t.Draft.FindStep(sw); active != nil {
 		t.DuePlans.Schedule(active.Id, t.Now)
 	}
