@@ -43,19 +43,13 @@ func (o *Observer) newTest(sw grid.SwitchIndex, command *statepb.Command) *state
 func (o *Observer) putTest(test *statepb.FailedTest) {
 	o.Logger.Debug("failed test logged", "id", test.Id, "switch", o.Model.Switches[test.Switch].ID, "assumed", test.Assumed)
 	o.Draft.PutFailedTest(test)
-	o.wakeTested(test)
+	o.WakeSegments(test.Segments)
 }
 
 func (o *Observer) removeTest(test *statepb.FailedTest) {
 	o.Logger.Debug("failed test removed", "id", test.Id)
 	o.Draft.Remove(test.Id)
-	o.wakeTested(test)
-}
-
-func (o *Observer) wakeTested(test *statepb.FailedTest) {
-	for _, segment := range test.Segments {
-		o.WakeSegment(grid.SegmentIndex(segment))
-	}
+	o.WakeSegments(test.Segments)
 }
 
 // recordFailedTest logs the line test that failed in event, with the segments for which its close was admitted.

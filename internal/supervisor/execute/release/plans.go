@@ -65,9 +65,7 @@ func (r *Releaser) ApprovePlan(active *statepb.Plan) {
 		step.Approved = true
 	}
 	r.putPlan(approved)
-	for _, segment := range approved.Segments {
-		r.WakeSegment(grid.SegmentIndex(segment))
-	}
+	r.WakeSegments(approved.Segments)
 }
 
 // updateStep changes the unfinished step that moves sw.
@@ -176,9 +174,7 @@ func (r *Releaser) finishPlan(active *statepb.Plan) {
 	}
 	r.Draft.PutPlan(finished)
 	delete(r.blockedSince, finished.Id)
-	for _, segment := range finished.Segments {
-		r.WakeSegment(grid.SegmentIndex(segment))
-	}
+	r.WakeSegments(finished.Segments)
 	for _, step := range finished.Steps {
 		if feeder := r.Model.Switches[step.Switch].Feeder; feeder != grid.None && finished.State == statepb.PlanState_PLAN_STATE_APPLIED {
 			r.DueFeeders.Schedule(feeder, r.Now)

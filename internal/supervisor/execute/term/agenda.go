@@ -39,6 +39,13 @@ func (t *Term) WakeSegment(segment grid.SegmentIndex) {
 	}
 }
 
+// WakeSegments calls WakeSegment for each of segments, the segment indexes of a log record.
+func (t *Term) WakeSegments(segments []int32) {
+	for _, segment := range segments {
+		t.WakeSegment(grid.SegmentIndex(segment))
+	}
+}
+
 // WakeSwitch wakes whatever depends on sw: the dead areas beside it and the plan that moves it.
 func (t *Term) WakeSwitch(sw grid.SwitchIndex) {
 	for _, segment := range t.Model.Switches[sw].Segments {
