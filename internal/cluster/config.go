@@ -101,6 +101,10 @@ func (d *Directory) LoadConfig() (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	return d.loadConfigForModel(model)
+}
+
+func (d *Directory) loadConfigForModel(model *grid.Model) (*Config, error) {
 	return loadConfig(filepath.Join(d.Path, configFile), model, len(d.Manifest.Replicas))
 }
 

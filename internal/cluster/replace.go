@@ -18,7 +18,11 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints) error {
 	if err := d.Manifest.checkReplicaIndex(index); err != nil {
 		return input.Errorf(d.Path, "%v", err)
 	}
-	config, err := d.buildReplacementConfig(index)
+	model, err := grid.Load(d.NetworkPath())
+	if err != nil {
+		return err
+	}
+	config, err := d.buildReplacementConfig(index, model)
 	if err != nil {
 		return err
 	}
@@ -40,7 +44,7 @@ func (d *Directory) Restore(backup *Backup) error {
 	}
 	configs := make([]*Config, len(d.Manifest.Replicas))
 	for index := range configs {
-		if configs[index], err = d.buildReplacementConfig(index); err != nil {
+		if configs[index], err = d.buildReplacementConfig(index, model); err != nil {
 			return err
 		}
 	}
@@ -55,11 +59,11 @@ func (d *Directory) Restore(backup *Backup) error {
 
 // buildReplacementConfig derives a replica's config from the cluster directory's.
 // It refuses if the replica's directory exists, since that may hold data.
-func (d *Directory) buildReplacementConfig(index int) (*Config, error) {
+func (d *Directory) buildReplacementConfig(index int, model *grid.Model) (*Config, error) {
 	if _, err := os.Lstat(d.ReplicaDirectory(index)); !errors.Is(err, fs.ErrNotExist) {
 		return nil, input.Errorf(d.ReplicaDirectory(index), "the directory exists: stop that replica and move its directory away first")
 	}
-	config, err := d.LoadConfig()
+	config, err := d.loadConfigForModel(model)
 	if err != nil {
 		return nil, err
 	}
