@@ -139,8 +139,8 @@ type Node struct {
 	status     Status
 	outbox     []Message
 	counters   map[string]uint64
-	// received and sent hold the vectors that every message reuses.
-	received, sent replicationpb.Envelope
+	// sent holds the vectors that every outgoing message reuses.
+	sent replicationpb.Envelope
 }
 
 // NewNode loads the store and starts recovery. now must not be negative.

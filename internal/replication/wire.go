@@ -28,16 +28,15 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		}
 		return
 	}
-	envelope := &n.received
-	*envelope = replicationpb.Envelope{}
+	var envelope replicationpb.Envelope
 	if from < 0 || from >= len(n.peers) || from == n.config.Index || len(data) == 0 || envelope.UnmarshalVT(data[1:]) != nil ||
 		len(envelope.Incarnations) != len(n.peers) || len(envelope.WriteCounts) != len(n.peers) {
 		n.counters["malformed_message"]++
 		return
 	}
 	n.hasInput = true
-	n.mergeVectors(envelope)
-	n.mergeClocks(from, envelope)
+	n.mergeVectors(&envelope)
+	n.mergeClocks(from, &envelope)
 	sender := &n.peers[from]
 	sender.heardAt, sender.syncTime, sender.isVoting = n.takeStamp(), time.Duration(envelope.SyncTime), envelope.Voting
 	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
@@ -58,9 +57,9 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		n.handleDivergence(from, envelope.Divergence)
 	case !n.recovery.hasJoined || n.status.DiskFull:
 	case envelope.Raft == nil:
-		n.handleProofMessage(from, envelope)
+		n.handleProofMessage(from, &envelope)
 	default:
-		n.handleRaftMessage(from, envelope)
+		n.handleRaftMessage(from, &envelope)
 	}
 }
 
