@@ -70,6 +70,9 @@ func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsReq
 
 // hasWords reports whether the text and the reason of event hold all words, which are in lower case.
 func hasWords(event *fenmarkv1.Event, words []string) bool {
+	if len(words) == 0 {
+		return true
+	}
 	text := strings.ToLower(event.Text + " " + event.Reason)
 	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
