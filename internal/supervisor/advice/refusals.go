@@ -10,10 +10,11 @@ import (
 
 // AdviseOnRefusedMove returns what would let an operator's refused open or close succeed.
 func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmarkv1.NextAction {
+	if obstacle := a.findCommandObstacle(sw, closing); obstacle != nil {
+		return obstacle.NextAction
+	}
 	sides := a.model.Switches[sw].Segments
 	switch active, _ := a.current.FindStep(sw); {
-	case a.findCommandObstacle(sw, closing) != nil:
-		return a.findCommandObstacle(sw, closing).NextAction
 	case closing && a.current.Policy().EntriesLost:
 		return AdviseResumption()
 	case a.current.Switch(sw).Pending != nil:
