@@ -122,7 +122,7 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	switch record := a.current.Segment(segment); {
 	case !a.mustStayDead(segment):
 		return nil
-	case HoldsFault(record):
+	case a.holdsFault(segment):
 		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.AdviseRepair(a.FindFault(segment)...)}
 	case a.current.IsSegmentTagged(segment):
 		tags := a.listSegmentTags(segment)

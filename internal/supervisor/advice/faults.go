@@ -16,8 +16,9 @@ var faultDetails = map[statepb.Condition]string{
 	statepb.Condition_CONDITION_FAULTED:  "it holds a fault",
 }
 
-// HoldsFault reports whether the log places a fault in the segment of record.
-func HoldsFault(record *statepb.Segment) bool {
+// holdsFault reports whether the log places a fault in segment.
+func (a *Advisor) holdsFault(segment grid.SegmentIndex) bool {
+	record := a.current.Segment(segment)
 	return record.Dead && record.Condition != statepb.Condition_CONDITION_NONE && record.Condition != statepb.Condition_CONDITION_REPAIRED
 }
 
@@ -36,10 +37,6 @@ func (a *Advisor) findSuspectZone(segment grid.SegmentIndex) []grid.SegmentIndex
 		return a.current.IsClosed(sw) && record.Dead && record.Condition != statepb.Condition_CONDITION_NONE &&
 			record.Incident == a.current.Segment(segment).Incident && a.model.Segments[far].Feeder == a.model.Segments[segment].Feeder
 	}, segment).Segments
-}
-
-func (a *Advisor) holdsFault(segment grid.SegmentIndex) bool {
-	return HoldsFault(a.current.Segment(segment))
 }
 
 // FindFault returns, in ascending order, the segments in which the fault of segment may lie, or nil if it holds none.
