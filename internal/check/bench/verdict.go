@@ -25,7 +25,7 @@ func printVerdict(w io.Writer, workload *Workload, results []*Result, pool *Pool
 	}
 	violationCount := 0
 	for _, result := range results {
-		violationCount += len(result.Violations)
+		violationCount += int(result.Metrics[metricViolations])
 	}
 	switch strandedKW := pool.Metrics[metricStranded]; {
 	case violationCount > 0:
