@@ -31,7 +31,7 @@ type fault struct {
 	boundary []grid.SwitchIndex
 	// unfailed holds the switches of boundary that no failure, mode or tag affects, if the fault belongs to another history.
 	unfailed []grid.SwitchIndex
-	// loopMisses holds the switches that missed the fault's current in a trip that only opened a loop, until its next trip.
+	// loopMisses holds the switches that missed the fault's current in a trip that only opened a loop, until it loses its supply.
 	loopMisses []grid.SwitchIndex
 	// manualMoves are the closes by hand without which the fault would not have been shown.
 	manualMoves []*manualMove

@@ -37,6 +37,8 @@ func TestPromise1NoCloseOntoFault(t *testing.T) {
 		{"test with an inoperable boundary", "", story{events: failSwitch("radio_down", "sA2"), script: "1 failure_start 0\n10 fault a2\n10.1 trip cbA\n11 line_test_failed cbA"}},
 		{"test with a false indicator on the feeder", "", story{events: failIndicator("sA3", "false"), script: "1 failure_start 0" + restoration + "12 line_test_failed sA1"}},
 		{"passage missed in a trip that opened a loop", "", story{events: failIndicator("cbA", "miss"), script: "1 failure_start 0\n" + faultInLoop}},
+		{"passage missed in a loop of an earlier supply", "located fault", story{events: failIndicator("cbA", "miss"),
+			script: "1 failure_start 0\n1 manual tieB closed\n10 fault a1\n10.079 trip cbA\n10.0795 manual tieB open\n11 failure_end 0\n20 manual cbA closed\n20.08 trip cbA\n40 line_test_failed cbA"}},
 		{"fault located in a loop", "located fault", story{script: faultInLoop}},
 		{"repeated test", "repeated", story{script: hiddenFault + "13 line_test_failed tieC"}},
 		{"narrowed test", "", story{script: hiddenFault + "12 open sA3\n13 close tieB\n14 line_test_failed sA3"}},

@@ -196,6 +196,9 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, isByPe
 	if record.Cause == trace.CauseProtection {
 		loss.trip = r.recordTrip(loss)
 	}
+	for _, f := range loss.faults {
+		f.loopMisses = nil
+	}
 	for _, segment := range lost {
 		r.beginOutage(segment, loss.trip, h)
 	}

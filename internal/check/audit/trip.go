@@ -109,7 +109,6 @@ func (r *replay) assessShown(f *fault, t *trip, n indications) bool {
 	if !isHidden && !f.isShown() {
 		f.shownAt, f.boundary, f.indicatorsCorrect = t.t, boundary, len(n.incorrect)+len(f.loopMisses) == 0
 	}
-	f.loopMisses = nil
 	return !isHidden
 }
 
