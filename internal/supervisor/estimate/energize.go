@@ -32,9 +32,11 @@ func (r *Refusal) Error() string {
 
 // CheckEnergize returns a Refusal if, in some history that agrees with the records, closing sw onto segments,
 // the adjacent one first, energizes a shown fault, tests a located one, or repeats a failed line test.
-// A switch with no line test may not energize any suspect of a failed test either.
+// A switch that reports no line test may not energize any suspect of a failed test either. That rule only
+// limits fault current, so it accepts a line test that the model denies. The verdicts do not.
 func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	hasLineTest := e.getSwitch(sw).HasLineTest
+	testsLine := hasLineTest || e.getSwitch(sw).ReportsLineTest
 	var checked []*FailedSet
 	for _, segment := range segments {
 		isOnPath := func(s *switchState) bool {
@@ -45,8 +47,8 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
 		}
 		for _, set := range e.ListFailedSets(segment) {
-			isChecked := slices.Contains(checked, set) || set.IsUnanswered && !hasLineTest && !e.getSwitch(sw).ReportsLineTest
-			if !hasLineTest && set.IsOpen() && set.isSuspect(segment) || !isChecked && e.mayRepeat(set, segments) {
+			isChecked := slices.Contains(checked, set) || set.IsUnanswered && !testsLine
+			if !testsLine && set.IsOpen() && set.isSuspect(segment) || !isChecked && e.mayRepeat(set, segments) {
 				return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
 			}
 			checked = append(checked, set)

@@ -30,7 +30,7 @@ type Conditions struct {
 	GetFaultProbability func(grid.SegmentIndex) float64
 	// NeedsLineTest reports a dead segment that only a close with a line test may energize.
 	NeedsLineTest func(grid.SegmentIndex) bool
-	// HasLineTest reports whether a switch confirms the line test that the model gives it.
+	// HasLineTest overrides the line test that the model gives a switch.
 	HasLineTest func(grid.SwitchIndex) bool
 	// CanCloseDead permits a dead close of the switch. The planner never selects
 	// one that would join a segment for which NeedsLineTest holds.

@@ -88,7 +88,10 @@ func (f *forest) getCloseTime(index grid.SwitchIndex) float64 {
 }
 
 func (f *forest) canTest(index grid.SwitchIndex) bool {
-	return f.model.Switches[index].LineTest && (f.HasLineTest == nil || f.HasLineTest(index))
+	if f.HasLineTest != nil {
+		return f.HasLineTest(index)
+	}
+	return f.model.Switches[index].LineTest
 }
 
 // getBypassCost returns the untestedCost of a switch inside a section. A line test

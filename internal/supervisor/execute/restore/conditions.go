@@ -2,6 +2,7 @@ package restore
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -17,7 +18,7 @@ func (v *planView) buildConditions() *plan.Conditions {
 	conditions := &plan.Conditions{
 		OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime, SupplyDelay: settings.SenseTime / 2,
 		RoundTrip:           v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
-		HasLineTest:         v.Links.HasLineTest,
+		HasLineTest:         v.countsLineTest,
 		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
 		GetFaultProbability: v.getFaultProbability,
 		GetRemainingTime:    v.getRemainingTime,
@@ -32,6 +33,11 @@ func (v *planView) buildConditions() *plan.Conditions {
 		}
 	}
 	return conditions
+}
+
+// countsLineTest reports whether the plan counts on a line test of sw. One that the model denies serves to divide a failed set.
+func (v *planView) countsLineTest(sw grid.SwitchIndex) bool {
+	return v.Links.HasLineTest(sw) || len(v.failedSets) > 0 && v.MayTestLine(sw) && !slices.Contains(v.refusedTesters, sw)
 }
 
 // getRemainingTime covers the opens that have been decided and not yet released.

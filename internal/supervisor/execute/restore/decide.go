@@ -101,11 +101,14 @@ func (v *planView) planPickups(options plan.Options) plan.Result {
 	for range maxPlanAttempts {
 		result := v.Planner.Plan(v.selectPlannerView(), v.area, options)
 		v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1
-		refused := v.findRefusedClose(result.Steps)
-		if refused == grid.None {
+		switch refused := v.findRefusedClose(result.Steps); {
+		case refused == grid.None:
 			return result
+		case v.countsLineTest(refused) && !v.Links.HasLineTest(refused):
+			v.refusedTesters = append(v.refusedTesters, refused)
+		default:
+			v.refused = append(v.refused, refused)
 		}
-		v.refused = append(v.refused, refused)
 	}
 	return plan.Result{}
 }

@@ -35,6 +35,8 @@ type planView struct {
 	positions map[grid.SwitchIndex]bool
 	// refused lists the switches whose planned closes the estimator has refused.
 	refused []grid.SwitchIndex
+	// refusedTesters lists those whose refused close counted on a line test that the model denies. They may still close as switches with none.
+	refusedTesters []grid.SwitchIndex
 	// allowsApproval admits closes that touch a feeder in advisory mode.
 	allowsApproval bool
 	// isAutomaticOnly leaves the feeders in advisory mode as they stand, since their steps may never be approved.

@@ -95,22 +95,31 @@ func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidate
 			if v.Draft.IsDead(supply) || v.Model.Switches[joint].LineTest || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) || v.Draft.Switch(joint).Stuck {
 				continue
 			}
-			path := v.Walker.FindSupplyPath(v.Draft.IsClosed, supply)
-			index := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return v.Links.HasLineTest(sw) && v.CanOpenUnderLoad(sw) })
-			if index < 0 {
-				continue
-			}
-			candidate := retestCandidate{Retest: release.Retest{Tester: path[index], Joint: joint}, target: target, interrupted: v.FindInterrupted(path[index])}
-			for _, segment := range candidate.interrupted {
-				candidate.customerCount += v.Model.Segments[segment].Customers
-			}
-			if !slices.ContainsFunc(candidate.interrupted, v.bordersStep) {
-				candidates = append(candidates, candidate)
+			for _, tester := range v.listTesters(supply) {
+				candidate := retestCandidate{Retest: release.Retest{Tester: tester, Joint: joint}, target: target, interrupted: v.FindInterrupted(tester)}
+				for _, segment := range candidate.interrupted {
+					candidate.customerCount += v.Model.Segments[segment].Customers
+				}
+				if !slices.ContainsFunc(candidate.interrupted, v.bordersStep) {
+					candidates = append(candidates, candidate)
+				}
 			}
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b retestCandidate) int { return cmp.Compare(a.customerCount, b.customerCount) })
 	return candidates
+}
+
+// listTesters returns the switches that can interrupt a live segment and report a line test, up to the nearest whose test the model confirms.
+func (v *planView) listTesters(segment grid.SegmentIndex) (testers []grid.SwitchIndex) {
+	for _, sw := range v.Walker.FindSupplyPath(v.Draft.IsClosed, segment) {
+		if v.MayTestLine(sw) && v.CanOpenUnderLoad(sw) {
+			if testers = append(testers, sw); v.Links.HasLineTest(sw) {
+				break
+			}
+		}
+	}
+	return testers
 }
 
 // selectTested returns up to suspectCount suspects that closed switches join to target, with
