@@ -156,9 +156,9 @@ func (r *replay) proposeUnreportedTests(segment grid.SegmentIndex, loss *episode
 // switches in which a line test by the switch onto target could have ended unreported.
 func (r *replay) listPossibleTestTimes(index grid.SwitchIndex, target grid.SegmentIndex, loss *episode, dead interval) []time.Duration {
 	closeTime, supply := r.getCloseTime(index), r.model.Switches[index].Across(target)
-	noStatus := r.timeline.switches[index].noStatus
+	noStatus, noRadio := r.timeline.switches[index].noStatus, r.timeline.switches[index].noRadio
 	times := []time.Duration{dead.end}
-	for _, period := range noStatus {
+	for _, period := range slices.Concat(noStatus, noRadio) {
 		times = append(times, period.start+commandLifetime+closeTime)
 	}
 	for _, e := range r.segments[supply].episodes {
@@ -176,8 +176,9 @@ func (r *replay) listPossibleTestTimes(index grid.SwitchIndex, target grid.Segme
 	slices.Reverse(times)
 	return slices.DeleteFunc(times, func(t time.Duration) bool {
 		travel := interval{t - closeTime, t}
-		// A command needs a status from the commandLifetime before its start.
-		couldBeCommanded := noStatus.measureGaps(travel.start-commandLifetime, travel.start) > 0
+		// A command needs a status from the commandLifetime before its start. A peer can relay both, and the result too unless the radio has failed since.
+		couldBeCommanded := noStatus.measureGaps(travel.start-commandLifetime, travel.start) > 0 ||
+			noRadio.measureGaps(travel.start-commandLifetime, travel.start) > 0 && !r.couldReport(noRadio, t)
 		return travel.start < dead.start || t >= dead.end || !couldBeCommanded || !r.isSilentSince(index, t) ||
 			!r.keptSupplyState(supply, true, travel) || !r.keptSupplyState(target, false, travel)
 	})

@@ -35,6 +35,8 @@ type switchConditions struct {
 	restarts []time.Duration
 	// noStatus is the part of noUplink in which none of the controller's datagrams reaches a replica.
 	noStatus intervalSet
+	// noRadio is the part of noStatus in which no peer can relay for the controller either.
+	noRadio intervalSet
 	// noLocalIsolation: the controller lacks its grant, its peers or its mechanism.
 	noLocalIsolation intervalSet
 	indicatorMiss    intervalSet
@@ -75,7 +77,7 @@ func buildTimeline(d *runData) *timeline {
 		if c == t.noConditions {
 			continue
 		}
-		c.failed, c.noUplink, c.noStatus = unite(c.failed), unite(c.noUplink), unite(c.noStatus)
+		c.failed, c.noUplink, c.noStatus, c.noRadio = unite(c.failed), unite(c.noUplink), unite(c.noStatus), unite(c.noRadio)
 		c.inoperable, c.indicatorMiss, c.indicatorFalse = unite(c.failed, c.restricted), unite(c.indicatorMiss), unite(c.indicatorFalse)
 		for _, loss := range c.grantLosses {
 			c.noLocalIsolation = append(c.noLocalIsolation, interval{loss.start, t.findContactEnd(index, loss.end)})
@@ -190,7 +192,7 @@ func (c *switchConditions) addUplinkLoss(period interval) {
 
 func (c *switchConditions) addControllerLoss(period interval) {
 	c.addUplinkLoss(period)
-	c.noStatus = append(c.noStatus, period)
+	c.noStatus, c.noRadio = append(c.noStatus, period), append(c.noRadio, period)
 	c.noLocalIsolation = append(c.noLocalIsolation, period)
 }
 

@@ -27,6 +27,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 	)
 	silent, recloser := failSwitch("radio_down", "sA3"), []string{`{"id": "sA3",`, `{"id": "sA3", "kind": "recloser",`}
 	stuckTie := failSwitch("switch_stuck", "tieC") + "," + failSwitch("radio_down", "tieC")
+	relayedTie := stuckTie + "," + failSwitch("uplink_down", "tieC")
 	restarts := failSwitch("radio_down", "tieC") + "," + killReplicas("kept") + "," + makeEvent("controller_kill", `"switches": ["sA3", "tieB"]`)
 	manualZone := []string{`{"id": "sA3",`, `{"id": "sA3", "remote": false,`, `{"id": "tieC",`, `{"id": "tieC", "remote": false,`}
 	cases := []struct {
@@ -51,6 +52,8 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"close that may have gone unanswered", UnreportedLineTest, story{events: stuckTie, script: stuckTieFrom + plannedClose + "10.6 failure_start 1"}},
 		{"silent tie that no plan was to close", "", story{events: stuckTie, script: stuckTieFrom + "10.6 failure_start 1"}},
 		{"tie silent too long to be commanded", "", story{events: stuckTie, script: stuckTieFrom + plannedClose + "5 failure_start 1"}},
+		{"tie that only a peer reached until it fell silent", UnreportedLineTest, story{events: relayedTie, script: stuckTieFrom + plannedClose + "5 failure_start 2\n10.6 failure_start 1"}},
+		{"tie that a peer still reaches", "", story{events: relayedTie, script: stuckTieFrom + plannedClose + "5 failure_start 2"}},
 		{"tag that only a silent controller could know of", LostTag, story{events: restarts, script: silentFrom1 + replicasRestart + "2 failure_start 2\n3 failure_end 2"}},
 		{"controllers that would know of a tag", "", story{events: restarts, script: silentFrom1 + replicasRestart}},
 		{"replicas that would know of a tag", "", story{events: restarts, script: silentFrom1 + "2 failure_start 2\n3 failure_end 2"}},
