@@ -3,7 +3,6 @@ package audit
 import (
 	"maps"
 	"slices"
-	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -175,7 +174,5 @@ func (r *replay) deriveIndications(a *alternative, t *trip, faults []*fault) ind
 
 // isFlaggedNear reports whether the switch flagged passage in any trip within TripWindow of time t, which it senses as one.
 func (r *replay) isFlaggedNear(index grid.SwitchIndex, t time.Duration) bool {
-	first := sort.Search(len(r.trips), func(i int) bool { return r.trips[i].t >= t-TripWindow })
-	end := sort.Search(len(r.trips), func(i int) bool { return r.trips[i].t > t+TripWindow })
-	return slices.ContainsFunc(r.trips[first:end], func(other *trip) bool { return other.isFlagged(index) })
+	return slices.ContainsFunc(r.listTrips(t-TripWindow, t+TripWindow), func(other *trip) bool { return other.isFlagged(index) })
 }

@@ -2,9 +2,11 @@ package audit
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
 // indications holds the switches that fault current passed in one trip, and those whose indicator said otherwise.
@@ -134,10 +136,22 @@ func (t *trip) isRepairedBefore(end time.Duration) bool {
 	return slices.ContainsFunc(t.causes, func(f *fault) bool { return f.repairedAt < end })
 }
 
-// isInFaultZone reports whether the indications of operable controllers place a
-// dead segment in the same zone as a fault, real or only indicated. A zone is a
-// part of the trip's outage that no operable switch subdivides.
+// listTrips returns the trips from time first to time last.
+func (r *replay) listTrips(first, last time.Duration) []*trip {
+	start := sort.Search(len(r.trips), func(i int) bool { return r.trips[i].t >= first })
+	return r.trips[start:sort.Search(len(r.trips), func(i int) bool { return r.trips[i].t > last })]
+}
+
+// isInFaultZone reports whether the indications of operable controllers place a dead segment in the same zone as a fault, real or only
+// indicated. Those of an earlier trip further out count too, if a switch can have sensed them together with the loss of supply at t.
 func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
+	return slices.ContainsFunc(r.listTrips(t.t-scenario.Milliseconds(r.scenario.Switching.SenseMS), t.t), func(flagging *trip) bool {
+		return (flagging == t || slices.Contains(flagging.upstream, t.root)) && r.isIndicatedZone(segment, t, flagging)
+	})
+}
+
+// isIndicatedZone is isInFaultZone for the indications of the trip flagging. A zone is a part of the outage of t that no operable switch subdivides.
+func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) bool {
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
 		return !r.isOperable(index) && t.crosses(index)
 	}
@@ -148,9 +162,10 @@ func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
 		}
 		isCleared = isCleared || r.segments[member].clearedAt >= t.t
 		for _, index := range r.model.Segments[member].Switches {
-			if (index == t.root || t.isFlagged(index)) && !isInner(index, member) {
+			if (index == flagging.root || flagging.isFlagged(index)) && !isInner(index, member) {
+				far := r.model.Switches[index].Across(member)
 				hasEntered = hasEntered || t.isEntryOf(index, member)
-				hasLeft = hasLeft || t.isEntryOf(index, r.model.Switches[index].Across(member))
+				hasLeft = hasLeft || t.isEntryOf(index, far) || flagging.isEntryOf(index, far)
 			}
 		}
 	}
