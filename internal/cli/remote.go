@@ -154,6 +154,9 @@ func (f *writeFlags) printOutcome(console *Console, response *fenmarkv1.WriteRes
 	return f.printResponse(console, response, func(output io.Writer) {
 		fmt.Fprintln(output, outcome)
 		printEffects(output, effects)
+		for _, bus := range response.UnclearedBuses {
+			printRow(output, fmt.Sprintf("warning: the report may not clear %s, where a fault could be newer than the report. Have the crew check it, and report again.", bus))
+		}
 	})
 }
 

@@ -230,7 +230,8 @@ func (r *Replica) NextDeadline() time.Duration {
 	if r.inputsPending || r.keysChanged {
 		return r.now
 	}
-	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt)
+	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,
+		r.requests.getDeadline())
 	if r.needsWitnesses() {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -32,10 +33,32 @@ type deferredResponse struct {
 	id    uint64
 }
 
+// waitingWrite is a write that the supervisor has neither logged nor refused yet.
+type waitingWrite struct {
+	id uint64
+	*supervisor.Write
+}
+
+const (
+	// writeRetryInterval is how often the waiting writes are tried again.
+	writeRetryInterval = 50 * time.Millisecond
+	// maxWaitingWrites bounds the waiting writes. A further one is refused, and its client retries.
+	maxWaitingWrites = 1000
+)
+
 type requests struct {
 	queued   []request
 	models   []modelRequest
+	waiting  []waitingWrite
+	retryAt  time.Duration
 	deferred []deferredResponse // ascending by index
+}
+
+func (q *requests) getDeadline() time.Duration {
+	if len(q.waiting) == 0 {
+		return math.MaxInt64
+	}
+	return q.retryAt
 }
 
 func (q *requests) needsEntry(nextIndex uint64) bool {
@@ -49,6 +72,9 @@ func (r *Replica) HandleRequest(now time.Duration, id uint64, caller Caller, mes
 }
 
 func (r *Replica) serveRequests() {
+	if r.now >= r.requests.getDeadline() {
+		r.retryWrites()
+	}
 	for _, queued := range r.requests.queued {
 		r.serveRequest(queued)
 	}
@@ -77,14 +103,36 @@ func (r *Replica) serveRequest(q request) {
 	case isListTags:
 		r.deferResponse(q.id, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now)} })
 	default:
-		// A refusal rests on uncommitted state too, so it also waits for the commit.
-		response := Response{ID: q.id}
-		if message, refusal := r.supervisor.Write(r.now, q.caller, write); refusal != nil {
-			response.Refusal = refusal
+		r.serveWrite(waitingWrite{q.id, &supervisor.Write{Caller: q.caller, Request: write}})
+	}
+}
+
+func (r *Replica) serveWrite(write waitingWrite) {
+	response := Response{ID: write.id}
+	switch message, refusal := r.supervisor.TryWrite(r.now, write.Write); {
+	case message != nil:
+		response.Message = message
+	case refusal != nil:
+		response.Refusal = refusal // It rests on uncommitted state too, so it also waits for the commit.
+	case len(r.requests.waiting) >= maxWaitingWrites:
+		r.supervisor.Counters["waiting_writes_full"]++
+		response.Refusal = supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "%d repair reports are already waiting", maxWaitingWrites)
+	default:
+		r.requests.waiting = append(r.requests.waiting, write)
+		return
+	}
+	r.deferResponse(write.id, func() Response { return response })
+}
+
+func (r *Replica) retryWrites() {
+	waiting := r.requests.waiting
+	r.requests.waiting, r.requests.retryAt = nil, r.now+writeRetryInterval
+	for _, write := range waiting {
+		if r.GetActiveLeader() != nil && r.supervisor.CanContinue(write.Write) {
+			r.serveWrite(write)
 		} else {
-			response.Message = message
+			r.respond(write.id, nil, r.refuseAsFollower())
 		}
-		r.deferResponse(q.id, func() Response { return response })
 	}
 }
 

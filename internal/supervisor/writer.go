@@ -19,7 +19,9 @@ type writer struct {
 	draft   *state.State
 	advisor *advice.Advisor
 	caller  Caller
-	reason  string
+	receipt *statepb.Receipt
+	// repair is the report of a ReportRepairRequest that is not a dry run.
+	repair *execute.RepairReport
 }
 
 func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
@@ -39,7 +41,7 @@ func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
 	case *fenmarkv1.SetModeRequest:
 		return w.setMode(r)
 	case *fenmarkv1.SetClosingStoppedRequest:
-		return withoutID(func() { w.leader.SetClosingStopped(r.GetStopped(), w.reason) }), nil
+		return withoutID(func() { w.leader.SetClosingStopped(r.GetStopped(), w.receipt.Reason) }), nil
 	case *fenmarkv1.OperateSwitchRequest:
 		return w.operateSwitch(r)
 	case *fenmarkv1.DecidePlanRequest:
@@ -89,8 +91,10 @@ func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.
 func (w writer) reportRepair(r *fenmarkv1.ReportRepairRequest) (action, *fenmarkv1.Refusal) {
 	segments, refusal := w.findRepaired(r)
 	return withoutID(func() {
+		for _, segment := range w.leader.RecordRepair(w.repair) {
+			w.receipt.UnclearedBuses = append(w.receipt.UnclearedBuses, w.draft.Model.SegmentID(segment))
+		}
 		for _, segment := range segments {
-			w.leader.ReportRepair(segment)
 			if feeder := w.draft.Model.Segments[segment].Feeder; r.GetReturnToNormal() && feeder != grid.None {
 				w.leader.RequestReturn(feeder)
 			}
@@ -111,7 +115,7 @@ func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refus
 	default:
 		sw, refusal = findElement(w.draft.Model.SwitchByID, "switch", r.GetSwitch())
 	}
-	return func() uint64 { return w.leader.PlaceTag(bus, sw, w.caller.Name, w.reason) }, refusal
+	return func() uint64 { return w.leader.PlaceTag(bus, sw, w.caller.Name, w.receipt.Reason) }, refusal
 }
 
 func (w writer) releaseTag(r *fenmarkv1.ReleaseTagRequest) (action, *fenmarkv1.Refusal) {
@@ -122,7 +126,7 @@ func (w writer) releaseTag(r *fenmarkv1.ReleaseTagRequest) (action, *fenmarkv1.R
 	case tag.Holder == w.caller.Name:
 	case !r.GetOverride() || w.caller.Role < fenmarkv1.Role_ROLE_ADMINISTRATOR:
 		return nil, Refuse(fenmarkv1.Refusal_CODE_FORBIDDEN, "tag %d is held by %q; only the holder, or an administrator with override, can release it", tag.Id, tag.Holder)
-	case strings.TrimSpace(w.reason) == "":
+	case strings.TrimSpace(w.receipt.Reason) == "":
 		return nil, refuseInvalid("an override needs a reason")
 	}
 	return withoutID(func() { w.leader.ReleaseTag(tag) }), nil

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -52,10 +53,25 @@ func withoutID(change func()) action {
 	}
 }
 
-// Write checks a request against the leader's whole log and adds it to the next
-// entry. The answer holds once that entry commits.
-func (s *Supervisor) Write(now time.Duration, caller Caller, request WriteRequest) (*fenmarkv1.WriteResponse, *fenmarkv1.Refusal) {
-	options := request.GetOptions()
+// Write is one operator's request on its way into the log.
+type Write struct {
+	Caller  Caller
+	Request WriteRequest
+	// repair, if not nil, is the report that leader has dated, and for which the write waits.
+	repair *execute.RepairReport
+	leader *execute.Leader
+}
+
+// CanContinue reports whether the leader that write has waited on is still that of s.
+func (s *Supervisor) CanContinue(write *Write) bool { return write.leader == s.Leader }
+
+// TryWrite checks a request against the leader's whole log and adds it to the next entry. The answer holds once that entry
+// commits. Both results are nil while a repair report waits: call it again with the same write, which has had no effect yet.
+func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.WriteResponse, *fenmarkv1.Refusal) {
+	if write.repair != nil && !s.Leader.SettleRepair(write.repair) {
+		return nil, nil
+	}
+	caller, request, options := write.Caller, write.Request, write.Request.GetOptions()
 	if refusal := checkOptions(options); refusal != nil {
 		return nil, refusal
 	}
@@ -66,7 +82,7 @@ func (s *Supervisor) Write(now time.Duration, caller Caller, request WriteReques
 	if earlier := s.Leader.Draft().FindReceipt(caller.Name, receipt.IdempotencyKey); earlier != nil && !options.GetDryRun() {
 		return answerRepeat(earlier, receipt)
 	}
-	w := writer{s.Leader, s.Leader.Draft(), s.newAdvisor(now, s.Leader.Draft()), caller, receipt.Reason}
+	w := writer{s.Leader, s.Leader.Draft(), s.newAdvisor(now, s.Leader.Draft()), caller, receipt, write.repair}
 	perform, refusal := w.check(request)
 	if refusal != nil {
 		return nil, refusal
@@ -74,13 +90,18 @@ func (s *Supervisor) Write(now time.Duration, caller Caller, request WriteReques
 	if options.GetDryRun() {
 		return &fenmarkv1.WriteResponse{Effects: w.predictEffects(request)}, nil
 	}
+	if report, isRepair := request.(*fenmarkv1.ReportRepairRequest); isRepair && write.repair == nil {
+		segments, _ := w.findRepaired(report)
+		write.repair, write.leader = s.Leader.ReceiveRepair(segments), s.Leader
+		return s.TryWrite(now, write)
+	}
 	receipt.Id, receipt.Version = perform(), s.Leader.Draft().Version
 	s.Leader.RecordReceipt(receipt)
 	return buildResponse(receipt), nil
 }
 
 func buildResponse(receipt *statepb.Receipt) *fenmarkv1.WriteResponse {
-	return &fenmarkv1.WriteResponse{Version: receipt.Version, Id: receipt.Id, Cancelled: receipt.Action == cancelWriteAction}
+	return &fenmarkv1.WriteResponse{Version: receipt.Version, Id: receipt.Id, Cancelled: receipt.Action == cancelWriteAction, UnclearedBuses: receipt.UnclearedBuses}
 }
 
 // answerRepeat answers a write whose caller and idempotency key are those of an earlier one.

@@ -206,9 +206,12 @@ type WriteResponse struct {
 	// Only from a dry run: what the write would do to customers and crews.
 	Effects []*Effect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
 	// Only from CancelWrite: the write did not take effect, and never will.
-	Cancelled     bool `protobuf:"varint,4,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cancelled bool `protobuf:"varint,4,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Only from ReportRepair: a bus of each segment that may have tripped on a fault newer than the report,
+	// or whose controllers the leader has not heard. Have the crew check it, and report again with a new idempotency key.
+	UnclearedBuses []string `protobuf:"bytes,5,rep,name=uncleared_buses,json=unclearedBuses,proto3" json:"uncleared_buses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -267,6 +270,13 @@ func (x *WriteResponse) GetCancelled() bool {
 		return x.Cancelled
 	}
 	return false
+}
+
+func (x *WriteResponse) GetUnclearedBuses() []string {
+	if x != nil {
+		return x.UnclearedBuses
+	}
+	return nil
 }
 
 type Effect struct {
@@ -1965,12 +1975,13 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\fWriteOptions\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x85\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xae\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
 	"\aeffects\x18\x03 \x03(\v2\x12.fenmark.v1.EffectR\aeffects\x12\x1c\n" +
-	"\tcancelled\x18\x04 \x01(\bR\tcancelled\"6\n" +
+	"\tcancelled\x18\x04 \x01(\bR\tcancelled\x12'\n" +
+	"\x0funcleared_buses\x18\x05 \x03(\tR\x0eunclearedBuses\"6\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +

@@ -123,10 +123,16 @@ func (e *Estimate) listReached(set *FailedSet, closed []grid.SwitchIndex) []grid
 	return listIndexes(reached)
 }
 
-// isRepairedSince reports a repair that provably followed the test.
+// isRepairedSince reports a repair that provably followed the test, or that raced it. A report is logged only after the closes
+// that were released onto its segment before it have ended, so it stands after their tests unless it provably arrived first.
 func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, set *FailedSet) bool {
 	repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
-	return repairedAt != 0 && e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt)) == eventorder.Before
+	if repairedAt == 0 {
+		return false
+	}
+	order := e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt))
+	wasAwaited := set.ReleasedAt != 0 && set.ReleasedAt < repairedAt && slices.Contains(set.Segments, segment)
+	return order == eventorder.Before || order == eventorder.Unknown && wasAwaited
 }
 
 // hasHadSupplySince reports that a segment has been live since the test, other than until a trip.

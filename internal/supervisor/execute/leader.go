@@ -28,6 +28,7 @@ type (
 	ColdLoad     = term.ColdLoad
 	Progress     = term.Progress
 	ForecastStep = request.ForecastStep
+	RepairReport = request.RepairReport
 )
 
 // logTimeInterval bounds the log time that a restart of all replicas loses.

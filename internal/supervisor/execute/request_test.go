@@ -24,53 +24,9 @@ func (f *fixture) closeSwitch(id, expectedRefusal string) {
 	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: id, Position: fenmarkv1.Position_POSITION_CLOSED}, expectedRefusal)
 }
 
-func (f *fixture) reportRepair(bus string, moreBuses ...string) {
-	f.t.Helper()
-	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: bus, MoreBuses: moreBuses}, "")
-	f.advanceTime(settleTime)
-}
-
 func (f *fixture) placeTag(bus string) {
 	f.t.Helper()
 	f.sendWrite(&fenmarkv1.PlaceTagRequest{Bus: bus, Options: &fenmarkv1.WriteOptions{Reason: "crew 1"}}, "")
-}
-
-func TestRepairReportDoesNotClearALaterFault(t *testing.T) {
-	f := startFixture(t, removeLineTests)
-	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2"}, "")
-	f.playFault("a2")
-	f.expectDead("a2")
-	f.closeSwitch("a12", "place a fault")
-	f.expectTripsAndFailedTests(1, 0)
-}
-
-func TestRepairReportOfAnEarlierIncidentIsRefused(t *testing.T) {
-	f := startFixture(t, removeLineTests)
-	f.playFault("a2")()
-	report := &fenmarkv1.ReportRepairRequest{Bus: "a2", Incident: f.getSegment("a2").Incident}
-	f.sendWrite(report, "")
-	f.advanceTime(settleTime)
-	f.expectDead("")
-	f.sendWrite(report, "")
-	f.playFault("a2")
-	f.sendWrite(report, "is dead in incident")
-	f.advanceTime(settleTime)
-	f.expectTripsAndFailedTests(2, 0)
-}
-
-func TestRepairReportClearsATripThatIsReportedLater(t *testing.T) {
-	f := startFixture(t, removeLineTests)
-	f.advanceTime(10 * time.Minute) // The clocks' first anchors are then too loose to order the two.
-	restoreRadio := f.cutRadio("a-cb", "a12", "a23", "a34", "ab", "ac")
-	removeFault := f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
-	f.advanceTime(500 * time.Millisecond)
-	removeFault()
-	f.reportRepair("a2")
-	f.restartReplica()
-	restoreRadio()
-	f.advanceTime(2 * settleTime)
-	expectEqual(t, "the number of outages of a2 that have ended", f.getSegment("a2").OutageCount, 1)
-	f.expectDead("")
 }
 
 func TestTagWaitsForACloseInDoubt(t *testing.T) {

@@ -108,6 +108,7 @@ type SupervisorServiceClient interface {
 	// Blocks closes from its commit. The tag protects a crew once it is confirmed.
 	PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error)
 	ReleaseTag(context.Context, *v1.ReleaseTagRequest) (*v1.WriteResponse, error)
+	// Waits, for a few seconds at most, for a close under way onto the segment, and for a status if it is live.
 	ReportRepair(context.Context, *v1.ReportRepairRequest) (*v1.WriteResponse, error)
 	ReturnToNormal(context.Context, *v1.ReturnToNormalRequest) (*v1.WriteResponse, error)
 	SetForecast(context.Context, *v1.SetForecastRequest) (*v1.WriteResponse, error)
@@ -467,6 +468,7 @@ type SupervisorServiceHandler interface {
 	// Blocks closes from its commit. The tag protects a crew once it is confirmed.
 	PlaceTag(context.Context, *v1.PlaceTagRequest) (*v1.WriteResponse, error)
 	ReleaseTag(context.Context, *v1.ReleaseTagRequest) (*v1.WriteResponse, error)
+	// Waits, for a few seconds at most, for a close under way onto the segment, and for a status if it is live.
 	ReportRepair(context.Context, *v1.ReportRepairRequest) (*v1.WriteResponse, error)
 	ReturnToNormal(context.Context, *v1.ReturnToNormalRequest) (*v1.WriteResponse, error)
 	SetForecast(context.Context, *v1.SetForecastRequest) (*v1.WriteResponse, error)

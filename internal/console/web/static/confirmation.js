@@ -92,7 +92,10 @@ async function confirmAction(selected) {
   try {
     const effects = selected.isInDoubt ? selected.effects : await checkWrite(selected);
     if (JSON.stringify(effects) === JSON.stringify(selected.effects)) {
-      await sendWrite(selected, { idempotencyKey: selected.key, reason });
+      const { unclearedBuses = [] } = await sendWrite(selected, { idempotencyKey: selected.key, reason });
+      if (unclearedBuses.length > 0) {
+        showNotice(selected.key, "warning", `The report may not clear ${unclearedBuses.join(", ")}, where a fault could be newer than the report. Have the crew check it, and report again.`);
+      }
       selected.isInDoubt = false;
       if (selection === selected) closeDialog();
     } else {

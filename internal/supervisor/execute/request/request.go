@@ -33,24 +33,6 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 // RecordReceipt logs who made a write.
 func (h *Handler) RecordReceipt(receipt *statepb.Receipt) { h.Draft.PutReceipt(receipt) }
 
-// ReportRepair records that segment holds no fault. It clears the outages and the tests that provably precede it.
-func (h *Handler) ReportRepair(segment grid.SegmentIndex) {
-	h.observer.AnchorClocks(segment)
-	repairedMS := term.RoundUpMS(h.StampLogTime())
-	h.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.RepairedMs, record.Probed = repairedMS, false
-		if record.Dead {
-			record.Condition = statepb.Condition_CONDITION_REPAIRED
-		}
-		if record.Carried != statepb.Condition_CONDITION_NONE {
-			record.Carried = statepb.Condition_CONDITION_REPAIRED
-		}
-	})
-	for _, sw := range h.Model.Segments[segment].Switches {
-		h.WakeSwitch(sw)
-	}
-}
-
 // ApprovePlan approves the plan's present steps.
 func (h *Handler) ApprovePlan(active *statepb.Plan) { h.releaser.ApprovePlan(active) }
 

@@ -1082,7 +1082,7 @@ type Segment struct {
 	ColdLoads   []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over forecast load, when above 1; otherwise 0.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
-	// The log time of the last repair report, or 0.
+	// The log time at which the last repair report arrived, or 0.
 	RepairedMs uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
@@ -1703,6 +1703,8 @@ type Receipt struct {
 	Reason  string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	Id      uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
+	// The response's field of the same name.
+	UnclearedBuses []string `protobuf:"bytes,8,rep,name=uncleared_buses,json=unclearedBuses,proto3" json:"unclearedBuses,omitempty"`
 }
 
 func (x *Receipt) Reset() {
@@ -1758,6 +1760,13 @@ func (x *Receipt) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Receipt) GetUnclearedBuses() []string {
+	if x != nil {
+		return x.UnclearedBuses
+	}
+	return nil
 }
 
 type Model_GatewaysEntry struct {
@@ -2236,6 +2245,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Reason = m.Reason
 	r.Version = m.Version
 	r.Id = m.Id
+	r.UnclearedBuses = protobuf_go_lite.CloneSlice(m.UnclearedBuses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3828,6 +3838,13 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.UnclearedBuses) > 0 {
+		for iNdEx := len(m.UnclearedBuses) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.UnclearedBuses[iNdEx])
+			i--
+			dAtA[i] = 0x42
+		}
+	}
 	if m.Id != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Id))
 		i--
@@ -4287,6 +4304,7 @@ func (m *Receipt) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Reason)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
+	n += protobuf_go_lite.SizeStringSlice(1, m.UnclearedBuses)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6908,6 +6926,16 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnclearedBuses", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.UnclearedBuses = append(m.UnclearedBuses, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

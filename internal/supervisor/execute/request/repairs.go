@@ -1,0 +1,109 @@
+package request
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// repairPollTimeout bounds how long a repair report waits for a status from a live segment.
+const repairPollTimeout = 3 * time.Second
+
+// RepairReport states that some segments held no fault when it arrived. It is logged only once it is
+// settled: the line tests that it could race have ended, and the trips that it could race are known.
+// It keeps the time of its arrival, so a fault that begins during that wait is not cleared.
+type RepairReport struct {
+	segments []grid.SegmentIndex
+	// carried holds each segment's carried condition at the arrival.
+	carried []statepb.Condition
+	// arrivedAt is a local time, and arrivedMS the same moment in log time.
+	arrivedAt time.Duration
+	arrivedMS uint64
+}
+
+// ReceiveRepair dates a report for segments. It changes none of their records.
+func (h *Handler) ReceiveRepair(segments []grid.SegmentIndex) *RepairReport {
+	report := &RepairReport{segments: segments, arrivedAt: h.Now, arrivedMS: term.RoundUpMS(h.StampLogTime())}
+	for _, segment := range segments {
+		h.observer.AnchorClocks(segment)
+		report.carried = append(report.carried, h.Draft.Segment(segment).Carried)
+	}
+	return report
+}
+
+// SettleRepair reports whether report may be logged, and polls for the statuses that it still needs.
+func (h *Handler) SettleRepair(report *RepairReport) bool {
+	isSettled := !h.hasEarlierClose(report)
+	for _, segment := range report.segments {
+		isSettled = !h.pollLiveSegment(segment, report.arrivedAt) && isSettled
+	}
+	return isSettled
+}
+
+// hasEarlierClose reports a close onto a segment of report that was released before its arrival, and is still under way.
+func (h *Handler) hasEarlierClose(report *RepairReport) bool {
+	area := h.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return h.Draft.IsDead(far) }, report.segments...).Segments
+	return slices.ContainsFunc(area, func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(h.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
+			command := h.Draft.Switch(sw).Pending
+			return h.IsUnderWay(sw) && command.ReleasedMs < report.arrivedMS &&
+				slices.ContainsFunc(command.Energizes, func(energized int32) bool { return slices.Contains(report.segments, grid.SegmentIndex(energized)) })
+		})
+	})
+}
+
+// pollLiveSegment polls the switches of a segment that is logged as live, until one has answered
+// late enough to show the trip of any fault that began before arrivedAt. It reports whether it still waits.
+func (h *Handler) pollLiveSegment(segment grid.SegmentIndex, arrivedAt time.Duration) (isWaiting bool) {
+	sensedBy, boundary := arrivedAt+h.Settings.TripTime+h.Settings.SenseTime, h.Model.Segments[segment].Switches
+	if h.Draft.IsDead(segment) || h.Now >= arrivedAt+repairPollTimeout ||
+		slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return h.IsLogged(sw) && h.Links.Link(sw).SampledAfter >= sensedBy }) {
+		return false
+	}
+	for _, sw := range boundary {
+		if h.hasRecord(sw) && !h.Contacts.IsSilent(sw) {
+			isWaiting = true
+			h.Contacts.RequestStatus(sw, max(0, sensedBy-h.Now), false)
+		}
+	}
+	return isWaiting
+}
+
+// RecordRepair logs a settled report. It returns the segments that need another one,
+// since they have, or may have, an outage that does not provably precede this one.
+func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIndex) {
+	for index, segment := range report.segments {
+		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			record.RepairedMs, record.Probed = max(record.RepairedMs, report.arrivedMS), false
+			if record.Dead {
+				record.Condition = statepb.Condition_CONDITION_REPAIRED
+			}
+			if record.Carried != statepb.Condition_CONDITION_NONE && record.Carried == report.carried[index] {
+				record.Carried = statepb.Condition_CONDITION_REPAIRED
+			}
+		})
+		for _, sw := range h.Model.Segments[segment].Switches {
+			h.WakeSwitch(sw)
+		}
+	}
+	e := h.NewEstimate()
+	return slices.DeleteFunc(slices.Clone(report.segments), func(segment grid.SegmentIndex) bool {
+		if h.Draft.IsDead(segment) {
+			return e.GetVerdict(segment) == estimate.Clear
+		}
+		return !h.isUnheard(segment)
+	})
+}
+
+// isUnheard reports that this replica has heard none of the controllers of segment, so that nothing relates their clocks to log time.
+func (h *Handler) isUnheard(segment grid.SegmentIndex) bool {
+	boundary := h.Model.Segments[segment].Switches
+	return slices.ContainsFunc(boundary, h.hasRecord) && !slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return h.Links.Link(sw).IsHeard() })
+}
+
+// hasRecord reports that the log holds events of sw. Otherwise it has no controller, or has never been in service.
+func (h *Handler) hasRecord(sw grid.SwitchIndex) bool { return h.Draft.Switch(sw).Cabinet != 0 }
