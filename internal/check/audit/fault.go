@@ -35,7 +35,7 @@ type fault struct {
 	loopMisses []grid.SwitchIndex
 	// manualMoves are the closes by hand without which the fault would not have been shown.
 	manualMoves []*manualMove
-	// isolatingOpenTime is the longest open_ms among the switches that have to isolate the fault.
+	// isolatingOpenTime is the longest open_ms among the closed boundary switches with a controller, and the others that have to isolate the fault.
 	isolatingOpenTime time.Duration
 	// energizationCount counts the commanded closes onto the fault since the last repair report.
 	energizationCount int
@@ -193,10 +193,11 @@ func (r *replay) updateIsolation(segment grid.SegmentIndex) {
 		isEnclosed := !r.segments[segment].live
 		for _, member := range zone {
 			for _, index := range r.model.Segments[member].Switches {
-				if r.switches[index].closed && !isExcused(index) {
-					openTime := r.model.Switches[index].GetOpenTime(scenario.Milliseconds(r.scenario.Switching.OpenMS))
-					isEnclosed, f.isolatingOpenTime = false, max(f.isolatingOpenTime, openTime)
+				device, mustOpen := &r.model.Switches[index], r.switches[index].closed && !isExcused(index)
+				if mustOpen || member == segment && r.switches[index].closed && device.Remote {
+					f.isolatingOpenTime = max(f.isolatingOpenTime, device.GetOpenTime(scenario.Milliseconds(r.scenario.Switching.OpenMS)))
 				}
+				isEnclosed = isEnclosed && !mustOpen
 			}
 		}
 		if isEnclosed {

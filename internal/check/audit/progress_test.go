@@ -9,11 +9,14 @@ import (
 func TestPromise6Time(t *testing.T) {
 	const lateIsolation = "10 fault a2\n10.1 trip cbA\n10.3 grant sA1\n11 close cbA\n13.1 open sA2\n14 close tieB\n"
 	const otherFault = "5 fault c1\n5.1 trip cbC\n"
+	delayedUplink := makeEvent("radio_delay", `"switches": ["sA2"], "delay_s": 2`)
 	const tag = `{"at_s": 5, "type": "tag", "bus": "b1"}`
 	runPromiseCases(t, TimeLimit, []promiseCase{
 		{"clean", "", story{script: restoration}},
 		{"late isolation", "isolated after 3.100 s", story{script: lateIsolation}},
 		{"slow boundary switch", "", story{network: []string{`"to": "a3"}`, `"to": "a3", "open_ms": 1100}`}, script: lateIsolation}},
+		{"slow boundary switch with a delayed uplink", "", story{network: []string{`"to": "a3"}`, `"to": "a3", "open_ms": 1100}`}, events: delayedUplink, script: "1 failure_start 0\n" + lateIsolation}},
+		{"later than that switch allows", "is 3.05 s", story{network: []string{`"to": "a3"}`, `"to": "a3", "open_ms": 1050}`}, events: delayedUplink, script: "1 failure_start 0\n" + lateIsolation}},
 		{"slow switch elsewhere", "is 3 s", story{network: []string{`"rating_a": 800`, `"open_ms": 4000`}, script: lateIsolation}},
 		{"longer bursts than the reference", "", story{settings: `"radio": {"coherence_ms": 101}`, script: lateIsolation}},
 		{"no isolation", "still not isolated", story{script: "10 fault a2\n10.1 trip cbA\n14 end"}},
