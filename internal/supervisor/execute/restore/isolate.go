@@ -22,10 +22,11 @@ func (v *planView) isolateFaults() {
 			doubtful = append(doubtful, segment)
 		}
 	}
-	for _, segment := range v.encloseSegments(faults) {
+	zone := v.encloseSegments(faults)
+	for _, segment := range zone {
 		v.getSegment(segment).isExcluded = true
 	}
-	v.encloseSegments(doubtful)
+	v.openBackups(append(zone, v.encloseSegments(doubtful)...))
 }
 
 // encloseSegments opens the nearest operable switches around seeds, and returns the enclosed segments.

@@ -27,7 +27,9 @@ type planView struct {
 	failedSets []*estimate.FailedSet
 	// faultsPerSecond is the rate at which one segment is expected to fail.
 	faultsPerSecond float64
-	returnDeadline  time.Duration
+	recentFaults    faultHistory
+	// backupAt is when the next backup open is due, or 0.
+	backupAt, returnDeadline time.Duration
 	// ownPlans are the area's restoration plans, whose waiting steps are decided anew.
 	ownPlans []uint64
 	// steps are those decided so far, and positions their targets.
@@ -65,7 +67,7 @@ type segmentView struct {
 func (r *Restorer) newPlanView(area []grid.SegmentIndex) *planView {
 	v := &planView{
 		LoadView: r.NewLoadView(r.Now), releaser: r.releaser, estimate: r.NewEstimate(), area: area,
-		segments: make([]segmentView, len(area)), positions: map[grid.SwitchIndex]bool{}, faultsPerSecond: r.faultRate.getPerSegment(r.Term),
+		segments: make([]segmentView, len(area)), positions: map[grid.SwitchIndex]bool{}, faultsPerSecond: r.faultRate.getPerSegment(r.Term), recentFaults: r.recentFaults,
 	}
 	for index, segment := range area {
 		v.segments[index] = v.readSegment(segment)

@@ -24,6 +24,7 @@ func (d *decision) choosePolls() time.Duration {
 		}
 	}
 	wakeIfLater(d.returnDeadline)
+	wakeIfLater(d.backupAt)
 	for index, segment := range d.area {
 		for _, sw := range d.estimate.ListMissingReports(segment) {
 			d.pollEvidence(sw, segment, d.isUnsettled(segment))

@@ -46,6 +46,7 @@ type Restorer struct {
 	retests      map[grid.SegmentIndex]pacedOutage
 	explanations map[grid.SegmentIndex]explanation
 	faultRate    faultRate
+	recentFaults faultHistory
 	workInStep   int
 }
 
@@ -157,6 +158,9 @@ func (r *Restorer) applyDecision(d *decision) {
 		delete(r.explanations, segment)
 		r.marks[segment].isLimited = d.isLimited
 		r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))
+		if d.segments[index].holdsFault {
+			r.recentFaults.addFault(locatedFault{r.Draft.Segment(segment).Incident, d.segments[index].lostAfter})
+		}
 	}
 	if r.IsDebugging() {
 		d.logArea()
