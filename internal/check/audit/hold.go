@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -20,6 +21,8 @@ type hold struct {
 	reportedAt time.Duration
 	// manualMove is the open by hand that began the hold, or nil for an operator's write.
 	manualMove *manualMove
+	// isUncertain: the segment only lies near a refused plan, which may not have served it. No release passes through it.
+	isUncertain bool
 }
 
 // matchOperatorMove reports whether an operator asked for the commanded move or the line test in record.
@@ -55,7 +58,7 @@ func (r *replay) isOperatorEventRecent(index int) bool {
 // holdSwitch holds a switch that a person has just opened. An open by hand also makes it inoperable.
 func (r *replay) holdSwitch(index grid.SwitchIndex) *hold {
 	state := &r.switches[index]
-	state.hold = &hold{r.findReportTime(index, r.now), state.manualMove}
+	state.hold = &hold{reportedAt: r.findReportTime(index, r.now), manualMove: state.manualMove}
 	if state.manualMove != nil {
 		r.timeline.editSwitch(index).beginManualOpen(r.now)
 	}
@@ -75,49 +78,82 @@ func (r *replay) releaseSwitch(index grid.SwitchIndex) {
 	r.updateOperability(index)
 }
 
-// endOperatorHolds releases the switches of a newly energized segment that an operator opened, once both sides are live.
+// endOperatorHolds follows the supply of a held segment. It releases the switches that an operator opened, unless they hold their other side too.
 func (r *replay) endOperatorHolds(segment grid.SegmentIndex) {
 	for _, index := range r.model.Segments[segment].Switches {
-		if h := r.switches[index].hold; h != nil && h.manualMove == nil && r.countLiveSides(index) == 2 {
+		beyond := r.segments[r.model.Switches[index].Across(segment)].outage
+		if h := r.switches[index].hold; h != nil && h.manualMove == nil && (beyond == nil || beyond.hold == nil) {
 			r.releaseSwitch(index)
 		}
 	}
 }
 
-// holdRefusedPlan holds the dead segments around the plan that an accepted abort_plan or reject_plan named.
+// holdRefusedPlan holds the dead segments around the plan that an accepted abort_plan or reject_plan named. The write acted
+// on the plan's steps, and on the supply that had been reported, at some time between sentAt and now.
 func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
-	isUnheld := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
-		o := r.segments[segment].outage
-		return o != nil && o.hold == nil
-	}
 	plan := r.findRefusedPlan(event, sentAt)
 	if plan == nil {
 		return
 	}
 	r.refusedPlans = append(r.refusedPlans, plan.ID)
-	for _, step := range plan.Steps {
-		for _, side := range r.listServedSegments(step) {
-			if !isUnheld(grid.None, side) {
-				continue
+	mayAppearDead := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool { return r.mayAppearInState(segment, false, sentAt) }
+	for _, step := range r.listStepsSince(plan) {
+		for _, side := range r.listServedSegments(step, sentAt) {
+			if mayAppearDead(grid.None, side) {
+				r.holdSegments(r.collectSegments(side, mayAppearDead), true)
 			}
-			for _, segment := range r.collectSegments(side, isUnheld) {
-				r.segments[segment].outage.hold = &hold{reportedAt: r.now}
-				r.notifySegment(segment)
+		}
+	}
+	for _, step := range plan.Steps {
+		index := r.model.SwitchByID[step.Switch]
+		for _, side := range r.model.Switches[index].Segments {
+			if step.Position == trace.Closed && !r.switches[index].closed && !r.segments[side].live {
+				r.holdSegments(r.collectComponent(side, &variant{}), false)
 			}
 		}
 	}
 }
 
-// listServedSegments returns the sides of the step's switch. An open that moves
-// load frees capacity on its feeder, and so also serves the segments beside that.
-func (r *replay) listServedSegments(step trace.SwitchPosition) []grid.SegmentIndex {
+// holdSegments holds the dead ones of segments for a refused plan.
+func (r *replay) holdSegments(segments []grid.SegmentIndex, isUncertain bool) {
+	for _, segment := range segments {
+		if o := r.segments[segment].outage; o != nil && (o.hold == nil || o.hold.isUncertain) {
+			o.hold = &hold{reportedAt: r.now, isUncertain: isUncertain}
+			r.notifySegment(segment)
+		}
+	}
+}
+
+// mayAppearInState reports whether the segment is live, or else dead, now or was so before a move that had not been reported by time t.
+func (r *replay) mayAppearInState(segment grid.SegmentIndex, isLive bool, t time.Duration) bool {
+	return r.segments[segment].live == isLive || slices.ContainsFunc(r.segments[segment].episodes, func(e *episode) bool {
+		return !e.isFailedTest() && e.isEnergization() != isLive && r.findReportTime(e.root, e.record.T) > t
+	})
+}
+
+// listStepsSince returns the steps of each sighting of a plan, from the given one to the first after now.
+func (r *replay) listStepsSince(plan *trace.Record) (steps []trace.SwitchPosition) {
+	first := sort.Search(len(r.records), func(i int) bool { return r.records[i].T >= plan.T })
+	for i := first; i < len(r.records); i++ {
+		if sighting := &r.records[i]; sighting.Type == trace.TypePlan && sighting.ID == plan.ID {
+			if steps = append(steps, sighting.Steps...); sighting.T > r.now {
+				break
+			}
+		}
+	}
+	return steps
+}
+
+// listServedSegments returns the sides of the step's switch. An open that moves load, as far as had
+// been reported by time t, frees capacity on its feeder, and so also serves the segments beside that.
+func (r *replay) listServedSegments(step trace.SwitchPosition, t time.Duration) []grid.SegmentIndex {
 	sides := r.model.Switches[r.model.SwitchByID[step.Switch]].Segments
 	served := slices.Clone(sides[:])
 	isTripped := func(side grid.SegmentIndex) bool {
-		return !r.segments[side].live && r.segments[side].outage.trip != nil
+		return !r.mayAppearInState(side, true, t) && r.segments[side].outage.trip != nil
 	}
 	for _, side := range sides {
-		if step.Position != trace.Open || !r.segments[side].live || slices.ContainsFunc(sides[:], isTripped) {
+		if step.Position != trace.Open || !r.mayAppearInState(side, true, t) || slices.ContainsFunc(sides[:], isTripped) {
 			continue
 		}
 		for _, member := range r.collectComponent(side, &variant{}) {
@@ -161,7 +197,7 @@ func (r *replay) releaseHolds(start grid.SegmentIndex, sentAt time.Duration) {
 	isReleased := func(h *hold) bool { return h != nil && h.reportedAt <= sentAt }
 	isSegmentReleased := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
 		o := r.segments[segment].outage
-		return o != nil && isReleased(o.hold) && (segment == start || o.hold.manualMove != nil || len(r.segments[segment].faults) == 0)
+		return o != nil && isReleased(o.hold) && (segment == start || o.hold.manualMove != nil || !o.hold.isUncertain && len(r.segments[segment].faults) == 0)
 	}
 	for _, segment := range r.collectSegments(start, isSegmentReleased) {
 		if isSegmentReleased(grid.None, segment) {
