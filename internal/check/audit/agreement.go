@@ -44,7 +44,7 @@ func (r *replay) verifyAlternative(a *alternative) bool {
 	if a.addedFault.start <= state.repairedAt && !slices.Contains(a.earlierRepairs, a.addedFault.segment) {
 		return false
 	}
-	if state.loopTrippedAt > max(a.addedFault.start, 0) { // The trace does not give the path of fault current in a loop.
+	if state.loopTrip != nil && state.loopTrip.t > a.addedFault.start { // The trace does not give the path of fault current in a loop.
 		return false
 	}
 	a.positions = map[grid.SwitchIndex]bool{}

@@ -40,6 +40,7 @@ func TestBlockedTimeIsSubtracted(t *testing.T) {
 	const tieOpenedByHand = "1 manual tieB closed\n2 manual tieB open" + isolation
 	const recloserTrip = "1 failure_start 0\n10 fault c1\n10.02 fault a1\n10.08 trip tieC\n"
 	recloserToC1 := []string{`"to": "c1"}`, `"to": "c1", "normally_open": true}`, `"from": "c1", "to": "a4", "normally_open": true`, `"kind": "recloser", "from": "a4", "to": "c1"`}
+	const faultInLoop = "1 failure_start 0\n1 manual tieB closed\n10 fault b1\n10.09 trip cbA\n10.1 trip cbB"
 	radioDown := func(id string) string { return failSwitch("radio_down", id) }
 	cases := []struct {
 		name     string
@@ -87,6 +88,8 @@ func TestBlockedTimeIsSubtracted(t *testing.T) {
 		{"indicator missed a trip further out just before", noSample, story{network: recloserToC1, events: failIndicator("sA3", "miss"), script: recloserTrip + "10.1 trip cbA"}},
 		{"indicator missed a trip that no switch confuses with the loss", 89.8, story{network: recloserToC1, events: failIndicator("sA3", "miss"), script: recloserTrip + "10.2 trip cbA"}},
 		{"correct indicators of a trip further out just before", 89.9, story{network: recloserToC1, events: failIndicator("tieB", "miss"), script: recloserTrip + "10.1 trip cbA"}},
+		{"missed indicator of a loop's first trip points here", noSample, story{events: failIndicator("sA3", "miss"), script: faultInLoop}},
+		{"correct indicators of a loop's first trip", 89.9, story{events: failIndicator("tieC", "miss"), script: faultInLoop}},
 		{"missed indicator points elsewhere", 89.9, story{events: failIndicator("sA1", "miss"), script: "1 failure_start 0" + isolation}},
 		{"tag on the path", 69.9, story{events: `{"at_s": 20, "type": "tag", "bus": "a4", "for_s": 20}`, script: isolation + "21 tag_confirmed a4\n40 tag_released a4"}},
 		{"temporary fault on the path", 9.9, story{script: isolation + "20 fault a4\n21 fault_cleared a4"}},

@@ -53,8 +53,8 @@ type segmentState struct {
 	// supplyingMoves are the unreported closes by hand through which the segment was last energized.
 	supplyingMoves []*manualMove
 	episodes       []*episode
-	// loopTrippedAt is the time of the last trip that left the segment with a second supply, or 0.
-	loopTrippedAt time.Duration
+	// loopTrip is the last trip that left the segment with a second supply, or nil.
+	loopTrip *trip
 	// failedTests holds those whose first segment this is.
 	failedTests []*failedTest
 

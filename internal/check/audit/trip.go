@@ -36,12 +36,7 @@ type trip struct {
 func (r *replay) recordTrip(loss *episode) *trip {
 	t := &trip{tree: loss.tree, t: r.now, dueAt: r.now, upstream: r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0]))}
 	r.trips = append(r.trips, t)
-	t.passed, t.incorrect = t.tracePassage(loss.faults), map[grid.SwitchIndex]bool{}
-	for index := range t.passed {
-		if r.timeline.switches[index].indicatorMiss.contains(r.now) {
-			t.incorrect[index] = true
-		}
-	}
+	r.indicatePassage(t, loss.faults)
 	for _, segment := range t.segments {
 		for _, index := range r.model.Segments[segment].Switches {
 			if !t.passed[index] && r.timeline.switches[index].indicatorFalse.contains(r.now) {
@@ -66,17 +61,27 @@ func (r *replay) recordTrip(loss *episode) *trip {
 	return t
 }
 
-// recordLoopTrip notes the missed passages between a tripped switch and the faults that a second supply still feeds.
+// recordLoopTrip derives the indications between a tripped switch and the faults that a second supply still feeds.
 func (r *replay) recordLoopTrip(tripped grid.SwitchIndex) {
 	for _, side := range r.model.Switches[tripped].Segments {
-		beyond := r.buildTree(tripped, side, func(index grid.SwitchIndex) bool { return r.switches[index].closed })
-		for _, segment := range beyond.segments {
-			r.segments[segment].loopTrippedAt = r.now
+		t := &trip{tree: r.buildTree(tripped, side, func(index grid.SwitchIndex) bool { return r.switches[index].closed }), t: r.now}
+		t.causes = r.listPresentFaults(t.segments)
+		r.indicatePassage(t, t.causes)
+		for _, segment := range t.segments {
+			r.segments[segment].loopTrip = t
 		}
-		for _, f := range r.listPresentFaults(beyond.segments) {
-			f.loopMisses = slices.DeleteFunc(beyond.listPath(f.segment), func(index grid.SwitchIndex) bool {
-				return !r.timeline.switches[index].indicatorMiss.contains(r.now)
-			})
+		for _, f := range t.causes {
+			f.loopMisses = slices.DeleteFunc(t.listPath(f.segment), t.isFlagged)
+		}
+	}
+}
+
+// indicatePassage sets the indications of the switches that the current of faults passes in t.
+func (r *replay) indicatePassage(t *trip, faults []*fault) {
+	t.passed, t.incorrect = t.tracePassage(faults), map[grid.SwitchIndex]bool{}
+	for index := range t.passed {
+		if r.timeline.switches[index].indicatorMiss.contains(r.now) {
+			t.incorrect[index] = true
 		}
 	}
 }
@@ -144,7 +149,12 @@ func (r *replay) listTrips(first, last time.Duration) []*trip {
 
 // isInFaultZone reports whether the indications of operable controllers place a dead segment in the same zone as a fault, real or only
 // indicated. Those of an earlier trip further out count too, if a switch can have sensed them together with the loss of supply at t.
+// So do those of a trip that cut the other supply of the same fault.
 func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
+	if first := r.segments[segment].loopTrip; first != nil && first.t >= r.segments[segment].energizedAt &&
+		slices.ContainsFunc(first.causes, func(f *fault) bool { return slices.Contains(t.causes, f) }) && r.isIndicatedZone(segment, first, first) {
+		return true
+	}
 	return slices.ContainsFunc(r.listTrips(t.t-scenario.Milliseconds(r.scenario.Switching.SenseMS), t.t), func(flagging *trip) bool {
 		return (flagging == t || slices.Contains(flagging.upstream, t.root)) && r.isIndicatedZone(segment, t, flagging)
 	})
