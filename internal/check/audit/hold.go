@@ -96,7 +96,9 @@ func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
 		return
 	}
 	r.refusedPlans = append(r.refusedPlans, plan.ID)
-	mayAppearDead := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool { return r.mayAppearInState(segment, false, sentAt) }
+	mayAppearDead := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
+		return r.mayAppearInState(segment, false, sentAt)
+	}
 	for _, step := range r.listStepsSince(plan) {
 		for _, side := range r.listServedSegments(step, sentAt) {
 			if mayAppearDead(grid.None, side) {
@@ -195,19 +197,25 @@ func (d *runData) findRefusedPlan(event *scenario.Event, sentAt time.Duration) *
 // A plan serves no faulted segment, so the release of its hold does not pass through one.
 func (r *replay) releaseHolds(start grid.SegmentIndex, sentAt time.Duration) {
 	isReleased := func(h *hold) bool { return h != nil && h.reportedAt <= sentAt }
-	isSegmentReleased := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	isSegmentReleased := func(segment grid.SegmentIndex) bool {
 		o := r.segments[segment].outage
-		return o != nil && isReleased(o.hold) && (segment == start || o.hold.manualMove != nil || !o.hold.isUncertain && len(r.segments[segment].faults) == 0)
+		return o != nil && isReleased(o.hold) && (segment == start || o.hold.manualMove != nil || len(r.segments[segment].faults) == 0)
 	}
-	for _, segment := range r.collectSegments(start, isSegmentReleased) {
-		if isSegmentReleased(grid.None, segment) {
-			r.segments[segment].outage.hold = nil
-			r.notifySegment(segment)
-		}
+	isPassed := func(segment grid.SegmentIndex) bool {
+		return segment == start || !r.segments[segment].outage.hold.isUncertain
+	}
+	reached := r.collectSegments(start, func(index grid.SwitchIndex, next grid.SegmentIndex) bool {
+		return isSegmentReleased(next) && isPassed(r.model.Switches[index].Across(next))
+	})
+	for _, segment := range reached {
 		for _, index := range r.model.Segments[segment].Switches {
-			if isReleased(r.switches[index].hold) {
+			if isReleased(r.switches[index].hold) && isPassed(segment) {
 				r.releaseSwitch(index)
 			}
+		}
+		if isSegmentReleased(segment) {
+			r.segments[segment].outage.hold = nil
+			r.notifySegment(segment)
 		}
 	}
 }

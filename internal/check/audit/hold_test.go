@@ -26,8 +26,10 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 			script: divided + "11.5 plan 1 running tieB=closed\n12 close tieB\n20.1 operator 0"}},
 		{"release of what the plan would energize", []string{"a3", "a4"}, story{events: release("a3"),
 			script: divided + "19 plan 1 running tieB=closed\n20.1 operator 0\n30.1 operator 1"}},
-		{"release short of what the plan may serve", []string{"a4"}, story{events: release("a4"),
+		{"release beside what the plan may serve", []string{"a3", "a4"}, story{events: release("a4"),
 			script: divided + "19 plan 1 running tieB=closed\n20.1 operator 0\n30.1 operator 1"}},
+		{"release two segments from what the plan may serve", []string{"a3", "a4"}, story{events: release("a4"),
+			script: "10 fault a1\n10.1 trip cbA\n10.3 grant sA1\n11 open sA2\n11 open sA3\n19 plan 1 running tieB=closed\n20.1 operator 0\n30.1 operator 1"}},
 		{"automatic supply leaves an operator's switch held", nil, story{events: openTie,
 			script: "1 open sA3\n2 close tieB\n2.5 open cbB\n3.1 operator 0\n3.5 open tieB\n4 close cbB\n5 close sA3" + isolation + "10.9 close cbA"}},
 	}
