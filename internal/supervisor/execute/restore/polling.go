@@ -25,10 +25,16 @@ func (d *decision) choosePolls() time.Duration {
 	}
 	wakeIfLater(d.returnDeadline)
 	wakeIfLater(d.backupAt)
+	polled := map[poll]bool{} // All the segments of a zone miss the same reports.
 	for index, segment := range d.area {
+		isUnsettled := d.isUnsettled(segment)
 		for _, sw := range d.estimate.ListMissingReports(segment) {
-			d.pollEvidence(sw, segment, d.isUnsettled(segment))
-			if d.isUnsettled(segment) && len(d.listDeadSides(sw)) == 0 { // Its answer wakes no area.
+			if polled[poll{sw: sw, isUrgent: isUnsettled}] {
+				continue
+			}
+			polled[poll{sw: sw, isUrgent: isUnsettled}] = true
+			d.pollEvidence(sw, segment, isUnsettled)
+			if isUnsettled && len(d.listDeadSides(sw)) == 0 { // Its answer wakes no area.
 				wakeIfLater(d.Now + d.Links.RoundTrip(sw))
 			}
 		}
