@@ -80,18 +80,19 @@ func (e *Estimate) judgeOutages(segment grid.SegmentIndex, isOnPath func(*switch
 	return verdict, supplyCount
 }
 
-// mayHaveTrippedOnSupply reports whether the return of supply to the segment of l may have caused l. It has not
-// if the supply outlasted the usual trip, and a later close, whose segments did not, explains this one.
-func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
-	previous := l.findPrevious()
-	if previous == nil || previous.isProved || !e.mayBeTrip(l) {
+// HasOneSupplyLeft reports that segment will need a line test if its next supply ends in a trip too.
+func (e *Estimate) HasOneSupplyLeft(segment grid.SegmentIndex) bool {
+	if e.isSource(segment) || len(e.getMatchedSegment(segment).losses) < maxBriefSupplies {
 		return false
 	}
-	lost, _ := e.collectTrip(l)
-	return !previous.isOutlasted || !slices.ContainsFunc(lost, func(member *loss) bool {
-		before := member.findPrevious()
-		return member.phase != 0 && before != nil && !before.isOutlasted
-	})
+	_, supplyCount := e.judgeOutages(segment, func(*switchState) bool { return false })
+	return supplyCount == maxBriefSupplies-1
+}
+
+// mayHaveTrippedOnSupply reports whether the return of supply to the segment of l may have energized a fault that is still there.
+func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
+	previous := l.findPrevious()
+	return previous != nil && !previous.isProved && !previous.isOutlasted && e.mayBeTrip(l)
 }
 
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.

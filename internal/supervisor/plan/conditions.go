@@ -30,6 +30,9 @@ type Conditions struct {
 	GetFaultProbability func(grid.SegmentIndex) float64
 	// NeedsLineTest reports a dead segment that only a close with a line test may energize.
 	NeedsLineTest func(grid.SegmentIndex) bool
+	// HasOneSupplyLeft reports a dead segment that one more trip on its supply would lock out.
+	// A close with no line test energizes it alone, if the switches allow that.
+	HasOneSupplyLeft func(grid.SegmentIndex) bool
 	// HasLineTest overrides the line test that the model gives a switch.
 	HasLineTest func(grid.SwitchIndex) bool
 	// CanCloseDead permits a dead close of the switch. The planner never selects

@@ -22,10 +22,10 @@ func newConditions() *plan.Conditions {
 
 func TestConditionsSelectCloses(t *testing.T) {
 	for _, test := range []struct {
-		name, ties, open, untested, slow, failed, needsTest, deadClosed string
-		prior                                                           float64
-		closesDead, eliminates                                          bool
-		expected                                                        string
+		name, ties, open, untested, slow, failed, needsTest, deadClosed, lastSupply string
+		prior                                                                       float64
+		closesDead, eliminates                                                      bool
+		expected                                                                    string
 	}{
 		{name: "a low risk gets no cut", ties: "a6-b1", prior: 0.005, expected: "close a1"},
 		{name: "a failed set is tested from both ends", ties: "a6-b1", failed: "a5 a6", open: "a5", expected: "open a6, close a1, close a5, close a6-b1"},
@@ -35,6 +35,8 @@ func TestConditionsSelectCloses(t *testing.T) {
 		{name: "a switch that can test is preferred", ties: "a6-b1", untested: "a1", prior: 0.005, expected: "close a6-b1"},
 		{name: "a required test is made by a cut", untested: "a1 a2 a4 a5 a6", needsTest: "a5", expected: "open a3, close a1, close a3"},
 		{name: "a segment with no possible test stays dead", untested: "a1 a2 a3", needsTest: "a3", expected: "open a3, close a1"},
+		{name: "a last supply is not shared", untested: "a1 a2 a3 a4 a5 a6", lastSupply: "a3", expected: "open a3, open a4, close a1, close a3, close a4"},
+		{name: "a tested last supply is shared", lastSupply: "a3", expected: "close a1"},
 		{name: "a bypassed test is made up for", untested: "a1 a2", deadClosed: "a3", expected: "open a3, close a1, close a3"},
 		{name: "a dead close extends a test", open: "a6", untested: "a2 a3 a4 a5 a6", prior: 0.03, closesDead: true, eliminates: true, expected: "dead a6, close a1"},
 		{name: "the last suspect is not energized untested", untested: "a2 a3 a4 a5 a6", failed: "a5 a6", eliminates: true, expected: "open a6, close a1"},
@@ -60,6 +62,7 @@ func TestConditionsSelectCloses(t *testing.T) {
 			c.FailedTests[0].Possible = c.FailedTests[0].Certain
 			c.GetFaultProbability = func(grid.SegmentIndex) float64 { return test.prior }
 			c.NeedsLineTest = func(segment grid.SegmentIndex) bool { return isListed(test.needsTest, model.SegmentID(segment)) }
+			c.HasOneSupplyLeft = func(segment grid.SegmentIndex) bool { return isListed(test.lastSupply, model.SegmentID(segment)) }
 			c.CanCloseDead = func(grid.SwitchIndex) bool { return test.closesDead }
 			c.IsDeadClosed = func(index grid.SwitchIndex) bool { return isListed(test.deadClosed, model.Switches[index].ID) }
 			result := plan.NewPlanner(model).Plan(v, v.outage, plan.Options{PeakScale: 1, Conditions: c})

@@ -21,6 +21,8 @@ const (
 	provedFaultCost = 10
 	// uneliminatedShare scales both without Conditions.EliminatesSuspects, since a failed test then only defers such a close.
 	uneliminatedShare = 0.05
+	// sharedLastSupplyCost is the cost of each segment whose hidden fault could lock out a healthy one until a repair report.
+	sharedLastSupplyCost = 200
 	// roundsPerHalving is the number of further rounds of an open and a close for each halving of a failed section.
 	roundsPerHalving = 0.7
 	// priorWeight discounts the delay from a prior probability. Many segments of a section that fails cannot be restored at all.
@@ -61,8 +63,8 @@ type node struct {
 // totals summarizes a connected part of a section.
 type totals struct {
 	segmentCount, probability float64
-	// untestedCost is the cost of energizing the part without a line test.
-	untestedCost float64
+	// untestedCost is the cost of energizing the part without a line test, and lockoutCost adds to it for each segment but one.
+	untestedCost, lockoutCost float64
 	// retryTime sums, over the segments, the time of one open and one close.
 	retryTime float64
 	// openTime and deadCloseTime are the longest of those moves that the part's close waits for.
@@ -108,7 +110,7 @@ func (f *forest) getUntestedCost(entry grid.SwitchIndex, t *totals) float64 {
 	if f.canTest(entry) {
 		return 0
 	}
-	return t.untestedCost
+	return t.untestedCost + t.lockoutCost*(t.segmentCount-1)
 }
 
 // computeEndTime returns the expected time at which a section has supply. A hidden fault
@@ -173,7 +175,7 @@ func (f *forest) addNode(index grid.SegmentIndex, parent int32) {
 		sectionIndex = f.nodes[parent].section
 	}
 	s.node, f.nodes = own, append(f.nodes, node{segment: index, entry: s.parent, parent: parent, section: sectionIndex, size: s.size})
-	t := totals{segmentCount: 1, probability: s.probability, untestedCost: s.untestedCost}
+	t := totals{segmentCount: 1, probability: s.probability, untestedCost: s.untestedCost, lockoutCost: s.lockoutCost}
 	t.retryTime = f.getOpenTime(s.parent) + f.getCloseTime(s.parent) + f.RoundTrip.Seconds()
 	for _, e := range s.edges {
 		w := &f.switches[e.index]
@@ -210,6 +212,7 @@ func (t *totals) addPart(part *totals, sign float64) {
 	t.segmentCount += sign * part.segmentCount
 	t.probability += sign * part.probability
 	t.untestedCost += sign * part.untestedCost
+	t.lockoutCost += sign * part.lockoutCost
 	t.retryTime += sign * part.retryTime
 	t.openTime, t.deadCloseTime = max(t.openTime, part.openTime), max(t.deadCloseTime, part.deadCloseTime)
 }

@@ -50,6 +50,8 @@ type segmentState struct {
 	node                       int32
 	// probability is that of a hidden fault, and untestedCost the cost of a close without a line test.
 	probability, untestedCost, pendingTime float64
+	// lockoutCost is the cost of each other segment that such a close energizes with it.
+	lockoutCost float64
 }
 
 func (s *segmentState) isEnergized() bool { return s.feeder != grid.None || s.class == sourceSegment }

@@ -22,6 +22,9 @@ func (f *forest) loadRisks() {
 		s := &f.segments[index]
 		prior := callOptional(f.GetFaultProbability, index)
 		s.probability, s.untestedCost = priorWeight*prior, f.scaleFaultCost(energizedFaultCost*prior)
+		if s.lockoutCost = 0; callOptional(f.HasOneSupplyLeft, index) {
+			s.lockoutCost = sharedLastSupplyCost
+		}
 		if callOptional(f.NeedsLineTest, index) {
 			s.untestedCost = forbiddenCost
 		}
@@ -110,6 +113,9 @@ func (f *forest) listRestrictions() (r restrictions) {
 		case f.segments[n.segment].untestedCost >= forbiddenCost || !isHead && f.getBypassCost(n.entry) > 0:
 			r.segments = append(r.segments, n.segment)
 		}
+	}
+	if len(r.switches) > 0 {
+		return restrictions{switches: r.switches} // Other switches may reach the segments, and divide them in another way.
 	}
 	for _, set := range f.suspectSets {
 		if f.isEnergizedAtOnce(set) {

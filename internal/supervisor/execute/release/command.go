@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/admit"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -131,7 +132,7 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if err != nil {
 		return err
 	}
-	if r.reachesUnansweredTest(energized) || !r.Links.HasLineTest(sw) && slices.ContainsFunc(energized, e.HasHadBriefSupply) && !r.isFeederSteady(device.Across(energized[0])) {
+	if r.reachesUnansweredTest(energized) || !r.Links.HasLineTest(sw) && r.awaitsSteadyFeeder(e, device.Across(energized[0]), energized) {
 		return errAwaitingClose
 	}
 	if slices.ContainsFunc(energized, r.IsStale) {
@@ -186,14 +187,16 @@ func (r *Releaser) reachesUnansweredTest(energized []grid.SegmentIndex) bool {
 	return false
 }
 
-// isFeederSteady reports that nothing joined to segment is being energized, or has just been. A segment whose last supply ended in
-// a trip waits for that before an untested close, so that another trip cannot be blamed on it wrongly.
-func (r *Releaser) isFeederSteady(segment grid.SegmentIndex) bool {
-	return !slices.ContainsFunc(r.Walker.WalkClosed(r.Draft.MayBeClosed, segment).Segments, func(member grid.SegmentIndex) bool {
-		return r.Now < r.Times[member].ChangedBefore+r.Settings.GetMaxTripTime() && r.Now < r.Times[segment].ChangedBefore+term.TransferInterval ||
+// awaitsSteadyFeeder reports that an untested close from supply onto energized must wait for a segment on that feeder which is being energized,
+// or has just been. A trip would count against both, so it waits if one of its own has had a brief supply, or the other has only this one left.
+func (r *Releaser) awaitsSteadyFeeder(e *estimate.Estimate, supply grid.SegmentIndex, energized []grid.SegmentIndex) bool {
+	hasHadBriefSupply := slices.ContainsFunc(energized, e.HasHadBriefSupply)
+	return slices.ContainsFunc(r.Walker.WalkClosed(r.Draft.MayBeClosed, supply).Segments, func(member grid.SegmentIndex) bool {
+		isUnsteady := r.Now < r.Times[member].ChangedBefore+r.Settings.GetMaxTripTime() && r.Now < r.Times[supply].ChangedBefore+term.TransferInterval ||
 			slices.ContainsFunc(r.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool {
 				return r.IsUnderWay(sw) && r.Draft.IsInDoubt(sw) && !r.Draft.Switch(sw).Stuck
 			})
+		return isUnsteady && (hasHadBriefSupply || e.HasOneSupplyLeft(member))
 	})
 }
 

@@ -20,6 +20,7 @@ func (v *planView) buildConditions() *plan.Conditions {
 		RoundTrip:           v.Links.RoundTrip(v.Model.Segments[v.area[0]].Switches[0]) + settings.SenseTime/2 + v.Progress.CommitLatency,
 		HasLineTest:         v.countsLineTest,
 		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
+		HasOneSupplyLeft:    v.estimate.HasOneSupplyLeft,
 		GetFaultProbability: v.getFaultProbability,
 		GetRemainingTime:    v.getRemainingTime,
 	}

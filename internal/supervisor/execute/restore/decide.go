@@ -76,7 +76,7 @@ func (v *planView) planWithFewNewCuts() plan.Result {
 	isSlow := func(step plan.Step) bool {
 		return v.Model.Switches[step.Switch].GetCloseTime(v.Settings.CloseTime) > maxEarlyCloseTime
 	}
-	if len(newOpens) == 0 || slices.ContainsFunc(newOpens, isSlow) ||
+	if len(newOpens) == 0 || slices.ContainsFunc(newOpens, isSlow) || slices.ContainsFunc(v.area, v.estimate.HasOneSupplyLeft) ||
 		!slices.ContainsFunc(v.ownPlans, func(id uint64) bool { return hasWaitingClose(v.Draft.ActivePlan(id)) }) {
 		return result
 	}

@@ -35,8 +35,10 @@ func (r *Restorer) retestSuspects(d *decision) {
 		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || r.Now < r.findPace(r.retests, segment).notBefore
 	}
 	for _, set := range d.failedSets {
-		if set.IsOpen() && len(set.Suspects) > 1 && len(set.Awaited) == 0 && !slices.ContainsFunc(set.Suspects, isBusy) {
-			r.retestSegments(d, set.Suspects, len(set.Suspects)/2)
+		// The last suspect is healthy only if the fault was temporary. It gets a retest only if the outage has had none.
+		if set.IsOpen() && (len(set.Suspects) > 1 || r.findPace(r.retests, set.Suspects[0]).count == 0) &&
+			len(set.Awaited) == 0 && !slices.ContainsFunc(set.Suspects, isBusy) {
+			r.retestSegments(d, set.Suspects, max(1, len(set.Suspects)/2))
 		}
 	}
 	var unproved []grid.SegmentIndex
@@ -145,7 +147,7 @@ func (v *planView) canRetest(tested, interrupted []grid.SegmentIndex) bool {
 	isUnreached := func(segment grid.SegmentIndex) bool { return !slices.Contains(reached, segment) }
 	return !slices.ContainsFunc(reached, func(segment grid.SegmentIndex) bool { return !v.CanEnergize(segment) }) &&
 		!slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
-			return !slices.ContainsFunc(set.Reached, isUnreached) || set.IsOpen() && !slices.ContainsFunc(set.Suspects, isUnreached)
+			return !slices.ContainsFunc(set.Reached, isUnreached) || set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
 		})
 }
 
