@@ -26,9 +26,15 @@ type actuator struct {
 
 func (a *actuator) isBusy() bool { return a.queued != nil || a.active != nil }
 
+// isQueuedOpenUnderWay reports that the queued open waits for an earlier one, such as the grant's. It does not
+// expire before that travel has ended, since the travel's outcome is its own result.
+func (a *actuator) isQueuedOpenUnderWay() bool {
+	return !a.queued.Close && a.active != nil && !a.active.Close
+}
+
 func (a *actuator) getDeadline() time.Duration {
 	deadline := Never
-	if a.queued != nil {
+	if a.queued != nil && !a.isQueuedOpenUnderWay() {
 		deadline = a.queued.Deadline + 1
 	}
 	if a.mayBeRefused {
@@ -113,7 +119,7 @@ func (c *Controller) advanceCommand(now time.Duration) {
 	switch {
 	case isIdle && !request.Close && !s.Event.Closed:
 		c.endCommand(now, fieldlink.ResultDone)
-	case now > request.Deadline:
+	case now > request.Deadline && !a.isQueuedOpenUnderWay():
 		c.endCommand(now, fieldlink.ResultExpired)
 	case !isIdle:
 	case s.Local:

@@ -13,6 +13,7 @@ const (
 	authorityWindow = time.Minute
 	// A close by hand within earlyCloseWindow of a loss of voltage precedes any report of the fault, and
 	// any line test, so the grant still isolates. A later one is the crew's decision, and is left to the supervisor.
+	// The window also covers a commanded close that ended just before the loss, and was sensed after it.
 	earlyCloseWindow = 500 * time.Millisecond
 	// maxSensingSkew is how much more than sense_ms apart two switches may date one loss of voltage.
 	maxSensingSkew    = 250 * time.Millisecond
@@ -170,7 +171,7 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 }
 
 // hasAuthority reports whether the grant lets the controller open for the
-// side's present loss of voltage. Any command or move since the loss ends it, except an early close by hand.
+// side's present loss of voltage. Any command or move since the loss ends it, except a close within earlyCloseWindow.
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	lossIndex, moveIndex := s.findLoss(side), s.findMove()
@@ -178,7 +179,7 @@ func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 		return false
 	}
 	loss := &s.events[lossIndex]
-	isUnmoved := moveIndex < lossIndex || s.Event.Cause == switchio.CauseManual && s.events[moveIndex].Time-loss.Time < earlyCloseWindow
+	isUnmoved := moveIndex < lossIndex || s.events[moveIndex].Time-loss.Time < earlyCloseWindow
 	isCommanded := c.durable.commandCabinet == s.Cabinet && c.durable.commandSequence >= loss.Sequence
 	return isUnmoved && !isCommanded && now-loss.Time <= authorityWindow
 }

@@ -252,6 +252,29 @@ func TestGrantUndoesOnlyAnEarlyCloseByHand(t *testing.T) {
 	}
 }
 
+func TestGrantActsOnALossThatIsSensedBeforeAnEarlierClose(t *testing.T) {
+	f := createFixture(t, 0, false)
+	grantSegment(f)
+	f.senseEvent(func(e *switchio.Event) { e.Live = [2]bool{true, false} })
+	f.sendCommand(f.buildCommand(1, true))
+	f.restoreVoltage()
+	tripFeeder(1, f)
+	f.answerRequest(switchio.OutcomeDone)
+	f.expectRequestCount(2)
+}
+
+func TestOpenTakesTheResultOfTheGrantsTravelAfterItsExpiry(t *testing.T) {
+	f := createFixture(t, 0, true)
+	grantSegment(f)
+	tripFeeder(1, f)
+	f.answerRequest(switchio.OutcomeMoving)
+	f.sendCommand(f.buildCommand(1, false))
+	f.advanceTime(2 * fieldlink.CommandLifetime)
+	f.answerRequest(switchio.OutcomeNoMotion)
+	f.expectResult(1, fieldlink.ResultNoMotion, false)
+	f.expectRequestCount(1)
+}
+
 func TestSideWithoutPeersIsolatesOnOwnPassage(t *testing.T) {
 	f := createFixture(t, 0, true)
 	grantSegment(f)
