@@ -128,6 +128,7 @@ func (r *Replica) SetInputDelay(delay time.Duration) { r.inputDelay = delay }
 // Flush makes the decisions that are due, starts any write, and returns what to send.
 // After an error the replica must restart.
 func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
+	r.requests.stalls.noteFlush(now, wall)
 	if err := r.flushInputs(now); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,7 @@ type requests struct {
 	waiting  []waitingWrite
 	retryAt  time.Duration
 	deferred []deferredResponse // ascending by index
+	stalls   stallDetector
 }
 
 func (q *requests) getDeadline() time.Duration {
@@ -108,6 +109,12 @@ func (r *Replica) serveRequest(q request) {
 }
 
 func (r *Replica) serveWrite(write waitingWrite) {
+	// Every other write is checked against the present state. A repair report states a fact, which a newer fault may have outdated.
+	if _, isRepair := write.Request.(*fenmarkv1.ReportRepairRequest); isRepair && r.requests.stalls.isDraining(r.now) {
+		r.supervisor.Counters["repair_after_stall"]++
+		r.respond(write.id, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "replica %d has just resumed from a stall, so the age of the repair report is unknown", r.config.Index))
+		return
+	}
 	response := Response{ID: write.id}
 	switch message, refusal := r.supervisor.TryWrite(r.now, write.Write); {
 	case message != nil:

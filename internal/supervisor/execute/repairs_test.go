@@ -131,3 +131,13 @@ func TestWaitingRepairReportCanBeCancelled(t *testing.T) {
 	f.waitUntil(func() bool { return strings.Contains(f.response.Refusal.GetReason(), "was cancelled") })
 	expectEqual(t, "the time of the last repair", f.getSegment("a2").RepairedMs, 0)
 }
+
+func TestRepairReportThatWaitedThroughAStallIsRefused(t *testing.T) {
+	f := startFixture(t)
+	f.playFault("a2")
+	f.now += time.Second
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2"}, "stall")
+	expectEqual(t, "the time of the last repair", f.getSegment("a2").RepairedMs, 0)
+	f.advanceTime(time.Second)
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2"}, "")
+}

@@ -1,0 +1,28 @@
+package replica
+
+import "time"
+
+const (
+	// maxFlushGap is the longest time between two flushes of a running replica, which sends its health more often.
+	maxFlushGap = healthInterval + 100*time.Millisecond
+	// drainTime is how long after a stall the requests that waited in the sockets keep arriving.
+	drainTime = 200 * time.Millisecond
+)
+
+// stallDetector notices that the process was stopped or starved. Nothing bounds the age of a request that arrives just afterwards.
+type stallDetector struct {
+	flushedAt, drainedAt time.Duration
+	flushedWall          time.Time
+}
+
+// noteFlush takes the times of a flush. Only the wall clock measures a suspend.
+func (d *stallDetector) noteFlush(now time.Duration, wall time.Time) {
+	wall = wall.Round(0) // Sub would otherwise use the monotonic reading.
+	if !d.flushedWall.IsZero() && max(now-d.flushedAt, wall.Sub(d.flushedWall)) > maxFlushGap {
+		d.drainedAt = now + drainTime
+	}
+	d.flushedAt, d.flushedWall = now, wall
+}
+
+// isDraining reports that a request which is served at now may have waited through a stall.
+func (d *stallDetector) isDraining(now time.Duration) bool { return now < d.drainedAt }
