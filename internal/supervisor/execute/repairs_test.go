@@ -141,3 +141,12 @@ func TestRepairReportThatWaitedThroughAStallIsRefused(t *testing.T) {
 	f.advanceTime(time.Second)
 	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2"}, "")
 }
+
+func TestRepairReportBehindSilentSwitchesWaitsForTheirNeighbours(t *testing.T) {
+	f := startFixture(t, removeLineTests)
+	f.cutRadio("a12", "a23")
+	f.advanceTime(settleTime)
+	awaitUncleared := f.submitRepair("a2", "")
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
+	expectEqual(t, "the list of uncleared buses", awaitUncleared(), "a2")
+}

@@ -56,21 +56,33 @@ func (h *Handler) hasEarlierClose(report *RepairReport) bool {
 	})
 }
 
-// pollLiveSegment polls the switches of a segment that is logged as live, until one has answered
+// pollLiveSegment polls the switches that sense the supply of a segment that is logged as live, until one has answered
 // late enough to show the trip of any fault that began before arrivedAt. It reports whether it still waits.
 func (h *Handler) pollLiveSegment(segment grid.SegmentIndex, arrivedAt time.Duration) (isWaiting bool) {
-	sensedBy, boundary := arrivedAt+h.Settings.TripTime+h.Settings.SenseTime, h.Model.Segments[segment].Switches
-	if h.Draft.IsDead(segment) || h.Now >= arrivedAt+repairPollTimeout ||
-		slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return h.IsLogged(sw) && h.Links.Link(sw).SampledAfter >= sensedBy }) {
+	if h.Draft.IsDead(segment) || h.Now >= arrivedAt+repairPollTimeout {
 		return false
 	}
-	for _, sw := range boundary {
-		if h.hasRecord(sw) && !h.Contacts.IsSilent(sw) {
-			isWaiting = true
-			h.Contacts.RequestStatus(sw, max(0, sensedBy-h.Now), false)
+	sensedBy, sensors := arrivedAt+h.Settings.TripTime+h.Settings.SenseTime, h.listSensors(segment)
+	if slices.ContainsFunc(sensors, func(sw grid.SwitchIndex) bool { return h.IsLogged(sw) && h.Links.Link(sw).SampledAfter >= sensedBy }) {
+		return false
+	}
+	for _, sw := range sensors {
+		h.Contacts.RequestStatus(sw, max(0, sensedBy-h.Now), false)
+	}
+	return len(sensors) > 0
+}
+
+// listSensors returns the switches in contact around segment, and around what silent closed switches join to it.
+func (h *Handler) listSensors(segment grid.SegmentIndex) (sensors []grid.SwitchIndex) {
+	isInner := func(sw grid.SwitchIndex) bool { return h.Contacts.IsSilent(sw) && h.Draft.IsClosed(sw) }
+	for _, member := range h.Walker.WalkClosed(isInner, segment).Segments {
+		for _, sw := range h.Model.Segments[member].Switches {
+			if h.hasRecord(sw) && !h.Contacts.IsSilent(sw) {
+				sensors = append(sensors, sw)
+			}
 		}
 	}
-	return isWaiting
+	return sensors
 }
 
 // RecordRepair logs a settled report. It returns the segments that need another one,
