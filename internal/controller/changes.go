@@ -89,7 +89,7 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 	if now < r.getDeadline() {
 		return false
 	}
-	wait := (schedule.RoundTrip + schedule.BurstTime) << r.sentCount
+	wait := (schedule.RoundTrip + schedule.BurstTime + time.Duration(xRetry)*max(0, schedule.BurstTime-100*time.Millisecond)) << r.sentCount
 	if r.urgency < urgencyMove {
 		wait *= time.Duration(c.pacing.RoutineRetryFactor)
 	}
@@ -118,9 +118,13 @@ func (c *Controller) getChangeDetourCount() int {
 
 // endChangeReport stops the retries once the leader holds the present state, and has committed every event.
 func (c *Controller) endChangeReport() {
-	sent := &c.history.sent
-	isSent := sent.Sequence == c.sensor.Event.Sequence && sent.Local == c.sensor.Local && sent.Epoch == c.durable.epoch && sent.Result == c.actuator.result
-	if isSent && !c.history.findUnacknowledgedGroups().Has(fieldlink.GroupState|fieldlink.GroupCommand) {
+	if c.isStatusSent() && !c.history.findUnacknowledgedGroups().Has(fieldlink.GroupState|fieldlink.GroupCommand) {
 		c.changes = changeReport{dueAt: Never}
 	}
+}
+
+// isStatusSent reports that the last report showed the present events, selector and result.
+func (c *Controller) isStatusSent() bool {
+	sent := &c.history.sent
+	return sent.Sequence == c.sensor.Event.Sequence && sent.Local == c.sensor.Local && sent.Epoch == c.durable.epoch && sent.Result == c.actuator.result
 }

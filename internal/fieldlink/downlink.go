@@ -65,6 +65,8 @@ type Downlink struct {
 	// WitnessTerm and WitnessIndex are the leader's last committed entry. With WitnessTerm 0 the
 	// message is a poll that any replica may send: it gets a full reply, and changes nothing.
 	WitnessTerm, WitnessIndex uint64
+	// Backlog is how long a report now waits in the collector's queue, a multiple of 10 ms.
+	Backlog time.Duration
 	// Poll asks for a report at once. With SaveWitness, the controller first saves its witness.
 	Poll, SaveWitness bool
 	// UsesDetours has the reply copied through peers, as the message was.
@@ -85,7 +87,7 @@ type Downlink struct {
 func (m *Downlink) Append(data []byte) []byte {
 	s, c := &m.Schedule, &m.Command
 	data = append(data, byte(packBits(m.Poll, m.SaveWitness, m.HasAcknowledgement, s.Heartbeat != 0, c.Epoch != 0, m.Grant != nil, m.UsesDetours, m.IsProbe)))
-	data = appendUvarints(appendUint32s(data, m.Clock), ToMilliseconds(m.Stamp), m.WitnessTerm, m.WitnessIndex)
+	data = appendUvarints(appendUint32s(data, m.Clock), ToMilliseconds(m.Stamp), m.WitnessTerm, m.WitnessIndex, uint64(m.Backlog/delayUnit))
 	if m.HasAcknowledgement {
 		data = appendUvarints(appendUint32s(data, m.Acknowledgement.TimeMS), m.Acknowledgement.Sequence)
 	}
@@ -120,7 +122,7 @@ func (m *Downlink) Decode(payload []byte) error {
 	*m = Downlink{}
 	unpackBits(uint64(d.readFixed(1)), &m.Poll, &m.SaveWitness, &m.HasAcknowledgement, &hasSchedule, &hasCommand, &hasGrant, &m.UsesDetours, &m.IsProbe)
 	m.Clock, m.Stamp, m.WitnessTerm, m.WitnessIndex = d.readFixed(4), d.readDuration(), d.readUvarint(), d.readUvarint()
-	if m.HasAcknowledgement {
+	if m.Backlog = readMultiple(delayUnit); m.HasAcknowledgement {
 		m.Acknowledgement = Acknowledgement{d.readFixed(4), d.readUvarint()}
 	}
 	if hasSchedule {

@@ -3,6 +3,7 @@ package contact
 import (
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
@@ -21,7 +22,8 @@ const (
 	priorityAnswer
 	priorityPoll
 	priorityUrgentAnswer
-	priorityUrgentPoll // also the repeat of a command
+	priorityUrgentPoll
+	priorityCommandRepeat
 	priorityCommand
 	priorityCount
 )
@@ -55,7 +57,8 @@ type collector struct {
 	// answeredAt is when one of its controllers last answered a poll or a command.
 	answeredAt                   time.Duration
 	controllerCount, silentCount int
-	downlink, polls              tokenBucket
+	downlink, uplink, polls      tokenBucket
+	lastDelay, polledAt          time.Duration
 	isBusy                       bool
 	queues                       [priorityCount][]grid.SwitchIndex
 }
@@ -130,6 +133,16 @@ func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 // getAllowedTime returns the earliest time at which a message of priority p may leave.
 func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) time.Duration {
 	allowedAt := collector.downlink.fullAt - maxBacklog
+	if xLoop > 0 {
+		switch p {
+		case priorityUrgentPoll:
+			return max(allowedAt, min(collector.uplink.fullAt-xUrgent, collector.polledAt+xFloor*reportBytes*collector.byteTime))
+		case priorityPoll:
+			allowedAt = max(allowedAt, collector.uplink.fullAt-xUrgent/3)
+		case priorityOverduePoll, prioritySilentPoll:
+			allowedAt = max(allowedAt, collector.uplink.fullAt)
+		}
+	}
 	switch p {
 	case priorityCommand:
 		return m.now
@@ -141,4 +154,53 @@ func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) tim
 		return max(allowedAt, collector.polls.fullAt-pollBurst/2, s.silentPolls.fullAt-silentPollBurst)
 	}
 	return allowedAt
+}
+
+var (
+	xLoop     = fieldlink.GetSetting("LOOP", 0)
+	xUrgent   = time.Duration(fieldlink.GetSetting("URGENT", 200)) * time.Millisecond
+	xDelay    = fieldlink.GetSetting("DELAY", 0)
+	xDetour   = fieldlink.GetSetting("DETOUR", 0)
+	xAnnounce = fieldlink.GetSetting("ANNOUNCE", 0)
+)
+
+func (m *Manager) chargeUplink(collector *collector) {
+	if xLoop > 0 {
+		collector.uplink.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/xLoop))
+		collector.uplink.fullAt = min(collector.uplink.fullAt, m.now+time.Second)
+	}
+}
+
+func (m *Manager) observeReport(sw grid.SwitchIndex, flags fieldlink.Flags) {
+	collector, link := m.getCollector(sw), m.Links.Link(sw)
+	if !flags.Has(fieldlink.FlagReply) {
+		m.chargeUplink(collector)
+	}
+	if xDelay > 0 {
+		delay := link.GetClockBound(link.ReceivedAt) - link.Status.Time - m.Links.UsualRoundTrip(sw)/2
+		collector.uplink.fullAt = max(collector.uplink.fullAt, m.now+min(delay, collector.lastDelay, m.GetBurstTime(sw)))
+		collector.lastDelay = delay
+	}
+}
+
+var (
+	xBusy  = time.Duration(fieldlink.GetSetting("BUSY", 100)) * time.Millisecond
+	xCopy  = fieldlink.GetSetting("COPY", 0)
+	xPiggy = fieldlink.GetSetting("PIGGY", 0)
+	xEarly = fieldlink.GetSetting("EARLY", 0)
+)
+
+func (m *Manager) getUplinkBacklog(sw grid.SwitchIndex) time.Duration {
+	return max(0, m.getCollector(sw).uplink.fullAt-m.now)
+}
+
+var xFloor = time.Duration(fieldlink.GetSetting("FLOOR", 3))
+var xShare = fieldlink.GetSetting("SHARE", 0.35)
+var xPolled = fieldlink.GetSetting("POLLED", 0)
+
+func (m *Manager) getRefreshGap(sw grid.SwitchIndex) time.Duration {
+	if xPolled > 0 && m.getCollector(sw).heartbeat > 10*time.Second {
+		return 3500 * time.Millisecond
+	}
+	return m.getHeartbeatGap(sw)
 }

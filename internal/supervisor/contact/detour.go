@@ -25,6 +25,9 @@ const (
 // getDetourCount returns through how many neighbours the urgent messages to and from sw are copied.
 func (m *Manager) getDetourCount(sw grid.SwitchIndex) int {
 	airTime := max(reportBytes*m.getCollector(sw).byteTime, 1)
+	if xDetour > 0 && (m.getUplinkBacklog(sw) > max(xBusy, m.Links.UsualRoundTrip(sw)/2) || airTime > 15*time.Millisecond) {
+		return 0
+	}
 	return min(bits.Len64(uint64(m.Links.UsualRoundTrip(sw)/airTime)/airTimesPerDetour), maxDetours)
 }
 

@@ -87,7 +87,8 @@ type contact struct {
 	// lastCountedAt is when the last of the first minAttemptCount attempts was sent.
 	lastCountedAt time.Duration
 	// A silent controller is asked often until neededUntil.
-	neededUntil time.Duration
+	neededUntil  time.Duration
+	requestDueAt time.Duration
 	// savedWitness is the highest log index that the controller has reported as on its disk.
 	savedWitness uint64
 	// grantVersion is that of the committed grant for as long as the highest of all is maxGrantVersion.
@@ -146,12 +147,15 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	m.discardUnprovedCabinet(sw)
 	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
 	*c = contact{sentAt: state.Never, firstAttemptAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
-	m.overdueAt[sw] = m.now + m.getHeartbeatGap(sw)
+	m.overdueAt[sw] = m.now + m.getRefreshGap(sw)
 	switch {
 	case !m.Model.Switches[sw].Remote:
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
-		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
+		if xAnnounce > 0 {
+			m.queueAnswer(sw, priorityOverduePoll)
+		}
+		m.overdueAt[sw] = link.ReceivedAt + m.getRefreshGap(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
 			m.addUpdate(sw)
 			m.markDue(sw)

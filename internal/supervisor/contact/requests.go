@@ -16,7 +16,11 @@ const neededTime = 3 * time.Second
 // RequestStatus makes the next status of sw an update, and polls after delay unless one arrives first. It is idempotent.
 func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrgent bool) {
 	c := &m.contacts[sw]
-	if !c.isRequested || isUrgent && !c.isUrgent {
+	if !c.isRequested || m.now+delay < c.requestDueAt {
+		c.requestDueAt = m.now + delay
+		m.markDue(sw)
+	}
+	if isUrgent && !c.isUrgent {
 		m.markDue(sw)
 	}
 	c.isRequested, c.isUrgent, c.neededUntil = true, c.isUrgent || isUrgent, max(c.neededUntil, m.now+delay+neededTime)
@@ -86,7 +90,7 @@ func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
 	if pending.Close {
 		travelTime = m.Model.Switches[sw].GetCloseTime(m.Settings.CloseTime)
 	}
-	c.isAccepted, c.nextAttemptAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)
+	c.isAccepted, c.nextAttemptAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)+time.Duration(xCopy)*m.getUplinkBacklog(sw)
 	m.markDue(sw)
 }
 
@@ -111,18 +115,25 @@ func (m *Manager) serviceContact(sw grid.SwitchIndex) {
 	case m.now < c.nextAttemptAt:
 		m.scheduleContact(sw, c.nextAttemptAt)
 	default:
-		m.queueMessage(sw, c.getAttemptPriority(hasCommand))
+		m.queueMessage(sw, c.getAttemptPriority(m.now, hasCommand))
+		if c.isRequested && c.requestDueAt > m.now {
+			m.scheduleContact(sw, c.requestDueAt)
+		}
 	}
 	m.scheduleContact(sw, m.getSilenceDeadline(sw))
 }
 
-func (c *contact) getAttemptPriority(hasCommand bool) priority {
+func (c *contact) getAttemptPriority(now time.Duration, hasCommand bool) priority {
 	switch {
 	case c.isSilent:
 		return prioritySilentPoll
 	case hasCommand && c.attemptCount == 0 && !c.isAccepted:
 		return priorityCommand
-	case hasCommand || c.isUrgent:
+	case hasCommand:
+		return priorityCommandRepeat
+	case xPiggy > 0 && (!c.isRequested || now < c.requestDueAt):
+		return priorityOverduePoll
+	case c.isUrgent:
 		return priorityUrgentPoll
 	case c.isRequested:
 		return priorityPoll

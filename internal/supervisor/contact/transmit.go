@@ -25,12 +25,16 @@ const (
 func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	c, collector, command := &m.contacts[sw], m.getCollector(sw), m.getSendableCommand(sw)
 	isAttemptDue := (command != nil || c.isPolling) && m.now >= c.nextAttemptAt || c.isSilent && c.needsAnswer
+	if p := c.getAttemptPriority(m.now, command != nil); xPiggy > 0 && isAttemptDue && !c.isSilent && !m.Links.Link(sw).NeedsFull && !m.isGrantMissing(sw) && m.getAllowedTime(m.getShard(sw), collector, p) > m.now {
+		isAttemptDue = false
+		m.markDue(sw)
+	}
 	if !isAttemptDue && !c.needsAnswer {
 		return
 	}
 	s, isFirstCopy := m.getShard(sw), isAttemptDue && command != nil && c.attemptCount == 0 && !c.isAccepted
 	message, byteCount := &s.message, downlinkBytes
-	*message = fieldlink.Downlink{}
+	*message = fieldlink.Downlink{Backlog: m.getUplinkBacklog(sw)}
 	if isAttemptDue && command != nil {
 		message.Command, byteCount = encodeCommand(command, c.cancelledEpoch == command.Epoch), byteCount+commandBytes
 	} else {
@@ -70,6 +74,10 @@ func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int
 	switch c := &m.contacts[sw]; {
 	case c.attemptCount == 1 && (isCommand || c.isUrgent):
 		return m.getDetourCount(sw)
+	case xDetour > 0 && c.attemptCount == 2 && m.getDetourCount(sw) == 0:
+		return 0
+	case xDetour > 0 && c.attemptCount == 3 && m.getDetourCount(sw) == 0:
+		return 1
 	case c.attemptCount%2 == 0:
 		return 1
 	}
@@ -82,15 +90,28 @@ func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 	if c.attemptCount++; c.firstAttemptAt == state.Never {
 		c.firstAttemptAt = m.now
 	}
+	if !isCommand || c.attemptCount != 2 || xCopy == 0 {
+		m.chargeUplink(collector)
+	}
 	if !isCommand {
 		m.getShard(sw).pollCount++
+		collector.polledAt = m.now
 	}
 	if !isCommand || c.isSilent {
-		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
+		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/xShare))
 	}
 	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.GetBurstTime(sw)*3/4 + m.inputDelay
 	if !isCommand && !c.isUrgent {
 		interval += m.Links.RoundTrip(sw) * 3 / 2
+	}
+	if xCopy > 0 && isCommand {
+		interval = max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay
+		if c.attemptCount > 1 || c.isAccepted {
+			interval += m.getUplinkBacklog(sw) + m.GetBurstTime(sw)/4
+		}
+	}
+	if xEarly > 0 && !isCommand && c.isUrgent {
+		interval = max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay + m.getUplinkBacklog(sw) + m.GetBurstTime(sw)/4
 	}
 	if c.attemptCount <= minAttemptCount {
 		c.lastCountedAt = m.now
