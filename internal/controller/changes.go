@@ -16,12 +16,17 @@ const (
 	urgencyMove             // a move, or a command's result
 )
 
+// changeGroups are the field groups whose changes are reported until they are acknowledged.
+const changeGroups = fieldlink.GroupState | fieldlink.GroupCommand
+
 // changeReport schedules the reports of the changes that the leader has not acknowledged.
 type changeReport struct {
 	// dueAt is the time of the next report, or Never if the heartbeats carry the changes.
 	dueAt time.Duration
 	// settledAt is when every effect of the latest change has been sensed. An earlier report would need a second one.
 	settledAt time.Duration
+	// sentAt is when the last report with changes left.
+	sentAt    time.Duration
 	sentCount int
 	urgency   urgency
 }
@@ -89,7 +94,8 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 	if now < r.getDeadline() {
 		return false
 	}
-	wait := (schedule.RoundTrip + schedule.BurstTime + time.Duration(xRetry)*max(0, schedule.BurstTime-100*time.Millisecond)) << r.sentCount
+	// On a narrow collector the leader, which knows the queue, asks again for what it needs before this wait ends.
+	wait := (schedule.RoundTrip + schedule.BurstTime + fieldlink.GetMaxDeferral(schedule.BurstTime)/10) << r.sentCount
 	if r.urgency < urgencyMove {
 		wait *= time.Duration(c.pacing.RoutineRetryFactor)
 	}
@@ -118,7 +124,7 @@ func (c *Controller) getChangeDetourCount() int {
 
 // endChangeReport stops the retries once the leader holds the present state, and has committed every event.
 func (c *Controller) endChangeReport() {
-	if c.isStatusSent() && !c.history.findUnacknowledgedGroups().Has(fieldlink.GroupState|fieldlink.GroupCommand) {
+	if c.isStatusSent() && !c.history.findUnacknowledgedGroups().Has(changeGroups) {
 		c.changes = changeReport{dueAt: Never}
 	}
 }
@@ -127,4 +133,19 @@ func (c *Controller) endChangeReport() {
 func (c *Controller) isStatusSent() bool {
 	sent := &c.history.sent
 	return sent.Sequence == c.sensor.Event.Sequence && sent.Local == c.sensor.Local && sent.Epoch == c.durable.epoch && sent.Result == c.actuator.result
+}
+
+// observeSentChanges notes a report to the leader that carries the changes. It replaces a deferred report of them.
+func (c *Controller) observeSentChanges(now time.Duration) {
+	r := &c.changes
+	if r.sentAt = now; r.sentCount == 0 && r.dueAt != Never && r.urgency == urgencyRoutine && now >= r.settledAt {
+		r.dueAt = now
+		c.advanceChangeTimer(now)
+	}
+}
+
+// isChangeInFlight reports that the report of the present, unacknowledged state was still in a queue of that backlog
+// when the leader sent the message that has just arrived. A reply would be a second copy in the same queue.
+func (c *Controller) isChangeInFlight(now, backlog time.Duration) bool {
+	return now-c.changes.sentAt < backlog+c.uplink.schedule.RoundTrip/2 && c.isStatusSent() && c.history.findUnacknowledgedGroups().Has(changeGroups)
 }

@@ -238,7 +238,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 		u.commandReplyAfter = replyAt + u.schedule.RoundTrip
 	case hasCommand && now < u.commandReplyAfter: // The repeat has crossed the reply, or precedes it.
 		return
-	case xCross > 0 && !isNewGrant && !m.SaveWitness && m.HasAcknowledgement && now-u.changeSentAt < m.Backlog+u.schedule.RoundTrip/2 && c.isStatusSent() && c.history.findUnacknowledgedGroups().Has(fieldlink.GroupState|fieldlink.GroupCommand):
+	case !isNewGrant && !m.SaveWitness && m.HasAcknowledgement && c.isChangeInFlight(now, m.Backlog):
 		return
 	}
 	u.asked, u.replyAt, u.replyUsesDetours = asked, min(u.replyAt, replyAt), m.UsesDetours

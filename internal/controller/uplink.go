@@ -34,7 +34,6 @@ type uplink struct {
 	askedSequence   uint64
 	heartbeatAt     time.Duration
 	hasSagged       bool
-	changeSentAt    time.Duration
 	// probeGap goes into the next report, unless it is 0.
 	probeGap time.Duration
 
@@ -145,9 +144,7 @@ func (c *Controller) sendReport(now time.Duration) {
 		delete(u.leaderlessPolls, replica)
 	}
 	if u.replyAt != Never && !report.Flags.Has(fieldlink.FlagReply) { // Any report that echoes the leader serves as the reply.
-		if xCopy > 0 && u.commandReplyAfter > now {
-			u.commandReplyAfter = min(u.commandReplyAfter, now+u.schedule.RoundTrip)
-		}
+		u.commandReplyAfter = min(u.commandReplyAfter, now+u.schedule.RoundTrip)
 		report.Flags |= fieldlink.FlagReply | fieldlink.FlagWitnessSaved.If(c.storage.saveAt == Never)
 		if u.replyAt, u.replyAfter = Never, now+c.pacing.ReplyGap; u.replyUsesDetours {
 			detourCount = max(detourCount, 1)
@@ -158,16 +155,8 @@ func (c *Controller) sendReport(now time.Duration) {
 	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
 	c.sendDetours(now, &report, replica, detourCount)
 	c.counters.add(statusesSent)
-	if report.Flags.Has(fieldlink.GroupState|fieldlink.GroupCommand) && report.Clock == u.echo.clock {
-		u.changeSentAt = now
-		// A reply serves as the report of the changes.
-		if r := &c.changes; xCross > 0 && r.sentCount == 0 && r.dueAt != Never && now >= r.settledAt && r.urgency == urgencyRoutine {
-			r.dueAt = now
-			c.advanceChangeTimer(now)
-		}
-	}
-	if u.schedule.Heartbeat > 10*time.Second && xPolled > 0 {
-		u.heartbeatAt = now + c.drawDelay(u.schedule.Heartbeat*3/4, u.schedule.Heartbeat)
+	if report.Flags.Has(changeGroups) && report.Clock == u.echo.clock {
+		c.observeSentChanges(now)
 	}
 }
 
@@ -176,7 +165,7 @@ func (c *Controller) buildScheduledReport(now time.Duration) (report fieldlink.R
 	u := &c.uplink
 	report = c.sampleReport(now, u.echo)
 	const answeredGroups = fieldlink.AllGroups &^ (fieldlink.GroupWitness | fieldlink.GroupCurrent)
-	if !report.Flags.Has(answeredGroups) && now-c.history.acknowledgedTime < min(fieldlink.HeartbeatsPerAnswer*u.schedule.Heartbeat, 25*time.Second) {
+	if !report.Flags.Has(answeredGroups) && now-c.history.acknowledgedTime < fieldlink.HeartbeatsPerAnswer*u.schedule.Heartbeat {
 		return report, u.leader
 	}
 	if u.unansweredCount++; u.unansweredCount == 1 {
@@ -219,8 +208,3 @@ func (c *Controller) findNextReplica(previous int, eligible uint32) int {
 		}
 	}
 }
-
-var xCopy = fieldlink.GetSetting("COPY", 0)
-var xCross = fieldlink.GetSetting("CROSS", 0)
-var xRetry = fieldlink.GetSetting("RETRY", 0)
-var xPolled = fieldlink.GetSetting("POLLED", 0)

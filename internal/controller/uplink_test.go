@@ -154,3 +154,18 @@ func TestRepeatedCommandIsAnsweredOnlyOnceItsReplyCanBeLost(t *testing.T) {
 	f.advanceTime(ms)
 	f.expectReplicas(1, 1)
 }
+
+func TestPollIsNotAnsweredWhileTheReportWaitsInTheCollector(t *testing.T) {
+	for backlog, expectedCount := range map[time.Duration]int{0: 2, 500 * ms: 1} {
+		f := createFixture(t, 0, true)
+		f.acknowledgeHeartbeat(0b111)
+		poll := f.buildAnswer()
+		poll.Poll, poll.Backlog = true, backlog
+		f.senseOpen(switchio.CauseProtection)
+		f.advanceTime(150 * ms)
+		f.sendDownlink(poll)
+		if f.advanceTime(ms); len(f.statuses) != expectedCount {
+			t.Errorf("with a backlog of %v, a trip and a poll gave %d reports, expected %d", backlog, len(f.statuses), expectedCount)
+		}
+	}
+}

@@ -32,18 +32,13 @@ func ChooseHeartbeat(controllerCount int, byteTime, roundTrip time.Duration) tim
 	if roundTrip >= slowRoundTrip {
 		period = slowLinkHeartbeat
 	}
-	period = max(period, min(time.Duration(airTime/usualHeartbeatShare), maxFreshHeartbeat), time.Duration(airTime/xShare))
+	period = max(period, min(time.Duration(airTime/usualHeartbeatShare), maxFreshHeartbeat), time.Duration(airTime/maxHeartbeatShare))
 	return (period + HeartbeatUnit - 1).Truncate(HeartbeatUnit)
 }
 
 // GetMaxDeferral returns how long a controller may defer a report that no restoration needs.
 // It is 0 if a burst takes no longer than the isolating opens, since it then delays nothing.
 func GetMaxDeferral(burstTime time.Duration) time.Duration {
-	const negligibleBurstTime = 100 * time.Millisecond
-	return xDefer * max(burstTime-negligibleBurstTime, 0)
+	const negligibleBurstTime, factor = 100 * time.Millisecond, 10
+	return factor * max(burstTime-negligibleBurstTime, 0)
 }
-
-var (
-	xShare = GetSetting("HB", 0.5)
-	xDefer = time.Duration(GetSetting("DEFER", 10))
-)

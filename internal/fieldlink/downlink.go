@@ -65,7 +65,7 @@ type Downlink struct {
 	// WitnessTerm and WitnessIndex are the leader's last committed entry. With WitnessTerm 0 the
 	// message is a poll that any replica may send: it gets a full reply, and changes nothing.
 	WitnessTerm, WitnessIndex uint64
-	// Backlog is how long a report now waits in the collector's queue, a multiple of 10 ms.
+	// Backlog is the leader's estimate of how long a report now waits in the collector's queue.
 	Backlog time.Duration
 	// Poll asks for a report at once. With SaveWitness, the controller first saves its witness.
 	Poll, SaveWitness bool

@@ -7,12 +7,19 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// burstSize is the number of reports of one large outage.
-const burstSize = 32
+// minBurstSize is the number of reports of one large outage, unless the feeder has more switches.
+const minBurstSize = 32
+
+func (m *Manager) getBurstSize(sw grid.SwitchIndex) int32 {
+	if feeder := m.Model.Switches[sw].Feeder; feeder != grid.None {
+		return int32(max(minBurstSize, len(m.Model.Feeders[feeder].Switches)))
+	}
+	return minBurstSize
+}
 
 // GetBurstTime returns how long the reports of one large outage occupy the collector of sw, and so may delay another.
 func (m *Manager) GetBurstTime(sw grid.SwitchIndex) time.Duration {
-	return burstSize * reportBytes * m.getCollector(sw).byteTime
+	return time.Duration(m.contacts[sw].burstSize) * reportBytes * m.getCollector(sw).byteTime
 }
 
 // updateBandwidth adopts the latest measurements of the collector of sw.

@@ -3,7 +3,6 @@ package contact
 import (
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
@@ -36,6 +35,11 @@ const (
 	// The replies to polls that are not urgent use at most pollShare of a collector, in bursts of up to pollBurst of that rate.
 	pollShare = 0.35
 	pollBurst = 200 * time.Millisecond
+	// An urgent poll waits while the uplink's backlog exceeds maxUrgentBacklog, but at most
+	// urgentPollSpacing air times after the last poll. A requested one waits from maxPollBacklog on, and the others at any backlog.
+	maxUrgentBacklog  = 200 * time.Millisecond
+	maxPollBacklog    = maxUrgentBacklog / 3
+	urgentPollSpacing = 4
 	// The polls of all silent controllers together are at least silentPollGap apart on average, in bursts of up to silentPollBurst.
 	silentPollGap   = 200 * time.Microsecond
 	silentPollBurst = time.Second
@@ -57,10 +61,12 @@ type collector struct {
 	// answeredAt is when one of its controllers last answered a poll or a command.
 	answeredAt                   time.Duration
 	controllerCount, silentCount int
-	downlink, uplink, polls      tokenBucket
-	lastDelay, polledAt          time.Duration
-	isBusy                       bool
-	queues                       [priorityCount][]grid.SwitchIndex
+	downlink, polls              tokenBucket
+	uplink                       uplinkQueue
+	// polledAt is when the last poll left.
+	polledAt time.Duration
+	isBusy   bool
+	queues   [priorityCount][]grid.SwitchIndex
 }
 
 func newCollectors(model *grid.Model, now time.Duration) []collector {
@@ -133,74 +139,17 @@ func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 // getAllowedTime returns the earliest time at which a message of priority p may leave.
 func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) time.Duration {
 	allowedAt := collector.downlink.fullAt - maxBacklog
-	if xLoop > 0 {
-		switch p {
-		case priorityUrgentPoll:
-			return max(allowedAt, min(collector.uplink.fullAt-xUrgent, collector.polledAt+xFloor*reportBytes*collector.byteTime))
-		case priorityPoll:
-			allowedAt = max(allowedAt, collector.uplink.fullAt-xUrgent/3)
-		case priorityOverduePoll, prioritySilentPoll:
-			allowedAt = max(allowedAt, collector.uplink.fullAt)
-		}
-	}
 	switch p {
 	case priorityCommand:
 		return m.now
-	case priorityOverduePoll:
-		return max(allowedAt, collector.polls.fullAt-pollBurst, collector.activeUntil)
+	case priorityUrgentPoll:
+		return max(allowedAt, min(collector.uplink.fullAt-maxUrgentBacklog, collector.polledAt+urgentPollSpacing*reportBytes*collector.byteTime))
 	case priorityPoll:
-		return max(allowedAt, collector.polls.fullAt-pollBurst)
+		return max(allowedAt, collector.uplink.fullAt-maxPollBacklog, collector.polls.fullAt-pollBurst)
+	case priorityOverduePoll:
+		return max(allowedAt, collector.uplink.fullAt, collector.polls.fullAt-pollBurst, collector.activeUntil)
 	case prioritySilentPoll: // Half of the burst is kept for controllers that are likely to answer.
-		return max(allowedAt, collector.polls.fullAt-pollBurst/2, s.silentPolls.fullAt-silentPollBurst)
+		return max(allowedAt, collector.uplink.fullAt, collector.polls.fullAt-pollBurst/2, s.silentPolls.fullAt-silentPollBurst)
 	}
 	return allowedAt
-}
-
-var (
-	xLoop     = fieldlink.GetSetting("LOOP", 0)
-	xUrgent   = time.Duration(fieldlink.GetSetting("URGENT", 200)) * time.Millisecond
-	xDelay    = fieldlink.GetSetting("DELAY", 0)
-	xDetour   = fieldlink.GetSetting("DETOUR", 0)
-	xAnnounce = fieldlink.GetSetting("ANNOUNCE", 0)
-)
-
-func (m *Manager) chargeUplink(collector *collector) {
-	if xLoop > 0 {
-		collector.uplink.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/xLoop))
-		collector.uplink.fullAt = min(collector.uplink.fullAt, m.now+time.Second)
-	}
-}
-
-func (m *Manager) observeReport(sw grid.SwitchIndex, flags fieldlink.Flags) {
-	collector, link := m.getCollector(sw), m.Links.Link(sw)
-	if !flags.Has(fieldlink.FlagReply) {
-		m.chargeUplink(collector)
-	}
-	if xDelay > 0 {
-		delay := link.GetClockBound(link.ReceivedAt) - link.Status.Time - m.Links.UsualRoundTrip(sw)/2
-		collector.uplink.fullAt = max(collector.uplink.fullAt, m.now+min(delay, collector.lastDelay, m.GetBurstTime(sw)))
-		collector.lastDelay = delay
-	}
-}
-
-var (
-	xBusy  = time.Duration(fieldlink.GetSetting("BUSY", 100)) * time.Millisecond
-	xCopy  = fieldlink.GetSetting("COPY", 0)
-	xPiggy = fieldlink.GetSetting("PIGGY", 0)
-	xEarly = fieldlink.GetSetting("EARLY", 0)
-)
-
-func (m *Manager) getUplinkBacklog(sw grid.SwitchIndex) time.Duration {
-	return max(0, m.getCollector(sw).uplink.fullAt-m.now)
-}
-
-var xFloor = time.Duration(fieldlink.GetSetting("FLOOR", 3))
-var xShare = fieldlink.GetSetting("SHARE", 0.35)
-var xPolled = fieldlink.GetSetting("POLLED", 0)
-
-func (m *Manager) getRefreshGap(sw grid.SwitchIndex) time.Duration {
-	if xPolled > 0 && m.getCollector(sw).heartbeat > 10*time.Second {
-		return 3500 * time.Millisecond
-	}
-	return m.getHeartbeatGap(sw)
 }

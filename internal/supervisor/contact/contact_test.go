@@ -196,3 +196,33 @@ func TestCommandOvertakesTheMessagesThatWaitForANarrowCollector(t *testing.T) {
 		t.Errorf("the messages are %+v, expected the command and the acknowledgement", f.sent)
 	}
 }
+
+func TestPollWaitsForTheBacklogThatLateReportsShow(t *testing.T) {
+	f := startFixture(t, func(r *scenario.Radio) { r.CollectorKbitS, r.UplinkMS.P99 = 19.2, 100 })
+	f.advanceTime(3 * time.Minute)
+	if backlog := f.GetUplinkBacklog(breaker); backlog > maxPollBacklog {
+		t.Fatalf("an idle collector has a backlog of %v", backlog)
+	}
+	// Other traffic fills the queue ahead of two replies.
+	filler := fieldlink.BuildEnvelope(fieldlink.ControllerAddress(int(breaker)), fieldlink.ReplicaAddress(1), make([]byte, 1100))
+	f.isDropped = func(_, to fieldlink.Address) bool { return to == filler.To }
+	f.radio.Send(f.clock, filler.Data)
+	f.radio.Send(f.clock, filler.Data)
+	f.advanceTime(250 * time.Millisecond)
+	f.RequestStatus(breaker, 0, true)
+	f.RequestStatus(sectionalizer, 0, true)
+	for deadline := f.clock + 2*time.Second; f.contacts[breaker].isRequested || f.contacts[sectionalizer].isRequested; f.advanceTime(2 * time.Millisecond) {
+		if f.clock > deadline {
+			t.Fatal("the polls were not answered in 2 s")
+		}
+	}
+	f.sent = nil
+	f.RequestStatus(sectionalizer, 0, false)
+	isPoll := func(m fieldlink.Downlink) bool { return m.Poll }
+	if f.advanceTime(300 * time.Millisecond); slices.ContainsFunc(f.sent, isPoll) {
+		t.Errorf("the messages are %+v, expected no poll during the backlog", f.sent)
+	}
+	if f.advanceTime(time.Second); f.contacts[sectionalizer].isRequested {
+		t.Error("the status has not come after the backlog")
+	}
+}

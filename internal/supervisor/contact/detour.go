@@ -16,6 +16,10 @@ const (
 	// The first detour needs a usual round trip of airTimesPerDetour reports, and each further one twice as many.
 	airTimesPerDetour = 12
 	maxDetours        = 6
+	// Past maxDetourAirTime for a report, a long round trip comes from the collector's own queue, which copies would lengthen.
+	maxDetourAirTime = 15 * time.Millisecond
+	// Nothing is copied while the uplink's backlog exceeds maxDetourUplinkBacklog and half a round trip.
+	maxDetourUplinkBacklog = 100 * time.Millisecond
 	// A detour uses only a collector whose queue holds less than maxDetourBacklog, or a sixth of a round trip.
 	maxDetourBacklog = 40 * time.Millisecond
 	// forwardBytes is what a detour adds to a message.
@@ -24,11 +28,11 @@ const (
 
 // getDetourCount returns through how many neighbours the urgent messages to and from sw are copied.
 func (m *Manager) getDetourCount(sw grid.SwitchIndex) int {
-	airTime := max(reportBytes*m.getCollector(sw).byteTime, 1)
-	if xDetour > 0 && (m.getUplinkBacklog(sw) > max(xBusy, m.Links.UsualRoundTrip(sw)/2) || airTime > 15*time.Millisecond) {
+	airTime, roundTrip := max(reportBytes*m.getCollector(sw).byteTime, 1), m.Links.UsualRoundTrip(sw)
+	if airTime > maxDetourAirTime || m.GetUplinkBacklog(sw) > max(maxDetourUplinkBacklog, roundTrip/2) {
 		return 0
 	}
-	return min(bits.Len64(uint64(m.Links.UsualRoundTrip(sw)/airTime)/airTimesPerDetour), maxDetours)
+	return min(bits.Len64(uint64(roundTrip/airTime)/airTimesPerDetour), maxDetours)
 }
 
 // Detour is a path to a controller: through the uplink of Via, and then through Next unless that is grid.None.

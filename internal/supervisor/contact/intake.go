@@ -29,12 +29,12 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	if c.flags, c.isReceived = 0, false; !link.IsHeard() {
 		return
 	}
-	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getRefreshGap(sw)
+	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getHeartbeatGap(sw)
 	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil || record.Unverified || record.Inferred != nil {
 		m.addUpdate(sw)
 	}
 	c.wasRequested = c.isRequested
-	m.observeReport(sw, flags)
+	m.observeUplink(sw, flags)
 	if link.Flags.Has(fieldlink.FlagWitnessSaved) {
 		c.savedWitness = link.Status.WitnessIndex
 	}

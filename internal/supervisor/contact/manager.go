@@ -81,13 +81,16 @@ type contact struct {
 	priority priority
 	// attemptCount counts the polls or the copies of a command since the last answer.
 	attemptCount int32
+	// burstSize caches getBurstSize, which every status needs.
+	burstSize int32
 	// nextAttemptAt is when the next of them is due, and timerAt is the contact's earliest entry in the timers.
 	nextAttemptAt, timerAt time.Duration
 	silentSince            time.Duration
 	// lastCountedAt is when the last of the first minAttemptCount attempts was sent.
 	lastCountedAt time.Duration
 	// A silent controller is asked often until neededUntil.
-	neededUntil  time.Duration
+	neededUntil time.Duration
+	// requestDueAt is when a requested status is polled for. Until then, a poll has only the priority of a lost heartbeat.
 	requestDueAt time.Duration
 	// savedWitness is the highest log index that the controller has reported as on its disk.
 	savedWitness uint64
@@ -147,15 +150,13 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	m.discardUnprovedCabinet(sw)
 	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
 	*c = contact{sentAt: state.Never, firstAttemptAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
-	m.overdueAt[sw] = m.now + m.getRefreshGap(sw)
+	c.burstSize = m.getBurstSize(sw)
+	m.overdueAt[sw] = m.now + m.getHeartbeatGap(sw)
 	switch {
 	case !m.Model.Switches[sw].Remote:
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
-		if xAnnounce > 0 {
-			m.queueAnswer(sw, priorityOverduePoll)
-		}
-		m.overdueAt[sw] = link.ReceivedAt + m.getRefreshGap(sw)
+		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
 			m.addUpdate(sw)
 			m.markDue(sw)

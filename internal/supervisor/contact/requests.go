@@ -19,8 +19,7 @@ func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrge
 	if !c.isRequested || m.now+delay < c.requestDueAt {
 		c.requestDueAt = m.now + delay
 		m.markDue(sw)
-	}
-	if isUrgent && !c.isUrgent {
+	} else if isUrgent && !c.isUrgent {
 		m.markDue(sw)
 	}
 	c.isRequested, c.isUrgent, c.neededUntil = true, c.isUrgent || isUrgent, max(c.neededUntil, m.now+delay+neededTime)
@@ -90,7 +89,7 @@ func (m *Manager) observeAcceptance(sw grid.SwitchIndex) {
 	if pending.Close {
 		travelTime = m.Model.Switches[sw].GetCloseTime(m.Settings.CloseTime)
 	}
-	c.isAccepted, c.nextAttemptAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)+time.Duration(xCopy)*m.getUplinkBacklog(sw)
+	c.isAccepted, c.nextAttemptAt = true, m.now+travelTime+m.Settings.SenseTime+m.Links.RoundTrip(sw)+m.GetUplinkBacklog(sw)
 	m.markDue(sw)
 }
 
@@ -131,14 +130,12 @@ func (c *contact) getAttemptPriority(now time.Duration, hasCommand bool) priorit
 		return priorityCommand
 	case hasCommand:
 		return priorityCommandRepeat
-	case xPiggy > 0 && (!c.isRequested || now < c.requestDueAt):
+	case !c.isRequested || now < c.requestDueAt:
 		return priorityOverduePoll
 	case c.isUrgent:
 		return priorityUrgentPoll
-	case c.isRequested:
-		return priorityPoll
 	}
-	return priorityOverduePoll
+	return priorityPoll
 }
 
 func encodeCommand(command *statepb.Command, isCancelled bool) fieldlink.Command {

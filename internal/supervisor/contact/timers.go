@@ -34,6 +34,7 @@ func (h timerHeap) getDeadline() time.Duration {
 
 // scheduleContact has the contact of sw serviced at dueAt, or earlier.
 func (m *Manager) scheduleContact(sw grid.SwitchIndex, dueAt time.Duration) {
+	dueAt = max(dueAt, m.now+1) // The timers of this instant have run.
 	if c := &m.contacts[sw]; dueAt < c.timerAt {
 		c.timerAt = dueAt
 		timers := &m.getShard(sw).timers

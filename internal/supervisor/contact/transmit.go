@@ -15,7 +15,8 @@ const (
 	// Typical sizes on the air: of any message, and what a command adds.
 	downlinkBytes = 62
 	commandBytes  = 12
-	// A command or an urgent poll is repeated after half a round trip, or minAttemptInterval if that is longer, plus most of a burst time.
+	// A command or an urgent poll is repeated after half a round trip, or minAttemptInterval if that is longer.
+	// A repeat that needs a reply also waits for the uplink's backlog.
 	minAttemptInterval = 60 * time.Millisecond
 	// A silent controller that is needed is asked every silentAttemptInterval.
 	silentAttemptInterval = 200 * time.Millisecond
@@ -25,16 +26,18 @@ const (
 func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	c, collector, command := &m.contacts[sw], m.getCollector(sw), m.getSendableCommand(sw)
 	isAttemptDue := (command != nil || c.isPolling) && m.now >= c.nextAttemptAt || c.isSilent && c.needsAnswer
-	if p := c.getAttemptPriority(m.now, command != nil); xPiggy > 0 && isAttemptDue && !c.isSilent && !m.Links.Link(sw).NeedsFull && !m.isGrantMissing(sw) && m.getAllowedTime(m.getShard(sw), collector, p) > m.now {
-		isAttemptDue = false
-		m.markDue(sw)
+	if isAttemptDue {
+		if allowedAt := m.getAttemptTime(sw, command != nil); allowedAt > m.now {
+			isAttemptDue = false // An acknowledgement leaves without the poll.
+			m.scheduleContact(sw, allowedAt)
+		}
 	}
 	if !isAttemptDue && !c.needsAnswer {
 		return
 	}
 	s, isFirstCopy := m.getShard(sw), isAttemptDue && command != nil && c.attemptCount == 0 && !c.isAccepted
 	message, byteCount := &s.message, downlinkBytes
-	*message = fieldlink.Downlink{Backlog: m.getUplinkBacklog(sw)}
+	*message = fieldlink.Downlink{Backlog: m.GetUplinkBacklog(sw)}
 	if isAttemptDue && command != nil {
 		message.Command, byteCount = encodeCommand(command, c.cancelledEpoch == command.Epoch), byteCount+commandBytes
 	} else {
@@ -69,15 +72,23 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	}
 }
 
+// getAttemptTime returns when the collector has room for the due poll or command of sw, and for its reply.
+// A poll that restores contact, the base of the reports or a grant does not wait.
+func (m *Manager) getAttemptTime(sw grid.SwitchIndex, hasCommand bool) time.Duration {
+	c := &m.contacts[sw]
+	if c.isSilent || m.Links.Link(sw).NeedsFull || m.isGrantMissing(sw) {
+		return m.now
+	}
+	return m.getAllowedTime(m.getShard(sw), m.getCollector(sw), c.getAttemptPriority(m.now, hasCommand))
+}
+
 // getAttemptDetourCount returns through how many neighbours the poll or the command that was just counted is copied.
 func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int {
-	switch c := &m.contacts[sw]; {
+	switch c, count := &m.contacts[sw], m.getDetourCount(sw); {
 	case c.attemptCount == 1 && (isCommand || c.isUrgent):
-		return m.getDetourCount(sw)
-	case xDetour > 0 && c.attemptCount == 2 && m.getDetourCount(sw) == 0:
-		return 0
-	case xDetour > 0 && c.attemptCount == 3 && m.getDetourCount(sw) == 0:
-		return 1
+		return count
+	case count == 0 && c.attemptCount <= minAttemptCount: // Only the last attempt before silence is worth a copy.
+		return int(c.attemptCount / minAttemptCount)
 	case c.attemptCount%2 == 0:
 		return 1
 	}
@@ -90,28 +101,22 @@ func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 	if c.attemptCount++; c.firstAttemptAt == state.Never {
 		c.firstAttemptAt = m.now
 	}
-	if !isCommand || c.attemptCount != 2 || xCopy == 0 {
-		m.chargeUplink(collector)
-	}
 	if !isCommand {
 		m.getShard(sw).pollCount++
 		collector.polledAt = m.now
 	}
+	if !isCommand || c.attemptCount != 2 { // A controller that holds the command does not answer its second copy.
+		m.chargeUplink(collector)
+	}
 	if !isCommand || c.isSilent {
-		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/xShare))
+		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
-	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.GetBurstTime(sw)*3/4 + m.inputDelay
-	if !isCommand && !c.isUrgent {
-		interval += m.Links.RoundTrip(sw) * 3 / 2
-	}
-	if xCopy > 0 && isCommand {
-		interval = max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay
-		if c.attemptCount > 1 || c.isAccepted {
-			interval += m.getUplinkBacklog(sw) + m.GetBurstTime(sw)/4
-		}
-	}
-	if xEarly > 0 && !isCommand && c.isUrgent {
-		interval = max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay + m.getUplinkBacklog(sw) + m.GetBurstTime(sw)/4
+	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay
+	switch {
+	case !isCommand && !c.isUrgent:
+		interval += m.Links.RoundTrip(sw)*3/2 + m.GetBurstTime(sw)*3/4
+	case !isCommand || c.attemptCount > 1 || c.isAccepted:
+		interval += m.GetUplinkBacklog(sw) + m.GetBurstTime(sw)/4
 	}
 	if c.attemptCount <= minAttemptCount {
 		c.lastCountedAt = m.now
