@@ -45,7 +45,7 @@ func (o *Observer) replaceSighting(sw grid.SwitchIndex, status *fieldlink.Status
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
 	o.putObservation(sw, estimate.Observation{CompleteUntil: status.Time}, false)
 	if status.Closed != o.Draft.IsClosed(sw) {
-		o.setPosition(sw, status.Closed, status.Cause, false)
+		o.setPosition(sw, status.Closed, status.Cause)
 	}
 	o.noteChange(sw)
 }

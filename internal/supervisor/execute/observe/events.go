@@ -172,9 +172,8 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		return
 	}
 	isCommanded := event.Epoch != 0 && event.Epoch == record.Pending.GetEpoch()
-	byOperator := isCommanded && o.isOperatorCommand(record.Pending)
 	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand {
-		o.setPosition(sw, event.Closed, event.Cause, byOperator)
+		o.setPosition(sw, event.Closed, event.Cause)
 	}
 	if event.Closed && record.Inferred != nil {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
@@ -185,15 +184,14 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 	}
 }
 
-func (o *Observer) isOperatorCommand(command *statepb.Command) bool {
-	return o.Draft.ActivePlan(command.GetPlan()).GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR
-}
-
-// setPosition logs a move. A switch that a person has opened is held.
-func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause, byOperator bool) {
+// setPosition logs a move. A switch that a person has opened is held. So is one that an
+// operator has asked to open, even if a grant or protection opened it before the command did.
+func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause) {
+	active, step := o.Draft.FindStep(sw)
+	isOpenRequested := active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR && !step.Close
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Tripped = isClosed, !isClosed && cause == switchio.CauseProtection
-		record.HeldByOperator = !isClosed && byOperator
+		record.HeldByOperator = !isClosed && (isOpenRequested || record.HeldByOperator)
 		record.Held = record.HeldByOperator || !isClosed && cause == switchio.CauseManual
 	})
 	if o.Draft.Switch(sw).Held {

@@ -90,7 +90,7 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 		}
 	}
 	if isClosed != previous.Closed {
-		o.setPosition(sw, isClosed, cause, o.isOperatorCommand(previous.Pending))
+		o.setPosition(sw, isClosed, cause)
 	}
 	o.putSighting(sw, &statepb.Sighting{StayedOpen: inference.HasStayedOpen})
 	command := previous.Pending
@@ -117,7 +117,7 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 // MarkPosition records where a crew has left a switch that has no controller.
 func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
-		o.setPosition(sw, isClosed, switchio.CauseManual, false)
+		o.setPosition(sw, isClosed, switchio.CauseManual)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 		o.ReissueGrants(sw)
 		o.deriveSupply()
