@@ -22,6 +22,8 @@ type conversion struct {
 	base, next *grid.Model
 	current    *state.State
 	index      uint64
+	// hasNewController is set by convertSwitches.
+	hasNewController bool
 }
 
 // Convert translates current, whose model must be Base, for the log entry at index.
@@ -74,7 +76,7 @@ func (c *conversion) convertSwitches() {
 			c.convertEvents(earlier, grid.SwitchIndex(i), record)
 		default:
 			// If it turns out to be open against its normal position, a crew left it so.
-			record.Unverified, record.Held = true, !device.NormallyOpen
+			record.Unverified, record.Held, c.hasNewController = true, !device.NormallyOpen, true
 			c.addNote("switch %q is in doubt until its controller reports; run `fenmark admin provision` for its key", device.ID)
 		}
 		record.Index = int32(i)
@@ -104,7 +106,9 @@ func (c *conversion) convertModes() {
 			policy.SubstationModes[later] = mode
 		}
 	}
-	policy.UnprovedFrom = 0 // A new switch is unverified whatever the log holds.
+	if c.hasNewController {
+		policy.UnprovedFrom = 0 // Its switch is unverified whatever the log holds.
+	}
 	c.Entry.Policy = policy
 	for i := range c.next.Feeders {
 		feeder, record := &c.next.Feeders[i], &statepb.Feeder{}

@@ -207,6 +207,14 @@ func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	expectEqual(t, "the finished plan's steps", next.Snapshot().Plans[0].Steps, []*statepb.Step{{Switch: int32(next.Model.SwitchByID["tie"])}})
 }
 
+func TestOnlyNewControllerVoidsProofByCompleteLog(t *testing.T) {
+	initial := buildState(t, &statepb.Entry{Policy: &statepb.Policy{SubstationModes: []int32{0, 0}, UnprovedFrom: 7}})
+	reversed, _ := convert(t, initial, reverseOrder)
+	expectEqual(t, "unproved_from after a reordering", reversed.Policy().UnprovedFrom, uint64(7))
+	split, _ := convert(t, initial, splitSegmentB)
+	expectEqual(t, "unproved_from with a new switch", split.Policy().UnprovedFrom, uint64(0))
+}
+
 func TestAddressesAreNeverReused(t *testing.T) {
 	removed, _ := convert(t, buildState(t, &statepb.Entry{}), replaceWithLine("s2"), reverseOrder)
 	expectEqual(t, "the switch at the removed address", removed.Model.FindSwitchAt(switchS2), grid.SwitchIndex(grid.None))
