@@ -167,14 +167,15 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		return err
 	}
 	contactAt, sampledAfter := t.dateStatus(now, &report.Status)
+	advanced := state.Never
 	switch {
 	case report.Cabinet == link.Status.Cabinet:
 		if !report.IsAfter(&link.Status) {
 			return ErrStale
 		}
 		// The earlier bound, advanced on the cabinet clock, keeps the benefit of the fastest stamp.
-		if advanced := link.SampledAfter + Shorten(report.Time-link.Status.Time); link.SampledAfter != state.Never && advanced <= now {
-			sampledAfter = max(sampledAfter, advanced)
+		if link.SampledAfter != state.Never {
+			advanced = link.SampledAfter + Shorten(report.Time-link.Status.Time)
 		}
 		link.clockBound = max(link.GetClockBound(now), report.Time)
 	case link.IsHeard() && sampledAfter <= link.ReceivedAt: // It may be a replay from replaced electronics.
@@ -184,18 +185,29 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		t.DiscardLink(sw)
 		link.clockBound = report.Time
 	}
+	t.storeReport(now, sw, report)
+	link.ContactAt, contactAt = link.checkDate(link.ContactAt, link.ContactTime), link.checkDate(contactAt, report.ContactTime)
 	if contactAt > link.ContactAt {
 		link.ContactAt, link.ContactTime = contactAt, report.ContactTime
 	}
+	sampledBy := report.Time + time.Millisecond // The field link truncates it.
+	link.SampledAfter = max(link.checkDate(sampledAfter, sampledBy), link.checkDate(advanced, sampledBy))
 	if contactAt != state.Never {
 		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - contactAt - (report.Time - report.ContactTime))
 	}
 	if report.Flags.Has(fieldlink.FlagProbeGap) {
 		t.bandwidths[t.model.Switches[sw].Substation].addSample(report.ProbeGap)
 	}
-	t.storeReport(now, sw, report)
-	link.SampledAfter = sampledAfter
 	return nil
+}
+
+// checkDate takes a local time that should precede cabinetTime. It returns state.Never instead if that time is in the future, or if
+// the cabinet clock had passed cabinetTime by then. After an unnoticed stop of the local clock, another replica's stamp can translate to either.
+func (l *Link) checkDate(local, cabinetTime time.Duration) time.Duration {
+	if local == state.Never || local > l.ReceivedAt || l.GetClockBound(local) > cabinetTime {
+		return state.Never
+	}
+	return local
 }
 
 // dateStatus returns lower bounds on the local times at which the echoed stamp was sent, and at which the

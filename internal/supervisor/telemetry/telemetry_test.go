@@ -141,6 +141,18 @@ func TestOnlyAValidEchoProvesFreshness(t *testing.T) {
 	}
 }
 
+func TestStampThatContradictsTheCabinetClockProvesNothing(t *testing.T) {
+	table := newTestTable(t)
+	firstErr := recordFull(table, 10*time.Second, fieldlink.Status{Cabinet: 1, Boot: 7, Time: time.Minute})
+	// The cabinet clock had passed 63 s by the time of this stamp, which it claims to have received by 61 s.
+	err := recordFull(table, 14*time.Second, fieldlink.Status{
+		Cabinet: 1, Boot: 7, Time: 61 * time.Second, ContactTime: 61 * time.Second, Clock: localClock, Stamp: 13500 * time.Millisecond,
+	})
+	if link := table.Link(0); errors.Join(firstErr, err) != nil || link.ContactAt != state.Never || link.SampledAfter != state.Never {
+		t.Errorf("errors %v and %v, ContactAt %v and SampledAfter %v, expected no error and no date", firstErr, err, link.ContactAt, link.SampledAfter)
+	}
+}
+
 func TestTimeBoundsHoldAndStayTightUnderDrift(t *testing.T) {
 	const lengthMS, maxDelayMS, maxFinalSlack = 60_000, 400, 120 * time.Millisecond
 	for seed := range uint64(50) {

@@ -113,8 +113,7 @@ func (t *Term) IsLogged(sw grid.SwitchIndex) bool {
 // a stamp of this term, and that it had reached some time by the local time arrivedBy.
 func (t *Term) AppendStatusAnchors(anchors []estimate.Anchor, sw grid.SwitchIndex, arrivedBy time.Duration) []estimate.Anchor {
 	link := t.Links.Link(sw)
-	// After an unnoticed stop of the local clock, another replica's stamp can translate to a time after its arrival. That would prove every order.
-	if anchors = slices.Grow(anchors, 2); link.ContactAt >= t.steadySince && link.GetClockBound(link.ContactAt) <= link.ContactTime {
+	if anchors = slices.Grow(anchors, 2); link.ContactAt >= t.steadySince {
 		anchors = append(anchors, estimate.Anchor{LogTime: t.Draft.LogTime(link.ContactAt), CabinetTime: link.ContactTime})
 	}
 	arrivedBy = max(arrivedBy, t.steadySince)
