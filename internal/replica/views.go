@@ -52,8 +52,7 @@ func RefuseAsStale(index int) *fenmarkv1.Refusal {
 
 // LinkSample is the condition of one controller's radio link.
 type LinkSample struct {
-	// UplinkAge is the time since its last status, and DownlinkAge the age of the
-	// newest message that it has received. Neither exceeds this replica's uptime.
+	// UplinkAge and DownlinkAge are the results of supervisor.GetLinkAges.
 	UplinkAge, DownlinkAge time.Duration
 	// RoundTrip and Heartbeat are those of its collector.
 	RoundTrip, Heartbeat time.Duration
@@ -66,7 +65,7 @@ func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples
 	links := r.supervisor.Links
 	for i := range samples {
 		sw := first + grid.SwitchIndex(i)
-		link := links.Link(sw)
-		samples[i] = LinkSample{now - max(link.ReceivedAt, r.bootedAt), now - max(link.ContactAt, r.bootedAt), links.RoundTrip(sw), r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw)}
+		uplinkAge, downlinkAge := r.supervisor.GetLinkAges(now, sw)
+		samples[i] = LinkSample{uplinkAge, downlinkAge, links.RoundTrip(sw), r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw)}
 	}
 }

@@ -11,10 +11,13 @@ import (
 )
 
 func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice.Advisor {
-	return advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool {
-		link := s.Links.Link(sw)
-		return advice.IsSilent(now-link.ReceivedAt, now-link.ContactAt, s.GetHeartbeat(sw))
-	})
+	return advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
+}
+
+// isSilent reports that operators are shown the controller of sw as silent.
+func (s *Supervisor) isSilent(now time.Duration, sw grid.SwitchIndex) bool {
+	uplinkAge, downlinkAge := s.GetLinkAges(now, sw)
+	return advice.IsSilent(uplinkAge, downlinkAge, s.GetHeartbeat(sw))
 }
 
 // explainSegment returns why a dead segment is dead. On a follower, Cause may be empty.

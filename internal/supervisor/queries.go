@@ -169,7 +169,7 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 			for sw := grid.SwitchIndex(start); int(sw) < end; sw++ {
 				if link := s.Links.Link(sw); switches[sw].Remote {
 					count.controllers++
-					if !advice.IsSilent(now-link.ReceivedAt, now-max(link.ContactAt, 0), s.GetHeartbeat(sw)) {
+					if link.IsHeard() && !s.isSilent(now, sw) {
 						count.heard++
 					}
 					if link.Status.GrantVersion >= contact.GetGrantVersion(s.Committed, sw) {

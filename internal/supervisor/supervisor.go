@@ -51,6 +51,8 @@ type Supervisor struct {
 	config Config
 	tools  []*term.Tools
 	grants grantCount
+	// startedAt is the local time of this boot.
+	startedAt time.Duration
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel migrate.Version
 	// lastChangeIndex is the index of the last entry with records, or 0 if a snapshot hides it.
@@ -70,7 +72,7 @@ type Supervisor struct {
 func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
-		config: config, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{},
+		config: config, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
 		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
 }
@@ -160,4 +162,11 @@ func PrepareRestore(data []byte) ([]byte, error) {
 // GetHeartbeat returns the heartbeat period of the controller of sw.
 func (s *Supervisor) GetHeartbeat(sw grid.SwitchIndex) time.Duration {
 	return s.Links.GetHeartbeat(sw, s.config.Settings.CollectorKbitS)
+}
+
+// GetLinkAges returns the time since the last status of sw, and the age of the newest
+// message that its controller has received. Neither exceeds this replica's uptime.
+func (s *Supervisor) GetLinkAges(now time.Duration, sw grid.SwitchIndex) (uplinkAge, downlinkAge time.Duration) {
+	link := s.Links.Link(sw)
+	return now - max(link.ReceivedAt, s.startedAt), now - max(link.ContactAt, s.startedAt)
 }
