@@ -34,6 +34,8 @@ type fieldCheck struct {
 	inactiveAt time.Duration
 	// ownScore is the highest score of this replica's link at the last review.
 	ownScore int
+	// hasRecoveringLink means that, at the last review, a link that counts as impaired had begun to work again.
+	hasRecoveringLink bool
 	// unansweredCount datagrams have asked for a reply since the last one came. The count reached minUnansweredCount at unansweredSince.
 	unansweredCount int
 	unansweredSince time.Duration
@@ -67,7 +69,7 @@ func (c *fieldCheck) getReplyTimeout() time.Duration { return 2 * c.roundTrip }
 
 func (c *fieldCheck) getPace() probePace {
 	overdue := c.now - max(c.unansweredSince+c.getReplyTimeout(), c.inactiveAt)
-	if c.ownScore >= linkscore.Suspect || c.unansweredCount >= minUnansweredCount && overdue > 0 && overdue < maxSuspectTime {
+	if c.ownScore >= linkscore.Suspect || c.hasRecoveringLink || c.unansweredCount >= minUnansweredCount && overdue > 0 && overdue < maxSuspectTime {
 		return suspectPace
 	}
 	return routinePace
@@ -104,6 +106,7 @@ func (c *fieldCheck) runChecks() {
 
 func (c *fieldCheck) reviewLinks() {
 	overdueAt := c.now - c.getReplyTimeout()
+	c.hasRecoveringLink = false
 	for replica := range c.config.Count {
 		if replica != c.config.Index {
 			c.judgeLink(replica, overdueAt-followerAllowance)
@@ -120,20 +123,24 @@ func (c *fieldCheck) reviewLinks() {
 
 // judgeLink updates the verdict on the link of replica. It returns its highest score, and the reachable peer that gives it.
 func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, best int) {
-	isSound, peers := false, c.relay.getReachableMask()&^(1<<replica)
+	recovery, peers := 0, c.relay.getReachableMask()&^(1<<replica)
 	for peer := range c.config.Count {
 		if peers&(1<<peer) == 0 || c.health.peers[peer].GetDiskFull() {
 			continue
 		}
-		isSound = isSound || c.history.IsLinkSound(replica, peer, c.now-c.getReplyTimeout()-followerAllowance)
+		recovery = max(recovery, c.history.ScoreRecovery(replica, peer, c.now-c.getReplyTimeout()-followerAllowance))
 		if score := c.history.ScoreLink(replica, peer, overdueAt); score > highest {
 			highest, best = score, peer
 		}
 	}
-	if highest >= linkscore.Impaired {
-		c.health.setImpairedLinks(c.health.impairedLinks | 1<<replica)
-	} else if isSound && highest < linkscore.Suspect {
-		c.health.setImpairedLinks(c.health.impairedLinks &^ (1 << replica))
+	switch impaired := c.health.impairedLinks; {
+	case highest >= linkscore.Impaired:
+		c.health.setImpairedLinks(impaired | 1<<replica)
+	case highest >= linkscore.Suspect:
+	case recovery == linkscore.Sound:
+		c.health.setImpairedLinks(impaired &^ (1 << replica))
+	case recovery >= linkscore.Suspect && impaired&(1<<replica) != 0:
+		c.hasRecoveringLink = true
 	}
 	return highest, best
 }

@@ -20,8 +20,8 @@ const (
 	Suspect = 8
 	// Impaired is the score that decides against a link. It takes at least 24 probes.
 	Impaired = 48
-	// sound is the sum that clears a link. ScoreLink stops well before it, so the earlier failures cannot count again.
-	sound = -Impaired * 3 / 2
+	// Sound is the score in favour of a link that clears it. ScoreLink stops well before it, so the earlier failures cannot count again.
+	Sound = Impaired * 3 / 2
 	// capacity is the number of probes kept.
 	capacity = 256
 )
@@ -77,13 +77,14 @@ func (h History) ScoreLink(replica, peer int, overdueAt time.Duration) (score in
 	return score
 }
 
-// IsLinkSound reports that the newest probes sent by overdueAt sum to the sound limit.
-func (h History) IsLinkSound(replica, peer int, overdueAt time.Duration) bool {
-	sum := 0
-	for i := len(h) - 1; i >= 0 && sum > sound && sum < Suspect; i-- {
+// ScoreRecovery returns the score in favour of the link of replica, up to Sound: the lowest sum, negated, of the
+// newest probes sent by overdueAt. It stops at a run of failures.
+func (h History) ScoreRecovery(replica, peer int, overdueAt time.Duration) (score int) {
+	for i, sum := len(h)-1, 0; i >= 0 && score < Sound && sum < Suspect; i-- {
 		if h[i].SentAt <= overdueAt {
 			sum += h[i].getWeight(replica, peer)
+			score = max(score, -sum)
 		}
 	}
-	return sum <= sound
+	return min(score, Sound)
 }

@@ -66,13 +66,13 @@ func TestRepairedLinkBecomesSound(t *testing.T) {
 	for range capacity {
 		history.AddProbe(Probe{Polled: 0b11, Answered: 0b10})
 	}
-	for range -sound {
-		if history.IsLinkSound(0, 1, 0) {
+	for range Sound {
+		if history.ScoreRecovery(0, 1, 0) == Sound {
 			t.Fatal("the link is sound too early")
 		}
 		history.AddProbe(Probe{Polled: 0b11, Answered: 0b11})
 	}
-	if !history.IsLinkSound(0, 1, 0) {
+	if history.ScoreRecovery(0, 1, 0) != Sound {
 		t.Error("the link is not sound")
 	}
 	for range 5 {
