@@ -29,6 +29,21 @@ func (b clockBound) getReading(now time.Duration) time.Duration {
 	return b.reading + time.Duration(float64(now-b.at)*(1-maxClockDrift))
 }
 
+// clockGap is the latest rejoin after which the bounds may rest only on replicas that were suspended together.
+// Messages spread its number, which rises with each one.
+type clockGap struct {
+	number  uint64
+	heardAt time.Duration
+}
+
+// reportClockGap follows a rejoin that no recovered majority proved. Such a majority would have
+// included a running clock. So does any other peer, if a minority is a single replica.
+func (n *Node) reportClockGap() {
+	if n.config.Count-n.getQuorum() > 1 {
+		n.clockGap = clockGap{max(n.clockGap.number, n.log.term) + 1, n.now}
+	}
+}
+
 // mergeClocks follows mergeVectors. It takes the bounds that refer to the replicas' current boots.
 func (n *Node) mergeClocks(from int, envelope *replicationpb.Envelope) {
 	getReading := func(replica int) time.Duration {
@@ -44,6 +59,9 @@ func (n *Node) mergeClocks(from int, envelope *replicationpb.Envelope) {
 		if bound, reading := &n.peers[replica].clock, getReading(replica); reading > 0 {
 			*bound = clockBound{max(reading, bound.getReading(n.now)), n.now, min(cmp.Or(bound.since, never), time.Duration(envelope.ClocksSince[replica]))}
 		}
+	}
+	if envelope.ClockGap > n.clockGap.number {
+		n.clockGap = clockGap{envelope.ClockGap, n.now}
 	}
 	n.peers[from].checksClockSince = n.now
 	if getReading(n.config.Index) > 0 {
@@ -62,7 +80,7 @@ func (n *Node) getClockCheckedSince(stamp time.Duration) time.Duration {
 			since = min(since, p.checksClockSince)
 		}
 	}
-	return since
+	return max(since, n.clockGap.heardAt)
 }
 
 // advanceClock leaves the bounds on other clocks as they are. Some may date from after

@@ -58,6 +58,8 @@ type replica struct {
 	// update is being written, until savedAt. saveTime is the duration of each write.
 	update            *replication.Update
 	savedAt, saveTime time.Duration
+	// delay is added to each message between this replica and another.
+	delay time.Duration
 }
 
 func (r *replica) getDeadline() time.Duration {
@@ -218,7 +220,7 @@ func (c *cluster) flushReplica(index int) {
 		c.messageHash = crc64.Update(c.messageHash+uint64(c.now), hashTable, message.Data)
 		// A packet may be lost, or sent more than once.
 		for isSent := c.random.Float64() >= c.lossRate; isSent && !c.isBlocked[index][message.To]; isSent = c.random.Float64() < c.lossRate {
-			c.enqueuePacket(packet{c.now + 1 + time.Duration(c.random.Int64N(int64(c.maxDelay))), index, message.To, message.Data})
+			c.enqueuePacket(packet{c.now + max(r.delay, c.replicas[message.To].delay) + 1 + time.Duration(c.random.Int64N(int64(c.maxDelay))), index, message.To, message.Data})
 		}
 	}
 	c.checkStatus(index)

@@ -21,6 +21,8 @@ const (
 	electionStagger = 40 * time.Millisecond
 	// leaderLease is how long after a leader's message a follower ignores pre-votes.
 	leaderLease = 130 * time.Millisecond
+	// maxRoundTrip is the longest round trip between replicas that an election allows for with no backoff.
+	maxRoundTrip = 250 * time.Millisecond
 	// voteSyncCount covers the running write, the vote's own, and a margin.
 	voteSyncCount = 3
 	// maxVoteDelay bounds the time for which slow disks postpone the next campaign.
@@ -59,12 +61,14 @@ type election struct {
 	decidedTerm uint64
 	// campaignTerm is the last term in which this replica sent or received a request for a vote.
 	campaignTerm uint64
+	// rivalTerm is the last term with a candidate that has precedence over this replica.
+	rivalTerm uint64
 	// ledTerm is the last term in which this boot was leader.
 	ledTerm       uint64
 	leaderHeardAt time.Duration
 	termStartedAt time.Duration
-	// saveSeenAt is when a voter last announced a write, or this replica finished one. saveNoticeAt is when this replica last announced one.
-	saveSeenAt, saveNoticeAt time.Duration
+	// saveSeenAt is when a voter last announced a write, or this replica finished one. noticeAt is when this replica last sent a notice.
+	saveSeenAt, noticeAt time.Duration
 	// shortTermCount counts recent short terms, as of shortTermAt.
 	shortTermCount int
 	shortTermAt    time.Duration
@@ -160,8 +164,10 @@ func (n *Node) runElectionTimer() {
 		// This process stalled. The leader's messages may still be queued, or the
 		// leader may have stalled with it.
 		e.deadline, e.isExtended = n.now+min(stallFactor*lateness, 2*heartbeatInterval), true
-	case n.now < n.getVotesDeadline():
-		n.resetElectionTimer()
+	case n.now < n.getRetryTime():
+		if n.resetElectionTimer(); e.rivalTerm != n.log.term {
+			e.deadline = min(e.deadline, n.getRetryTime())
+		}
 	default:
 		n.status.Leader = -1
 		n.resetElectionTimer()
@@ -177,6 +183,28 @@ func (n *Node) runElectionTimer() {
 // isElectionOpen reports that the term has a candidate and no known leader. A term that a recovery skipped to has neither.
 func (n *Node) isElectionOpen() bool {
 	return n.election.campaignTerm == n.log.term && n.election.decidedTerm != n.log.term
+}
+
+// observeCandidate takes a request for a vote in term. Of the candidates of one term, the lowest index has precedence.
+func (n *Node) observeCandidate(from int, term uint64) {
+	e := &n.election
+	if term > n.log.term || term == n.log.term && (e.role != raft.StateCandidate || from < n.config.Index) {
+		e.rivalTerm = term
+	}
+	e.campaignTerm = max(e.campaignTerm, term)
+}
+
+// getRetryTime returns the earliest time for a campaign that replaces an open election. The candidate with precedence
+// waits for its votes. Every other replica also waits for that candidate's next pre-vote and vote, so a split vote does not repeat.
+func (n *Node) getRetryTime() time.Duration {
+	if !n.isElectionOpen() {
+		return longAgo
+	}
+	retryAt := max(n.getVotesDeadline(), n.election.termStartedAt+maxRoundTrip)
+	if n.election.rivalTerm == n.log.term {
+		retryAt += 2 * maxRoundTrip
+	}
+	return retryAt
 }
 
 // getVotesDeadline returns until when the votes of a term with no leader yet may still be waiting
@@ -203,24 +231,21 @@ func (n *Node) getVotesDeadline() time.Duration {
 	return min(deadline, max(e.termStartedAt, e.saveSeenAt)+saveNoticeTimeout*n.getTimeoutScale())
 }
 
-// getSaveNoticeDeadline returns when to tell the peers that a write is still running in a term with no leader yet.
-func (n *Node) getSaveNoticeDeadline() time.Duration {
-	if n.disk.running == nil || !n.recovery.hasJoined || !n.isElectionOpen() {
+// getNoticeDeadline returns when to tell the peers about this replica's disk, in a term with no leader yet.
+// Fast disks are announced too, or a voter that hears only a slow one would wait for it needlessly.
+func (n *Node) getNoticeDeadline() time.Duration {
+	if !n.recovery.hasJoined || !n.isElectionOpen() {
 		return never
 	}
-	return max(n.disk.running.startedAt, n.election.saveNoticeAt) + heartbeatInterval
+	return max(n.election.termStartedAt, n.election.noticeAt) + heartbeatInterval
 }
 
-func (n *Node) sendSaveNotices() {
-	if n.now < n.getSaveNoticeDeadline() {
+func (n *Node) sendNotices() {
+	if n.now < n.getNoticeDeadline() {
 		return
 	}
-	n.election.saveNoticeAt = n.now
-	for replica := range n.peers {
-		if replica != n.config.Index {
-			n.sendEnvelope(replica, &replicationpb.Envelope{Saving: true})
-		}
-	}
+	n.election.noticeAt = n.now
+	n.broadcastEnvelope(&replicationpb.Envelope{Saving: n.disk.running != nil})
 }
 
 // sendHeartbeats is the leader's timer. It steps down when a majority is silent.

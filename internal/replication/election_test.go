@@ -178,6 +178,45 @@ func TestElectionWaitsForASlowVoterThatItNeeds(t *testing.T) {
 	})
 }
 
+func TestVotersDoNotWaitForASlowDiskThatNoMajorityNeeds(t *testing.T) {
+	runStory(t, 5, func(c *cluster, order []int) {
+		c.setSaveTime(order[4:], 3*time.Second)
+		c.commitEntries(5, time.Second)
+		c.runFor(4 * time.Second)
+		term := c.getStatus(order[0]).Term
+		c.crashReplica(order[0])
+		c.waitUntil("a candidate", time.Second, func() bool { return c.getStatus(order[1]).Term > term })
+		c.blockLinks(order[1], false, true) // The votes are lost.
+		c.runFor(20 * millisecond)
+		c.healLinks()
+		c.commitEntries(1, time.Second)
+	})
+}
+
+func TestSplitVoteOnSlowLinksDoesNotRepeat(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		runStory(t, replicaCount, func(c *cluster, order []int) {
+			for position, index := range order {
+				if c.replicas[index].delay = 100 * millisecond; position < replicaCount/2 {
+					c.crashReplica(index)
+				}
+			}
+			c.waitUntil("a new leader", 1500*millisecond, func() bool { return c.findLeader() >= 0 })
+		})
+	}
+}
+
+func TestDistantSuccessorWinsItsTransfer(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		c.maxDelay, c.replicas[order[2]].delay = 1, 100*millisecond
+		c.runFor(time.Second + time.Duration(c.random.Int64N(int64(50*millisecond))))
+		if !c.replicas[order[0]].node.TransferLeadership(order[2]) {
+			failf("TransferLeadership returned false")
+		}
+		c.waitUntil("the successor", 600*millisecond, func() bool { return c.findLeader() == order[2] })
+	})
+}
+
 func TestNothingCommitsBeforeAMajorityHasSaved(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		c.setSaveTime(order[:2], time.Hour)

@@ -132,6 +132,7 @@ type Node struct {
 	disk     diskState
 	latency  latencyTracker
 	proofs   proofState
+	clockGap clockGap
 	// divergence caches the result of findIrreplaceable while the leader contradicts the log.
 	divergence *replicationpb.Divergence
 	nextIndex  uint64
@@ -277,7 +278,7 @@ func (n *Node) advance() error {
 	}
 	n.finishTransfer()
 	n.runElectionTimer()
-	n.sendSaveNotices()
+	n.sendNotices()
 	n.sendProofRequest()
 	if err := n.drainReady(); err != nil {
 		return err
@@ -296,7 +297,7 @@ func (n *Node) NextDeadline() time.Duration {
 	case n.hasInput:
 		return n.now
 	case n.recovery.hasJoined && !n.status.DiskFull:
-		return min(deadline, n.election.deadline, n.proofs.getDeadline(), n.getSaveNoticeDeadline())
+		return min(deadline, n.election.deadline, n.proofs.getDeadline(), n.getNoticeDeadline())
 	}
 	return deadline
 }

@@ -124,11 +124,7 @@ func (n *Node) advanceRecovery() {
 	}
 	if n.now >= r.probeAt {
 		r.probeAt = n.now + probeInterval
-		for replica := range n.peers {
-			if replica != n.config.Index {
-				n.sendEnvelope(replica, &replicationpb.Envelope{Probe: true})
-			}
-		}
+		n.broadcastEnvelope(&replicationpb.Envelope{Probe: true})
 	}
 	r.deadline = r.probeAt
 }
@@ -161,17 +157,18 @@ func (n *Node) evaluateReports() {
 		// The group has run before, and this store may be an early copy of one that took part.
 		r.isFirstStart = false
 	}
-	// If every replica has its data, and at most a minority of disks is old, the longest log holds every committed entry.
-	isGroupIntact := !r.isLost && counts.intact+1 == n.config.Count && counts.intact >= n.getQuorum()
+	// If every replica has reported, and at most a minority of disks is lost or old, the longest log holds every committed entry.
+	isGroupComplete := !r.isLost && counts.all+1 == n.config.Count && counts.all >= n.getQuorum() && counts.intact+1 >= n.getQuorum()
 	switch {
 	case counts.trusted > n.config.Count-n.getQuorum():
 		// Every quorum that included this replica also includes a trusted reporter.
 		n.joinGroup("recovery_proved", n.now)
+		return
 	case r.isFirstStart && counts.intact+1 >= n.getQuorum():
 		n.joinGroup("first_start", n.now)
-	case isGroupIntact && n.areWitnessesCovered():
+	case isGroupComplete && counts.intact == counts.all && n.areWitnessesCovered():
 		n.joinGroup("recovery_of_all", n.now)
-	case isGroupIntact && r.witnessPhase == witnessesCollecting && n.now >= r.witnessDeadline:
+	case isGroupComplete && r.witnessPhase == witnessesCollecting && n.now >= r.witnessDeadline:
 		n.joinGroup("recovery_unwitnessed", never)
 	case hasWitnesses && !r.isLost && counts.all+1 >= n.getQuorum():
 		n.joinGroup("recovery_unproved", never)
@@ -180,7 +177,10 @@ func (n *Node) evaluateReports() {
 		r.isVoteNeeded = true
 		n.joinGroup("recovery_from_minority", never)
 		n.status.DiscardedIndex = max(n.status.DiscardedIndex, r.floor.index+1) // The lost disks may have held more.
+	default:
+		return
 	}
+	n.reportClockGap()
 }
 
 // areWitnessesCovered reports that the first witnesses have come, and that the longest log reaches them.
@@ -208,9 +208,13 @@ func (n *Node) summarizeReports() (term uint64, longest, committed position) {
 	return term, longest, committed
 }
 
-// A random gap of up to maxUnprovedTermGap keeps an unproved group from reusing a term that it has forgotten.
-// A controller's witness of that term would then pass for one of the new history.
-const maxUnprovedTermGap = 1 << 20
+// An unproved replica skips a random number of terms, from minUnprovedTermGap up to maxUnprovedTermGap.
+const (
+	// minUnprovedTermGap exceeds the number of entries that the group may have forgotten, so the sum of term and index still rises.
+	minUnprovedTermGap = 1 << 19
+	// The randomness keeps the group from reusing a forgotten term. A controller's witness of it would pass for one of the new history.
+	maxUnprovedTermGap = 1 << 20
+)
 
 // joinGroup adopts the bounds that the reports and witnesses give.
 func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
@@ -218,7 +222,7 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	var term uint64
 	term, r.floor, r.committed = n.summarizeReports()
 	if provedFrom == never {
-		term = max(term, n.log.term) + 1 + n.random.Uint64N(maxUnprovedTermGap)
+		term = max(term, n.log.term) + minUnprovedTermGap + n.random.Uint64N(maxUnprovedTermGap-minUnprovedTermGap)
 	}
 	// The replica may have voted in any term up to this one. Recording a vote for
 	// itself prevents a second vote, and the term fences earlier leaders.

@@ -146,6 +146,17 @@ func TestAllReplicasResumeUnprovedWithNoController(t *testing.T) {
 	})
 }
 
+func TestAllReplicasResumeWithNoControllerAndAMinorityOfEmptyDisks(t *testing.T) {
+	runStory(t, 5, func(c *cluster, order []int) {
+		c.areControllersDown = true
+		c.crashAll()
+		c.replicas[order[0]].store, c.replicas[order[1]].store = memstore.New(), memstore.New()
+		c.startAll()
+		c.commitEntries(1, 2*time.Second)
+		c.requireCounter(order[2], "recovery_unwitnessed")
+	})
+}
+
 func TestBareMajorityNeedsOneController(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		c.areControllersDown = true

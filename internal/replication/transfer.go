@@ -4,6 +4,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"fenmark.example/fenmark/internal/replication/replicationpb"
 )
 
 // TransferLeadership has the next Flush make successor campaign, and this leader step down. It
@@ -17,17 +19,23 @@ func (n *Node) TransferLeadership(successor int) bool {
 	return true
 }
 
-// finishTransfer follows the last entries with the order to campaign. Unlike Raft's own transfer, it does not
+// finishTransfer follows the last entries with the order to campaign, which every follower gets. Unlike Raft's own transfer, it does not
 // wait for the successor's disk. If an entry is lost on the way, an ordinary election follows.
 func (n *Node) finishTransfer() {
 	e := &n.election
 	if e.successor != raft.None && e.role == raft.StateLeader {
 		n.counters["leadership_transferred"]++
-		n.deliverRaftMessage(&raftpb.Message{
-			Type: raftpb.MsgTimeoutNow.Enum(), From: new(toRaftID(n.config.Index)), To: new(e.successor), Term: new(n.log.term),
-		})
+		order := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(toRaftID(n.config.Index)), To: new(e.successor), Term: new(n.log.term)}
+		n.broadcastEnvelope(&replicationpb.Envelope{Raft: marshalRaftMessage(order)})
 		n.restartRaft()
-		e.deadline += electionTimeout
+		n.awaitSuccessor()
 	}
 	e.successor = raft.None
+}
+
+// awaitSuccessor postpones this replica's campaign, so that a distant successor does not lose to a close follower.
+func (n *Node) awaitSuccessor() {
+	if n.election.role != raft.StateLeader {
+		n.election.deadline += maxRoundTrip
+	}
 }

@@ -87,7 +87,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 			return
 		}
 		if kind == raftpb.MsgVote {
-			n.election.campaignTerm = max(n.election.campaignTerm, message.GetTerm())
+			n.observeCandidate(from, message.GetTerm())
 		}
 		if !n.mayVoteFor(position{message.GetLogTerm(), message.GetIndex()}) {
 			n.counters["vote_withheld"]++
@@ -98,6 +98,10 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 			sender.vote = grantedVote{term: message.GetTerm(), isProved: !envelope.Unproved}
 		}
 	case raftpb.MsgTimeoutNow:
+		if message.GetTo() != toRaftID(n.config.Index) {
+			n.awaitSuccessor()
+			return
+		}
 		if !n.mayVoteFor(n.log.getLast()) {
 			return
 		}
@@ -138,11 +142,24 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 		n.counters["snapshot_sent"]++
 		follower.snapshotDeadline = n.now + snapshotTimeout + time.Duration(len(message.GetSnapshot().GetData()))*snapshotTimeoutPerByte
 	}
-	var err error
-	if envelope.Raft, err = proto.Marshal(message); err != nil {
+	envelope.Raft = marshalRaftMessage(message)
+	return n.encodeEnvelope(to, &envelope)
+}
+
+func marshalRaftMessage(message *raftpb.Message) []byte {
+	data, err := proto.Marshal(message)
+	if err != nil {
 		panic(fmt.Sprintf("marshal %v: %v", message.GetType(), err))
 	}
-	return n.encodeEnvelope(to, &envelope)
+	return data
+}
+
+func (n *Node) broadcastEnvelope(envelope *replicationpb.Envelope) {
+	for replica := range n.peers {
+		if replica != n.config.Index {
+			n.sendEnvelope(replica, envelope)
+		}
+	}
 }
 
 func (n *Node) sendEnvelope(to int, envelope *replicationpb.Envelope) {
@@ -159,7 +176,7 @@ func (n *Node) encodeEnvelope(to int, envelope *replicationpb.Envelope) Message 
 		s.Clocks, s.ClocksSince = append(s.Clocks, int64(p.clock.getReading(n.now))), append(s.ClocksSince, int64(p.clock.since))
 	}
 	envelope.Incarnations, envelope.WriteCounts, envelope.Clocks, envelope.ClocksSince = s.Incarnations, s.WriteCounts, s.Clocks, s.ClocksSince
-	envelope.DiscardedIndex, envelope.SyncTime = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now))
+	envelope.DiscardedIndex, envelope.SyncTime, envelope.ClockGap = n.status.DiscardedIndex, int64(n.disk.getSyncTime(n.now)), n.clockGap.number
 	envelope.Voting = n.recovery.hasJoined && !n.status.DiskFull && (!n.recovery.isLost || n.recovery.isVoteNeeded)
 	size := 1 + envelope.SizeVT()
 	data := make([]byte, size, size+1) // The caller appends a byte.

@@ -46,6 +46,8 @@ type Envelope struct {
 	Voting bool `protobuf:"varint,14,opt,name=voting,proto3" json:"voting,omitempty"`
 	// saving means that the sender knows no leader of its term, and that its vote may be waiting for a write.
 	Saving bool `protobuf:"varint,15,opt,name=saving,proto3" json:"saving,omitempty"`
+	// Rises when a replica rejoins without the bounds of a recovered majority. No bound reveals a stop of a clock before that.
+	ClockGap uint64 `protobuf:"varint,16,opt,name=clock_gap,json=clockGap,proto3" json:"clockGap,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -157,6 +159,13 @@ func (x *Envelope) GetSaving() bool {
 		return x.Saving
 	}
 	return false
+}
+
+func (x *Envelope) GetClockGap() uint64 {
+	if x != nil {
+		return x.ClockGap
+	}
+	return 0
 }
 
 // Divergence names the last entry of the sender's log that must not be lost.
@@ -312,6 +321,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.SyncTime = m.SyncTime
 	r.Voting = m.Voting
 	r.Saving = m.Saving
+	r.ClockGap = m.ClockGap
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
@@ -416,6 +426,13 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClockGap != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockGap))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Saving {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Saving)
@@ -704,6 +721,7 @@ func (m *Envelope) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.ClocksSince)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Voting)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Saving)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClockGap)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1015,6 +1033,15 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Saving = bool(v)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockGap", wireType)
+			}
+			m.ClockGap = 0
+			m.ClockGap, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
