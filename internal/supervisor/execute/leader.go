@@ -85,6 +85,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	if !l.hasResumed {
 		l.hasResumed = true
 		l.observer.Resume()
+		l.releaser.Resume()
 		l.WakeAllAreas()
 		for _, active := range l.Draft().ActivePlans() {
 			l.DuePlans.Schedule(active.Id, now)
@@ -98,6 +99,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	}
 	for _, sw := range updates {
 		l.observer.RecordStatus(sw)
+		l.releaser.CompleteFailedPlan(sw)
 		l.reviewer.NoteCurrent(sw)
 		// A command's acceptance and its repeats change no plan. The observer wakes what its events and its result do.
 		if !l.IsUnderWay(sw) || l.Contacts.IsUpdateAwaited(sw) {

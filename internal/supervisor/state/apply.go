@@ -103,6 +103,9 @@ func (s *State) putPlan(plan *statepb.Plan) {
 		}
 		delete(s.activePlans, plan.Id)
 	}
+	if plan.State == statepb.PlanState_PLAN_STATE_APPLIED && plan.FailedMs != 0 {
+		s.finishedPlans = slices.DeleteFunc(s.finishedPlans, func(failed *statepb.Plan) bool { return failed.Id == plan.Id })
+	}
 	if isFinished {
 		s.finishedPlans = append(s.finishedPlans, plan)
 		if len(s.finishedPlans) > maxFinishedPlans {

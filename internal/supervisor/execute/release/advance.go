@@ -17,6 +17,7 @@ func (r *Releaser) advancePlan(id uint64) {
 		return
 	}
 	r.cancelUnsuppliedCloses(active)
+	r.requestMissingReports(active)
 	switch {
 	case active.Purpose != statepb.Purpose_PURPOSE_RESTORATION:
 		r.advanceSequence(active)
@@ -31,6 +32,15 @@ func (r *Releaser) advancePlan(id uint64) {
 		r.finishPlan(active)
 	case slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return IsWaiting(step) && !IsAwaitingApproval(active, step) }):
 		r.DuePlans.Schedule(id, r.Now+term.StepInterval)
+	}
+}
+
+// requestMissingReports polls each switch whose command a sighting has ended, and whose step still waits for its own report.
+func (r *Releaser) requestMissingReports(active *statepb.Plan) {
+	for _, step := range active.Steps {
+		if sw := grid.SwitchIndex(step.Switch); step.State == statepb.StepState_STEP_STATE_RELEASED && r.Draft.Switch(sw).Pending == nil {
+			r.Contacts.RequestStatus(sw, 0, false)
+		}
 	}
 }
 

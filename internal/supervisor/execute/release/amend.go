@@ -91,7 +91,7 @@ func (r *Releaser) addMoves(ids []uint64, proposal Proposal) {
 		carrier.NeedsApproval = proposal.NeedsApproval
 	}
 	for _, move := range proposal.Moves {
-		carrier.Steps = append(carrier.Steps, newStep(move))
+		carrier.Steps = append(carrier.Steps, r.newStep(move))
 	}
 	carrier.Segments = state.ConvertIndexes[int32](proposal.Served)
 	r.putPlan(carrier)

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -20,8 +19,11 @@ func InterruptsForOutage(active *statepb.Plan) bool {
 	return active.Purpose == statepb.Purpose_PURPOSE_TRANSFER || active.Purpose == statepb.Purpose_PURPOSE_RETEST
 }
 
-func newStep(move plan.Step) *statepb.Step {
-	return &statepb.Step{Switch: int32(move.Switch), Close: move.Close, UnderLoad: move.UnderLoad && !move.Close, Dead: move.Dead, State: statepb.StepState_STEP_STATE_WAITING}
+func (r *Releaser) newStep(move plan.Step) *statepb.Step {
+	return &statepb.Step{
+		Switch: int32(move.Switch), Close: move.Close, UnderLoad: move.UnderLoad && !move.Close, Dead: move.Dead,
+		State: statepb.StepState_STEP_STATE_WAITING, AfterSequence: r.Draft.Switch(move.Switch).Sequence,
+	}
 }
 
 func (r *Releaser) newPlan(purpose statepb.Purpose) *statepb.Plan {
@@ -33,7 +35,7 @@ func (r *Releaser) StartSequence(purpose statepb.Purpose, moves []plan.Step, ser
 	sequence := r.newPlan(purpose)
 	sequence.Segments = state.ConvertIndexes[int32](served)
 	for _, move := range moves {
-		sequence.Steps = append(sequence.Steps, newStep(move))
+		sequence.Steps = append(sequence.Steps, r.newStep(move))
 	}
 	r.putPlan(sequence)
 	return sequence.Id
@@ -131,53 +133,4 @@ func (r *Releaser) CancelPlan(id uint64, reason string) {
 		}
 	}
 	r.putPlan(cancelled)
-}
-
-// mayHaveClosedUnsensed reports that both sides of sw are live, and that its last status is
-// within SenseTime of its last event. A close by hand may show in the voltage before the contacts.
-func (r *Releaser) mayHaveClosedUnsensed(sw grid.SwitchIndex) bool {
-	status, events := &r.Links.Link(sw).Status, r.Draft.Observation(sw).Events
-	return status.Live[grid.From] && status.Live[grid.To] && !r.Contacts.IsSilent(sw) &&
-		len(events) > 0 && (status.Time-events[len(events)-1].Time).Abs() <= r.Settings.SenseTime
-}
-
-// finishPlan logs the final state of a plan that has no unfinished step. A failed step counts as
-// done if its switch has reached the position by other means, so the plan waits for a command that may do that.
-func (r *Releaser) finishPlan(active *statepb.Plan) {
-	finished := active.CloneVT()
-	isReached := func(step *statepb.Step) bool { return r.Draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close }
-	mayBeReached := func(step *statepb.Step) bool {
-		sw := grid.SwitchIndex(step.Switch)
-		isMoving := r.Links.Link(sw).Status.Moving && !r.Contacts.IsSilent(sw) // Its peers may open it just as its command expires.
-		return isReached(step) || isMoving && !step.Close || r.IsUnderWay(sw) && r.Draft.Switch(sw).Pending.Close == step.Close ||
-			step.Close && r.mayHaveClosedUnsensed(sw)
-	}
-	if !slices.ContainsFunc(finished.Steps, func(step *statepb.Step) bool { return isFailed(step) && !mayBeReached(step) }) {
-		for _, step := range finished.Steps {
-			if isFailed(step) && !isReached(step) {
-				if sw := grid.SwitchIndex(step.Switch); step.Close && r.mayHaveClosedUnsensed(sw) {
-					r.Contacts.RequestStatus(sw, r.Settings.SenseTime, false)
-				}
-				r.DuePlans.Schedule(active.Id, r.Now+term.StepInterval)
-				return
-			}
-			step.State, step.Failure = statepb.StepState_STEP_STATE_DONE, ""
-		}
-	}
-	switch {
-	case len(finished.Steps) > 0 && !slices.ContainsFunc(finished.Steps, isFailed):
-		finished.State = statepb.PlanState_PLAN_STATE_APPLIED
-	case len(finished.Steps) == 0 || finished.Cancelled:
-		finished.State = statepb.PlanState_PLAN_STATE_CANCELLED
-	default:
-		finished.State = statepb.PlanState_PLAN_STATE_FAILED
-	}
-	r.Draft.PutPlan(finished)
-	delete(r.blockedSince, finished.Id)
-	r.WakeSegments(finished.Segments)
-	for _, step := range finished.Steps {
-		if feeder := r.Model.Switches[step.Switch].Feeder; feeder != grid.None && finished.State == statepb.PlanState_PLAN_STATE_APPLIED {
-			r.DueFeeders.Schedule(feeder, r.Now)
-		}
-	}
 }

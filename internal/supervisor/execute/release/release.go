@@ -20,6 +20,8 @@ type Releaser struct {
 	*term.Term
 	blockedSince map[uint64]time.Duration // by plan
 	stepFailures map[grid.SwitchIndex]stepFailure
+	// failedPlans holds, for each switch, the latest finished plan in which its step failed.
+	failedPlans map[grid.SwitchIndex]*statepb.Plan
 }
 
 // stepFailure is the latest failure of a switch's step.
@@ -35,7 +37,10 @@ type stepFailure struct {
 
 // New returns the Releaser of a term.
 func New(t *term.Term) *Releaser {
-	return &Releaser{Term: t, blockedSince: map[uint64]time.Duration{}, stepFailures: map[grid.SwitchIndex]stepFailure{}}
+	return &Releaser{
+		Term: t, blockedSince: map[uint64]time.Duration{},
+		stepFailures: map[grid.SwitchIndex]stepFailure{}, failedPlans: map[grid.SwitchIndex]*statepb.Plan{},
+	}
 }
 
 // Step advances the plans that are due.

@@ -1242,6 +1242,8 @@ type Step struct {
 	WasLate bool `protobuf:"varint,8,opt,name=was_late,json=wasLate,proto3" json:"wasLate,omitempty"`
 	// The close needs both sides dead, and tests nothing.
 	Dead bool `protobuf:"varint,9,opt,name=dead,proto3" json:"dead,omitempty"`
+	// The sequence of the switch's last logged event when the step was added.
+	AfterSequence uint64 `protobuf:"varint,10,opt,name=after_sequence,json=afterSequence,proto3" json:"afterSequence,omitempty"`
 }
 
 func (x *Step) Reset() {
@@ -1313,6 +1315,13 @@ func (x *Step) GetDead() bool {
 	return false
 }
 
+func (x *Step) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
 type Plan struct {
 	unknownFields []byte
 	Id            uint64    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1327,6 +1336,8 @@ type Plan struct {
 	Cancelled bool `protobuf:"varint,8,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// Each step touches or energizes a feeder in advisory mode.
 	NeedsApproval bool `protobuf:"varint,9,opt,name=needs_approval,json=needsApproval,proto3" json:"needsApproval,omitempty"`
+	// The log time at which the plan failed or was cancelled. It stays set if a later event makes the plan applied.
+	FailedMs uint64 `protobuf:"varint,10,opt,name=failed_ms,json=failedMs,proto3" json:"failedMs,omitempty"`
 }
 
 func (x *Plan) Reset() {
@@ -1396,6 +1407,13 @@ func (x *Plan) GetNeedsApproval() bool {
 		return x.NeedsApproval
 	}
 	return false
+}
+
+func (x *Plan) GetFailedMs() uint64 {
+	if x != nil {
+		return x.FailedMs
+	}
+	return 0
 }
 
 type Tag struct {
@@ -2109,6 +2127,7 @@ func (m *Step) CloneVT() *Step {
 	r.Failure = m.Failure
 	r.WasLate = m.WasLate
 	r.Dead = m.Dead
+	r.AfterSequence = m.AfterSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2131,6 +2150,7 @@ func (m *Plan) CloneVT() *Plan {
 	r.CreatedWallMs = m.CreatedWallMs
 	r.Cancelled = m.Cancelled
 	r.NeedsApproval = m.NeedsApproval
+	r.FailedMs = m.FailedMs
 	r.Steps = protobuf_go_lite.CloneVTSlice(m.Steps)
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	if len(m.unknownFields) > 0 {
@@ -3385,6 +3405,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.AfterSequence != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Dead {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Dead)
 		i--
@@ -3461,6 +3486,11 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.FailedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FailedMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.NeedsApproval {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.NeedsApproval)
@@ -4189,6 +4219,7 @@ func (m *Step) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Failure)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasLate)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Dead)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.AfterSequence)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4211,6 +4242,7 @@ func (m *Plan) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Segments)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Cancelled)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.NeedsApproval)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailedMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6141,6 +6173,15 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Dead = bool(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterSequence", wireType)
+			}
+			m.AfterSequence = 0
+			m.AfterSequence, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6295,6 +6336,15 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.NeedsApproval = bool(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedMs", wireType)
+			}
+			m.FailedMs = 0
+			m.FailedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,116 @@
+package release
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// A plan is applied when the log shows that every step's position was reached, by whatever means. No wait
+// can rule out that a grant or a person is moving a switch as its step fails, or that a silent controller
+// has yet to report a close. So a plan ends at once, and a later event can still make it applied.
+
+// completionWindow is how long after its end a failed or cancelled plan can become applied.
+const completionWindow = 5 * time.Minute
+
+// finishPlan logs the final state of a plan that has no unfinished step.
+func (r *Releaser) finishPlan(active *statepb.Plan) {
+	finished := active.CloneVT()
+	markReached(finished, func(step *statepb.Step) bool {
+		return r.Draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close || r.hasMovedAsPlanned(step, math.MaxUint64)
+	})
+	if finished.State != statepb.PlanState_PLAN_STATE_APPLIED {
+		finished.State, finished.FailedMs = statepb.PlanState_PLAN_STATE_FAILED, max(1, term.RoundUpMS(r.Draft.LogTime(r.Now)))
+		if len(finished.Steps) == 0 || finished.Cancelled {
+			finished.State = statepb.PlanState_PLAN_STATE_CANCELLED
+		}
+		r.watchPlan(finished)
+	}
+	r.putFinishedPlan(finished)
+	delete(r.blockedSince, finished.Id)
+	r.WakeSegments(finished.Segments)
+}
+
+// markReached makes the failed steps that isReached accepts done, and the plan applied if that leaves no failed one.
+func markReached(finished *statepb.Plan, isReached func(*statepb.Step) bool) {
+	for _, step := range finished.Steps {
+		if isFailed(step) && isReached(step) {
+			step.State, step.Failure = statepb.StepState_STEP_STATE_DONE, ""
+		}
+	}
+	if len(finished.Steps) > 0 && !slices.ContainsFunc(finished.Steps, isFailed) {
+		finished.State = statepb.PlanState_PLAN_STATE_APPLIED
+	}
+}
+
+// hasMovedAsPlanned reports a move to the position of step that was logged after the step, and before any move
+// by a command with an epoch from endVersion on. After a failed line test, no close is the planned one.
+func (r *Releaser) hasMovedAsPlanned(step *statepb.Step, endVersion uint64) bool {
+	events := r.Draft.Observation(grid.SwitchIndex(step.Switch)).Events
+	for index := 1; index < len(events) && events[index].Epoch < endVersion; index++ {
+		if event := &events[index]; event.Sequence > step.AfterSequence && event.Closed == step.Close && events[index-1].Closed != step.Close {
+			return step.Failure != failureReasons[fieldlink.ResultLineTestFailed]
+		}
+	}
+	return false
+}
+
+func (r *Releaser) putFinishedPlan(finished *statepb.Plan) {
+	r.Draft.PutPlan(finished)
+	for _, step := range finished.Steps {
+		if feeder := r.Model.Switches[step.Switch].Feeder; feeder != grid.None && finished.State == statepb.PlanState_PLAN_STATE_APPLIED {
+			r.DueFeeders.Schedule(feeder, r.Now)
+		}
+	}
+}
+
+// watchPlan makes finished the plan that a move of one of its failed steps' switches can complete.
+func (r *Releaser) watchPlan(finished *statepb.Plan) {
+	for _, step := range finished.Steps {
+		if isFailed(step) {
+			r.failedPlans[grid.SwitchIndex(step.Switch)] = finished
+		}
+	}
+}
+
+// Resume watches the plans that failed in earlier terms, and completes those whose events this term has logged already.
+func (r *Releaser) Resume() {
+	for _, finished := range r.Draft.FinishedPlans(0) {
+		if r.mayBeCompleted(finished) {
+			r.watchPlan(finished)
+		}
+	}
+	for _, sw := range slices.Sorted(maps.Keys(r.failedPlans)) {
+		r.CompleteFailedPlan(sw)
+	}
+}
+
+func (r *Releaser) mayBeCompleted(finished *statepb.Plan) bool {
+	return finished.FailedMs != 0 && r.Now < r.ToLocalTime(finished.FailedMs)+completionWindow
+}
+
+// CompleteFailedPlan follows new events of sw. If they supply the last missing move of its latest failed plan, it logs that plan as applied.
+func (r *Releaser) CompleteFailedPlan(sw grid.SwitchIndex) {
+	failed := r.failedPlans[sw]
+	if failed == nil || !r.mayBeCompleted(failed) {
+		delete(r.failedPlans, sw)
+		return
+	}
+	completed := failed.CloneVT()
+	if markReached(completed, func(step *statepb.Step) bool { return r.hasMovedAsPlanned(step, failed.Version) }); completed.State != statepb.PlanState_PLAN_STATE_APPLIED {
+		return
+	}
+	r.Counters["plan_completed_after_failure"]++
+	r.putFinishedPlan(completed)
+	for _, step := range failed.Steps {
+		if other := grid.SwitchIndex(step.Switch); r.failedPlans[other] == failed {
+			delete(r.failedPlans, other)
+		}
+	}
+}
