@@ -150,7 +150,7 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 	}
 	switch read := message.(type) {
 	case *fenmarkv1.GetSwitchStatesRequest:
-		return r.supervisor.GetSwitchStates(r.now, read)
+		return r.supervisor.GetSwitchStates(r.now, r.status.AppliedTerm, read)
 	case *fenmarkv1.ListPlansRequest:
 		return r.supervisor.ListPlans(r.now, read), nil
 	case *fenmarkv1.GetSettingsRequest:

@@ -30,8 +30,8 @@ func TestResumedReplicaAnswersOnlyFromANewProof(t *testing.T) {
 			id := g.submitRequest(index, viewer, &fenmarkv1.GetSwitchStatesRequest{})
 			g.advanceTime(time.Second)
 			states, _ := g.responses[id].Message.(*fenmarkv1.GetSwitchStatesResponse)
-			if g.responses[id].Refusal.GetCode() != fenmarkv1.Refusal_CODE_STALE && states.GetVersion() < version {
-				t.Errorf("replica %d, isolated %t: the answer has version %d, expected a refusal or at least %d", index, isIsolated, states.GetVersion(), version)
+			if g.responses[id].Refusal.GetCode() != fenmarkv1.Refusal_CODE_STALE && states.GetLogIndex() < version {
+				t.Errorf("replica %d, isolated %t: the answer has log index %d, expected a refusal or at least %d", index, isIsolated, states.GetLogIndex(), version)
 			}
 		}
 	}

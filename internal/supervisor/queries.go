@@ -63,8 +63,9 @@ func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switc
 	return state.Never
 }
 
-// GetSwitchStates answers a switch-state query.
-func (s *Supervisor) GetSwitchStates(now time.Duration, request *fenmarkv1.GetSwitchStatesRequest) (*fenmarkv1.GetSwitchStatesResponse, *fenmarkv1.Refusal) {
+// GetSwitchStates answers a switch-state query. appliedTerm is the term of the last committed entry. A group
+// that may have lost entries skips more terms than it can have lost, so the version rises even then.
+func (s *Supervisor) GetSwitchStates(now time.Duration, appliedTerm uint64, request *fenmarkv1.GetSwitchStatesRequest) (*fenmarkv1.GetSwitchStatesResponse, *fenmarkv1.Refusal) {
 	model := s.Committed.Model
 	var switches []grid.SwitchIndex
 	for _, id := range request.GetSwitches() {
@@ -86,7 +87,7 @@ func (s *Supervisor) GetSwitchStates(now time.Duration, request *fenmarkv1.GetSw
 			switches = append(switches, grid.SwitchIndex(i))
 		}
 	}
-	response := &fenmarkv1.GetSwitchStatesResponse{Version: s.Committed.Version}
+	response := &fenmarkv1.GetSwitchStatesResponse{Version: appliedTerm + s.Committed.Version, LogIndex: s.Committed.Version}
 	for _, sw := range switches {
 		response.Switches = append(response.Switches, s.DescribeSwitch(now, sw))
 	}

@@ -603,9 +603,12 @@ func (x *GetSwitchStatesRequest) GetFeeders() []string {
 }
 
 type GetSwitchStatesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Switches      []*SwitchState         `protobuf:"bytes,2,rep,name=switches,proto3" json:"switches,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sum of the last entry's term and index. Unlike the index, it still rises after a rollback that no replica saw.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The index of that entry, which is what the versions of writes, plans and events are.
+	LogIndex      uint64         `protobuf:"varint,3,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	Switches      []*SwitchState `protobuf:"bytes,2,rep,name=switches,proto3" json:"switches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +646,13 @@ func (*GetSwitchStatesResponse) Descriptor() ([]byte, []int) {
 func (x *GetSwitchStatesResponse) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *GetSwitchStatesResponse) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
 	}
 	return 0
 }
@@ -2012,9 +2022,10 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
 	"\x16GetSwitchStatesRequest\x12\x1a\n" +
 	"\bswitches\x18\x01 \x03(\tR\bswitches\x12\x18\n" +
-	"\afeeders\x18\x02 \x03(\tR\afeeders\"h\n" +
+	"\afeeders\x18\x02 \x03(\tR\afeeders\"\x85\x01\n" +
 	"\x17GetSwitchStatesResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x123\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x123\n" +
 	"\bswitches\x18\x02 \x03(\v2\x17.fenmark.v1.SwitchStateR\bswitches\"7\n" +
 	"\x10ListPlansRequest\x12#\n" +
 	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"|\n" +

@@ -280,7 +280,7 @@ func TestDifferencesNameFields(t *testing.T) {
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
 		&statepb.Entry{}: 18, &statepb.Switch{}: 18, &statepb.Command{}: 14, &statepb.Segment{}: 13, &statepb.Feeder{}: 4,
-		&statepb.Plan{}: 9, &statepb.Step{}: 9, &statepb.Tag{}: 8, &statepb.FailedTest{}: 10, &statepb.Policy{}: 10,
+		&statepb.Plan{}: 10, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 10, &statepb.Policy{}: 10,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)
