@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -48,7 +49,8 @@ func (s *simulation) createReplicas() {
 
 func (s *simulation) createSettings() supervisor.Settings {
 	settings, coldLoad := supervisor.DefaultSettings(), s.scenario.Load.ColdLoad
-	settings.CloseTime, settings.TripTime = scenario.Milliseconds(s.scenario.Switching.CloseMS), scenario.Milliseconds(s.scenario.Switching.TripMS)
+	settings.CloseTime = scenario.Milliseconds(s.scenario.Switching.CloseMS)
+	settings.TripTime = cmp.Or(s.MinTripTime, scenario.Milliseconds(s.scenario.Switching.TripMS))
 	settings.SenseTime = scenario.Milliseconds(s.scenario.Switching.SenseMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS

@@ -90,9 +90,10 @@ func (e *Estimate) HasOneSupplyLeft(segment grid.SegmentIndex) bool {
 }
 
 // mayHaveTrippedOnSupply reports whether the return of supply to the segment of l may have energized a fault that is still there.
+// Only a supply that outlasts MaxTripTime rules that out, since protection may be slower than UsualTripTime.
 func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
 	previous := l.findPrevious()
-	return previous != nil && !previous.isProved && !previous.isOutlasted && e.mayBeTrip(l)
+	return previous != nil && !previous.isProved && e.mayBeTrip(l)
 }
 
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.
