@@ -68,12 +68,12 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 func (o *Observer) putObservation(sw grid.SwitchIndex, observation estimate.Observation, replaces bool) {
 	o.StampLogTime()
 	// The local clock may have stopped since, unless the wall clock has measured the same time.
-	if then, ok := o.unanchored[sw]; ok {
+	for _, then := range o.unanchored[sw] {
 		elapsed := max(o.Now-then.local, time.Duration(o.Draft.WallMS()-then.wallMS)*time.Millisecond)
 		cabinetTime := o.Links.Link(sw).GetClockBound(o.Now) - telemetry.Lengthen(elapsed)
 		observation.Anchors = append(observation.Anchors, estimate.Anchor{LogTime: then.logTime, CabinetTime: max(0, cabinetTime), IsArrival: true})
-		delete(o.unanchored, sw)
 	}
+	delete(o.unanchored, sw)
 	observation.Anchors = o.AppendStatusAnchors(observation.Anchors, sw, o.Now)
 	o.Draft.PutObservation(sw, observation, replaces)
 }
@@ -91,7 +91,8 @@ func (o *Observer) AnchorClocks(segment grid.SegmentIndex) {
 		if link := o.Links.Link(sw); link.IsHeard() && link.Status.Cabinet == o.Draft.Switch(sw).Cabinet {
 			o.putObservation(sw, estimate.Observation{}, false)
 		} else if o.Model.Switches[sw].Remote {
-			o.unanchored[sw] = moment{o.Now, o.Draft.LogTime(o.Now), o.Draft.WallMS()}
+			earlier := o.unanchored[sw]
+			o.unanchored[sw] = append(earlier[:min(1, len(earlier))], moment{o.Now, o.Draft.LogTime(o.Now), o.Draft.WallMS()})
 		}
 	}
 }

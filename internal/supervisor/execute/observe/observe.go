@@ -40,13 +40,14 @@ type Observer struct {
 	compactions term.Timers[grid.SwitchIndex]
 	// unconfirmed holds the segments that count as live although their own switches have not shown that.
 	unconfirmed term.Timers[grid.SegmentIndex]
-	// unanchored holds the time of the last repair report beside each switch that had not been heard by then.
-	unanchored map[grid.SwitchIndex]moment
+	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
+	// by then. An anchor bounds the cabinet clock only at later log times, so the first one serves the reports between them.
+	unanchored map[grid.SwitchIndex][]moment
 }
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
-	return &Observer{Term: t, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex]moment{}}
+	return &Observer{Term: t, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{}}
 }
 
 // RecordStatus logs whatever the newest status of sw, or its silence, adds to the draft.
