@@ -45,6 +45,8 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"a recloser that reports would have tripped", "", story{settings: noTests, network: []string{`{"id": "sA2",`, `{"id": "sA2", "kind": "recloser",`}, events: silent, script: silentFrom1}},
 		{"supplied since the trip", "", story{settings: noTests, events: silent, script: silentFrom1 + "12 close tieB\n13 open tieB"}},
 		{"reported as repaired", "", story{settings: noTests, events: silent + `,{"at_s": 20, "type": "repair", "bus": "a4"}`, script: silentFrom1}},
+		{"repair within the trip time", UnknownOrder, story{settings: noTests, events: silent + `,{"at_s": 10.05, "type": "repair", "bus": "a4"}`, script: silentFrom1}},
+		{"repair before the trip time", SilentBoundary, story{settings: noTests, events: silent + `,{"at_s": 10.01, "type": "repair", "bus": "a4"}`, script: silentFrom1}},
 		{"partly repaired zone", PartlyRepairedZone, story{settings: noTests, events: silent + repairA3, script: faultOnA3}},
 		{"wrong indicator at an earlier trip", WrongIndicator, story{settings: noTests, events: failIndicator("sA3", "false"), script: silentFrom1 + "12 manual tieB closed\n12.05 open tieB"}},
 		{"failed test that may have been narrower", UndividedFailedTest, story{events: silent + repairA3, script: testOfA3}},
