@@ -11,6 +11,9 @@ import (
 // orderingStep separates an added event from the real one that it precedes or follows.
 const orderingStep = TripWindow / 5
 
+// maxStatusAge is how long after its last status a controller may still start a command. Promise 7 counts a status as fresh for that long.
+const maxStatusAge = 5 * time.Second
+
 // alternative is a candidate for another history, in which a healthy dead segment holds a
 // fault or a tag. This file only proposes candidates; verifyAlternative decides whether they are possible.
 type alternative struct {
@@ -159,7 +162,7 @@ func (r *replay) listPossibleTestTimes(index grid.SwitchIndex, target grid.Segme
 	noStatus, noRadio := r.timeline.switches[index].noStatus, r.timeline.switches[index].noRadio
 	times := []time.Duration{dead.end}
 	for _, period := range slices.Concat(noStatus, noRadio) {
-		times = append(times, period.start+commandLifetime+closeTime)
+		times = append(times, period.start+commandLifetime+closeTime, period.start+maxStatusAge+closeTime)
 	}
 	for _, e := range r.segments[supply].episodes {
 		times = append(times, e.record.T)
@@ -176,9 +179,10 @@ func (r *replay) listPossibleTestTimes(index grid.SwitchIndex, target grid.Segme
 	slices.Reverse(times)
 	return slices.DeleteFunc(times, func(t time.Duration) bool {
 		travel := interval{t - closeTime, t}
-		// A command needs a status from the commandLifetime before its start. A peer can relay both, and the result too unless the radio has failed since.
-		couldBeCommanded := noStatus.measureGaps(travel.start-commandLifetime, travel.start) > 0 ||
-			noRadio.measureGaps(travel.start-commandLifetime, travel.start) > 0 && !r.couldReport(noRadio, t)
+		// A command needs a status from the commandLifetime before its start, or an older one that shows this loss.
+		// A peer can relay both, and the result too unless the radio has failed since.
+		sampledFrom := min(travel.start-commandLifetime, max(travel.start-maxStatusAge, dead.start))
+		couldBeCommanded := noStatus.measureGaps(sampledFrom, travel.start) > 0 || noRadio.measureGaps(sampledFrom, travel.start) > 0 && !r.couldReport(noRadio, t)
 		return travel.start < dead.start || t >= dead.end || !couldBeCommanded || !r.isSilentSince(index, t) ||
 			!r.keptSupplyState(supply, true, travel) || !r.keptSupplyState(target, false, travel)
 	})
