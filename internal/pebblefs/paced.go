@@ -82,19 +82,11 @@ func (fs *Paced) wrapFile(name string, file vfs.File, err error) (vfs.File, erro
 func (fs *Paced) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if fs.checkWrite(err) == nil && strings.HasPrefix(fs.PathBase(name), "MANIFEST") {
-		if err := fs.syncDirectory(fs.PathDir(name)); err != nil {
+		if err := syncDirectory(fs, fs.PathDir(name)); err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
 	}
 	return fs.wrapFile(name, file, err)
-}
-
-func (fs *Paced) syncDirectory(name string) error {
-	directory, err := fs.OpenDir(name)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 // ReuseForWrite implements vfs.FS.

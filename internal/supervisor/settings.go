@@ -32,11 +32,9 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 		response.PeakScale = s.config.Settings.PeakScale
 	}
 	logTimeMS := uint64(committed.LogTime(now).Milliseconds())
-	for i, step := range policy.Forecast {
-		if i == len(policy.Forecast)-1 || logTimeMS < policy.Forecast[i+1].FromMs {
-			response.Forecast = append(response.Forecast, &fenmarkv1.SetForecastRequest_Step{AtS: float64(max(step.FromMs, logTimeMS)-logTimeMS) / 1000, Scale: step.Scale})
-			response.PeakScale = max(response.PeakScale, step.Scale)
-		}
+	for _, step := range committed.ListForecastSteps(committed.LogTime(now)) {
+		response.Forecast = append(response.Forecast, &fenmarkv1.SetForecastRequest_Step{AtS: float64(max(step.FromMs, logTimeMS)-logTimeMS) / 1000, Scale: step.Scale})
+		response.PeakScale = max(response.PeakScale, step.Scale)
 	}
 	return response
 }

@@ -84,7 +84,7 @@ func isCorruption(err error) bool {
 
 func (s *Store) openDatabase() error {
 	options := &pebble.Options{
-		FS: orderedFS{s.fs},
+		FS: pebblefs.Ordered{FS: s.fs},
 		// This format tells a damaged write-ahead log from one with a torn tail.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		Logger:             pebblefs.Logger{Logger: s.logger},

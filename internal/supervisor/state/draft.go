@@ -31,6 +31,11 @@ func (d *Draft) Begin(now time.Duration, wall time.Time, index uint64) {
 // WallMS returns the wall time given to Begin, in Unix milliseconds.
 func (d *Draft) WallMS() int64 { return d.wallMS }
 
+// GetOutageAge returns the wall time since a dead segment was logged as dead.
+func (d *Draft) GetOutageAge(record *statepb.Segment) time.Duration {
+	return time.Duration(d.wallMS-record.DeadSinceWallMs) * time.Millisecond
+}
+
 // AdvanceLogTime makes the present log time at least logTime.
 func (d *Draft) AdvanceLogTime(logTime time.Duration) {
 	d.logTime, d.logTimeAt = max(logTime, d.LogTime(d.now)), d.now

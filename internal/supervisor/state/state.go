@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -146,6 +147,15 @@ func (s *State) GetMaxGrantVersion() uint64 {
 
 // Policy returns the system-wide settings.
 func (s *State) Policy() *statepb.Policy { return s.policy }
+
+// ListForecastSteps returns the forecast step in force at logTime, and all later ones.
+func (s *State) ListForecastSteps(logTime time.Duration) []*statepb.ForecastStep {
+	steps := s.policy.Forecast
+	for len(steps) > 1 && fieldlink.FromMilliseconds(steps[1].FromMs) <= logTime {
+		steps = steps[1:]
+	}
+	return steps
+}
 
 // IsClosed reports the last position read back.
 func (s *State) IsClosed(sw grid.SwitchIndex) bool { return s.switches[sw].Closed }

@@ -27,7 +27,7 @@ const (
 func (r *Restorer) rankDueAreas() {
 	r.DueAreas.RunDue(r.Now, nil, func(segment grid.SegmentIndex) {
 		rank, weight := r.Now, r.Model.Segments[segment].Weight
-		if age := time.Duration(r.Draft.WallMS()-r.Draft.Segment(segment).DeadSinceWallMs) * time.Millisecond; age < progressTime || len(r.Draft.PlansServing(segment)) > 0 {
+		if age := r.Draft.GetOutageAge(r.Draft.Segment(segment)); age < progressTime || len(r.Draft.PlansServing(segment)) > 0 {
 			rank -= min(max(age, 0), progressTime) + progressTime
 		}
 		r.backlog.Schedule(segment, rank-time.Duration(float64(maxWeightCredit)*weight/(weight+typicalWeight)))

@@ -88,7 +88,7 @@ func (f *faultRate) getCount(now time.Duration) float64 {
 // observeIncident counts the incident of a dead segment, unless it has been counted. Ids rise, so a new leader counts some earlier ones too.
 func (f *faultRate) observeIncident(t *term.Term, record *statepb.Segment) {
 	if record.Incident > f.lastIncident {
-		age := time.Duration(t.Draft.WallMS()-record.DeadSinceWallMs) * time.Millisecond
+		age := t.Draft.GetOutageAge(record)
 		*f = faultRate{f.getCount(t.Now) + math.Exp(-float64(max(0, age))/float64(stormWindow)), t.Now, record.Incident}
 	}
 }

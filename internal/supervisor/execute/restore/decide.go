@@ -40,20 +40,25 @@ func (d *decision) chooseSteps() {
 	d.reopenJoints()
 	// What can be restored without an approval does not wait for one.
 	d.isAutomaticOnly = true
-	result := d.planWithFewNewCuts()
-	if d.encloseUnknownSwitches(result.Steps) {
-		result = d.planWithFewNewCuts()
-	}
-	d.addSteps(result.Steps...)
+	result := d.addPickups(d.planWithFewNewCuts)
 	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder) {
-		d.encloseUnknownSwitches(d.planPickups(plan.Options{}).Steps)
-		d.addSteps(d.planPickups(plan.Options{}).Steps...)
+		d.addPickups(func() plan.Result { return d.planPickups(plan.Options{}) })
 	}
 	if d.isLimited = result.Limited; d.isLimited || len(d.steps) > 0 {
 		d.backups = d.findBackupSources()
 	}
+}
+
+// addPickups adds the steps of a plan, which it makes again if they needed unknown switches enclosed.
+func (d *decision) addPickups(makePlan func() plan.Result) plan.Result {
+	result := makePlan()
+	if d.encloseUnknownSwitches(result.Steps) {
+		result = makePlan()
+	}
+	d.addSteps(result.Steps...)
+	return result
 }
 
 func (v *planView) bordersAdvisoryFeeder(segment grid.SegmentIndex) bool {

@@ -33,12 +33,9 @@ func (t *Term) NewLoadView(since time.Duration) LoadView {
 // ForecastScales returns the scales of the forecast steps that are not yet past.
 // Log time never runs ahead, so no step is dropped early.
 func (v LoadView) ForecastScales() []float64 {
-	forecast := v.Draft.Policy().Forecast
 	var scales []float64
-	for i, step := range forecast {
-		if i == len(forecast)-1 || v.logTime < FromMS(forecast[i+1].FromMs) {
-			scales = append(scales, step.Scale)
-		}
+	for _, step := range v.Draft.ListForecastSteps(v.logTime) {
+		scales = append(scales, step.Scale)
 	}
 	return scales
 }
@@ -94,7 +91,7 @@ func (t *Term) BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) ti
 	}
 	// No switch remembers the outage of a segment that a crew has joined to a later one.
 	if record := t.Draft.Segment(segment); record.Dead && !e.IsMeasured(segment) {
-		deadTime = max(deadTime, time.Duration(t.Draft.WallMS()-record.DeadSinceWallMs)*time.Millisecond)
+		deadTime = max(deadTime, t.Draft.GetOutageAge(record))
 	}
 	return t.Now - deadTime
 }
