@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // The dead segments are compared every supplyCheckInterval. The log may differ maxMismatchCount times
@@ -31,9 +32,13 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	m.now, m.checkedVersion = now, leader.Draft.Version
 	for sw := range m.switches {
 		c.checkPosition(grid.SwitchIndex(sw))
+		m.switches[sw].isCloseUnlogged = m.switches[sw].isCloseUnlogged && !c.hasLoggedHandClose(grid.SwitchIndex(sw))
 	}
 	for i := range m.faults {
-		if f := &m.faults[i]; !f.isGone && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
+		f := &m.faults[i]
+		// The estimate assumes no unreported close by hand, and promise 1 exempts what only such a close made unsafe.
+		f.handCloses = slices.DeleteFunc(f.handCloses, func(sw grid.SwitchIndex) bool { return !m.switches[sw].isCloseUnlogged })
+		if !f.isGone && len(f.handCloses) == 0 && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
 			f.clearAt = now
 		}
 	}
@@ -81,6 +86,14 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 	if !actual.isExcused && c.leader.NewEstimate().GetPosition(index)&position == 0 {
 		c.fail("switch %q is %s by %s, which the estimate excludes", c.model.Switches[sw].ID, trace.PositionOf(actual.isClosed), actual.cause)
 	}
+}
+
+// hasLoggedHandClose reports that the log shows sw closed, or holds a close of it by hand.
+func (c comparison) hasLoggedHandClose(sw grid.SwitchIndex) bool {
+	index := c.convertSwitch(sw)
+	return c.leader.Draft.IsClosed(index) || slices.ContainsFunc(c.leader.Draft.Observation(index).Events, func(event switchio.Event) bool {
+		return event.Closed && event.Cause == switchio.CauseManual
+	})
 }
 
 // isJoinedToUnreportedClose reports that closed switches join a side of sw to one that a person has closed, and that is logged as open.
@@ -144,7 +157,10 @@ func (c comparison) bordersMoveByHand(segment grid.SegmentIndex) bool {
 func (c comparison) checkSupply(segment grid.SegmentIndex) {
 	actual, index := &c.segments[segment], c.convertSegment(segment)
 	if actual.isDead == c.leader.Draft.IsDead(index) || !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
-		return !c.leader.Contacts.IsSilent(sw) && c.leader.IsLogged(sw) && c.leader.Links.Link(sw).Status.Live[c.leader.Model.Switches[sw].SideOf(index)] != actual.isDead
+		events, side := c.leader.Draft.Observation(sw).Events, c.leader.Model.Switches[sw].SideOf(index)
+		// A status from before the segment's latest change has the same voltage only by chance, and a lower count.
+		return !c.leader.Contacts.IsSilent(sw) && c.leader.IsLogged(sw) && c.leader.Links.Link(sw).Status.Live[side] != actual.isDead &&
+			len(events) > 0 && events[len(events)-1].LossCounts[side] >= actual.outageCount
 	}) {
 		actual.mismatchCount = 0
 	} else if actual.mismatchCount++; actual.mismatchCount > maxMismatchCount {

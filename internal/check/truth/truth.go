@@ -33,6 +33,8 @@ type switchState struct {
 	closeEpoch uint64
 	// isMovedByHand means that no commanded move has followed a move by hand.
 	isMovedByHand bool
+	// isCloseUnlogged means that the log has never shown the latest close by hand.
+	isCloseUnlogged bool
 	// isExcused means that the log has differed since a close by hand was unreported.
 	isExcused bool
 }
@@ -50,6 +52,8 @@ type fault struct {
 	isGone bool
 	// clearAt is the last time at which any switch was allowed to energize the fault.
 	clearAt time.Duration
+	// handCloses lists the switches whose unlogged close by hand was joined to the fault at a trip.
+	handCloses []grid.SwitchIndex
 }
 
 type failedTest struct {
@@ -84,21 +88,40 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		}
 	case trace.TypeSwitch:
 		s := &m.switches[sw]
+		if record.Cause == trace.CauseProtection {
+			m.recordHandCloses(sw)
+		}
 		s.isClosed, s.cause = record.Position == trace.Closed, record.Cause
 		s.isMovedByHand = s.cause == trace.CauseManual || s.isMovedByHand && s.cause != trace.CauseCommand
 		if s.isClosed {
-			s.closeEpoch = max(s.closeEpoch, record.Epoch)
+			s.closeEpoch, s.isCloseUnlogged = max(s.closeEpoch, record.Epoch), s.cause == trace.CauseManual
 		}
 		m.updateSupply()
 	default:
 	}
 }
 
-// listJoined returns segments and those that closed switches join to them.
+// recordHandCloses notes, for each fault whose component is about to lose a supply at tripped, the unlogged closes by hand within that component.
+func (m *Monitor) recordHandCloses(tripped grid.SwitchIndex) {
+	for i := range m.faults {
+		f := &m.faults[i]
+		var switches []grid.SwitchIndex
+		for _, segment := range m.listJoined(m.model.GetSegmentOfBus(f.bus)) {
+			switches = append(switches, m.model.Segments[segment].Switches...)
+		}
+		for _, sw := range switches {
+			if m.switches[sw].isClosed && m.switches[sw].isCloseUnlogged && slices.Contains(switches, tripped) {
+				f.handCloses = append(f.handCloses, sw)
+			}
+		}
+	}
+}
+
+// listJoined returns segments and those that closed switches join to them, without entering the segment of a source.
 func (m *Monitor) listJoined(segments ...grid.SegmentIndex) []grid.SegmentIndex {
 	for next := 0; next < len(segments); next++ {
 		for _, sw := range m.model.Segments[segments[next]].Switches {
-			if far := m.model.Switches[sw].Across(segments[next]); m.switches[sw].isClosed && !slices.Contains(segments, far) {
+			if far := m.model.Switches[sw].Across(segments[next]); m.switches[sw].isClosed && m.model.Segments[far].Source == grid.None && !slices.Contains(segments, far) {
 				segments = append(segments, far)
 			}
 		}
