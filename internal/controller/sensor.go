@@ -61,14 +61,11 @@ func (s *sensor) findMove() int {
 	return -1
 }
 
-// passageWindow is how long before a loss of voltage the passages of other trips are counted.
-const passageWindow = 5 * time.Second
-
 // indication is the evidence of one switch, or of several, about a segment's loss of voltage.
 type indication struct {
 	// isIn means that fault current entered the segment at that loss.
 	isIn bool
-	// balance is the number of passages into the segment, less those out of it, within passageWindow. Over the
+	// balance is the number of passages into the segment, less those out of it, within switchio.PassageWindow. Over the
 	// whole boundary, the current of another trip adds 0, even if only some switches sensed it with the loss.
 	balance int
 }
@@ -85,7 +82,7 @@ func (s *sensor) getIndication(side int) (result indication) {
 	} else if loss.HasTripped && loss.FarIndex < 0 { // A trip is evidence even if the indicator missed.
 		result = indication{isIn: true, balance: 1}
 	}
-	for i := index; i > 0 && s.events[index].Time-s.events[i].Time < passageWindow+s.senseTime && (i == index || !switchio.IsLoss(s.events, i, side)); i-- {
+	for i := index; i > 0 && s.events[index].Time-s.events[i].Time < switchio.PassageWindow+s.senseTime && (i == index || !switchio.IsLoss(s.events, i, side)); i-- {
 		switch event := &s.events[i]; {
 		case event.Passage == switchio.NoPassage || !event.HasSag || !s.wasClosedAround(event.Time):
 		case isToward(event.Passage, side):

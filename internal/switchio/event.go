@@ -8,6 +8,9 @@ import (
 // RetainedEventCount is how many of its latest events a switch retains, acknowledged or not.
 const RetainedEventCount = 32
 
+// PassageWindow is how long before a loss of voltage a controller counts the passages of other trips.
+const PassageWindow = 5 * time.Second
+
 // Event is a sensed change of the contacts or of a side's voltage, a passage of
 // fault current, or a failed line test. A sag alone is no event. Closed, Cause,
 // Live and LossCounts are the sensed state after the event.

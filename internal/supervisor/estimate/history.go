@@ -123,10 +123,11 @@ func (e *Estimate) readReport(b *border, phase int) {
 	// No command closes a switch between two live sides.
 	b.conducts = group.WasClosed || !b.isFinal && b.Command != nil && b.Command.CanClose && (first > 0 || slices.ContainsFunc(b.Events[:index], hasDeadSide))
 	if !b.HasBadIndicator {
-		b.passages, b.hasReversal = e.listPassages(b, first, index)
+		b.passages, b.reversed = e.listPassages(b, first, index)
 	}
 	b.hasJustTripped = group.HasTripped || !b.Events[index].Closed && b.Events[index].Cause == switchio.CauseProtection && b.wasClosedWithin(index, e.getOverlapTime())
 	if !b.conducts {
+		b.hasOpenedLoop = b.hasJustTripped && b.Events[index].Live[b.side.Opposite()]
 		b.hasFalseFlag = b.isFinal && group.Passage != switchio.NoPassage && !group.HasSag
 		return
 	}
@@ -152,21 +153,21 @@ func (t terminal) isEntry(event *switchio.Event) bool {
 }
 
 // listPassages returns the passages from the terminal's previous loss to the one in the event at lossIndex, latest first.
-// A flag that came with no sag, or at an open switch, is an indicator's error. The list ends at a reversal of direction.
-func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages []passage, hasReversal bool) {
+// A flag that came with no sag, or at an open switch, is an indicator's error. The list is split at the first reversal of direction.
+func (e *Estimate) listPassages(t *border, first, lossIndex int) (passages, reversed []passage) {
 	for index := lossIndex; index > first; index-- {
 		event := &t.Events[index]
 		if index < lossIndex && event.LossCounts[t.side] != t.Events[index-1].LossCounts[t.side] {
 			break
 		}
 		if event.Passage != switchio.NoPassage && event.HasSag && (t.conducts || t.wasClosedWithin(index, e.settings.SenseTime)) {
-			if len(passages) > 0 && passages[0].isEntry != t.isEntry(event) {
-				return slices.Clip(passages), true // It came from another supply, as in a loop.
-			}
 			passages = e.memory.passages.Append(passages, passage{t.Events[lossIndex].Time - event.Time, t.isEntry(event), event.Time})
 		}
 	}
-	return slices.Clip(passages), false
+	if split := slices.IndexFunc(passages, func(p passage) bool { return p.isEntry != passages[0].isEntry }); split >= 0 {
+		return slices.Clip(passages[:split]), slices.Clip(passages[split:])
+	}
+	return slices.Clip(passages), nil
 }
 
 func hasDeadSide(event switchio.Event) bool { return event.Live != [2]bool{true, true} }

@@ -62,9 +62,10 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 
 // listEquipotential returns the measured segments that have had the voltage of segment since the last close of the joints between them. A
 // sectionalizer with no controller moves only when a person reports it, and a silent one only if it had cause.
+// That is an assumption, so the walk ends at a segment that measures its own voltage.
 func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchState) (members []*segmentState, joints []*switchState) {
 	members, _ = e.walk(segment, func(t terminal) bool {
-		isJoint := t.switchState != except && t.IsSilent && !t.device.IsProtective() && t.Sighting == nil && t.Command == nil &&
+		isJoint := t.switchState != except && !e.getSegment(t.device.Segments[t.side]).hasSensor() && !t.device.IsProtective() && t.Sighting == nil && t.Command == nil &&
 			!slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return !event.Closed }) && e.GetPosition(t.index) == Closed
 		if isJoint {
 			joints = append(joints, t.switchState)
@@ -72,6 +73,11 @@ func (e *Estimate) listEquipotential(segment grid.SegmentIndex, except *switchSt
 		return isJoint
 	})
 	return slices.DeleteFunc(members, func(s *segmentState) bool { return s.phase == unmeasured }), joints
+}
+
+// hasSensor reports that one of the segment's switches is in contact.
+func (s *segmentState) hasSensor() bool {
+	return slices.ContainsFunc(s.terminals, func(t terminal) bool { return !t.IsSilent })
 }
 
 // haveVoltagesDiffered reports that one side of a switch was dead while the other was live, after its last close.

@@ -24,7 +24,9 @@ type loss struct {
 	isProved bool
 	// isOutlasted is isProved for the usual time of a trip.
 	isOutlasted bool
-	finding     *finding
+	// hasLoop is the result of mayHaveLoop, once isLoopDecided is set.
+	isLoopDecided, hasLoop bool
+	finding                *finding
 }
 
 // border is what one terminal tells about one loss.
@@ -36,10 +38,12 @@ type border struct {
 	conducts                                    bool
 	hasSag, hasOpened, hasTripped, hasCutSupply bool
 	passages                                    []passage
-	// hasReversal means that a passage in the opposite direction preceded passages.
-	hasReversal bool
+	// reversed continues passages from the first one in the opposite direction, which came from another supply.
+	reversed []passage
 	// hasJustTripped means that the switch tripped at the loss, or so shortly before that its passages may be counted with it.
 	hasJustTripped bool
+	// hasOpenedLoop means that it tripped before the loss, and yet left both of its sides live.
+	hasOpenedLoop bool
 	// hasFalseFlag means that the switch was open, and yet flagged a passage with this loss.
 	hasFalseFlag bool
 	// farPhase is the dead phase that the switch saw begin on its other side at the same time, or 0.
@@ -148,8 +152,11 @@ func (e *Estimate) getMatchedSegment(index grid.SegmentIndex) *segmentState {
 	}
 	section, _ := e.walk(index, e.mayJoin)
 	var queue []*loss
+	hasCloseByHand := slices.ContainsFunc(section, func(member *segmentState) bool {
+		return slices.ContainsFunc(member.terminals, e.mayHaveClosedLoop)
+	})
 	for _, member := range section {
-		member.section, queue = section, append(queue, member.losses...)
+		member.section, member.hasCloseByHand, queue = section, hasCloseByHand, append(queue, member.losses...)
 	}
 	e.spreadLosses(queue)
 	for _, member := range section {
@@ -181,6 +188,8 @@ func (e *Estimate) spreadLosses(queue []*loss) {
 				b.far.findBorder(b.index).far = l
 				withdrawProof(l, b.far)
 				withdrawProof(b.far, l)
+			} else if !b.isReported && e.wasDeadThrough(far, e.getLossStamp(l)) {
+				b.conducts, b.isUnmatched = false, false // Its sides had different voltages.
 			}
 		}
 	}
@@ -218,6 +227,13 @@ func (e *Estimate) findSimultaneous(l *loss, b *border, far *segmentState) *loss
 	return nil
 }
 
+// wasDeadThrough reports that a segment was dead at a moment, and had been since before any trip that could be sensed together with it.
+func (e *Estimate) wasDeadThrough(s *segmentState, moment eventorder.Stamp) bool {
+	return slices.ContainsFunc(s.losses, func(l *loss) bool {
+		return l.phase != 0 && e.isBeforeBy(e.getLossStamp(l), moment, e.getOverlapTime()) && e.isBefore(moment, e.getPhaseStart(s, l.phase+1))
+	})
+}
+
 // areApart reports that two moments provably differ.
 func (e *Estimate) areApart(a, b eventorder.Stamp) bool {
 	return e.isBeforeBy(a, b, timeResolution) || e.isBeforeBy(b, a, timeResolution)
@@ -236,7 +252,7 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 // findSightedCut returns the loss that a sighted open beside a segment implies, if no other loss explains why the segment has no supply.
 func (e *Estimate) findSightedCut(s *segmentState) *loss {
 	for _, t := range s.terminals {
-		if t.Sighting == nil || t.Sighting.IsClosed || slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !l.precedesSightedTrip(t) }) {
+		if t.Sighting == nil || t.Sighting.IsClosed || slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !e.precedesSightedTrip(l, t) }) {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
@@ -252,10 +268,11 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 	return nil
 }
 
-// precedesSightedTrip reports that the switch of t stayed closed through l, and has been inferred to have tripped since.
-func (l *loss) precedesSightedTrip(t terminal) bool {
+// precedesSightedTrip reports that the inferred trip of the switch of t may have followed l: the switch
+// stayed closed through l, or its other side lost voltage too and has had supply since.
+func (e *Estimate) precedesSightedTrip(l *loss, t terminal) bool {
 	b := l.findBorder(t.index)
-	return t.Sighting.HasTripped && b.isFinal && b.conducts && !b.hasOpened
+	return t.Sighting.HasTripped && (b.isFinal && b.conducts && !b.hasOpened || b.far != nil && b.far.phase != 0 && b.far.segment.phase > b.far.phase)
 }
 
 // precedesRecord reports that the record of a switch starts after the loss that dates l.

@@ -19,6 +19,8 @@ const (
 	maxFaults    = 3
 	maxDefects   = 2
 	maxLineTests = 4
+	// maxMoves counts the move of a step, a trip for each fault, and one that opens a loop.
+	maxMoves = 2 + maxFaults
 )
 
 // bitSet holds switches or segments.
@@ -197,7 +199,7 @@ type sensation struct {
 }
 
 // observation holds what each switch in contact senses of a step's own move, and of each trip that follows.
-type observation [1 + maxFaults][maxElements]sensation
+type observation [maxMoves][maxElements]sensation
 
 // branch is a history in the middle of a step.
 type branch struct {
@@ -205,6 +207,12 @@ type branch struct {
 	observation
 	// The indicators in missing flag no passage, and those in flagging flag every loss of voltage. Those in the other two have shown that they do not.
 	missing, flagging, notMissing, notFlagging bitSet
+	// balances holds the forward passages that each switch has flagged in the step, less the reverse ones.
+	balances [maxElements]int8
+	// idle is the switch of a loop that has carried no current in the step's earlier trips.
+	idle bitSet
+	// loopMisses holds the indicators that missed a trip which only opened a loop.
+	loopMisses bitSet
 	// rarity counts the unlikely things that have happened in the step.
 	rarity int
 }
@@ -234,6 +242,8 @@ const (
 	stepRepair
 	// stepReconnect ends the silence of a switch that has lost its events.
 	stepReconnect
+	// stepCloseLoop is a close by hand between two live sides.
+	stepCloseLoop
 )
 
 // step is the part of a step that the supervisor knows in advance.
@@ -281,12 +291,12 @@ func (x *expansion) applyStep(h history) {
 			}
 		}
 	case stepOpen:
-		if x.moveSwitch(b, 0, x.sw, switchio.CauseCommand); isUnanswered {
+		if x.applyMove(b, x.sw, switchio.CauseCommand); isUnanswered {
 			x.addLiveFaults(h, 0) // A trip at that moment may look the same.
 		}
 	case stepGrantOpen:
 		for sw := range (h.isolating & h.closed).iterateMembers {
-			x.moveSwitch(b, 0, sw, switchio.CauseGrant)
+			x.applyMove(b, sw, switchio.CauseGrant)
 		}
 	case stepRepair:
 		b.removeFaults(newBitSet(x.segment))
@@ -297,6 +307,8 @@ func (x *expansion) applyStep(h history) {
 			}
 		}
 		x.yield(&b)
+	case stepCloseLoop:
+		x.applyMove(b, x.sw, switchio.CauseManual)
 	case stepReconnect:
 		b.observation[0][x.sw] = x.senseState(&h, x.sw)
 		x.yield(&b)
@@ -319,7 +331,25 @@ func (x *expansion) closeSwitch(b branch) {
 	for i := range b.failedTests {
 		b.failedTests[i].unenergized &^= reached
 	}
-	x.moveSwitch(b, 0, x.sw, switchio.CauseCommand)
+	x.applyMove(b, x.sw, switchio.CauseCommand)
+}
+
+// applyMove makes the step's own move.
+func (x *expansion) applyMove(b branch, sw int, cause switchio.Cause) {
+	x.moveSwitch(b, 0, sw, cause, x.listRadialStates(b.closed)[0])
+}
+
+// listRadialStates returns each set of switches that may carry the current. In a loop, any one member may carry none.
+func (n *network) listRadialStates(closed bitSet) (states []bitSet) {
+	for sw := range closed.iterateMembers {
+		if others := closed &^ newBitSet(sw); n.sides[sw]&^n.findJoined(sources, others) == 0 {
+			states = append(states, others)
+		}
+	}
+	if states == nil {
+		return []bitSet{closed}
+	}
+	return states
 }
 
 // findSupplied returns the segments that have their supply through sw.
@@ -329,38 +359,49 @@ func (n *network) findSupplied(closed bitSet, sw int) bitSet {
 
 // tripProtection trips the nearest protection of each live fault, in every order.
 func (x *expansion) tripProtection(b branch, moveIndex int) {
-	live, nearest := x.findJoined(sources, b.closed), bitSet(0)
-	for fault := range (b.faults & live).iterateMembers {
+	live := x.findJoined(sources, b.closed)
+	if !b.faults.hasAny(live) {
+		b.clearSegments(live)
+		x.yield(&b)
+		return
+	}
+	for _, carrying := range x.listRadialStates(b.closed) {
+		next := b
+		if next.idle = b.closed &^ carrying; b.idle != 0 && next.idle != 0 && next.idle != b.idle {
+			continue
+		}
+		for sw := range x.findNearestProtection(carrying, b.faults&live).iterateMembers {
+			x.moveSwitch(next, moveIndex, sw, switchio.CauseProtection, carrying)
+		}
+	}
+}
+
+func (n *network) findNearestProtection(carrying, faults bitSet) (nearest bitSet) {
+	for fault := range faults.iterateMembers {
 		best, bestCount := 0, maxElements
-		for sw := range b.closed.iterateMembers {
-			if supplied := x.findSupplied(b.closed, sw); x.Switches[sw].IsProtective() && supplied.hasAny(newBitSet(fault)) && supplied.countMembers() < bestCount {
+		for sw := range carrying.iterateMembers {
+			if supplied := n.findSupplied(carrying, sw); n.Switches[sw].IsProtective() && supplied.hasAny(newBitSet(fault)) && supplied.countMembers() < bestCount {
 				best, bestCount = sw, supplied.countMembers()
 			}
 		}
 		nearest |= newBitSet(best)
 	}
-	for sw := range nearest.iterateMembers {
-		x.moveSwitch(b, moveIndex, sw, switchio.CauseProtection)
-	}
-	if nearest == 0 {
-		b.clearSegments(live)
-		x.yield(&b)
-	}
+	return nearest
 }
 
 // move is the effect of one move on the network.
 type move struct {
-	sw           int
-	closedBefore bitSet
+	sw                     int
+	closedBefore, carrying bitSet
 	// supplied holds what each switch supplied before the move, and lost the segments that the move cut off.
 	supplied [maxElements]bitSet
 	lost     bitSet
 	passed   bitSet
 }
 
-// moveSwitch moves sw, with every choice of wrong indications, and goes on to the trips that follow.
-func (x *expansion) moveSwitch(b branch, moveIndex, sw int, cause switchio.Cause) {
-	m, wasLive := move{sw: sw, closedBefore: b.closed}, x.findJoined(sources, b.closed)
+// moveSwitch moves sw while the switches in carrying carry the current, with every choice of wrong indications, and goes on to the trips that follow.
+func (x *expansion) moveSwitch(b branch, moveIndex, sw int, cause switchio.Cause, carrying bitSet) {
+	m, wasLive := move{sw: sw, closedBefore: b.closed, carrying: carrying}, x.findJoined(sources, b.closed)
 	b.closed ^= newBitSet(sw)
 	live, candidates := x.findJoined(sources, b.closed), bitSet(0)
 	m.lost = wasLive &^ live
@@ -371,10 +412,10 @@ func (x *expansion) moveSwitch(b branch, moveIndex, sw int, cause switchio.Cause
 	var directions [maxElements]switchio.Direction
 	for index, device := range x.Switches {
 		s, own := &sensations[index], newBitSet(index)
-		*s, m.supplied[index] = x.senseState(&b.history, index), x.findSupplied(m.closedBefore, index)
+		*s, m.supplied[index] = x.senseState(&b.history, index), x.findSupplied(carrying, index)
 		s.isEvent = index == sw || x.sides[index].hasAny(wasLive^live)
-		if cause == switchio.CauseProtection && m.closedBefore.hasAny(own) {
-			if s.hasSag = x.findJoined(x.sides[sw], m.closedBefore).hasAny(x.sides[index]); m.supplied[index].hasAny(b.faults & m.lost) {
+		if cause == switchio.CauseProtection && carrying.hasAny(own) {
+			if s.hasSag = x.findJoined(x.sides[sw], m.closedBefore).hasAny(x.sides[index]); m.supplied[index].hasAny(b.faults & x.findSupplied(carrying, sw)) {
 				m.passed |= own
 			}
 		}
@@ -407,15 +448,23 @@ func (x *expansion) moveSwitch(b branch, moveIndex, sw int, cause switchio.Cause
 			}
 		}
 		if cause == switchio.CauseProtection {
-			x.judgeTrip(&next.history, &m, wrong)
+			for index := range ((m.passed ^ wrong) & carrying & x.remote).iterateMembers {
+				if next.balances[index]++; directions[index] == switchio.Reverse {
+					next.balances[index] -= 2
+				}
+			}
+			x.judgeTrip(&next, &m, wrong)
 		}
 		x.tripProtection(next, moveIndex+1)
 	}
 }
 
 // judgeTrip applies the definitions of a shown and of a located fault.
-func (x *expansion) judgeTrip(h *history, m *move, wrong bitSet) {
-	flagged := m.passed ^ wrong | newBitSet(m.sw)
+func (x *expansion) judgeTrip(b *branch, m *move, wrong bitSet) {
+	h, flagged := &b.history, m.passed^wrong|newBitSet(m.sw)
+	if m.lost == 0 {
+		b.loopMisses |= wrong
+	}
 	for index := range (x.findJoined(m.lost, m.closedBefore) &^ sources).iterateMembers {
 		segment, upstream := newBitSet(index), bitSet(0)
 		for sw, supplied := range m.supplied {
@@ -423,20 +472,34 @@ func (x *expansion) judgeTrip(h *history, m *move, wrong bitSet) {
 				upstream |= newBitSet(sw)
 			}
 		}
-		isIndicated := func(boundary bitSet) bool { return boundary&flagged&m.closedBefore == boundary&upstream }
+		isIndicated := func(boundary bitSet) bool { return boundary&flagged&m.carrying == boundary&upstream }
 		boundary := x.findBoundary(x.findJoined(segment, h.closed&^x.remote))
 		if h.faults.hasAny(segment&m.lost) && !boundary.hasAny(wrong|m.passed&^upstream) && !x.hasProtection(upstream&h.closed, m.lost) {
-			if h.shown |= segment; wrong == 0 && boundary&^x.inContact == 0 {
+			if h.shown |= segment; wrong|b.loopMisses == 0 && boundary&^x.inContact == 0 {
 				h.located |= segment
 			}
 		}
-		if m.lost.hasAny(segment) && isIndicated(boundary) {
-			h.isolating |= boundary & x.remote & h.closed
+		// The controllers of a segment add up the passages of all recent trips, and count a trip with no flag as an entry.
+		own := x.findBoundary(segment)
+		if m.lost.hasAny(segment) && own&h.closed&^x.remote == 0 && own.hasAny(upstream&flagged) && x.sumBalances(b, index)+(own&wrong&newBitSet(m.sw)).countMembers() > 0 {
+			h.isolating |= own & h.closed
 		}
 		if isIndicated(x.findBoundary(x.findJoined(segment, h.closed&^x.inContact))) {
 			h.indicated |= segment
 		}
 	}
+}
+
+// sumBalances returns the flagged passages into a segment, less those out of it.
+func (n *network) sumBalances(b *branch, segment int) (sum int) {
+	for sw := range n.findBoundary(newBitSet(segment)).iterateMembers {
+		if int(n.Switches[sw].Segments[grid.To]) == segment {
+			sum += int(b.balances[sw])
+		} else {
+			sum -= int(b.balances[sw])
+		}
+	}
+	return sum
 }
 
 // hasProtection reports that one of switches is protective, and lies between two of segments.

@@ -19,7 +19,7 @@ const (
 	senseTime    = 40 * time.Millisecond
 	tripTime     = 80 * time.Millisecond
 	uplinkDelay  = 60 * time.Millisecond
-	stepInterval = 4 * time.Second
+	stepInterval = switchio.PassageWindow + time.Second
 	// A command is released releaseLead before its step, and can no longer move its switch settleDelay after.
 	releaseLead = 500 * time.Millisecond
 	settleDelay = 2 * time.Second
@@ -89,7 +89,7 @@ const (
 type timing struct {
 	start       time.Duration
 	tripSpacing time.Duration
-	senseDelays [1 + maxFaults][maxElements][quantityCount]time.Duration
+	senseDelays [maxMoves][maxElements][quantityCount]time.Duration
 }
 
 func drawMilliseconds(random *rand.Rand, choices ...int) time.Duration {

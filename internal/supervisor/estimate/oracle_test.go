@@ -40,6 +40,9 @@ const (
 const (
 	resultImprecise   = "imprecise: needless refusal, with a silent switch or overlapping trips"
 	maxImpreciseShare = 0.002
+	// In a loop, the proofs that need a single supply do not hold, and few replace them.
+	resultLoop   = "imprecise: needless refusal after a loop"
+	maxLoopShare = 0.01
 )
 
 // tally counts the results, and holds the first example of each kind of mismatch.
@@ -80,6 +83,8 @@ type oracle struct {
 	rarityBase float64
 	// repeatsTrips makes the run close onto a hidden fault for as long as the estimator allows.
 	repeatsTrips bool
+	// startsWithLoop makes the run begin with a tie closed by hand.
+	startsWithLoop bool
 }
 
 func runOracle(t *testing.T, first, count uint64) *tally {
@@ -91,7 +96,7 @@ func runOracle(t *testing.T, first, count uint64) *tally {
 			t.Fatal(err)
 		}
 		o := &oracle{
-			network: n, tally: results, seed: seed, random: random, inContact: n.remote, rarityBase: float64(1 + seed%3), repeatsTrips: seed%8 == 0,
+			network: n, tally: results, seed: seed, random: random, inContact: n.remote, rarityBase: float64(1 + seed%3), repeatsTrips: seed%8 == 0, startsWithLoop: seed%5 == 0,
 			current: &group{records: &records{}, histories: make([]history, 1)},
 		}
 		for sw, device := range n.Switches {
@@ -119,8 +124,10 @@ func TestEstimateMatchesOracle(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(results.mismatches)) {
 		t.Errorf("%s: %s", name, results.mismatches[name])
 	}
-	if count := results.counts[resultImprecise]; float64(count) > maxImpreciseShare*float64(results.counts[resultAllowed]) {
-		t.Errorf("%d refusals are needless, expected at most %v of the allowed closes", count, maxImpreciseShare)
+	for name, maxShare := range map[string]float64{resultImprecise: maxImpreciseShare, resultLoop: maxLoopShare} {
+		if count := results.counts[name]; float64(count) > maxShare*float64(results.counts[resultAllowed]) {
+			t.Errorf("%d results are %q, expected at most %v of the allowed closes", count, name, maxShare)
+		}
 	}
 	for _, name := range []string{resultAllowed, resultRefused + violationShown, resultRefused + violationLocated, resultRefused + violationRepeat} {
 		if results.counts[name] == 0 {
@@ -181,6 +188,8 @@ func (o *oracle) drawStep(isFirst bool) (step, closeRequest) {
 			choice = 30
 		}
 		switch {
+		case isFirst && o.startsWithLoop && o.inContact&^closed != 0:
+			return step{kind: stepCloseLoop, sw: o.drawMember(o.inContact &^ closed)}, closeRequest{}
 		case isFirst || dead == 0 || choice < 1:
 			return step{kind: stepFault}, closeRequest{}
 		case choice < 3:
@@ -201,7 +210,7 @@ func (o *oracle) drawStep(isFirst bool) (step, closeRequest) {
 // beginStep draws a step and the controllers that fall silent, and records what the supervisor knows before any report.
 func (o *oracle) beginStep(start time.Duration) (step, estimate.Test) {
 	isFirst, r := start == stepInterval, o.current.records
-	for o.inContact != 0 && (isFirst && o.random.IntN(3) == 0 || o.random.IntN(20) == 0) {
+	for o.inContact != 0 && ((isFirst || o.startsWithLoop && start == 2*stepInterval) && o.random.IntN(3) == 0 || o.random.IntN(20) == 0) {
 		o.inContact &^= newBitSet(o.drawMember(o.inContact))
 	}
 	s, c := o.drawStep(isFirst)
@@ -371,6 +380,8 @@ func (o *oracle) compareCloses(g *group, areReportsAwaited bool) {
 			o.counts[resultReportsAwaited]++
 		case o.findDeliberateRefusal(g, c) != "":
 			o.counts[o.findDeliberateRefusal(g, c)]++
+		case o.startsWithLoop:
+			o.counts[resultLoop]++
 		case o.inContact.countMembers() < len(o.Switches) || g.hasOverlappingTrips:
 			o.counts[resultImprecise]++
 		default:

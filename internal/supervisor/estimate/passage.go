@@ -67,65 +67,8 @@ func (e *Estimate) hasEarlierEntry(zone []*loss, boundary []*border) bool {
 	})
 }
 
-// hasCurrentLeft reports that fault current left node in the trip of its first loss, and not only in
-// the trip of a switch further out just before. A single counted entry rules out that there were two.
-func (e *Estimate) hasCurrentLeft(node []*loss, boundary []*border) bool {
-	if own := e.countPassages(boundary); own.hasLeft() {
-		if own.isEntryCounted() && !mayShareFuseTrip(node, boundary, own) {
-			return true
-		}
-		if zone, outer := e.collectZone(node[0], isUnindicated); e.countPassages(outer).isSingleTrip() && !e.hasEarlierEntry(zone, outer) {
-			return true
-		}
-	}
-	return e.hasCertainExit(node, boundary)
-}
-
-// mayShareFuseTrip reports that the exits at several borders may belong to one trip of a fuse in node, and so account for only one entry.
-func mayShareFuseTrip(node []*loss, boundary []*border, own flow) bool {
-	return own.entryCount > 1 && hasInnerFuse(node) &&
-		!slices.ContainsFunc(boundary, func(b *border) bool { return len(b.passages) >= own.entryCount && !b.passages[0].isEntry })
-}
-
-// hasCertainExit reports an exit from node that no trip further out can have caused.
-func (e *Estimate) hasCertainExit(node []*loss, boundary []*border) bool {
-	return slices.ContainsFunc(boundary, func(b *border) bool {
-		return len(b.passages) > 0 && !b.passages[0].isEntry && b.passages[0].age <= e.settings.SenseTime &&
-			(b.device.Segments[b.side] == node[0].segment.index || !hasInnerFuse(node)) && !e.mayHaveTrippedBeyond(b)
-	})
-}
-
-// hasInnerFuse reports a protective switch with no controller between two members of node.
-func hasInnerFuse(node []*loss) bool {
-	return containsBorder(node, func(b border) bool { return b.mayHaveTripped() && slices.Contains(node, b.far) })
-}
-
-// mayHaveBlownFuse reports a second trip that no switch outside node explains. A fuse in node then does, although its entry has no flag.
-func (e *Estimate) mayHaveBlownFuse(node []*loss) bool {
-	if !hasInnerFuse(node) {
-		return false
-	}
-	lost, _ := e.collectTrip(node[0])
-	return containsBorder(lost, e.hasTwoPassages) && !slices.ContainsFunc(lost, func(member *loss) bool {
-		isEntered := !slices.Contains(node, member) && slices.ContainsFunc(member.borders, func(b border) bool { return len(b.passages) > 0 })
-		return slices.ContainsFunc(member.borders, func(b border) bool {
-			return b.mayHaveTripped() && !b.hasCutSupply && (b.hasJustTripped || isEntered && b.far != nil)
-		})
-	})
-}
-
 func (e *Estimate) hasTwoPassages(b border) bool {
 	return len(b.passages) > 1 && b.passages[1].age <= e.getOverlapTime()
-}
-
-// mayHaveTrippedBeyond reports that the switch of exit, or one behind it, may have tripped at about the time of its loss.
-func (e *Estimate) mayHaveTrippedBeyond(exit *border) bool {
-	if exit.mayHaveTripped() || e.getFarLoss(exit) == nil {
-		return true
-	}
-	beyond, ends := e.collectZone(exit.far, func(b *border) bool { return b.index != exit.index })
-	// The events of a switch further out may have been compacted.
-	return containsBorder(beyond, border.mayHaveTripped) || slices.ContainsFunc(ends, func(b *border) bool { return b.index != exit.index })
 }
 
 func isUnindicated(b *border) bool { return !b.isIndicated() }
@@ -138,8 +81,8 @@ func containsBorder(zone []*loss, isMatch func(border) bool) bool {
 func (e *Estimate) isTraversed(l *loss, zone []*loss, boundary []*border) bool {
 	outer := e.countPassages(boundary)
 	return outer.hasLeft() && slices.ContainsFunc(zone[1:], func(member *loss) bool {
-		node, own := e.collectZone(member, func(*border) bool { return false })
-		if e.countPassages(own).exitCount == 0 || !outer.isSingleTrip() && !e.hasCertainExit(node, own) {
+		_, own := e.collectZone(member, func(*border) bool { return false })
+		if e.countPassages(own).exitCount == 0 || !outer.isSingleTrip() && !e.hasCertainExit(own) {
 			return false
 		}
 		paths := e.listSupplyPaths(member)
@@ -155,7 +98,7 @@ func (e *Estimate) isTraversed(l *loss, zone []*loss, boundary []*border) bool {
 func (e *Estimate) isContradicted(l *loss) bool {
 	trip, _ := e.collectZone(l, func(b *border) bool { return b.isReported && !b.mayHaveTripped() && !b.hasOpened })
 	return slices.ContainsFunc(trip, func(member *loss) bool {
-		_, boundary := e.collectZone(member, func(b *border) bool { return !b.device.Remote && !b.device.IsProtective() })
+		_, boundary := e.collectZone(member, isJoint)
 		if slices.ContainsFunc(member.borders, border.isProvedWrong) {
 			return true
 		}
@@ -164,14 +107,17 @@ func (e *Estimate) isContradicted(l *loss) bool {
 	}) && !e.mayHaveTwoTrips(l)
 }
 
-// mayHaveTwoTrips reports whether two switches may have tripped at about the time of l. Both currents passed the one that cut the supply.
+// mayHaveTwoTrips reports whether two switches may have tripped at about the time of l. Outside a loop, both currents passed the one that cut the supply.
 func (e *Estimate) mayHaveTwoTrips(l *loss) bool {
-	lost, boundary := e.collectTrip(l)
-	for _, b := range boundary {
-		if b.hasCutSupply && b.isFinal && len(b.passages) > 0 {
-			return e.hasTwoPassages(*b)
+	if e.mayHaveLoop(l) {
+		return true
+	}
+	if paths := e.listSupplyPaths(l); len(paths) == 1 {
+		if cut := paths[0][len(paths[0])-1]; cut.hasCutSupply && cut.isFinal && len(cut.passages) > 0 {
+			return e.hasTwoPassages(*cut)
 		}
 	}
+	lost, _ := e.collectTrip(l)
 	return containsBorder(lost, func(b border) bool {
 		return e.hasTwoPassages(b) || b.mayHaveTripped() && containsBorder(lost, func(other border) bool { return other.index != b.index && other.mayHaveTripped() })
 	})

@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // Position is the set of positions that a switch may have.
@@ -108,34 +109,52 @@ func (e *Estimate) mayHaveCarriedFaultCurrent(l *loss) bool {
 	}) || e.mayHaveTwoTrips(l)
 }
 
-// mayIsolate reports whether the boundary controllers may have placed a fault in the segment of l, so that the switch of b opens
-// under its grant. An indicator that has not reported may be wrong. A grant is not used after a move.
+// mayIsolate reports whether the boundary controllers may have placed a fault in the segment of l, so that the switch
+// of b opens under its grant. They do if one sensed an entry at the loss, and their balances add up to more than 0. A grant is not used after a move.
 func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	if lossIndex := b.findPhaseStart(l.phase); lossIndex >= 0 && slices.ContainsFunc(b.Events[lossIndex:], isCommandedEvent) {
 		return false
 	}
-	_, boundary := e.collectZone(l, func(*border) bool { return false })
-	hasEntry, hasExit, hasUnreported := false, false, false
-	for _, other := range boundary {
-		if other.hasReversal {
-			return true // The controllers' sum includes passages that the border omits.
-		}
-		// The controllers count a trip as an entry, and the switch may sense its trip after the loss.
-		mayHaveCutSupply := other.isReported && other.isUnmatched && other.device.IsProtective()
-		hasEntry, hasUnreported = hasEntry || other.hasTripped || mayHaveCutSupply, hasUnreported || !other.isReported
-		if len(other.passages) > 0 && other.passages[0].age <= e.settings.SenseTime {
-			hasEntry, hasExit = hasEntry || other.passages[0].isEntry, hasExit || !other.passages[0].isEntry && other.passages[0].age < e.settings.SenseTime-2*timeResolution
+	hasEntry, hasUnreported, maxBalance := false, false, 0
+	for i := range l.borders {
+		switch other := &l.borders[i]; {
+		case other.isReported:
+			isEntry, balance := e.boundIndication(other, l.phase)
+			hasEntry, maxBalance = hasEntry || isEntry, maxBalance+balance
+		case other.conducts && other.device.IsProtective() && (other.far == nil || e.mayHaveTwoTrips(l)):
+			return true // Its controller counts a trip as an entry.
+		default:
+			hasEntry, hasUnreported = hasEntry || other.conducts && other.device.IsProtective(), hasUnreported || other.conducts || other.device.Remote
 		}
 	}
-	// The controllers subtract the exits from the entries, so an exit rules it out only against a single entry.
-	hasLeft := hasExit && !slices.ContainsFunc(boundary, func(other *border) bool { return len(other.passages) > 1 }) && !e.mayHaveTwoTrips(l)
-	return !hasLeft && (hasEntry || hasUnreported && e.mayHaveUnreportedSupply(l))
+	if hasEntry && maxBalance > 0 || !hasUnreported {
+		return hasEntry && maxBalance > 0
+	}
+	paths := slices.DeleteFunc(e.listSupplyPaths(l), e.isImpossibleSupply)
+	return len(paths) == 0 || e.mayHaveLoop(l) || slices.ContainsFunc(paths, func(path []*border) bool {
+		// An unreported entry outweighs an exit unless a witness has counted a single trip.
+		return !path[0].isReported && (maxBalance >= 0 || !slices.ContainsFunc(path, func(witness *border) bool { return len(witness.passages) == 1 }))
+	})
 }
 
-// mayHaveUnreportedSupply reports whether the supply may have entered the segment of l through a switch that has not reported l.
-func (e *Estimate) mayHaveUnreportedSupply(l *loss) bool {
-	paths := e.listSupplyPaths(l)
-	return len(paths) == 0 || slices.ContainsFunc(paths, func(path []*border) bool { return !path[0].isReported }) || e.mayHaveLoop(l)
+// boundIndication returns upper bounds on what the controller of b, at any time, has told its peers about the outage of a phase.
+func (e *Estimate) boundIndication(b *border, phase int) (isEntry bool, balance int) {
+	lossIndex := b.findPhaseStart(phase)
+	first, _, _ := b.findRun(lossIndex)
+	for index := lossIndex; index > first && (index == lossIndex || !switchio.IsLoss(b.Events, index, int(b.side))); index-- {
+		switch event, age := &b.Events[index], b.Events[lossIndex].Time-b.Events[index].Time; {
+		case event.Passage == switchio.NoPassage || !event.HasSag || age > switchio.PassageWindow+2*e.settings.SenseTime:
+		case b.isEntry(event) && (b.conducts || !b.isFinal || b.wasClosedWithin(index, e.settings.SenseTime)):
+			isEntry, balance = isEntry || age <= e.settings.SenseTime, balance+1
+		case !b.isEntry(event) && event.Closed && age < switchio.PassageWindow:
+			balance--
+		}
+	}
+	// A trip stands in for an entry that the indicator did not flag, and the switch may sense it after the loss.
+	if !isEntry && (b.hasTripped || b.isUnmatched && b.device.IsProtective()) {
+		return true, balance + 1
+	}
+	return isEntry, balance
 }
 
 // getPositionAt returns the positions that a switch may have had at a moment. With isOpenIrrelevant, the result
@@ -195,6 +214,22 @@ func (s *switchState) wasClosedByHand() bool {
 		}
 	}
 	return s.Sighting != nil && s.Sighting.IsClosed
+}
+
+// mayHaveClosedLoop reports a close by hand that did not only energize one side. A tie between two dead sides may close a ring.
+func (e *Estimate) mayHaveClosedLoop(t terminal) bool {
+	for index := range t.Events {
+		if event := &t.Events[index]; event.Closed && event.Cause == switchio.CauseManual && (index == 0 || !t.Events[index-1].Closed) {
+			before := index
+			for !t.startsRun(before) && event.Time-t.Events[before].Time <= e.settings.SenseTime {
+				before--
+			}
+			if live := t.Events[before].Live; before == index || live[grid.From] == live[grid.To] && (live[grid.From] || t.device.NormallyOpen) {
+				return true
+			}
+		}
+	}
+	return !t.device.Remote && t.isKnownClosed() && (t.device.NormallyOpen || t.Sighting != nil)
 }
 
 // mayHaveClosedSince reports whether the switch may have closed after a moment.

@@ -121,11 +121,11 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		return l.finding
 	}
 	l.finding = &finding{}
-	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
-	own := e.countPassages(ownBoundary)
-	if e.hasCurrentLeft(node, ownBoundary) && !e.hasEarlierEntry(node, ownBoundary) || !e.mayBeShown(l, node, ownBoundary, own) {
+	if !e.mayBeShown(l) {
 		return l.finding
 	}
+	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
+	own := e.countPassages(ownBoundary)
 	zone, boundary := e.collectZone(l, isUnindicated)
 	for _, member := range zone {
 		for _, b := range member.borders {
@@ -140,7 +140,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && isCutByUnseenTrip(l, boundary)
 	mayBeLocated := (flow.entryCount > 0 || flow.isPartial) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
-	case hasEnded && (l.isOutlasted || !isAwaited && e.isContradicted(l)):
+	case hasEnded && (l.isOutlasted || !isAwaited && (e.isContradicted(l) || e.isTripRepaired(l))):
 		l.finding.verdict = Doubtful
 	case own.hasEnded() && len(zone) == len(node) && !isAwaited && (!hasUnmonitoredTie(node) || !slices.ContainsFunc(zone, e.isRepaired)):
 		l.finding.verdict = Faulted
@@ -152,7 +152,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		l.finding.verdict = Pending
 	case hasEnded && len(l.finding.trippers) == 0:
 		l.finding.verdict = Doubtful
-	case !hasEnded && slices.ContainsFunc(l.borders, border.isProvedWrong):
+	case !hasEnded && slices.ContainsFunc(l.borders, func(b border) bool { return b.isProvedWrong() && !b.leadsInto(node) }) && !e.mayHaveLoop(l):
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:
@@ -161,11 +161,25 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	return l.finding
 }
 
+// isTripRepaired reports that the nearest protection of l stayed closed, so that the trip located no fault here, and that a segment nearer to the trip has been repaired.
+func (e *Estimate) isTripRepaired(l *loss) bool {
+	paths := e.listSupplyPaths(l)
+	return len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool {
+		nearest := findNearestProtection(path)
+		return nearest < 0 || path[nearest].mayHaveCausedLoss() || !slices.ContainsFunc(path[nearest:], func(b *border) bool { return b.far != nil && e.isRepaired(b.far) })
+	})
+}
+
 // hasUnmonitoredTie reports an open switch with no controller around a zone. Nothing shows that no current left through it.
 func hasUnmonitoredTie(zone []*loss) bool {
 	return containsBorder(zone, func(b border) bool {
-		return !b.device.Remote && !b.conducts && !slices.ContainsFunc(zone, func(member *loss) bool { return member.segment.index == b.getFarSegment() })
+		return !b.device.Remote && !b.conducts && !b.leadsInto(zone)
 	})
+}
+
+// leadsInto reports that the other side of the switch of b belongs to zone.
+func (b border) leadsInto(zone []*loss) bool {
+	return slices.ContainsFunc(zone, func(member *loss) bool { return member.segment.index == b.getFarSegment() })
 }
 
 // isOverdue reports a switch whose report is missing, and whose link may yet prove to work.
@@ -177,91 +191,4 @@ func isCutByUnseenTrip(l *loss, boundary []*border) bool {
 	hasTripped := func(b border) bool { return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped }
 	return (slices.ContainsFunc(boundary, func(b *border) bool { return hasTripped(*b) }) || l.phase != 0 && slices.ContainsFunc(l.borders, hasTripped)) &&
 		!slices.ContainsFunc(boundary, func(b *border) bool { return b.hasCutSupply })
-}
-
-// mayBeShown reports whether the nearest protective switch may have tripped on current that entered node, the
-// segments that switches with no controller join to that of l. It needs no hypothesis about other
-// indicators: one on the boundary that is wrong means that no fault here was shown.
-func (e *Estimate) mayBeShown(l *loss, node []*loss, boundary []*border, own flow) bool {
-	if own.entryCount > 1 || e.hasEarlierEntry(node, boundary) || e.mayHaveBlownFuse(node) || e.hasUnknownSupply(l) || l.mayHideSightedTrip() {
-		return true
-	}
-	if own.entryCount == 1 {
-		return len(node) == 1 || own.isEntryMissed || !e.isBehindIntactFuse(l)
-	}
-	if !slices.ContainsFunc(boundary, isUnindicated) || e.hasNoSag(l) {
-		return false
-	}
-	var trippers []*switchState
-	paths := e.listSupplyPaths(l)
-	if l.findPrevious() != nil && len(paths) > 0 && !slices.ContainsFunc(paths, mayEndInCut) {
-		return true // The losses were matched wrongly, so the paths rule nothing out.
-	}
-	for _, path := range paths {
-		entry := slices.IndexFunc(path, func(b *border) bool { return slices.Contains(boundary, b) })
-		if entry >= 0 && path[entry].isIndicated() || !e.mayHaveTrippedNearest(l, path) {
-			continue
-		}
-		nearest := slices.IndexFunc(path, func(b *border) bool { return b.device.IsProtective() })
-		if nearest < 0 || !path[nearest].IsSilent || !path[nearest].isKnownClosed() || path[nearest].Command != nil || path[nearest].Sighting != nil {
-			return true
-		}
-		trippers = append(trippers, path[nearest].switchState)
-	}
-	l.finding.trippers = trippers
-	return len(trippers) > 0
-}
-
-// mayEndInCut reports whether the last switch of a supply path can have cut the supply.
-func mayEndInCut(path []*border) bool {
-	last := path[len(path)-1]
-	return last.hasCutSupply || last.canInterrupt() || last.IsSilent
-}
-
-// hasNoSag reports that a closed switch lost voltage at l with no sag, so that no fault caused l. A switch in a loop may sense none.
-func (e *Estimate) hasNoSag(l *loss) bool {
-	return slices.ContainsFunc(l.borders, func(b border) bool { return b.isReported && b.farPhase != 0 && !b.hasSag && !b.hasOpened }) && !e.mayHaveLoop(l)
-}
-
-// mayHideSightedTrip reports an inherited loss beside a switch whose trip was inferred. No record dates that trip, so l stands for it too.
-func (l *loss) mayHideSightedTrip() bool {
-	return l.phase == 0 && slices.ContainsFunc(l.borders, func(b border) bool { return b.far != nil && b.Sighting != nil && b.Sighting.HasTripped })
-}
-
-// hasUnknownSupply reports that no known position explains the supply before l, so that a person may have closed a switch that has not reported.
-func (e *Estimate) hasUnknownSupply(l *loss) bool {
-	if l.findPrevious() == nil || len(e.listSupplyPaths(l)) > 0 {
-		return false
-	}
-	lost, _ := e.collectTrip(l)
-	return containsBorder(lost, func(b border) bool { return b.device.Remote && !b.isReported && !b.conducts })
-}
-
-// isBehindIntactFuse reports, for a loss with one passage, that the nearest protective switch has no controller, and that another one tripped.
-func (e *Estimate) isBehindIntactFuse(l *loss) bool {
-	paths := e.listSupplyPaths(l)
-	return len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool {
-		nearest := slices.IndexFunc(path, func(b *border) bool { return b.device.IsProtective() || b.device.Remote })
-		return nearest < 0 || path[nearest].device.Remote || !path[len(path)-1].hasTripped
-	})
-}
-
-// mayHaveTrippedNearest reports whether the first protective switch on a supply path of l may have tripped.
-func (e *Estimate) mayHaveTrippedNearest(l *loss, path []*border) bool {
-	for _, b := range path {
-		if b.device.IsProtective() {
-			return !b.isReported || b.hasTripped || b.isUnmatched || !b.isFinal
-		}
-	}
-	return e.mayExtendBeyond(l, path[len(path)-1])
-}
-
-// mayExtendBeyond reports that the supply may not have been cut at last, the end of a supply
-// path of l: the loss was not followed beyond it, or the records there no longer reach back to it.
-func (e *Estimate) mayExtendBeyond(l *loss, last *border) bool {
-	if last.hasCutSupply || e.isSource(last.getFarSegment()) {
-		return false
-	}
-	far := e.getSegment(last.getFarSegment())
-	return last.farPhase != 0 || !e.mayJoin(last.terminal) || far.phase == unmeasured || !e.isBefore(e.getPhaseStart(far, far.firstPhase), e.getLossStamp(l))
 }

@@ -24,7 +24,7 @@ func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members [
 	for next := 0; next < len(members); next++ {
 		for i := range members[next].borders {
 			switch b := &members[next].borders[i]; {
-			case !b.conducts && len(b.passages) == 0:
+			case !b.conducts && len(b.passages) == 0 && !b.hasOpenedLoop:
 			case !joins(b) || e.getFarLoss(b) == nil:
 				boundary = e.memory.borderLists.Append(boundary, b)
 			case b.far.mark != visited.mark:
@@ -32,6 +32,9 @@ func (e *Estimate) collectZone(start *loss, joins func(*border) bool) (members [
 				members = e.memory.lossLists.Append(members, b.far)
 			}
 		}
+	}
+	if len(members) > 1 { // A switch that has reported only one of its losses joins from the other side.
+		boundary = slices.DeleteFunc(boundary, func(b *border) bool { return e.getFarLoss(b) != nil && b.far.mark == visited.mark })
 	}
 	return members, boundary
 }
@@ -74,17 +77,44 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 		}
 	}
 	extend(l, nil, true)
-	// A loop has a second supply, which a trip may have cut. Any path may be that one while no reported trip explains a sag.
+	// A reported path excludes the others, unless there may be a second supply. Any path may be that one while no reported trip explains a sag.
 	endsInTrip := func(path []*border) bool { return path[len(path)-1].hasTripped && path[len(path)-1].hasCutSupply }
 	hasSag := slices.ContainsFunc(l.borders, func(b border) bool { return b.hasSag })
-	if len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) {
+	if len(paths) > 0 && len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) && !e.mayHaveLoop(l) {
 		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
 	}
 	return slices.Insert(paths, 0, reportedPaths...)
 }
 
-// mayHaveLoop reports that a person has closed one of the switches that may have conducted at the trip of l.
+// mayHaveLoop reports whether the segments of the trip of l may have had a second supply. Only a person can cause that, so either
+// a switch of the section, or behind one that tripped, has reported a close by hand, or the trip has signs of one that is yet to be reported.
 func (e *Estimate) mayHaveLoop(l *loss) bool {
+	if l.isLoopDecided {
+		return l.hasLoop
+	}
 	lost, _ := e.collectTrip(l)
-	return containsBorder(lost, func(b border) bool { return b.conducts && b.wasClosedByHand() })
+	hasLoop, cutCount, joinedCount := false, 0, 0
+	for _, member := range lost {
+		entryCount := 0
+		for i := range member.borders {
+			b := &member.borders[i]
+			if b.hasCutSupply && b.far == nil {
+				cutCount++
+			} else if b.farPhase != 0 && b.far != nil {
+				joinedCount++
+			}
+			if b.isLastEntry() {
+				entryCount++
+			}
+			hasLoop = hasLoop || len(b.reversed) > 0 || b.hasOpenedLoop ||
+				b.hasJustTripped && !e.isSource(b.getFarSegment()) && e.getMatchedSegment(b.getFarSegment()).hasCloseByHand
+		}
+		hasLoop = hasLoop || entryCount > 1 || member.segment.hasCloseByHand
+	}
+	// A tree has fewer switches than segments, and each switch has two borders.
+	hasLoop = hasLoop || cutCount > 1 || joinedCount >= 2*len(lost)
+	for _, member := range lost {
+		member.isLoopDecided, member.hasLoop = true, member.hasLoop || hasLoop
+	}
+	return l.hasLoop
 }
