@@ -66,7 +66,7 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 }
 
 func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
-	if v.Model.Switches[sw].LineTest || v.Links.HasLineTestMismatch(sw) {
+	if v.MayTestLine(sw) {
 		return errors.New("a dead close would bypass the switch's own line test")
 	}
 	return cmp.Or(v.checkObstacles(segments), v.estimate.CheckJoin(segments), checkSegmentModes(v.Draft, segments, v.authority))
@@ -75,7 +75,7 @@ func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentInd
 // MayBeClosingDead also covers a dead close that a lost log entry may have released.
 func (v admissionView) MayBeClosingDead(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
-	return (record.Pending.GetDead() || record.Unverified && !v.Model.Switches[sw].LineTest) && v.Now < v.GetSettledTime(sw)
+	return (record.Pending.GetDead() || record.Unverified && v.MayLackLineTest(sw)) && v.Now < v.GetSettledTime(sw)
 }
 
 func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {

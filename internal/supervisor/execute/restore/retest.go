@@ -94,7 +94,7 @@ func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidate
 	for _, target := range suspects {
 		for _, joint := range v.Model.Segments[target].Switches {
 			supply := v.Model.Switches[joint].Across(target)
-			if v.Draft.IsDead(supply) || v.Model.Switches[joint].LineTest || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) || v.Draft.Switch(joint).Stuck {
+			if v.Draft.IsDead(supply) || v.MayTestLine(joint) || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) || v.Draft.Switch(joint).Stuck {
 				continue
 			}
 			for _, tester := range v.listTesters(supply) {
@@ -161,7 +161,7 @@ func (v *planView) reopenJoints() {
 		for _, segment := range set.Suspects {
 			for _, sw := range v.Model.Segments[segment].Switches {
 				far := v.Model.Switches[sw].Across(segment)
-				if !v.Model.Switches[sw].LineTest && slices.Contains(set.Suspects, far) &&
+				if !v.MayTestLine(sw) && slices.Contains(set.Suspects, far) &&
 					v.wasSuspectBefore(segment, set) && !v.wasSuspectBefore(far, set) && v.IsClosed(sw) && v.CanOpen(sw) {
 					v.addSteps(plan.Step{Switch: sw})
 				}

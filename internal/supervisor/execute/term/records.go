@@ -50,7 +50,7 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 	switch {
 	case logged.Unverified:
 		return &estimate.Command{
-			CanClose: true, CanOpen: true, CanCloseDead: !r.Model.Switches[sw].LineTest, HasLoggedClose: pending.GetClose(),
+			CanClose: true, CanOpen: true, CanCloseDead: r.MayLackLineTest(sw), HasLoggedClose: pending.GetClose(),
 			Target: grid.None, SettledAt: FromMS(max(logged.UnverifiedUntilMs, pending.GetSettledMs())),
 		}
 	case pending == nil:
@@ -95,6 +95,11 @@ func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
 		tests = append(tests, converted)
 	}
 	return tests
+}
+
+// MayLackLineTest reports that an earlier leader may have taken sw for a switch with no line test, and so closed it dead.
+func (t *Term) MayLackLineTest(sw grid.SwitchIndex) bool {
+	return !t.Links.HasLineTest(sw) || !t.Links.Link(sw).IsHeard()
 }
 
 // MayTestLine reports that sw says it has a line test or, before it is heard, that the model does.
