@@ -26,9 +26,6 @@ type decision struct {
 // decide surveys an area, and chooses its steps. It changes nothing.
 func (r *Restorer) decide(area []grid.SegmentIndex) *decision {
 	d := &decision{planView: r.newPlanView(area)}
-	if r.faultRate.getCount(r.Now) >= minStormIncidents {
-		d.deferLastSupplies()
-	}
 	if d.survey = observe.SurveyArea(d.Term, d.estimate, area); !d.survey.ChangesInputs() {
 		d.chooseSteps()
 	}
