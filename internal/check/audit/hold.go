@@ -19,7 +19,9 @@ const operatorMatchTime = 10 * time.Second
 type hold struct {
 	// reportedAt is the time from which a release certainly applies to the hold.
 	reportedAt time.Duration
-	// manualMove is the open by hand that began the hold, or nil for an operator's write.
+	// opened is the record of the person's open that began the hold, or nil for a refused plan.
+	opened *trace.Record
+	// manualMove is that open, if it was by hand.
 	manualMove *manualMove
 	// isUncertain: the segment only lies near a refused plan, which may not have served it. No release passes through it.
 	isUncertain bool
@@ -40,6 +42,15 @@ func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record)
 	return i >= 0
 }
 
+// isOpenRequested reports whether an operator asked for the open of a switch that a grant or protection has just made, before that was reported.
+func (r *replay) isOpenRequested(index grid.SwitchIndex) bool {
+	return slices.ContainsFunc(r.operatorRequests[index], func(event int) bool {
+		w := &r.timeline.operations.writes[event]
+		return r.scenario.Events[event].Position == scenario.PositionOpen &&
+			(r.isOperatorEventRecent(event) || w.isAccepted && w.sentAt > r.now && w.sentAt <= r.findReportTime(index, r.now))
+	})
+}
+
 // isProbe reports whether record is a deliberate test of a segment for which an operator has asked for one.
 func (r *replay) isProbe(record *trace.Record) bool {
 	return record.Probe && slices.ContainsFunc(r.timeline.operations.eventsByAction[scenario.ActionProbeSegment], func(event int) bool {
@@ -56,9 +67,9 @@ func (r *replay) isOperatorEventRecent(index int) bool {
 }
 
 // holdSwitch holds a switch that a person has just opened. An open by hand also makes it inoperable.
-func (r *replay) holdSwitch(index grid.SwitchIndex) *hold {
+func (r *replay) holdSwitch(index grid.SwitchIndex, record *trace.Record) *hold {
 	state := &r.switches[index]
-	state.hold = &hold{reportedAt: r.findReportTime(index, r.now), manualMove: state.manualMove}
+	state.hold = &hold{reportedAt: r.findReportTime(index, r.now), opened: record, manualMove: state.manualMove}
 	if state.manualMove != nil {
 		r.timeline.editSwitch(index).beginManualOpen(r.now)
 	}

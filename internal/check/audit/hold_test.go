@@ -9,6 +9,7 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 	abort := makeOperation(20, `"abort_plan"`)
 	release := func(bus string) string { return abort + "," + makeOperation(30, `"release_hold", "bus": "`+bus+`"`) }
 	openTie := makeOperation(3, `"operate_switch", "switches": ["tieB"], "position": "open"`)
+	const openBreaker = `"operate_switch", "switches": ["cbA"], "position": "open"`
 	withoutTieC := []string{`"from": "c1", "to": "a4"`, `"from": "c1", "to": "b1"`}
 	const divided = isolation + "10.9 close cbA\n11 open sA3\n"
 	cases := []struct {
@@ -30,6 +31,10 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 			script: divided + "19 plan 1 running tieB=closed\n20.1 operator 0\n30.1 operator 1"}},
 		{"release two segments from what the plan may serve", []string{"a3", "a4"}, story{events: release("a4"),
 			script: "10 fault a1\n10.1 trip cbA\n10.3 grant sA1\n11 open sA2\n11 open sA3\n19 plan 1 running tieB=closed\n20.1 operator 0\n30.1 operator 1"}},
+		{"trip during an operator's open", nil, story{events: makeOperation(10, openBreaker), script: isolation + "10.5 operator 0"}},
+		{"open accepted before the trip's report", nil, story{events: makeOperation(11, openBreaker), script: isolation + "11.1 operator 0"}},
+		{"open accepted after the trip's report", []string{"a1", "a3", "a4"}, story{events: makeOperation(20, openBreaker), script: isolation + "20.1 operator 0"}},
+		{"trip during a refused open", []string{"a1", "a3", "a4"}, story{events: makeOperation(10, openBreaker), script: isolation + "10.5 operator 0 refused"}},
 		{"automatic supply leaves an operator's switch held", nil, story{events: openTie,
 			script: "1 open sA3\n2 close tieB\n2.5 open cbB\n3.1 operator 0\n3.5 open tieB\n4 close cbB\n5 close sA3" + isolation + "10.9 close cbA"}},
 	}

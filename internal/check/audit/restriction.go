@@ -94,17 +94,32 @@ func (r *replay) mayBeApproved(plan string) bool {
 	})
 }
 
-// checkManualHold checks that an automatic close does not undo a reported open by hand.
-func (r *replay) checkManualHold(index grid.SwitchIndex, record *trace.Record) {
-	state, o := &r.switches[index], &r.timeline.operations
-	if state.hold == nil || state.hold.manualMove == nil || record.CommandT < state.hold.reportedAt+commandLifetime {
+// checkHolds checks that an automatic close neither undoes a person's reported open, nor energizes what that de-energized.
+func (r *replay) checkHolds(index grid.SwitchIndex, record *trace.Record) {
+	if h := r.switches[index].hold; r.isBinding(h, record) {
+		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
+			"plan %s closed switch %q, which was opened by hand or by an operator at t=%.3f and not released", record.Plan, record.Switch, h.opened.T.Seconds())
 		return
 	}
-	mayRelease := func(event int) bool {
-		return o.writes[event].mayPrecede(r.now) && o.writes[event].answeredAt >= state.movedAt
+	target := r.findTarget(index)
+	if target == grid.None {
+		return
 	}
-	if !slices.ContainsFunc(o.eventsByAction[scenario.ActionReleaseHold], mayRelease) {
-		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
-			"plan %s closed switch %q, which was opened by hand at t=%.3f and not released", record.Plan, record.Switch, state.movedAt.Seconds())
+	for _, segment := range r.collectComponent(target, r.undoMoves(r.listUnreportedMoves(record.CommandT))) {
+		if h := r.segments[segment].outage.hold; r.isBinding(h, record) {
+			r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
+				"plan %s energized segment %q, which a person de-energized through switch %q at t=%.3f and did not release",
+				record.Plan, r.model.SegmentID(segment), h.opened.Switch, h.opened.T.Seconds())
+			return
+		}
 	}
+}
+
+// isBinding reports whether the close in record was certainly admitted under h, which may be nil.
+func (r *replay) isBinding(h *hold, record *trace.Record) bool {
+	o := &r.timeline.operations
+	return h != nil && h.opened != nil && r.switches[r.model.SwitchByID[h.opened.Switch]].hold == h && record.CommandT >= h.reportedAt+commandLifetime &&
+		!slices.ContainsFunc(o.eventsByAction[scenario.ActionReleaseHold], func(event int) bool {
+			return o.writes[event].mayPrecede(r.now) && o.writes[event].answeredAt >= h.opened.T
+		})
 }

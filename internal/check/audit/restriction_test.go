@@ -29,6 +29,8 @@ func TestAutomaticMovesObeyRestrictions(t *testing.T) {
 		{"close while closing is stopped", "closing was stopped", story{events: makeOperation(5, `"stop_closing"`), script: accepted + restoration}},
 		{"open while closing is stopped", "", story{events: makeOperation(5, `"stop_closing"`), script: accepted + isolation + "11 open sA3"}},
 		{"tagged switch", "do-not-operate", story{events: makeOperation(5, `"tag_switch", "switches": ["tieB"]`), script: accepted + restoration}},
+		{"supply around an open by hand", "a person de-energized", story{script: "5 manual sA3 open\n20 close tieB"}},
+		{"operator's open undone", "by an operator", story{events: makeOperation(3, `"operate_switch", "switches": ["sA3"], "position": "open"`), script: "3.1 operator 0\n3.5 open sA3\n20 close sA3"}},
 		{"open by hand undone", "opened by hand", story{script: "5 manual sA3 open\n20 close sA3"}},
 		{"open by hand released", "", story{events: makeOperation(15, `"release_hold", "bus": "a4"`), script: "5 manual sA3 open\n15.1 operator 0\n20 close sA3"}},
 	})

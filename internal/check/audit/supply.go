@@ -164,13 +164,13 @@ func (r *replay) handleMove(record *trace.Record) {
 	isRequested := record.Cause == trace.CauseCommand && r.matchOperatorMove(index, record)
 	isAutomatic := record.Cause == trace.CauseCommand && !isRequested
 	if isClose && isAutomatic {
-		r.checkManualHold(index, record)
+		r.checkHolds(index, record)
 	}
 	var affected []grid.SegmentIndex
 	if isClose {
 		affected = r.handleClose(index, record)
 	} else {
-		affected = r.handleOpen(index, record, isRequested || record.Cause == trace.CauseManual)
+		affected = r.handleOpen(index, record, isRequested || record.Cause == trace.CauseManual || !isAutomatic && r.isOpenRequested(index))
 	}
 	if isAutomatic {
 		r.checkRestrictions(index, record, affected)
@@ -182,7 +182,7 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, isByPe
 	lost := r.moveSwitch(index, false)
 	var h *hold
 	if isByPerson {
-		h = r.holdSwitch(index)
+		h = r.holdSwitch(index, record)
 	} else if record.Cause == trace.CauseCommand && slices.Contains(r.refusedPlans, record.Plan) {
 		h = &hold{reportedAt: r.findReportTime(index, r.now)}
 	}
