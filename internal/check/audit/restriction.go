@@ -106,7 +106,7 @@ func (r *replay) checkHolds(index grid.SwitchIndex, record *trace.Record) {
 		return
 	}
 	for _, segment := range r.collectComponent(target, r.undoMoves(r.listUnreportedMoves(record.CommandT))) {
-		if h := r.segments[segment].outage.hold; r.isBinding(h, record) {
+		if h := r.segments[segment].outage.hold; r.isBinding(h, record) && !r.coincidesWithTrip(h.opened) {
 			r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
 				"plan %s energized segment %q, which a person de-energized through switch %q at t=%.3f and did not release",
 				record.Plan, r.model.SegmentID(segment), h.opened.Switch, h.opened.T.Seconds())
@@ -122,4 +122,13 @@ func (r *replay) isBinding(h *hold, record *trace.Record) bool {
 		!slices.ContainsFunc(o.eventsByAction[scenario.ActionReleaseHold], func(event int) bool {
 			return o.writes[event].mayPrecede(r.now) && o.writes[event].answeredAt >= h.opened.T
 		})
+}
+
+// coincidesWithTrip reports that a trip cut the supply of an opened switch too soon after the open for the sensors to order the two.
+func (r *replay) coincidesWithTrip(opened *trace.Record) bool {
+	return slices.ContainsFunc(r.model.Switches[r.model.SwitchByID[opened.Switch]].Segments[:], func(side grid.SegmentIndex) bool {
+		return slices.ContainsFunc(r.segments[side].episodes, func(e *episode) bool {
+			return e.trip != nil && e.record != opened && e.record.T >= opened.T && e.record.T-opened.T <= GetOrderingWindow(r.scenario)
+		})
+	})
 }
