@@ -81,7 +81,7 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 func isHeldByOpen(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
 	record, opened := t.Draft.Segment(segment), e.ListOpenedAtLoss(segment)
 	if slices.ContainsFunc(opened, func(sw grid.SwitchIndex) bool { return !t.Draft.Switch(sw).Held && !t.Draft.IsClosed(sw) }) {
-		return false
+		return record.HeldByOpen && hasUnreportedClose(t, segment)
 	}
 	// The held switch may also have begun an earlier outage of segment, which only a logged close has ended.
 	sharesHeldOutage := func(side grid.SegmentIndex) bool {
@@ -89,6 +89,13 @@ func isHeldByOpen(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex)
 	}
 	return record.HeldByOpen || !record.Held && slices.ContainsFunc(opened, func(sw grid.SwitchIndex) bool {
 		return t.Draft.Switch(sw).Held && slices.ContainsFunc(t.Model.Switches[sw].Segments[:], sharesHeldOutage)
+	})
+}
+
+// hasUnreportedClose reports a close into the dead component of segment that may have failed. An outage behind it may then not be that of segment.
+func hasUnreportedClose(t *term.Term, segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(t.FindDeadComponent(segment), func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(t.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return t.Draft.MayBeClosed(sw) && !t.Draft.IsClosed(sw) })
 	})
 }
 
