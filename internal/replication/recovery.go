@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"fenmark.example/fenmark/internal/planted"
@@ -14,6 +15,8 @@ const (
 	witnessDelay = 100 * time.Millisecond
 	// recoveryTimeout is how long a replica behind its floor waits for a leader.
 	recoveryTimeout = 500 * time.Millisecond
+	// maxProofWait is how long an unproved join waits for a majority that can elect a leader without this replica.
+	maxProofWait = 2 * time.Second
 	// unprovedPeriod is how long after catching up an unproved replica's votes stay
 	// unproved. It exceeds a command's expiry plus the closing time, so that a quick
 	// second election does not cancel the first leader's wait.
@@ -46,6 +49,8 @@ type recovery struct {
 	phaseStartedAt time.Duration
 	probeAt        time.Duration
 	deadline       time.Duration
+	// proofDeadline ends the wait of maxProofWait. It is 0 before the wait.
+	proofDeadline time.Duration
 	// installedBy is when the latest snapshot should be installed. Until then, the leader's messages may wait unhandled.
 	installedBy time.Duration
 
@@ -79,7 +84,7 @@ func (n *Node) restartProbing() {
 	for replica := range n.peers {
 		n.peers[replica].report = nil
 	}
-	n.recovery.probeAt = n.now
+	n.recovery.probeAt, n.recovery.proofDeadline = n.now, 0
 }
 
 // handleRollback runs when a peer remembers more writes of this replica than its disk has.
@@ -171,6 +176,10 @@ func (n *Node) evaluateReports() {
 	case isGroupComplete && r.witnessPhase == witnessesCollecting && n.now >= r.witnessDeadline:
 		n.joinGroup("recovery_unwitnessed", never)
 	case hasWitnesses && !r.isLost && counts.all+1 >= n.getQuorum():
+		// The terms that this join skips would depose the leader of a majority that is about to prove it.
+		if r.proofDeadline = cmp.Or(r.proofDeadline, n.now+maxProofWait); n.now < r.proofDeadline && n.countVotingPeers() >= n.getQuorum() {
+			return
+		}
 		n.joinGroup("recovery_unproved", never)
 	case hasWitnesses && r.isLost && counts.all+1 == n.config.Count && counts.intact > 0 && counts.intact < n.getQuorum():
 		// Too many disks are lost for a proof, and every surviving copy is known.
@@ -181,6 +190,16 @@ func (n *Node) evaluateReports() {
 		return
 	}
 	n.reportClockGap()
+}
+
+// countVotingPeers returns how many of the peers heard within electionTimeout can vote.
+func (n *Node) countVotingPeers() (count int) {
+	for replica := range n.peers {
+		if p := &n.peers[replica]; p.isVoting && n.now-p.heardAt < electionTimeout {
+			count++
+		}
+	}
+	return count
 }
 
 // areWitnessesCovered reports that the first witnesses have come, and that the longest log reaches them.
