@@ -41,6 +41,7 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 		hasLost, hasReturned = hasLost || !isLive && previous.Event.Live[side], hasReturned || isLive && !previous.Event.Live[side]
 	}
 	hasMoved, deferral := s.Event.Closed != previous.Event.Closed, fieldlink.GetMaxDeferral(u.schedule.BurstTime)
+
 	if s.SagCount != previous.SagCount { // A fault nearby is about to need the collector.
 		u.hasSagged, u.quietUntil = true, now+deferral*3/10
 	}
@@ -56,7 +57,7 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	case hasLost && (!s.Event.Closed || s.isDead() && c.isEvidenceNeeded()):
 		c.scheduleReport(now, urgencyEvidence)
 	case hasLost:
-		c.scheduleReport(now+c.drawDelay(deferral/4, deferral), urgencyRoutine)
+		c.scheduleReport(now+fieldlink.ScaleDeferral(c.drawDelay(deferral/4, deferral)), urgencyRoutine)
 	case s.Local != previous.Local:
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:

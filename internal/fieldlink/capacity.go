@@ -32,7 +32,12 @@ func ChooseHeartbeat(controllerCount int, byteTime, roundTrip time.Duration) tim
 	if roundTrip >= slowRoundTrip {
 		period = slowLinkHeartbeat
 	}
-	period = max(period, min(time.Duration(airTime/usualHeartbeatShare), maxFreshHeartbeat), time.Duration(airTime/maxHeartbeatShare))
+	period = max(period, time.Duration(airTime/usualHeartbeatShare))
+	if xPolled == 0 || time.Duration(airTime/xPolledShare) <= maxFreshHeartbeat {
+		period = max(min(period, maxFreshHeartbeat), time.Duration(airTime/maxHeartbeatShare))
+	} else {
+		period = max(period, time.Duration(airTime/0.12))
+	}
 	return (period + HeartbeatUnit - 1).Truncate(HeartbeatUnit)
 }
 
@@ -41,4 +46,27 @@ func ChooseHeartbeat(controllerCount int, byteTime, roundTrip time.Duration) tim
 func GetMaxDeferral(burstTime time.Duration) time.Duration {
 	const negligibleBurstTime, factor = 100 * time.Millisecond, 10
 	return factor * max(burstTime-negligibleBurstTime, 0)
+}
+
+var (
+	xPolled      = GetSetting("POLLED", 0)
+	xPolledShare = GetSetting("POLLED_SHARE", maxHeartbeatShare)
+)
+
+// IsPolled reports that heartbeats of that period cannot keep the states fresh, so that the leader polls for them.
+func IsPolled(heartbeat time.Duration) bool { return xPolled > 0 && heartbeat > maxFreshHeartbeat }
+
+// GetAnswerInterval returns the time with no acknowledgement after which a heartbeat asks for one.
+func GetAnswerInterval(heartbeat time.Duration) time.Duration {
+	if IsPolled(heartbeat) {
+		return 0
+	}
+	return HeartbeatsPerAnswer * heartbeat
+}
+
+var xDefer = GetSetting("DEFER", 1)
+
+// ScaleDeferral applies FENMARK_DEFER to the deferral of a loss of voltage that is no evidence.
+func ScaleDeferral(deferral time.Duration) time.Duration {
+	return time.Duration(float64(deferral) * xDefer)
 }

@@ -18,6 +18,7 @@ const (
 	priorityNone priority = iota
 	prioritySilentPoll
 	priorityOverduePoll
+	priorityQueriedPoll
 	priorityAnswer
 	priorityPoll
 	priorityUrgentAnswer
@@ -146,6 +147,11 @@ func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) tim
 		return max(allowedAt, min(collector.uplink.fullAt-maxUrgentBacklog, collector.polledAt+urgentPollSpacing*reportBytes*collector.byteTime))
 	case priorityPoll:
 		return max(allowedAt, collector.uplink.fullAt-maxPollBacklog, collector.polls.fullAt-pollBurst)
+	case priorityQueriedPoll:
+		if xYield == 0 {
+			return max(allowedAt, collector.uplink.fullAt, collector.polls.fullAt-pollBurst)
+		}
+		fallthrough
 	case priorityOverduePoll:
 		return max(allowedAt, collector.uplink.fullAt, collector.polls.fullAt-pollBurst, collector.activeUntil)
 	case prioritySilentPoll: // Half of the burst is kept for controllers that are likely to answer.

@@ -92,6 +92,8 @@ type contact struct {
 	neededUntil time.Duration
 	// requestDueAt is when a requested status is polled for. Until then, a poll has only the priority of a lost heartbeat.
 	requestDueAt time.Duration
+	// An operator is interested in the position until queriedUntil.
+	queriedUntil time.Duration
 	// savedWitness is the highest log index that the controller has reported as on its disk.
 	savedWitness uint64
 	// grantVersion is that of the committed grant for as long as the highest of all is maxGrantVersion.
@@ -151,12 +153,12 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
 	*c = contact{sentAt: state.Never, firstAttemptAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
 	c.burstSize = m.getBurstSize(sw)
-	m.overdueAt[sw] = m.now + m.getHeartbeatGap(sw)
+	m.overdueAt[sw] = m.now + m.getRefreshDelay(sw)
 	switch {
 	case !m.Model.Switches[sw].Remote:
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
-		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
+		m.overdueAt[sw] = link.ReceivedAt + m.getRefreshDelay(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
 			m.addUpdate(sw)
 			m.markDue(sw)

@@ -131,6 +131,9 @@ func (c *contact) getAttemptPriority(now time.Duration, hasCommand bool) priorit
 	case hasCommand:
 		return priorityCommandRepeat
 	case !c.isRequested || now < c.requestDueAt:
+		if now < c.queriedUntil {
+			return priorityQueriedPoll
+		}
 		return priorityOverduePoll
 	case c.isUrgent:
 		return priorityUrgentPoll

@@ -109,7 +109,7 @@ func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 		m.chargeUplink(collector)
 	}
 	if !isCommand || c.isSilent {
-		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
+		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/collector.getPollShare()))
 	}
 	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay
 	switch {

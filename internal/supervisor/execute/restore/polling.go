@@ -65,7 +65,7 @@ func (d *decision) choosePolls() time.Duration {
 func (d *decision) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, isBlocking bool) {
 	timeout := d.Links.RoundTrip(sw)*3/2 + d.Contacts.GetBurstTime(sw)/2
 	if !isBlocking {
-		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw)) + d.Contacts.GetBurstTime(sw)
+		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.ScaleDeferral(fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw))) + d.Contacts.GetBurstTime(sw)
 	}
 	d.addPoll(sw, max(0, d.getLossTime(segment)+d.Links.RoundTrip(sw)/2+timeout-d.Now), isBlocking)
 }
