@@ -57,11 +57,11 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	case hasLost && (!s.Event.Closed || s.isDead() && c.isEvidenceNeeded()):
 		c.scheduleReport(now, urgencyEvidence)
 	case hasLost:
-		c.scheduleReport(now+fieldlink.ScaleDeferral(c.drawDelay(deferral/4, deferral)), urgencyRoutine)
+		c.scheduleReport(now+fieldlink.ScaleDeferral(c.drawDeferral(deferral/4, deferral)), urgencyRoutine)
 	case s.Local != previous.Local:
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:
-		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+deferral), urgencyRoutine)
+		c.scheduleReport(now+p.ReturnDelay+c.drawDeferral(0, p.ReturnJitter+deferral), urgencyRoutine)
 	}
 }
 

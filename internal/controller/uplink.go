@@ -152,7 +152,12 @@ func (c *Controller) sendReport(now time.Duration) {
 	}
 	report.Flags |= fieldlink.FlagSag.If(u.hasSagged) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
 	report.ProbeGap, u.probeGap, u.hasSagged = u.probeGap, 0, false
-	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
+	if timeout, isGathered := c.getGatherTimeout(&report, replica); isGathered {
+		report.Flags |= fieldlink.FlagGathered
+		c.gatherReports(now, timeout, c.storage.address, fieldlink.ReplicaAddress(replica), c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report).Data)
+	} else {
+		c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
+	}
 	c.sendDetours(now, &report, replica, detourCount)
 	c.counters.add(statusesSent)
 	if period := u.schedule.Heartbeat; fieldlink.IsPolled(period) && report.Clock == u.echo.clock {

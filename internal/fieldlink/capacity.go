@@ -29,12 +29,13 @@ func GetCollectorCapacity(kbitS float64) int {
 // ChooseHeartbeat returns the heartbeat period under a collector at which one byte takes byteTime.
 func ChooseHeartbeat(controllerCount int, byteTime, roundTrip time.Duration) time.Duration {
 	airTime, period := float64(controllerCount*heartbeatBytes)*float64(byteTime), minHeartbeat
+	airTime *= xHeartbeatScale
 	if roundTrip >= slowRoundTrip {
 		period = slowLinkHeartbeat
 	}
 	period = max(period, time.Duration(airTime/usualHeartbeatShare))
 	if xPolled == 0 || time.Duration(airTime/xPolledShare) <= maxFreshHeartbeat {
-		period = max(min(period, maxFreshHeartbeat), time.Duration(airTime/maxHeartbeatShare))
+		period = max(min(period, xFreshHeartbeat), time.Duration(airTime/maxHeartbeatShare))
 	} else {
 		period = max(period, time.Duration(airTime/0.12))
 	}
@@ -49,8 +50,10 @@ func GetMaxDeferral(burstTime time.Duration) time.Duration {
 }
 
 var (
-	xPolled      = GetSetting("POLLED", 0)
-	xPolledShare = GetSetting("POLLED_SHARE", maxHeartbeatShare)
+	xFreshHeartbeat = time.Duration(GetSetting("HEARTBEAT_MS", 4000)) * time.Millisecond
+	xHeartbeatScale = GetSetting("HEARTBEAT_SCALE", 1)
+	xPolled         = GetSetting("POLLED", 0)
+	xPolledShare    = GetSetting("POLLED_SHARE", maxHeartbeatShare)
 )
 
 // IsPolled reports that heartbeats of that period cannot keep the states fresh, so that the leader polls for them.

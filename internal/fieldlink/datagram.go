@@ -33,6 +33,7 @@ const (
 	kindPlain    = 2
 	kindForward  = 3
 	kindEnvelope = 4
+	kindBundle   = 5
 
 	tagBytes       = 8
 	maxHeaderBytes = 1 + 3*binary.MaxVarintLen32
@@ -120,11 +121,11 @@ func splitDatagram(data []byte) (header, []byte, error) {
 		return header{}, nil, ErrOversized
 	case len(data) <= tagBytes:
 		return header{}, nil, ErrMalformed
-	case data[0] < kindPlain || data[0] > kindEnvelope:
+	case data[0] < kindPlain || data[0] > kindBundle:
 		return header{}, nil, ErrVersion
 	}
 	rest := data[1:]
-	if data[0] != kindEnvelope {
+	if data[0] < kindEnvelope {
 		rest = rest[:len(rest)-tagBytes]
 	}
 	var fields [3]uint32

@@ -26,8 +26,9 @@ const (
 	GroupGrant                         // GrantVersion
 	FlagWitnessSaved                   // the witness is on disk
 	FlagSag                            // the voltage has sagged since the previous report
-	FlagProbeGap                       // the report carries ProbeGap
+	FlagGathered                       // the report has waited for a bundle, so its delay measures nothing
 	FlagDetour                         // this copy goes through a peer
+	FlagProbeGap                       // the report carries ProbeGap
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )

@@ -127,7 +127,7 @@ func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 				break
 			}
 			m.contacts[queue[0]].priority = priorityNone
-			m.sendMessage(queue[0])
+			m.sendTreeMessages(s, queue[0], p)
 		}
 		if len(queue) == 0 {
 			queue = collector.queues[p][:0]

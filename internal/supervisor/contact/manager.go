@@ -28,6 +28,8 @@ type Field interface {
 	// Send transmits message, after adding the replica's clock, and a copy through each of detours. It retains neither.
 	// Calls for different telemetry shards may be concurrent, unless they have a command or a detour. So may those of GetPeer.
 	Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...Detour)
+	// SendBundle transmits messages in one datagram, through the uplink of the first.
+	SendBundle(messages []BundledMessage)
 	// GetPeer returns how holder addresses and authenticates peer.
 	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
 }
@@ -116,6 +118,7 @@ type Manager struct {
 	minMatch                  uint64
 
 	contacts []contact
+	trees    []treeNode
 	// overdueAt holds when each controller's next heartbeat counts as lost. It is dense, since sweeps scan it.
 	overdueAt  []time.Duration
 	sweepAt    time.Duration
@@ -131,7 +134,7 @@ type Manager struct {
 func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
-		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now,
+		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now, trees: buildTrees(config.Model),
 		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, now),
 	}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)

@@ -58,6 +58,10 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	m.addWitness(sw, message)
 	c.needsAnswer, c.sentAt = false, m.now
 	collector.downlink.spendTokens(m.now, time.Duration(byteCount)*collector.byteTime)
+	if s.isBundling && message.Grant == nil {
+		s.bundle = append(s.bundle, BundledMessage{*message, sw})
+		return
+	}
 	detourCount := 0
 	if isAttemptDue && message.Grant == nil {
 		detourCount = m.getAttemptDetourCount(sw, command != nil)
