@@ -116,7 +116,7 @@ func (c *Controller) getChangeDetourCount() int {
 		return count
 	case r.urgency == urgencyMove && r.sentCount > 2: // The uplink has probably failed.
 		return 1
-	case r.urgency == urgencyRoutine && r.sentCount == 1:
+	case r.urgency == urgencyRoutine && r.sentCount == 1, count == 1 && fieldlink.IsTried(fieldlink.NoEvidenceDetour):
 		return 0
 	default:
 		return min(count, 1)
@@ -148,5 +148,8 @@ func (c *Controller) observeSentChanges(now time.Duration) {
 // isChangeInFlight reports that the report of the present, unacknowledged state was still in a queue of that backlog
 // when the leader sent the message that has just arrived. A reply would be a second copy in the same queue.
 func (c *Controller) isChangeInFlight(now, backlog time.Duration) bool {
+	if fieldlink.IsTried(fieldlink.LongFlightWindow) {
+		backlog += c.uplink.schedule.RoundTrip / 2
+	}
 	return now-c.changes.sentAt < backlog+c.uplink.schedule.RoundTrip/2 && c.isStatusSent() && c.history.findUnacknowledgedGroups().Has(changeGroups)
 }

@@ -12,3 +12,18 @@ func GetSetting(name string, fallback float64) float64 {
 	}
 	return fallback
 }
+
+// The changes to copies and repeats that FENMARK_COPIES, a sum of these, turns on.
+const (
+	NoEvidenceDetour = 1 << iota
+	NoSingleDetour
+	LongFlightWindow
+	NoRepeatDetour
+	LateCommandRepeat
+	LateEvidencePoll
+)
+
+var xCopies = int(GetSetting("COPIES", 0))
+
+// IsTried reports that FENMARK_COPIES turns change on.
+func IsTried(change int) bool { return xCopies&change != 0 }

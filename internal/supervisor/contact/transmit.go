@@ -91,7 +91,7 @@ func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int
 	switch c, count := &m.contacts[sw], m.getDetourCount(sw); {
 	case c.attemptCount == 1 && (isCommand || c.isUrgent):
 		return count
-	case count == 0 && c.attemptCount <= minAttemptCount: // Only the last attempt before silence is worth a copy.
+	case (count == 0 || count == 1 && fieldlink.IsTried(fieldlink.NoRepeatDetour)) && c.attemptCount <= minAttemptCount: // Only the last attempt before silence is worth a copy.
 		return int(c.attemptCount / minAttemptCount)
 	case c.attemptCount%2 == 0:
 		return 1
@@ -119,7 +119,7 @@ func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 	switch {
 	case !isCommand && !c.isUrgent:
 		interval += m.Links.RoundTrip(sw)*3/2 + m.GetBurstTime(sw)*3/4
-	case !isCommand || c.attemptCount > 1 || c.isAccepted:
+	case !isCommand || c.attemptCount > 1 || c.isAccepted || fieldlink.IsTried(fieldlink.LateCommandRepeat):
 		interval += m.GetUplinkBacklog(sw) + m.GetBurstTime(sw)/4
 	}
 	if c.attemptCount <= minAttemptCount {

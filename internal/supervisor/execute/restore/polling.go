@@ -64,6 +64,9 @@ func (d *decision) choosePolls() time.Duration {
 // pollEvidence asks sw about the outage of segment, once its own report is overdue.
 func (d *decision) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, isBlocking bool) {
 	timeout := d.Links.RoundTrip(sw)*3/2 + d.Contacts.GetBurstTime(sw)/2
+	if fieldlink.IsTried(fieldlink.LateEvidencePoll) {
+		timeout += d.Contacts.GetBurstTime(sw) / 2
+	}
 	if !isBlocking {
 		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.ScaleDeferral(fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw))) + d.Contacts.GetBurstTime(sw)
 	}
