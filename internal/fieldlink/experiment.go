@@ -21,6 +21,8 @@ const (
 	NoRepeatDetour
 	LateCommandRepeat
 	LateEvidencePoll
+	LazyEvidencePoll
+	WithdrawnEvidencePoll
 )
 
 var xCopies = int(GetSetting("COPIES", 0))

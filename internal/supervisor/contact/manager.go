@@ -67,6 +67,8 @@ type contact struct {
 	changeCount uint32
 	// isRequested makes the next status an update. isPolling has polls sent until one is answered.
 	isRequested, isPolling bool
+	// isRequestCancellable and isPollingCancellable mean that only RequestEvidence has set those.
+	isRequestCancellable, isPollingCancellable bool
 	// wasRequested is isRequested as of the newest status.
 	wasRequested bool
 	// isUrgent puts those polls ahead of the others.

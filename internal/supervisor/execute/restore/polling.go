@@ -58,6 +58,12 @@ func (d *decision) choosePolls() time.Duration {
 			d.addPoll(sw, 0, false)
 		}
 	}
+	for index := range d.polls {
+		if p := &d.polls[index]; p.isUrgent && p.delay > 0 && fieldlink.IsTried(fieldlink.LazyEvidencePoll) {
+			wakeIfLater(d.Now + p.delay)
+			p.isUrgent, p.delay = false, p.delay+d.Links.RoundTrip(p.sw)*5/2+fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(p.sw))+d.Contacts.GetBurstTime(p.sw)/2
+		}
+	}
 	return wakeAt
 }
 

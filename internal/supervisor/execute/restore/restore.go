@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
@@ -173,7 +174,12 @@ func (r *Restorer) applyDecision(d *decision) {
 	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	for _, poll := range d.polls {
-		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)
+		if !poll.isUrgent && fieldlink.IsTried(fieldlink.WithdrawnEvidencePoll) {
+			r.Contacts.CancelEvidenceRequest(poll.sw)
+		}
+	}
+	for _, poll := range d.polls {
+		r.Contacts.RequestEvidence(poll.sw, poll.delay, poll.isUrgent)
 	}
 	if d.transfer != nil {
 		r.startTransfer(d)
