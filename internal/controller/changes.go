@@ -41,7 +41,6 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 		hasLost, hasReturned = hasLost || !isLive && previous.Event.Live[side], hasReturned || isLive && !previous.Event.Live[side]
 	}
 	hasMoved, deferral := s.Event.Closed != previous.Event.Closed, fieldlink.GetMaxDeferral(u.schedule.BurstTime)
-
 	if s.SagCount != previous.SagCount { // A fault nearby is about to need the collector.
 		u.hasSagged, u.quietUntil = true, now+deferral*3/10
 	}
@@ -57,11 +56,11 @@ func (c *Controller) observeChange(now time.Duration, previous *switchio.Reading
 	case hasLost && (!s.Event.Closed || s.isDead() && c.isEvidenceNeeded()):
 		c.scheduleReport(now, urgencyEvidence)
 	case hasLost:
-		c.scheduleReport(now+fieldlink.ScaleDeferral(c.drawDeferral(deferral/4, deferral)), urgencyRoutine)
+		c.scheduleReport(now+c.drawDelay(deferral/4, deferral), urgencyRoutine)
 	case s.Local != previous.Local:
 		c.scheduleReport(now, urgencyRoutine)
 	case hasReturned:
-		c.scheduleReport(now+p.ReturnDelay+c.drawDeferral(0, p.ReturnJitter+deferral), urgencyRoutine)
+		c.scheduleReport(now+p.ReturnDelay+c.drawDelay(0, p.ReturnJitter+deferral), urgencyRoutine)
 	}
 }
 
@@ -116,7 +115,7 @@ func (c *Controller) getChangeDetourCount() int {
 		return count
 	case r.urgency == urgencyMove && r.sentCount > 2: // The uplink has probably failed.
 		return 1
-	case r.urgency == urgencyRoutine && r.sentCount == 1, count == 1 && fieldlink.IsTried(fieldlink.NoEvidenceDetour):
+	case r.urgency == urgencyRoutine && r.sentCount == 1:
 		return 0
 	default:
 		return min(count, 1)
@@ -148,8 +147,5 @@ func (c *Controller) observeSentChanges(now time.Duration) {
 // isChangeInFlight reports that the report of the present, unacknowledged state was still in a queue of that backlog
 // when the leader sent the message that has just arrived. A reply would be a second copy in the same queue.
 func (c *Controller) isChangeInFlight(now, backlog time.Duration) bool {
-	if fieldlink.IsTried(fieldlink.LongFlightWindow) {
-		backlog += c.uplink.schedule.RoundTrip / 2
-	}
 	return now-c.changes.sentAt < backlog+c.uplink.schedule.RoundTrip/2 && c.isStatusSent() && c.history.findUnacknowledgedGroups().Has(changeGroups)
 }

@@ -64,7 +64,6 @@ type Controller struct {
 	// linkIdleAt estimates when the radio's transmit queue drains.
 	linkIdleAt time.Duration
 
-	gathering gathering
 	sensor    sensor
 	uplink    uplink
 	changes   changeReport
@@ -100,7 +99,6 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		sensor:       sensor{senseTime: config.SenseTime},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
-		gathering:    gathering{dueAt: Never},
 		pacing:       &defaultPacing,
 		logger:       config.Logger,
 	}
@@ -154,8 +152,6 @@ func (c *Controller) handleSealedDatagram(now time.Duration, data []byte) {
 	from, payload, err := c.endpoint.Open(data)
 	switch {
 	case err != nil:
-	case fieldlink.IsForward(data) && fieldlink.IsBundle(payload):
-		c.handleBundle(now, from, payload)
 	case fieldlink.IsForward(data):
 		err = c.handleForward(from, payload)
 	case !from.IsReplica():
@@ -195,7 +191,6 @@ func (c *Controller) Flush(now time.Duration) *Output {
 	c.sendPeerReports(now)
 	c.sendReport(now)
 	c.sendEnvelopes(now)
-	c.sendBundles(now)
 	return &c.output
 }
 
@@ -204,7 +199,7 @@ func (c *Controller) NextDeadline() time.Duration {
 	if !c.sensor.isAttached {
 		return Never
 	}
-	return min(c.getUplinkDeadline(), c.gathering.getDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
+	return min(c.getUplinkDeadline(), c.isolation.deadline, c.getGrantCheckDeadline(), c.actuator.getDeadline(), c.storage.saveAt)
 }
 
 func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink.Downlink) {
@@ -228,7 +223,6 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 		c.isolation.isGrantUnchecked = false
 	}
 	isNewGrant, isNewCommand := m.Grant != nil && c.acceptGrant(now, m.Grant), m.Command.Boot == c.boot && m.Command.Epoch > c.durable.epoch
-	c.alignHeartbeat(now, m)
 	if hasCommand {
 		c.handleCommand(now, &m.Command)
 	}

@@ -152,17 +152,9 @@ func (c *Controller) sendReport(now time.Duration) {
 	}
 	report.Flags |= fieldlink.FlagSag.If(u.hasSagged) | fieldlink.FlagProbeGap.If(u.probeGap != 0)
 	report.ProbeGap, u.probeGap, u.hasSagged = u.probeGap, 0, false
-	if timeout, isGathered := c.getGatherTimeout(&report, replica); isGathered {
-		report.Flags |= fieldlink.FlagGathered
-		c.gatherReports(now, timeout, c.storage.address, fieldlink.ReplicaAddress(replica), c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report).Data)
-	} else {
-		c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
-	}
+	c.transmit(now, c.endpoint.SealReport(fieldlink.ReplicaAddress(replica), &report))
 	c.sendDetours(now, &report, replica, detourCount)
 	c.counters.add(statusesSent)
-	if period := u.schedule.Heartbeat; fieldlink.IsPolled(period) && report.Clock == u.echo.clock {
-		u.heartbeatAt = now + c.drawDelay(period*3/4, period) // A controller that is polled needs no heartbeat.
-	}
 	if report.Flags.Has(changeGroups) && report.Clock == u.echo.clock {
 		c.observeSentChanges(now)
 	}
@@ -173,7 +165,7 @@ func (c *Controller) buildScheduledReport(now time.Duration) (report fieldlink.R
 	u := &c.uplink
 	report = c.sampleReport(now, u.echo)
 	const answeredGroups = fieldlink.AllGroups &^ (fieldlink.GroupWitness | fieldlink.GroupCurrent)
-	if !report.Flags.Has(answeredGroups) && now-c.history.acknowledgedTime < fieldlink.GetAnswerInterval(u.schedule.Heartbeat) {
+	if !report.Flags.Has(answeredGroups) && now-c.history.acknowledgedTime < fieldlink.HeartbeatsPerAnswer*u.schedule.Heartbeat {
 		return report, u.leader
 	}
 	if u.unansweredCount++; u.unansweredCount == 1 {

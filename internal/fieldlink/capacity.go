@@ -29,16 +29,10 @@ func GetCollectorCapacity(kbitS float64) int {
 // ChooseHeartbeat returns the heartbeat period under a collector at which one byte takes byteTime.
 func ChooseHeartbeat(controllerCount int, byteTime, roundTrip time.Duration) time.Duration {
 	airTime, period := float64(controllerCount*heartbeatBytes)*float64(byteTime), minHeartbeat
-	airTime *= xHeartbeatScale
 	if roundTrip >= slowRoundTrip {
 		period = slowLinkHeartbeat
 	}
-	period = max(period, time.Duration(airTime/usualHeartbeatShare))
-	if xPolled == 0 || time.Duration(airTime/xPolledShare) <= maxFreshHeartbeat {
-		period = max(min(period, xFreshHeartbeat), time.Duration(airTime/maxHeartbeatShare))
-	} else {
-		period = max(period, time.Duration(airTime/0.12))
-	}
+	period = max(period, min(time.Duration(airTime/usualHeartbeatShare), maxFreshHeartbeat), time.Duration(airTime/maxHeartbeatShare))
 	return (period + HeartbeatUnit - 1).Truncate(HeartbeatUnit)
 }
 
@@ -47,29 +41,4 @@ func ChooseHeartbeat(controllerCount int, byteTime, roundTrip time.Duration) tim
 func GetMaxDeferral(burstTime time.Duration) time.Duration {
 	const negligibleBurstTime, factor = 100 * time.Millisecond, 10
 	return factor * max(burstTime-negligibleBurstTime, 0)
-}
-
-var (
-	xFreshHeartbeat = time.Duration(GetSetting("HEARTBEAT_MS", 4000)) * time.Millisecond
-	xHeartbeatScale = GetSetting("HEARTBEAT_SCALE", 1)
-	xPolled         = GetSetting("POLLED", 0)
-	xPolledShare    = GetSetting("POLLED_SHARE", maxHeartbeatShare)
-)
-
-// IsPolled reports that heartbeats of that period cannot keep the states fresh, so that the leader polls for them.
-func IsPolled(heartbeat time.Duration) bool { return xPolled > 0 && heartbeat > maxFreshHeartbeat }
-
-// GetAnswerInterval returns the time with no acknowledgement after which a heartbeat asks for one.
-func GetAnswerInterval(heartbeat time.Duration) time.Duration {
-	if IsPolled(heartbeat) {
-		return 0
-	}
-	return HeartbeatsPerAnswer * heartbeat
-}
-
-var xDefer = GetSetting("DEFER", 1)
-
-// ScaleDeferral applies FENMARK_DEFER to the deferral of a loss of voltage that is no evidence.
-func ScaleDeferral(deferral time.Duration) time.Duration {
-	return time.Duration(float64(deferral) * xDefer)
 }

@@ -33,7 +33,6 @@ const (
 	kindPlain    = 2
 	kindForward  = 3
 	kindEnvelope = 4
-	kindBundle   = 5
 
 	tagBytes       = 8
 	maxHeaderBytes = 1 + 3*binary.MaxVarintLen32
@@ -121,11 +120,11 @@ func splitDatagram(data []byte) (header, []byte, error) {
 		return header{}, nil, ErrOversized
 	case len(data) <= tagBytes:
 		return header{}, nil, ErrMalformed
-	case data[0] < kindPlain || data[0] > kindBundle:
+	case data[0] < kindPlain || data[0] > kindEnvelope:
 		return header{}, nil, ErrVersion
 	}
 	rest := data[1:]
-	if data[0] < kindEnvelope {
+	if data[0] != kindEnvelope {
 		rest = rest[:len(rest)-tagBytes]
 	}
 	var fields [3]uint32

@@ -142,7 +142,7 @@ func (e *ControllerEndpoint) Open(data []byte) (from Address, payload []byte, er
 	if err != nil {
 		return 0, nil, err
 	}
-	if h.to != e.self || IsBundle(data) {
+	if h.to != e.self {
 		return 0, nil, ErrMisaddressed
 	}
 	key := e.findKey(h)

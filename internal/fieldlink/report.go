@@ -26,9 +26,8 @@ const (
 	GroupGrant                         // GrantVersion
 	FlagWitnessSaved                   // the witness is on disk
 	FlagSag                            // the voltage has sagged since the previous report
-	FlagGathered                       // the report has waited for a bundle, so its delay measures nothing
-	FlagDetour                         // this copy goes through a peer
 	FlagProbeGap                       // the report carries ProbeGap
+	FlagDetour                         // this copy goes through a peer
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )

@@ -96,22 +96,6 @@ func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours
 	}
 }
 
-// SendBundle implements contact.Field.
-func (g *gateway) SendBundle(messages []contact.BundledMessage) {
-	var datagrams [][]byte
-	for _, message := range messages {
-		message.Clock, message.Stamp = g.supervisor.Links.Clocks.Local, g.now
-		message.Schedule.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
-		if sealed := g.endpoint.Seal(g.getAddress(message.Switch), &message.Downlink).Data; sealed != nil {
-			datagrams = append(datagrams, sealed)
-		}
-	}
-	if len(datagrams) > 0 {
-		from, to, _ := fieldlink.ParseHeader(datagrams[0])
-		g.output.Datagrams = append(g.output.Datagrams, g.endpoint.SealForward(to, fieldlink.BuildBundle(from, to, datagrams).Data))
-	}
-}
-
 // GetPeer implements contact.Field.
 func (g *gateway) GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer {
 	address := g.getAddress(peer)

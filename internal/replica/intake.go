@@ -46,13 +46,7 @@ type witness struct {
 // HandleDatagram takes a datagram from the field. It does not retain data.
 func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
 	r.now = now
-	for _, sealed := range fieldlink.ListDatagrams(data) {
-		r.handleSealedDatagram(sealed)
-	}
-}
-
-func (r *Replica) handleSealedDatagram(data []byte) {
-	report, err := r.gateway.endpoint.OpenReport(data)
+	report, err := r.gateway.endpoint.OpenReport(fieldlink.UnpackDatagram(data))
 	if err != nil {
 		r.supervisor.Counters["datagram_"+fieldlink.NameError(err)]++
 		return

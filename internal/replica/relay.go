@@ -41,8 +41,6 @@ type relay struct {
 	resentTerm uint64
 	// incomplete holds the addresses whose full statuses the next control message requests.
 	incomplete []uint32
-	// queried holds the addresses that the next control message asks the leader to poll.
-	queried []uint32
 }
 
 func newRelay(replica *Replica) *relay {
@@ -116,8 +114,6 @@ func (r *relay) flush() {
 	if r.now >= r.flushAt {
 		r.flushAt = r.now + relayInterval
 		r.sendControl()
-	} else if len(r.queried) > 0 {
-		r.sendControl()
 	}
 }
 
@@ -136,11 +132,11 @@ func (r *relay) sendControl() {
 			message.EchoMs = uint64((peer.stamp + telemetry.Shorten(r.now.Truncate(time.Millisecond)-peer.receivedAt)).Milliseconds())
 		}
 		if to == r.status.Leader {
-			message.Incomplete, message.Queried = r.incomplete, r.queried
+			message.Incomplete = r.incomplete
 		}
 		r.sendToPeers(1<<to, kindRelayControl, &message)
 	}
-	r.incomplete, r.queried = r.incomplete[:0], r.queried[:0]
+	r.incomplete = r.incomplete[:0]
 }
 
 func (r *relay) handleMessage(from int, data []byte) {
@@ -156,12 +152,6 @@ func (r *relay) handleMessage(from int, data []byte) {
 	r.peers[from] = peerClock{message.Clock, stamp, r.now}
 	if clocks := &r.supervisor.Links.Clocks; message.EchoClock == clocks.Local && echo <= r.now {
 		clocks.Relate(message.Clock, stamp, echo)
-	}
-	for _, address := range message.Queried {
-		if sw := r.Model().FindSwitchAt(int(address)); sw != grid.None && r.status.Leading {
-			r.requestPosition(sw)
-			r.inputsPending = true
-		}
 	}
 	var statuses fieldlink.ReportBatch
 	for _, address := range message.Incomplete {

@@ -74,8 +74,6 @@ type Replica struct {
 	reads      reads
 	// forwardedReads is ascending by deadline.
 	forwardedReads []forwardedRead
-	// heldQueries is ascending by deadline.
-	heldQueries []heldQuery
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
 	clockLag time.Duration
 	// output collects what the next Flush returns, as released.
@@ -144,7 +142,6 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 		}
 	}
 	r.keysChanged, r.inputsPending = false, false
-	r.holdQueries()
 	r.serveRequests()
 	r.serveReads()
 	r.expireForwardedReads()
@@ -236,7 +233,6 @@ func (r *Replica) NextDeadline() time.Duration {
 	}
 	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,
 		r.requests.getDeadline())
-	deadline = min(deadline, r.getHeldQueryDeadline())
 	if r.needsWitnesses() {
 		deadline = min(deadline, r.gateway.witnessPollAt)
 	}

@@ -85,7 +85,6 @@ type Grant struct {
 	Version       uint64     `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	From          *GrantSide `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            *GrantSide `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	Tree          *Tree      `protobuf:"bytes,5,opt,name=tree,proto3" json:"tree,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -113,58 +112,6 @@ func (x *Grant) GetTo() *GrantSide {
 		return x.To
 	}
 	return nil
-}
-
-func (x *Grant) GetTree() *Tree {
-	if x != nil {
-		return x.Tree
-	}
-	return nil
-}
-
-// Tree is a controller's position among the peer links over which its feeder gathers messages.
-type Tree struct {
-	unknownFields []byte
-	// Addresses. The root has the parent 0.
-	Root     uint32   `protobuf:"varint,1,opt,name=root,proto3" json:"root,omitempty"`
-	Parent   uint32   `protobuf:"varint,2,opt,name=parent,proto3" json:"parent,omitempty"`
-	Children []uint32 `protobuf:"varint,3,rep,packed,name=children,proto3" json:"children,omitempty"`
-	// The number of hops to the root.
-	Depth uint32 `protobuf:"varint,4,opt,name=depth,proto3" json:"depth,omitempty"`
-}
-
-func (x *Tree) Reset() {
-	*x = Tree{}
-}
-
-func (*Tree) ProtoMessage() {}
-
-func (x *Tree) GetRoot() uint32 {
-	if x != nil {
-		return x.Root
-	}
-	return 0
-}
-
-func (x *Tree) GetParent() uint32 {
-	if x != nil {
-		return x.Parent
-	}
-	return 0
-}
-
-func (x *Tree) GetChildren() []uint32 {
-	if x != nil {
-		return x.Children
-	}
-	return nil
-}
-
-func (x *Tree) GetDepth() uint32 {
-	if x != nil {
-		return x.Depth
-	}
-	return 0
 }
 
 func (m *Peer) CloneVT() *Peer {
@@ -210,7 +157,6 @@ func (m *Grant) CloneVT() *Grant {
 	r.Version = m.Version
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
-	r.Tree = protobuf_go_lite.CloneVTValue(m.Tree)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -218,25 +164,6 @@ func (m *Grant) CloneVT() *Grant {
 }
 
 func (m *Grant) CloneMessageVT() protobuf_go_lite.CloneMessage {
-	return m.CloneVT()
-}
-
-func (m *Tree) CloneVT() *Tree {
-	if m == nil {
-		return (*Tree)(nil)
-	}
-	r := new(Tree)
-	r.Root = m.Root
-	r.Parent = m.Parent
-	r.Depth = m.Depth
-	r.Children = protobuf_go_lite.CloneSlice(m.Children)
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = slices.Clone(m.unknownFields)
-	}
-	return r
-}
-
-func (m *Tree) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -365,16 +292,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.Tree != nil {
-		size, err := m.Tree.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2a
-	}
 	if m.To != nil {
 		size, err := m.To.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -397,58 +314,6 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Version != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Tree) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Tree) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Tree) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if m.Depth != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Depth))
-		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.Children) > 0 {
-		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Children)
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.Parent != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Parent))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Root != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Root))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -498,24 +363,6 @@ func (m *Grant) SizeVT() (n int) {
 		l = m.To.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	if m.Tree != nil {
-		l = m.Tree.SizeVT()
-		n += protobuf_go_lite.SizeMessage(1, l)
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Tree) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Root)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Parent)
-	n += protobuf_go_lite.SizeVarintPacked(1, m.Children)
-	n += protobuf_go_lite.SizeVarintNonZero(1, m.Depth)
 	n += len(m.unknownFields)
 	return n
 }
@@ -712,120 +559,6 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tree", wireType)
-			}
-			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			if m.Tree == nil {
-				m.Tree = &Tree{}
-			}
-			if err := m.Tree.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protobuf_go_lite.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Tree) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	var err error
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-		if err != nil {
-			return err
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Tree: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Tree: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Root", wireType)
-			}
-			m.Root = 0
-			m.Root, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Parent", wireType)
-			}
-			m.Parent = 0
-			m.Parent, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-		case 3:
-			if wireType == 0 {
-				var v uint32
-				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				m.Children = append(m.Children, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
-				if elementCount != 0 && len(m.Children) == 0 {
-					m.Children = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					m.Children = append(m.Children, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Children", wireType)
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Depth", wireType)
-			}
-			m.Depth = 0
-			m.Depth, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

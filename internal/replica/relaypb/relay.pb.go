@@ -21,8 +21,6 @@ type Relay struct {
 	EchoMs    uint64 `protobuf:"varint,4,opt,name=echo_ms,json=echoMs,proto3" json:"echoMs,omitempty"`
 	// The switches whose reports the sender cannot complete. The leader relays their full statuses.
 	Incomplete []uint32 `protobuf:"varint,20,rep,packed,name=incomplete,proto3" json:"incomplete,omitempty"`
-	// The switches under a narrow collector that operators have asked the sender about. The leader polls them.
-	Queried []uint32 `protobuf:"varint,21,rep,packed,name=queried,proto3" json:"queried,omitempty"`
 }
 
 func (x *Relay) Reset() {
@@ -62,13 +60,6 @@ func (x *Relay) GetEchoMs() uint64 {
 func (x *Relay) GetIncomplete() []uint32 {
 	if x != nil {
 		return x.Incomplete
-	}
-	return nil
-}
-
-func (x *Relay) GetQueried() []uint32 {
-	if x != nil {
-		return x.Queried
 	}
 	return nil
 }
@@ -137,13 +128,6 @@ func (m *Relay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if len(m.Queried) > 0 {
-		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Queried)
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xaa
 	}
 	if len(m.Incomplete) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Incomplete)
@@ -233,7 +217,6 @@ func (m *Relay) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed32NonZero(1, m.EchoClock)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EchoMs)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Incomplete)
-	n += protobuf_go_lite.SizeVarintPacked(2, m.Queried)
 	n += len(m.unknownFields)
 	return n
 }
@@ -340,36 +323,6 @@ func (m *Relay) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
-			}
-		case 21:
-			if wireType == 0 {
-				var v uint32
-				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				m.Queried = append(m.Queried, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
-				if elementCount != 0 && len(m.Queried) == 0 {
-					m.Queried = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					m.Queried = append(m.Queried, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Queried", wireType)
 			}
 		default:
 			iNdEx = preIndex

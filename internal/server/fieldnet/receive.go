@@ -65,11 +65,10 @@ func splitPackets(packets []udpbatch.Packet, lanes *[laneCount]lane) (datagramCo
 	for index := range packets {
 		for data := range udpbatch.SplitPacket(packets[index].Data) {
 			datagramCount++
-			for _, sealed := range fieldlink.ListDatagrams(data) {
-				from, _, _ := fieldlink.ParseHeader(sealed) // The filter reports an invalid header.
-				l := &lanes[from/adjacentCount%laneCount]
-				l.datagrams = append(l.datagrams, receivedDatagram{&packets[index], sealed, from})
-			}
+			sealed := fieldlink.UnpackDatagram(data)
+			from, _, _ := fieldlink.ParseHeader(sealed) // The filter reports an invalid header.
+			l := &lanes[from/adjacentCount%laneCount]
+			l.datagrams = append(l.datagrams, receivedDatagram{&packets[index], sealed, from})
 		}
 	}
 	return datagramCount

@@ -18,7 +18,6 @@ const (
 	priorityNone priority = iota
 	prioritySilentPoll
 	priorityOverduePoll
-	priorityQueriedPoll
 	priorityAnswer
 	priorityPoll
 	priorityUrgentAnswer
@@ -127,7 +126,7 @@ func (m *Manager) drainCollector(s *shard, collector *collector) time.Duration {
 				break
 			}
 			m.contacts[queue[0]].priority = priorityNone
-			m.sendTreeMessages(s, queue[0], p)
+			m.sendMessage(queue[0])
 		}
 		if len(queue) == 0 {
 			queue = collector.queues[p][:0]
@@ -147,11 +146,6 @@ func (m *Manager) getAllowedTime(s *shard, collector *collector, p priority) tim
 		return max(allowedAt, min(collector.uplink.fullAt-maxUrgentBacklog, collector.polledAt+urgentPollSpacing*reportBytes*collector.byteTime))
 	case priorityPoll:
 		return max(allowedAt, collector.uplink.fullAt-maxPollBacklog, collector.polls.fullAt-pollBurst)
-	case priorityQueriedPoll:
-		if xYield == 0 {
-			return max(allowedAt, collector.uplink.fullAt, collector.polls.fullAt-pollBurst)
-		}
-		fallthrough
 	case priorityOverduePoll:
 		return max(allowedAt, collector.uplink.fullAt, collector.polls.fullAt-pollBurst, collector.activeUntil)
 	case prioritySilentPoll: // Half of the burst is kept for controllers that are likely to answer.

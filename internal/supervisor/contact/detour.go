@@ -29,7 +29,7 @@ const (
 // getDetourCount returns through how many neighbours the urgent messages to and from sw are copied.
 func (m *Manager) getDetourCount(sw grid.SwitchIndex) int {
 	airTime, roundTrip := max(reportBytes*m.getCollector(sw).byteTime, 1), m.Links.UsualRoundTrip(sw)
-	if airTime > maxDetourAirTime || airTime > maxDetourAirTime/2 && fieldlink.IsTried(fieldlink.NoSingleDetour) || m.GetUplinkBacklog(sw) > max(maxDetourUplinkBacklog, roundTrip/2) {
+	if airTime > maxDetourAirTime || m.GetUplinkBacklog(sw) > max(maxDetourUplinkBacklog, roundTrip/2) {
 		return 0
 	}
 	return min(bits.Len64(uint64(roundTrip/airTime)/airTimesPerDetour), maxDetours)

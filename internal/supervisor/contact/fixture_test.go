@@ -211,9 +211,3 @@ func (f *fixture) injectFault() {
 	f.plant.BeginEvent(f.clock, &scenario.Event{Type: scenario.Fault, Bus: "b2"})
 	f.advanceTime(2 * time.Second)
 }
-
-func (f *fixture) SendBundle(messages []BundledMessage) {
-	for _, message := range messages {
-		f.Send(message.Switch, &message.Downlink)
-	}
-}

@@ -40,7 +40,7 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	if !m.isGrantMissing(sw) {
 		return nil
 	}
-	return &fieldpb.Grant{Version: GetGrantVersion(m.Committed, sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To), Tree: m.buildGrantTree(sw)}
+	return &fieldpb.Grant{Version: GetGrantVersion(m.Committed, sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To)}
 }
 
 func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.GrantSide {

@@ -29,7 +29,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	if c.flags, c.isReceived = 0, false; !link.IsHeard() {
 		return
 	}
-	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getRefreshDelay(sw)
+	c.changeCount, m.overdueAt[sw] = link.ChangeCount, m.now+m.getHeartbeatGap(sw)
 	if hasChanged || c.isRequested || link.Status.Cabinet != record.Cabinet || record.Pending != nil || record.Unverified || record.Inferred != nil {
 		m.addUpdate(sw)
 	}

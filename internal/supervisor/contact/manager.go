@@ -28,8 +28,6 @@ type Field interface {
 	// Send transmits message, after adding the replica's clock, and a copy through each of detours. It retains neither.
 	// Calls for different telemetry shards may be concurrent, unless they have a command or a detour. So may those of GetPeer.
 	Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...Detour)
-	// SendBundle transmits messages in one datagram, through the uplink of the first.
-	SendBundle(messages []BundledMessage)
 	// GetPeer returns how holder addresses and authenticates peer.
 	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
 }
@@ -67,8 +65,6 @@ type contact struct {
 	changeCount uint32
 	// isRequested makes the next status an update. isPolling has polls sent until one is answered.
 	isRequested, isPolling bool
-	// isRequestCancellable and isPollingCancellable mean that only RequestEvidence has set those.
-	isRequestCancellable, isPollingCancellable bool
 	// wasRequested is isRequested as of the newest status.
 	wasRequested bool
 	// isUrgent puts those polls ahead of the others.
@@ -96,8 +92,6 @@ type contact struct {
 	neededUntil time.Duration
 	// requestDueAt is when a requested status is polled for. Until then, a poll has only the priority of a lost heartbeat.
 	requestDueAt time.Duration
-	// An operator is interested in the position until queriedUntil.
-	queriedUntil time.Duration
 	// savedWitness is the highest log index that the controller has reported as on its disk.
 	savedWitness uint64
 	// grantVersion is that of the committed grant for as long as the highest of all is maxGrantVersion.
@@ -120,7 +114,6 @@ type Manager struct {
 	minMatch                  uint64
 
 	contacts []contact
-	trees    []treeNode
 	// overdueAt holds when each controller's next heartbeat counts as lost. It is dense, since sweeps scan it.
 	overdueAt  []time.Duration
 	sweepAt    time.Duration
@@ -136,7 +129,7 @@ type Manager struct {
 func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
-		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now, trees: buildTrees(config.Model),
+		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now,
 		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, now),
 	}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)
@@ -158,12 +151,12 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 	c, link, record := &m.contacts[sw], m.Links.Link(sw), m.Draft.Switch(sw)
 	*c = contact{sentAt: state.Never, firstAttemptAt: state.Never, timerAt: noDeadline, changeCount: link.ChangeCount, answeredSequence: record.Sequence}
 	c.burstSize = m.getBurstSize(sw)
-	m.overdueAt[sw] = m.now + m.getRefreshDelay(sw)
+	m.overdueAt[sw] = m.now + m.getHeartbeatGap(sw)
 	switch {
 	case !m.Model.Switches[sw].Remote:
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
-		m.overdueAt[sw] = link.ReceivedAt + m.getRefreshDelay(sw)
+		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
 			m.addUpdate(sw)
 			m.markDue(sw)

@@ -23,24 +23,7 @@ func (m *Manager) RequestStatus(sw grid.SwitchIndex, delay time.Duration, isUrge
 		m.markDue(sw)
 	}
 	c.isRequested, c.isUrgent, c.neededUntil = true, c.isUrgent || isUrgent, max(c.neededUntil, m.now+delay+neededTime)
-	c.isRequestCancellable = false
 	m.startPolling(sw, delay)
-}
-
-// RequestEvidence is a RequestStatus that CancelEvidenceRequest can undo.
-func (m *Manager) RequestEvidence(sw grid.SwitchIndex, delay time.Duration, isUrgent bool) {
-	c := &m.contacts[sw]
-	isOnlyRequest, isOnlyPoll := !c.isRequested || c.isRequestCancellable, !c.isPolling || c.isPollingCancellable
-	m.RequestStatus(sw, delay, isUrgent)
-	c.isRequestCancellable, c.isPollingCancellable = isOnlyRequest, isOnlyPoll
-}
-
-// CancelEvidenceRequest undoes an urgent RequestEvidence. A poll that has been sent is still repeated until it is answered.
-func (m *Manager) CancelEvidenceRequest(sw grid.SwitchIndex) {
-	if c := &m.contacts[sw]; c.isUrgent && c.isRequestCancellable {
-		c.isRequested, c.isUrgent = false, false
-		c.isPolling = !c.isPollingCancellable || c.firstAttemptAt != state.Never
-	}
 }
 
 // IsReady reports that the link has lately worked both ways, so that a command will probably arrive. Otherwise it polls.
@@ -72,7 +55,6 @@ func (m *Manager) CancelCommand(sw grid.SwitchIndex) {
 // startPolling has sw polled after delay, and then until it answers. A repeated command serves as a poll.
 func (m *Manager) startPolling(sw grid.SwitchIndex, delay time.Duration) {
 	c := &m.contacts[sw]
-	c.isPollingCancellable = false
 	isIdle := !c.isPolling && m.Draft.Switch(sw).Pending == nil
 	if c.firstAttemptAt == state.Never && (isIdle || m.now+delay < c.nextAttemptAt && !c.isAccepted) {
 		c.nextAttemptAt = m.now + delay
@@ -149,9 +131,6 @@ func (c *contact) getAttemptPriority(now time.Duration, hasCommand bool) priorit
 	case hasCommand:
 		return priorityCommandRepeat
 	case !c.isRequested || now < c.requestDueAt:
-		if now < c.queriedUntil {
-			return priorityQueriedPoll
-		}
 		return priorityOverduePoll
 	case c.isUrgent:
 		return priorityUrgentPoll

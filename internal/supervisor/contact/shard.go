@@ -27,10 +27,6 @@ type shard struct {
 	message fieldlink.Downlink
 	// shared holds the messages that are sent after the shards have run, since they are logged or may use other shards' collectors.
 	shared []sharedMessage
-	// While isBundling, messages join bundle. bundles holds those that are complete.
-	isBundling bool
-	bundle     []BundledMessage
-	bundles    [][]BundledMessage
 	// pollCount and silenceCount are not yet in Config.Counters.
 	pollCount, silenceCount uint64
 	_                       cpu.CacheLinePad
@@ -110,15 +106,7 @@ func (m *Manager) finishShard(s *shard) {
 		}
 		m.Field.Send(message.sw, &message.Downlink, detours...)
 	}
-	for _, bundle := range s.bundles {
-		for _, message := range bundle {
-			if message.Command.Epoch != 0 {
-				m.Logger.Info(MessageCommandSent, "switch", m.Model.Switches[message.Switch].ID, "epoch", message.Command.Epoch)
-			}
-		}
-		m.Field.SendBundle(bundle)
-	}
-	if s.bundles = nil; s.pollCount > 0 {
+	if s.pollCount > 0 {
 		m.Counters["poll_sent"] += s.pollCount
 	}
 	if s.silenceCount > 0 {

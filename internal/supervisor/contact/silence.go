@@ -92,7 +92,7 @@ func (m *Manager) observeCollectorAnswer(sw grid.SwitchIndex) {
 	}
 	for _, other := range m.Model.Substations[m.Model.Switches[sw].Substation].Switches {
 		if c := &m.contacts[other]; c.isSilent && m.Model.Switches[other].Remote {
-			c.firstAttemptAt, c.attemptCount, c.nextAttemptAt, m.overdueAt[other] = state.Never, 0, m.now, m.now+m.getRefreshDelay(other)
+			c.firstAttemptAt, c.attemptCount, c.nextAttemptAt, m.overdueAt[other] = state.Never, 0, m.now, m.now+m.getHeartbeatGap(other)
 			m.setSilent(other, false)
 			m.markDue(other)
 		}

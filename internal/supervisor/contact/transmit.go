@@ -58,10 +58,6 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 	m.addWitness(sw, message)
 	c.needsAnswer, c.sentAt = false, m.now
 	collector.downlink.spendTokens(m.now, time.Duration(byteCount)*collector.byteTime)
-	if s.isBundling && message.Grant == nil {
-		s.bundle = append(s.bundle, BundledMessage{*message, sw})
-		return
-	}
 	detourCount := 0
 	if isAttemptDue && message.Grant == nil {
 		detourCount = m.getAttemptDetourCount(sw, command != nil)
@@ -91,7 +87,7 @@ func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int
 	switch c, count := &m.contacts[sw], m.getDetourCount(sw); {
 	case c.attemptCount == 1 && (isCommand || c.isUrgent):
 		return count
-	case (count == 0 || count == 1 && fieldlink.IsTried(fieldlink.NoRepeatDetour)) && c.attemptCount <= minAttemptCount: // Only the last attempt before silence is worth a copy.
+	case count == 0 && c.attemptCount <= minAttemptCount: // Only the last attempt before silence is worth a copy.
 		return int(c.attemptCount / minAttemptCount)
 	case c.attemptCount%2 == 0:
 		return 1
@@ -113,13 +109,13 @@ func (m *Manager) recordAttempt(sw grid.SwitchIndex, isCommand bool) {
 		m.chargeUplink(collector)
 	}
 	if !isCommand || c.isSilent {
-		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/collector.getPollShare()))
+		collector.polls.spendTokens(m.now, time.Duration(float64(reportBytes*collector.byteTime)/pollShare))
 	}
 	interval := max(minAttemptInterval, m.Links.RoundTrip(sw)/2) + m.inputDelay
 	switch {
 	case !isCommand && !c.isUrgent:
 		interval += m.Links.RoundTrip(sw)*3/2 + m.GetBurstTime(sw)*3/4
-	case !isCommand || c.attemptCount > 1 || c.isAccepted || fieldlink.IsTried(fieldlink.LateCommandRepeat):
+	case !isCommand || c.attemptCount > 1 || c.isAccepted:
 		interval += m.GetUplinkBacklog(sw) + m.GetBurstTime(sw)/4
 	}
 	if c.attemptCount <= minAttemptCount {

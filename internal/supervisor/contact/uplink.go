@@ -39,10 +39,6 @@ func (m *Manager) chargeUplink(collector *collector) {
 // One late report shows a slow link, and two in a row a queue, which is taken as at most one burst.
 func (m *Manager) observeUplink(sw grid.SwitchIndex, flags fieldlink.Flags) {
 	collector, link := m.getCollector(sw), m.Links.Link(sw)
-	if link.Flags.Has(fieldlink.FlagGathered) {
-		collector.uplink.spendTokens(m.now, (reportBytes-fieldlink.TransportBytes)*collector.byteTime/4) // The bundle has already left the queue.
-		return
-	}
 	if !flags.Has(fieldlink.FlagReply) {
 		m.chargeUplink(collector)
 	}

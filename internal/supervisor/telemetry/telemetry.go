@@ -192,7 +192,7 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 	}
 	sampledBy := report.Time + time.Millisecond // The field link truncates it.
 	link.SampledAfter = max(link.checkDate(sampledAfter, sampledBy), link.checkDate(advanced, sampledBy))
-	if contactAt != state.Never && !report.Flags.Has(fieldlink.FlagGathered) {
+	if contactAt != state.Never {
 		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - contactAt - (report.Time - report.ContactTime))
 	}
 	if report.Flags.Has(fieldlink.FlagProbeGap) {

@@ -58,23 +58,14 @@ func (d *decision) choosePolls() time.Duration {
 			d.addPoll(sw, 0, false)
 		}
 	}
-	for index := range d.polls {
-		if p := &d.polls[index]; p.isUrgent && p.delay > 0 && fieldlink.IsTried(fieldlink.LazyEvidencePoll) {
-			wakeIfLater(d.Now + p.delay)
-			p.isUrgent, p.delay = false, p.delay+d.Links.RoundTrip(p.sw)*5/2+fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(p.sw))+d.Contacts.GetBurstTime(p.sw)/2
-		}
-	}
 	return wakeAt
 }
 
 // pollEvidence asks sw about the outage of segment, once its own report is overdue.
 func (d *decision) pollEvidence(sw grid.SwitchIndex, segment grid.SegmentIndex, isBlocking bool) {
 	timeout := d.Links.RoundTrip(sw)*3/2 + d.Contacts.GetBurstTime(sw)/2
-	if fieldlink.IsTried(fieldlink.LateEvidencePoll) {
-		timeout += d.Contacts.GetBurstTime(sw) / 2
-	}
 	if !isBlocking {
-		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.ScaleDeferral(fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw))) + d.Contacts.GetBurstTime(sw)
+		timeout = d.Links.RoundTrip(sw)*spareRoundTrips + fieldlink.GetMaxDeferral(d.Contacts.GetBurstTime(sw)) + d.Contacts.GetBurstTime(sw)
 	}
 	d.addPoll(sw, max(0, d.getLossTime(segment)+d.Links.RoundTrip(sw)/2+timeout-d.Now), isBlocking)
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
@@ -174,12 +173,7 @@ func (r *Restorer) applyDecision(d *decision) {
 	r.retestSuspects(d)
 	r.releaser.AmendPlans(d.ownPlans, d.proposals)
 	for _, poll := range d.polls {
-		if !poll.isUrgent && fieldlink.IsTried(fieldlink.WithdrawnEvidencePoll) {
-			r.Contacts.CancelEvidenceRequest(poll.sw)
-		}
-	}
-	for _, poll := range d.polls {
-		r.Contacts.RequestEvidence(poll.sw, poll.delay, poll.isUrgent)
+		r.Contacts.RequestStatus(poll.sw, poll.delay, poll.isUrgent)
 	}
 	if d.transfer != nil {
 		r.startTransfer(d)
