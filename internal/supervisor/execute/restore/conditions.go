@@ -26,7 +26,8 @@ func (v *planView) buildConditions() *plan.Conditions {
 	}
 	for _, set := range v.failedSets {
 		// Whether a close repeats any other test depends on the side from which it comes, which planPickups checks.
-		if test := (plan.FailedTest{Certain: set.Reached}); !set.IsExplained && !set.HasRepair() {
+		isCountedAsPassed := set.IsUnanswered && v.IsClosed(set.Switch)
+		if test := (plan.FailedTest{Certain: set.Reached}); !set.IsExplained && !set.HasRepair() && !isCountedAsPassed {
 			if set.IsOpen() {
 				test.Possible = set.Suspects
 			}
