@@ -14,7 +14,7 @@ type FailedSet struct {
 	Reached, Possible []grid.SegmentIndex
 	// Suspects are the members of Possible that have not had supply since.
 	Suspects []grid.SegmentIndex
-	// IsVoid means that no close can repeat the test: a segment that it reached has been repaired, or none is suspect.
+	// IsVoid means that no close can repeat the test: it never happened, a segment that it reached has been repaired, or none is suspect.
 	IsVoid bool
 	// IsExplained means that a segment which it reached is known to hold a fault, or belongs to a smaller set that has failed.
 	IsExplained bool
@@ -63,7 +63,7 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 	}
 	// A test that fails energizes nothing.
 	hasPassed := test.IsUnanswered && !slices.ContainsFunc(set.Reached, set.isSuspect)
-	set.IsVoid = hasPassed || len(set.Suspects) == 0 || slices.ContainsFunc(set.Reached, set.isRepaired)
+	set.IsVoid = hasPassed || test.IsUnanswered && e.hadNoSupply(set) || len(set.Suspects) == 0 || slices.ContainsFunc(set.Reached, set.isRepaired)
 	explains := func(member grid.SegmentIndex) bool {
 		return e.GetVerdict(member) >= InZone || slices.ContainsFunc(e.ListFailedSets(member), set.isNarrowedBy)
 	}
@@ -94,6 +94,18 @@ func (e *Estimate) dateTest(test Test) eventorder.Stamp {
 		e.addOrder(moment, e.getLatestCause(e.getSwitch(test.Switch), test.CabinetTime))
 	}
 	return moment
+}
+
+// hadNoSupply reports that the supply side of the switch of set was dead for as long as its command could run, so that it tested nothing.
+func (e *Estimate) hadNoSupply(set *FailedSet) bool {
+	supply := e.model.Switches[set.Switch].Across(set.Segments[0])
+	if e.isSource(supply) {
+		return false
+	}
+	s := e.getSegment(supply)
+	return slices.ContainsFunc(s.losses, func(l *loss) bool {
+		return l.phase != 0 && e.isBefore(e.getPhaseStart(s, l.phase), getLogStamp(set.ReleasedAt)) && e.isBefore(getLogStamp(set.SettledAt), e.getPhaseStart(s, l.phase+1))
+	})
 }
 
 // getPositionInTest returns the positions that the switch of t may have had in the test. Admission had counted every
