@@ -5,7 +5,6 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
 // FailedSet is what the observations tell about the segments that a Test reached.
@@ -122,30 +121,10 @@ func (e *Estimate) getPositionInTest(set *FailedSet, t terminal) Position {
 		return Open
 	}
 	position := e.getPositionAt(t.switchState, set.moment, false)
-	if index := e.findLaterOpen(set, t); position == Unknown && index > 0 {
-		earlier := *t.switchState
-		earlier.Events = t.Events[:index]
-		position = e.getRecordedPosition(&earlier, set.moment)
-	}
 	if position == Unknown && !t.IsSilent && !e.isCompleteBeyond(t.switchState, getLogStamp(set.SettledAt)) {
 		set.Awaited = append(set.Awaited, t.index)
 	}
 	return position
-}
-
-// findLaterOpen returns the first event of t that is an open with a higher epoch than the test of set, or -1. No open
-// is released beside a segment that a close under way may test, so it followed the test, whatever the clocks can prove.
-func (e *Estimate) findLaterOpen(set *FailedSet, t terminal) int {
-	tester := e.getSwitch(set.Switch).Events
-	failure := slices.IndexFunc(tester, func(event switchio.Event) bool { return event.TestFailed && event.Time == set.CabinetTime })
-	if failure < 0 || set.ReleasedAt == 0 || !slices.Contains(set.Segments, t.device.Segments[t.side]) {
-		return -1
-	}
-	index := slices.IndexFunc(t.Events, func(event switchio.Event) bool { return event.Epoch > tester[failure].Epoch })
-	if index < 0 || t.startsRun(index) || !t.Events[index-1].Closed || t.Events[index].Closed {
-		return -1
-	}
-	return index
 }
 
 // listReached returns the segments that the test reached if, of the switches whose position is unknown, only those in closed were closed.
