@@ -73,3 +73,55 @@ On 24 new storms from seed 6100, `protective-line-tests` has p99 3.25, 12.9 faul
 - **`six-faults` (3).** Hidden faults are over half of the slowest 1% on the four networks examined. Each round of the search takes at least 0.8 s, and a large set needs three or four. On the 500-bus network, the radio takes 1 s of the median.
 - **`slow-switches` (20).** Each such round takes 8 s. Seed 210302 breaks promise 6 with 65 s, among repeated faults; 20 s of that wait is not explained.
 - **`no-line-tests`.** About one storm in eight still strands a few segments. In each one traced, three supplies in a row had ended too soon to prove the segment healthy, so a fourth could break promise 1 if an indicator missed.
+
+## Suspects and brief supplies, second pass
+
+At ac84c17, `untested_suspect` failed 33 of 100,000 fuzz seeds, and 3 of 24 `no-line-tests` storms stranded load.
+
+| commit | change |
+| --- | --- |
+| 4f41337 | A line test that the switch reports and the model denies may divide a failed set. The verdicts still do not rely on it. |
+| 4b2fd26 | After two brief supplies, an untested close energizes the segment alone. The last suspect of a failed set gets one retest. |
+| a6b30e0 | Every supply that did not outlast the slowest trip counts as brief. |
+| cd67b35 | A switch that denies its modelled line test may close dead in a retest. |
+
+**4b2fd26 broke promise 1.** It stopped counting a supply that outlasted the usual trip time. With the default `trip_ms` setting of 20 and protection that takes 450 ms, a fourth close energized the same fault.
+No seed could show that, because the simulator tells the replicas the plant's exact trip time. `virtual.Options.MinTripTime` now separates the two for the case `slow-protection-with-false-indicators`. The fuzzer does not draw it yet.
+
+### Remaining suspects
+
+Sweeps of 450,000 new seeds from 81000001, on successive commits between 4b2fd26 and cd67b35, had 15 failures of this kind. The table has the first 12, and one from another sweep. The other three (81389045, 81415542, 81440664) still fail.
+
+| cause | seeds | state |
+| --- | --- | --- |
+| The switch before the suspects denies its modelled line test. | 81046931, 81112756, 81185246 | Fixed by cd67b35. |
+| Not traced. | 81222268, 81351856 | They pass at cd67b35. |
+| A second fault took the supply of the only switch that can test. | 5003769, 81182864, 81204431 | Open. |
+| The test would break a rating if it passed. | 81112956, 81210941 | Open. |
+| The fault has gone, and any test of the last suspect would repeat the failed one. | 81019037, 81248340 | Open. |
+| The segment is unproved, and the model denies the only line test. | 81041323 | Open by design: a verdict needs both to agree. |
+
+In the first three open rows, promise 6 demands an untested close onto a member of a failed set, which Fenmark refuses. Seed 81248340 shrinks to two temporary faults.
+A recloser fails its test on segments A and B, the fault on A goes, and A passes alone. The switch from A to B and B's tie cannot test. The observations are those of a permanent fault on B, and a retest would repeat the failed test.
+
+With `sense_ms` 200 and `open_ms` 10, an open that follows a failed test cannot be ordered after it. The test then counts as having certainly reached only its first segment, which is never tested again, and stays dead.
+The epochs of the two commands could give that order. This is not built.
+
+### A dead time before the last supply (lost)
+
+In 24 `no-line-tests` storms from seed 7100, healthy segments had two brief supplies in a row 360 times, and three 7 times. The same feeder had 102 further faults within 5 s of the second one, and 31 between 15 and 20 s after it.
+So I expected a dead time of 15 s before the last supply to remove two thirds of the lockouts. It removed none. Commit 56d9771 has it.
+
+| 24 storms from seed 7100 | third brief supplies | storms that strand load | p99 | faults energized |
+| --- | --- | --- | --- | --- |
+| `no-line-tests` | 7 | 1 (seed 7116) | 4.30 | 24.6 |
+| with the dead time | 8 | 1 (seed 7123) | 5.43 | 24.4 |
+| `protective-line-tests` | 9 | 0 | 4.10 | 13.8 |
+
+The second row also has cd67b35 and unrelated commits. Each stranding is one segment, and breaks promise 6. In seed 7116, a new fault upstream cut the last supply after 338 ms.
+In seed 7123, it lasted 80 ms, since a closed switch joined the segment to a hidden fault. At cd67b35, 24 further `no-line-tests` storms from seed 7200 also had one stranding (seed 7216), with p99 4.24.
+
+### Faults energized
+
+Of the 13.8 a storm in `protective-line-tests`, 5.8 come from the 82 untested closes whose segments had been dead for 16 s or more in sum, out of 582.
+A retest in place of each would just reach the target of 8, at the cost of 82 interruptions of live customers. This is not built.
