@@ -31,6 +31,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [replica-recovery](replica-recovery.md) | Rejoining after an empty, old or corrupt disk, and Pebble against bbolt. |
 | [election-timing](election-timing.md) | Seeded election timers outside the Raft library. |
 | [late-majority](late-majority.md) | Why a reachable majority was late or refused queries in 16 of 225,000 seeds. |
+| [late-answers](late-answers.md) | Plans that were shown late or as failed, and versions that fell. |
 | [partial-failures](partial-failures.md) | Handing over against routing through a follower, slow disks, and power cuts. |
 | [stopped-clock](stopped-clock.md) | Proving a read with no clock, and correcting a clock that was suspended. |
 | [server-runtime](server-runtime.md) | The event loop's queues, port reservation and the strict JSON codec. |
