@@ -38,3 +38,6 @@ a radio outage, and one was amended back to earlier steps. Nothing was changed, 
 
 Seed 81220685 fails as `oscillation`. Three retests for one hidden fault go through the same tie, which closes four times. The search ends, but the second retest
 covers segments that other line tests could reach.
+
+What remains of seed 5101115 is a split vote after a restart of three of five replicas, with 500 ms syncs and 0.1 s links. The retry outlasts the wait of 2 s, so the
+late join still forces another election, and the plan shows 3.1 s late.
