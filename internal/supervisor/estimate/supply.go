@@ -231,3 +231,13 @@ func (e *Estimate) HasHadBriefSupply(segment grid.SegmentIndex) bool {
 	losses := e.getMatchedSegment(segment).losses
 	return len(losses) > 1 && !losses[len(losses)-2].isProved && !e.isRepaired(losses[len(losses)-1]) && e.mayBeTrip(losses[len(losses)-1])
 }
+
+// HasSagAtLoss reports that a switch sensed a fault's sag with the latest loss of voltage of segment.
+func (e *Estimate) HasSagAtLoss(segment grid.SegmentIndex) bool {
+	losses := e.getMatchedSegment(segment).losses
+	if len(losses) == 0 {
+		return false
+	}
+	trip, _ := e.collectTrip(losses[len(losses)-1])
+	return containsBorder(trip, func(b border) bool { return b.hasSag })
+}

@@ -80,7 +80,9 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 // The hold extends to all that lost supply through that open, and ends where the latest outage has another cause.
 func isHeldByOpen(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
 	record, opened := t.Draft.Segment(segment), e.ListOpenedAtLoss(segment)
-	if slices.ContainsFunc(opened, func(sw grid.SwitchIndex) bool { return !t.Draft.Switch(sw).Held && !t.Draft.IsClosed(sw) }) {
+	// A switch with no controller that an operator marks as open may have tripped.
+	isUnreportedTrip := record.HeldByOpen && len(opened) == 0 && e.HasSagAtLoss(segment)
+	if isUnreportedTrip || slices.ContainsFunc(opened, func(sw grid.SwitchIndex) bool { return !t.Draft.Switch(sw).Held && !t.Draft.IsClosed(sw) }) {
 		return record.HeldByOpen && hasUnreportedClose(t, segment)
 	}
 	// The held switch may also have begun an earlier outage of segment, which only a logged close has ended.
