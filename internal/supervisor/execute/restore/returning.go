@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 )
 
@@ -26,22 +25,16 @@ func (v *planView) findReturnDeadline() time.Duration {
 			}
 		}
 	}
-	if len(returnTimes) < minReturnCount || !slices.ContainsFunc(v.area, v.hasUnreachableClosedSwitch) {
+	if len(returnTimes) < minReturnCount {
 		return 0
 	}
 	slices.Sort(returnTimes)
 	return returnTimes[len(returnTimes)-minReturnCount] + returnWindow
 }
 
-// awaitsReturn reports that the answers which are expected soon may change what segment needs. Any
-// of them can narrow a fault zone or prove a segment healthy, however far away its switch is.
+// awaitsReturn reports that a closed switch of segment is unreachable, and expected to answer soon.
 func (v *planView) awaitsReturn(segment grid.SegmentIndex) bool {
-	verdict := v.getSegment(segment).verdict
-	return v.returnDeadline != 0 && (verdict != estimate.Clear && verdict != estimate.Faulted || v.hasUnreachableClosedSwitch(segment))
-}
-
-func (v *planView) hasUnreachableClosedSwitch(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+	return v.returnDeadline != 0 && slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 		return v.Draft.IsClosed(sw) && v.isUnreachable(sw)
 	})
 }
