@@ -83,6 +83,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [close-model](close-model.md) | Sizing the Promela model for an exhaustive search. |
 | [independent-check](independent-check.md) | The soak test's linearizability check, and what a separate review found. |
 | [dependency-review](dependency-review.md) | The code read against Raft, Pebble, Connect, pandapower and MATPOWER. |
+| [holds](holds.md) | Which segments a person's open holds when it races a trip or a close, and how the auditor checks that. |
 | [operator-advice](operator-advice.md) | One source for causes, counts and next actions, and how a sent write is cancelled. |
 | [undecidable](undecidable.md) | Another history as the only excuse for a dead segment, and what stays a violation. |
 | [audit-speed](audit-speed.md) | A path search that no longer gives up, and a million switches. |
