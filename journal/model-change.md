@@ -52,3 +52,8 @@ Three replicas with no controllers on one shared 32-core machine; three changes 
 
 The leader parses and compares off its event loop and reuses that model. Followers parse on theirs. Parsing there in the background
 would need a replica that applies entries asynchronously, which a rare, planned operation did not justify.
+
+## The proof by a complete log
+
+After an election that could have lost entries, each open switch is in doubt until it reports, or until every replica matches the leader's log. Any model change voided the
+second proof, so the fuzzer found a silent tie that stayed in doubt for good. Since f8f7e5e, only a new controller loses it (`model-change-after-unproved-election`).

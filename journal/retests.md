@@ -62,6 +62,20 @@ The slowest samples of `six-faults` ended chains of 10 to 30 closes. The cuts ha
 
 They save a fifth of the operations on large feeders. On the new seeds, p99 gains only on the 500-bus network, and loses on the 533-bus one. Because of the last row, remedy 2 does not apply to slow switches; 12 of those storms then gave 22.8, against 22.7 with none.
 
+Remedy 3 waits only beside a silent switch. In Oberrhein's seed 609, the end of an outage of a whole substation still brought 20 cuts and 18 closes in series, 8.7 s in all.
+Commit 65db595, removed in the next, made every unproved segment of the area wait too. That seed fell only to 8.6 s, and 150 runs from 701 gave a p99 of 4.18 against 4.16.
+The source of those cuts is not found. On that network, hidden faults are 141 of the slowest 187 samples of 48 runs, and such returns the other 46.
+
+A large feeder also lost time to timers that assumed 32 reports in a burst. Since 4f3607b, the burst time follows the feeder's size. By itself, in 16 simulated runs from 501:
+
+| network | p99, before and after | mean |
+| --- | --- | --- |
+| 500 buses | 5.69, 5.07 | 2.24, 1.48 |
+| 533 buses | 4.84, 2.84 | 1.52, 1.06 |
+| Oberrhein | 6.26, 5.97 | |
+
+Counting half of the feeder's controllers gave a similar gain, and counting three tenths gave less.
+
 ## What is left
 
 On 24 new storms from seed 6100, `protective-line-tests` has p99 3.25, 12.9 faults energized and no stranded load. `sparse` has 3.53 and no violation; one run ended during a transfer, which counts as stranded.

@@ -132,3 +132,6 @@ A simulator that cost nothing would not reach the target. Fewer or cheaper heart
 | no debug records in `bench --mode simulate` | Logging was 10% of a blackout's profile. Kept. |
 | fewer queries, or a shorter quiet end, in each fuzz case | Not built. Either makes each seed check less. |
 | the field and the replicas on two cores | Not built. Only the queues' 10 ms of serialization is a safe lookahead, since a log-normal delay has no minimum. The storm would need a million barriers for at most 1.8 times, and triggered events would start late. |
+
+On two feeders of 250 buses, choosing the polls took cubic time, because each segment of a fault zone listed all of the zone's missing reports.
+Commit d944422 polls each once, which took one simulation from 34.6 to 24.8 s.
