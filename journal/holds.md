@@ -12,7 +12,7 @@ a hold that was too wide as stranded load, but checked a narrow one only at a sw
 | `578ed98`, `65696ba` | The auditor derives a refused plan's hold from what had been reported at the write. | It counted correctly held segments as stranded. |
 | `388702f` | The auditor counts the indications of both trips of a loop. | It read only the second. |
 | `fe9866e` | An operator's open takes a hold even if a trip or a grant moves the switch first. | The plan showed as applied, and automation could close the switch again. |
-| `7336322` | The auditor follows that rule, and reports an automatic close into a person's outage. | `fe9866e` alone made 23 of about 230,000 seeds fail or stay failed with an operator's open; all 23 pass. The two halves should have been made together. |
+| `7336322` | The auditor follows that rule, and reports an automatic close into a person's outage. | With `fe9866e` alone, 23 of about 230,000 seeds failed on an operator's open; all 23 now pass. The two halves should have been made together. |
 | `011c07a` | The survey of an area extends a hold over a close that is reported late. | The story `crew-open-behind-a-late-close` closed a tie into a crew's outage. |
 | `89964d4` | A hold outlasts a trip behind an unreported close. | Found by the new check: a refused close ended a crew's hold. |
 | `8c198a2` | An outage with a sag and no reported open is not held. | Seeds 81294323 and 81415063 (a blown fuse marked as open), and 81055291. |
@@ -33,4 +33,5 @@ a hold that was too wide as stranded load, but checked a narrow one only at a sw
 - A close by hand supplies the segment of a vanished fault for 125 or 209 ms before another trip (81013017, 81045247). The auditor then counts
   it as healthy, but the estimate needs a supply that outlasts the slowest trip.
 - After a close by hand and two or more faults, the estimate is wider than the auditor's (81400045, 81404783, 81432729, 81473770, 81485299, 81493175).
-  The last four passed before `eff47e3` and its neighbouring commits.
+  The last four passed at `011c07a`. Since `eff47e3`, an exit in a possible loop clears a segment only if no earlier trip can explain it.
+  That rule protects promise 1, and was left as it is.
