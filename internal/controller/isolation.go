@@ -113,10 +113,12 @@ func (c *Controller) observeSegments(now time.Duration, previous *switchio.Event
 	event := &c.sensor.Event
 	for side, isLive := range event.Live {
 		view, own := &c.isolation.sides[side], c.sensor.getIndication(side)
-		if event.Closed && !previous.Closed {
+		hasClosed := event.Closed && !previous.Closed
+		if hasClosed {
 			view.hasActed = false
 		}
-		if isLive == previous.Live[side] && own == view.own {
+		// An open switch has asked for no evidence, so a close starts the exchange of a dead side again.
+		if isLive == previous.Live[side] && own == view.own && (isLive || !hasClosed) {
 			continue
 		}
 		if view.own = own; isLive {
