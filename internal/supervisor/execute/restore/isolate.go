@@ -16,7 +16,7 @@ func (v *planView) isolateFaults() {
 		if v.awaitsReturn(segment) {
 			continue
 		}
-		if v.segments[index].holdsFault || v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) {
+		if v.segments[index].holdsFault || v.segments[index].verdict == estimate.Pending && !v.isUnsettled(segment) || v.bordersUnreportedOutage(segment) {
 			faults = append(faults, segment)
 		} else if v.segments[index].verdict == estimate.Doubtful {
 			doubtful = append(doubtful, segment)
@@ -27,6 +27,16 @@ func (v *planView) isolateFaults() {
 		v.getSegment(segment).isExcluded = true
 	}
 	v.openBackups(append(zone, v.encloseSegments(doubtful)...))
+}
+
+// bordersUnreportedOutage reports an unproved segment that a silent switch joins to one whose loss of supply no controller has reported.
+// The fault may be in either, so the zone that operable switches allow holds both.
+func (v *planView) bordersUnreportedOutage(segment grid.SegmentIndex) bool {
+	if v.getSegment(segment).verdict != estimate.Unproved {
+		return false
+	}
+	sw := v.findUnexplainedSwitch(segment)
+	return sw != grid.None && v.Draft.IsClosed(sw) && v.Contacts.IsSilent(sw)
 }
 
 // encloseSegments opens the nearest operable switches around seeds, and returns the enclosed segments.
