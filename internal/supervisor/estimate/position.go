@@ -112,7 +112,10 @@ func (e *Estimate) mayHaveCarriedFaultCurrent(l *loss) bool {
 // mayIsolate reports whether the boundary controllers may have placed a fault in the segment of l, so that the switch
 // of b opens under its grant. They do if one sensed an entry at the loss, and their balances add up to more than 0. A grant is not used after a move.
 func (e *Estimate) mayIsolate(l *loss, b *border) bool {
-	if lossIndex := b.findPhaseStart(l.phase); lossIndex >= 0 && slices.ContainsFunc(b.Events[lossIndex:], isCommandedEvent) {
+	if lossIndex := b.findPhaseStart(l.phase); lossIndex >= 0 && slices.ContainsFunc(b.Events[lossIndex:], func(event switchio.Event) bool {
+		// A move that was sensed together with the loss may have preceded it.
+		return isCommandedEvent(event) && event.Time-b.Events[lossIndex].Time > e.settings.SenseTime
+	}) {
 		return false
 	}
 	hasEntry, hasUnreported, maxBalance := false, false, 0
