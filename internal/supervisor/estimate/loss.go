@@ -1,6 +1,7 @@
 package estimate
 
 import (
+	"cmp"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -160,7 +161,7 @@ func (e *Estimate) getMatchedSegment(index grid.SegmentIndex) *segmentState {
 	}
 	e.spreadLosses(queue)
 	for _, member := range section {
-		if cut := e.findSightedCut(member); cut != nil {
+		if cut := cmp.Or(e.findTripWhileDead(member), e.findSightedCut(member)); cut != nil {
 			e.spreadLosses([]*loss{e.addLoss(member, 0, cut)})
 		}
 	}
@@ -247,6 +248,32 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 		return false // The switch has dropped the events of an outage that is over, or is about to report them.
 	}
 	return len(far.losses) == 0 && isFirstSharedLoss(l, b) || !e.isKnownBeyond(far, e.getLossStamp(l))
+}
+
+// findTripWhileDead returns the loss that a trip beside a segment implies, if the records still show an earlier outage.
+// A trip needs a supply, and a switch can sense its trip before a supply that lasted less than SenseTime.
+func (e *Estimate) findTripWhileDead(s *segmentState) *loss {
+	for _, t := range s.terminals {
+		if !isDeadPhase(s.phase) || t.getLastPhase() != s.phase || !t.hasJustMoved(e.settings.SenseTime) {
+			continue
+		}
+		for index := len(t.Events) - 1; !t.startsRun(index) && t.CompleteUntil-t.Events[index].Time <= e.settings.SenseTime; index-- {
+			event := &t.Events[index]
+			if event.Closed || !t.Events[index-1].Closed || event.Cause != switchio.CauseProtection {
+				continue
+			}
+			if lossIndex := t.findPhaseStart(s.phase); lossIndex >= 0 && event.Time-t.Events[lossIndex].Time <= e.settings.SenseTime {
+				break
+			}
+			trip := &loss{stamp: e.getClocks().AddInstant()}
+			e.addOrder(e.getEarliestCause(t.switchState, event.Time), trip.stamp)
+			e.addOrder(trip.stamp, e.getLatestCause(t.switchState, event.Time))
+			if !s.hasInheritedLoss() || e.areApart(e.getLossStamp(s.losses[len(s.losses)-1]), trip.stamp) {
+				return trip
+			}
+		}
+	}
+	return nil
 }
 
 // findSightedCut returns the loss that a sighted open beside a segment implies, if no other loss explains why the segment has no supply.
