@@ -78,7 +78,7 @@ type section struct {
 }
 
 func (f *forest) getOperationCost() float64 {
-	return minOperationCost + delayFactor*operationDelay*float64(max(0, len(f.active)-smallOutageSize))
+	return minOperationCost + operationDelay*float64(max(0, len(f.active)-smallOutageSize))
 }
 
 func (f *forest) getOpenTime(index grid.SwitchIndex) float64 {

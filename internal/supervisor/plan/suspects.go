@@ -21,7 +21,7 @@ func (f *forest) loadRisks() {
 	for _, index := range f.members {
 		s := &f.segments[index]
 		prior := callOptional(f.GetFaultProbability, index)
-		s.probability, s.untestedCost = priorFactor*priorWeight*prior, f.scaleFaultCost(energizedFaultCost*prior)
+		s.probability, s.untestedCost = priorWeight*prior, f.scaleFaultCost(energizedFaultCost*prior)
 		if s.lockoutCost = 0; callOptional(f.HasOneSupplyLeft, index) {
 			s.lockoutCost = sharedLastSupplyCost
 		}

@@ -66,8 +66,8 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 }
 
 func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
-	if (v.Model.Switches[sw].LineTest || v.Links.HasLineTestMismatch(sw)) && slices.ContainsFunc(segments, v.BordersUntestedSwitch) {
-		return errors.New("a dead close would bypass the switch's own line test, and a switch with none could energize the segments")
+	if v.MayTestLine(sw) {
+		return errors.New("a dead close would bypass the switch's own line test")
 	}
 	return cmp.Or(v.checkObstacles(segments), v.estimate.CheckJoin(segments), checkSegmentModes(v.Draft, segments, v.authority))
 }
@@ -75,7 +75,7 @@ func (v admissionView) CheckJoin(sw grid.SwitchIndex, segments []grid.SegmentInd
 // MayBeClosingDead also covers a dead close that a lost log entry may have released.
 func (v admissionView) MayBeClosingDead(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
-	return (record.Pending.GetDead() || record.Unverified) && v.Now < v.GetSettledTime(sw)
+	return (record.Pending.GetDead() || record.Unverified && v.MayLackLineTest(sw)) && v.Now < v.GetSettledTime(sw)
 }
 
 func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
@@ -114,11 +114,6 @@ func (r *Releaser) CheckClose(sw grid.SwitchIndex, authority Authority) error {
 	}
 	_, err := r.checkClose(r.NewEstimate(), sw, authority)
 	return err
-}
-
-// CheckJoin returns why a dead close of sw may not join segments, or nil.
-func (r *Releaser) CheckJoin(e *estimate.Estimate, sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
-	return admissionView{WorstCase: WorstCase{r.NewLoadView(r.Now), grid.None}, estimate: e}.CheckJoin(sw, segments)
 }
 
 // checkClose runs the admission check, and returns the segments that the close energizes.

@@ -19,7 +19,7 @@ type Proposal struct {
 }
 
 func isSameMove(step *statepb.Step, move plan.Step) bool {
-	return grid.SwitchIndex(step.Switch) == move.Switch && step.Close == move.Close && step.Dead == move.Dead
+	return grid.SwitchIndex(step.Switch) == move.Switch && step.Close == move.Close
 }
 
 // AmendPlans makes the waiting steps of an area's plans equal the proposals'. A plan keeps its id

@@ -132,9 +132,6 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(energized, r.isAwaitingDeadClose) {
-		return admit.ErrDeadClose
-	}
 	if r.reachesUnansweredTest(energized) || !r.Links.HasLineTest(sw) && r.awaitsSteadyFeeder(e, device.Across(energized[0]), energized) {
 		return errAwaitingClose
 	}
@@ -163,14 +160,6 @@ func (r *Releaser) isAwaitingOpen(active *statepb.Plan, sw grid.SwitchIndex) boo
 		}
 		owner, step := r.Draft.FindStep(boundary)
 		return step != nil && !step.Close && !step.UnderLoad && !r.Contacts.IsSilent(boundary) && (owner.Id == active.Id || !IsAwaitingApproval(owner, step))
-	})
-}
-
-// isAwaitingDeadClose reports that a restoration plan has yet to release a dead close beside segment.
-func (r *Releaser) isAwaitingDeadClose(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		owner, step := r.Draft.FindStep(sw)
-		return step.GetDead() && IsWaiting(step) && owner.Purpose == statepb.Purpose_PURPOSE_RESTORATION && !r.Contacts.IsSilent(sw)
 	})
 }
 

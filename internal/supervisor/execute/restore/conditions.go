@@ -21,7 +21,6 @@ func (v *planView) buildConditions() *plan.Conditions {
 		HasLineTest:         v.countsLineTest,
 		NeedsLineTest:       func(segment grid.SegmentIndex) bool { return v.getSegment(segment).needsLineTest },
 		HasOneSupplyLeft:    v.estimate.HasOneSupplyLeft,
-		CanCloseDead:        v.canCloseDead,
 		GetFaultProbability: v.getFaultProbability,
 		GetRemainingTime:    v.getRemainingTime,
 	}
@@ -41,11 +40,6 @@ func (v *planView) buildConditions() *plan.Conditions {
 // countsLineTest reports whether the plan counts on a line test of sw. One that the model denies serves to divide a failed set.
 func (v *planView) countsLineTest(sw grid.SwitchIndex) bool {
 	return v.Links.HasLineTest(sw) || len(v.failedSets) > 0 && v.MayTestLine(sw) && !slices.Contains(v.refusedTesters, sw)
-}
-
-// canCloseDead examines only the two segments of sw. planPickups checks all that a dead close joins.
-func (v *planView) canCloseDead(sw grid.SwitchIndex) bool {
-	return hasVariant("dead") && !v.allowsApproval && !v.Draft.Switch(sw).Stuck && !slices.ContainsFunc(v.Model.Switches[sw].Segments[:], v.BordersUntestedSwitch)
 }
 
 // getRemainingTime covers the opens that have been decided and not yet released.
@@ -78,12 +72,6 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 		travelTime = max(travelTime, v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime())+v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime))
 	}
 	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime
-	if hasVariant("exposure") {
-		exposure += 500 * time.Millisecond
-	}
-	if hasVariant("uncapped") {
-		return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10)
-	}
 	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10, maxExpectedFaults/float64(len(v.area)))
 }
 

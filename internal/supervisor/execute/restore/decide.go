@@ -40,13 +40,7 @@ func (d *decision) chooseSteps() {
 	d.reopenJoints()
 	// What can be restored without an approval does not wait for one.
 	d.isAutomaticOnly = true
-	result := d.addPickups(func() plan.Result {
-		result := d.planWithFewNewCuts()
-		if hasVariant("horizon") && result.Limited && d.excludeBeyondHorizon(result.Steps) {
-			result = d.planWithFewNewCuts()
-		}
-		return result
-	})
+	result := d.addPickups(d.planWithFewNewCuts)
 	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder) {
@@ -87,7 +81,7 @@ func (v *planView) planWithFewNewCuts() plan.Result {
 	isSlow := func(step plan.Step) bool {
 		return v.Model.Switches[step.Switch].GetCloseTime(v.Settings.CloseTime) > maxEarlyCloseTime
 	}
-	if len(newOpens) == 0 || hasVariant("recut") || slices.ContainsFunc(newOpens, isSlow) || slices.ContainsFunc(v.area, v.estimate.HasOneSupplyLeft) ||
+	if len(newOpens) == 0 || slices.ContainsFunc(newOpens, isSlow) || slices.ContainsFunc(v.area, v.estimate.HasOneSupplyLeft) ||
 		!slices.ContainsFunc(v.ownPlans, func(id uint64) bool { return hasWaitingClose(v.Draft.ActivePlan(id)) }) {
 		return result
 	}
@@ -115,8 +109,6 @@ func (v *planView) planPickups(options plan.Options) plan.Result {
 		switch refused := v.findRefusedClose(result.Steps); {
 		case refused == grid.None:
 			return result
-		case slices.Contains(result.Steps, plan.Step{Switch: refused, Close: true, Dead: true}):
-			options.Conditions.CanCloseDead = nil
 		case v.countsLineTest(refused) && !v.Links.HasLineTest(refused):
 			v.refusedTesters = append(v.refusedTesters, refused)
 		default:
@@ -128,8 +120,7 @@ func (v *planView) planPickups(options plan.Options) plan.Result {
 
 // findRefusedClose returns the first switch among steps whose close the estimator would refuse, or grid.None.
 func (v *planView) findRefusedClose(steps []plan.Step) grid.SwitchIndex {
-	if len(v.failedSets) == 0 && !slices.ContainsFunc(v.segments, func(s segmentView) bool { return s.verdict == estimate.Unproved }) &&
-		!slices.ContainsFunc(steps, func(step plan.Step) bool { return step.Dead }) {
+	if len(v.failedSets) == 0 && !slices.ContainsFunc(v.segments, func(s segmentView) bool { return s.verdict == estimate.Unproved }) {
 		return grid.None
 	}
 	positions := map[grid.SwitchIndex]bool{}
@@ -149,9 +140,6 @@ func (v *planView) findRefusedClose(steps []plan.Step) grid.SwitchIndex {
 			}
 		}
 		positions[step.Switch] = step.Close
-		if step.Dead && v.releaser.CheckJoin(v.estimate, step.Switch, v.Walker.WalkClosed(isClosed, v.Model.Switches[step.Switch].Segments[grid.From]).Segments) != nil {
-			return step.Switch
-		}
 	}
 	return grid.None
 }
@@ -169,7 +157,7 @@ func (d *decision) listProposals() (proposals []release.Proposal) {
 	}
 	slices.Sort(advisory.Served)
 	advisory.Served = slices.Compact(advisory.Served)
-	for (len(d.area) > maxJointSegments || hasVariant("parts")) && len(automatic.Moves) > 0 {
+	for len(d.area) > maxJointSegments && len(automatic.Moves) > 0 {
 		part := release.Proposal{Served: d.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return d.contains(far) }, d.listDeadSides(automatic.Moves[0].Switch)...).Segments}
 		slices.Sort(part.Served)
 		automatic.Moves = slices.DeleteFunc(automatic.Moves, func(move plan.Step) bool {

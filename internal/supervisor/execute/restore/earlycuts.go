@@ -44,7 +44,7 @@ func (v *planView) cutUnsettled() {
 		return
 	}
 	conditions := v.buildConditions()
-	conditions.NeedsLineTest, conditions.CanCloseDead = nil, nil
+	conditions.NeedsLineTest = nil
 	// No close can precede the isolation, which takes about as long as a cut.
 	conditions.GetRemainingTime = func(sw grid.SwitchIndex) time.Duration {
 		if v.IsDeadSwitch(sw) && v.Draft.IsClosed(sw) {
@@ -64,9 +64,4 @@ func (v *planView) cutUnsettled() {
 			v.addSteps(step)
 		}
 	}
-}
-
-// CanClose permits only closes that have a supply now.
-func (v unsettledView) CanClose(sw grid.SwitchIndex) bool {
-	return !(hasVariant("direct") && v.IsDeadSwitch(sw)) && v.planView.CanClose(sw)
 }

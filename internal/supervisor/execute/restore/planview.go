@@ -124,7 +124,9 @@ func (v *planView) isUnsettled(segment grid.SegmentIndex) bool {
 
 // markUntestedSections sets bordersUntestedSwitch.
 func (v *planView) markUntestedSections() {
-	seeds := slices.DeleteFunc(slices.Clone(v.area), func(segment grid.SegmentIndex) bool { return !v.BordersUntestedSwitch(segment) })
+	seeds := slices.DeleteFunc(slices.Clone(v.area), func(segment grid.SegmentIndex) bool {
+		return !slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return v.Model.Switches[sw].Remote && !v.Links.HasLineTest(sw) })
+	})
 	for _, segment := range v.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
 		return v.Draft.IsClosed(sw) && v.Draft.IsDead(far)
 	}, seeds...).Segments {

@@ -1,7 +1,6 @@
 package term
 
 import (
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -92,9 +91,4 @@ func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.
 func (t *Term) IsLogProvedComplete() bool {
 	policy, progress := t.Draft.Policy(), &t.Progress
 	return progress.MinMatch >= policy.UnprovedVersion && progress.DiscardedIndex < policy.UnprovedFrom && !progress.HistoryConflict
-}
-
-// BordersUntestedSwitch reports that segment has a switch with a controller and no line test.
-func (t *Term) BordersUntestedSwitch(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote && !t.Links.HasLineTest(sw) })
 }
