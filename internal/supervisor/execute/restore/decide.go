@@ -40,7 +40,7 @@ func (d *decision) chooseSteps() {
 	d.reopenJoints()
 	// What can be restored without an approval does not wait for one.
 	d.isAutomaticOnly = true
-	result := d.addPickups(d.planWithFewNewCuts)
+	result := d.addPickups(d.planWithinHorizon)
 	d.cutUnsettled()
 	d.isAutomaticOnly, d.allowsApproval, d.approvalFrom = false, true, len(d.steps)
 	if slices.ContainsFunc(d.area, d.bordersAdvisoryFeeder) {
@@ -124,12 +124,7 @@ func (v *planView) findRefusedClose(steps []plan.Step) grid.SwitchIndex {
 		return grid.None
 	}
 	positions := map[grid.SwitchIndex]bool{}
-	isClosed := func(sw grid.SwitchIndex) bool {
-		if isClosed, isMoved := positions[sw]; isMoved {
-			return isClosed
-		}
-		return v.IsClosed(sw)
-	}
+	isClosed := v.overlayPositions(positions)
 	for _, step := range steps {
 		for _, side := range v.Model.Switches[step.Switch].Segments {
 			if !step.Close || step.Dead || !v.Draft.IsDead(side) {
