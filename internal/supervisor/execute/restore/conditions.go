@@ -57,6 +57,8 @@ const (
 	clusterFactor = 10
 	// maxExpectedFaults bounds the prior over a whole area. A large one would otherwise be cut into long chains of closes.
 	maxExpectedFaults = 1.5
+	// exposureMargin is the time that radio delays and closes in series add to an outage, beyond one open and one close.
+	exposureMargin = 500 * time.Millisecond
 	// stormWindow is the time constant of the fault rate.
 	stormWindow = 30 * time.Second
 )
@@ -71,7 +73,7 @@ func (v *planView) getFaultProbability(segment grid.SegmentIndex) float64 {
 	for _, sw := range v.Model.Segments[segment].Switches {
 		travelTime = max(travelTime, v.Model.Switches[sw].GetOpenTime(v.Settings.GetOpenTime())+v.Model.Switches[sw].GetCloseTime(v.Settings.CloseTime))
 	}
-	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime
+	exposure := min(v.GetDeadTime(segment), stormWindow) + travelTime + exposureMargin
 	return min(v.faultsPerSecond*exposure.Seconds(), doubtfulProbability/10, maxExpectedFaults/float64(len(v.area)))
 }
 

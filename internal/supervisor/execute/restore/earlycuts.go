@@ -30,6 +30,11 @@ func (v unsettledView) CanEnergize(segment grid.SegmentIndex) bool {
 	return s.awaitsEvidence && !s.holdsFault && v.Draft.SegmentMode(segment) == state.Automatic && release.FindObstacle(v.Term, segment, release.Automatic) == nil
 }
 
+// CanClose permits only closes that have a supply now. A cut for any other would put closes in series.
+func (v unsettledView) CanClose(sw grid.SwitchIndex) bool {
+	return !v.IsDeadSwitch(sw) && v.planView.CanClose(sw)
+}
+
 // cutUnsettled plans the regions that await evidence as if they were healthy, and decides only
 // the opens between parts that this plan supplies in parallel.
 func (v *planView) cutUnsettled() {
