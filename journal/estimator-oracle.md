@@ -64,6 +64,42 @@ A sweep of 225,000 seeds failed it 28 times. Each of these causes now has a regr
 Five seeds still fail. A repair report is delayed past a new fault (20516973). A segment whose switches are all silent counts as proved by its
 neighbour's supply (20532666). A close by hand is unreported 2 ms after its trip (2514813). A stale status counts as contact while an uplink is down (20388369, 20569150).
 
+## One hypothesis for the cause of a loss
+
+Each sweep had added another reason to clear a loss, or an exception to one, and about 4 of 100,000 seeds still failed. Since eff47e3, a loss is clear only
+if the records refute one hypothesis for every supply path: the current entered there, the path's nearest protection tripped, and each exit belongs to an
+earlier trip. Proofs that need a single supply apply only where no loop is possible. The oracle now closes loops by hand.
+
+| check | before | after |
+| --- | --- | --- |
+| failures among the commit's 15 regression cases, with the same monitor | 13 | 0 |
+| 3,000 seeds from 82000001 | 1 failed | 1 failed |
+| pooled p50 and p99 `restore_s` | 0.834 s, 2.345 s | the same |
+| user CPU, one run each on a busy machine | 19.2 s | 18.1 s |
+
+The last two rows are from `fenmark bench leader-kill --mode simulate --runs 8 --seed 500 --feeders 150 --faults 60 --duration 3m`.
+
+The change costs restoration in a loop closed by hand, where an exit no longer always cancels an entry. Seeds 81432729, 81473770, 81485299 and 81493175
+passed before it, and now leave an `unproved` segment stranded. That errs on the safe side, and is open.
+
+Two false alarms of the monitor were removed with it: a status from an earlier outage, and a trip through a close by hand that the log has never held.
+Both exemptions read the leader's log and have no time bound. So the monitor would miss a loss offset that is logged too low, and a leader that receives
+a close by hand and never logs it. The auditor is unchanged.
+
+The rewrite did not fix the most frequent failure. Two more causes were errors of order, within `sense_ms` at one switch:
+
+- **A commanded close sensed after the loss that followed it.** The controller keeps its grant, and the estimate excluded the open. Of the 16 collected seeds that
+  still failed, this fixed 15.
+- **A trip sensed before the supply that caused it,** which needs `trip_ms` below `sense_ms`. The record showed only the old outage, so the leader closed the recloser onto
+  a shown fault, with no failure injected. Such a trip now implies an inherited loss. `fuzz` rarely draws these times. In 2,000 seeds of a temporary draw with
+  `trip_ms` from 1 to 500 and `sense_ms` up to 200, the two fixes took closes onto a fault from 2 to 0 and wrong estimates from 1 to 0. Stranded seeds stayed at 16.
+
+Two seeds are open:
+
+- 7104239 breaks promise 1. A recloser and its breaker trip together, and 93% field loss makes the breaker count as unreachable. The recloser's current left
+  the breaker's segment, so that segment is only `unproved`, and a line test meets its located fault.
+- 81169603 counts a closed tie as open in admission. The tie fell silent as it closed, and a crew then closed a loop through a switch with no uplink.
+
 ## Direct tests of the leader
 
 One fixture runs a replica against real controllers, and can replace a cabinet or overflow its events, neither of which `fuzz` draws.
