@@ -208,8 +208,9 @@ func withdrawProof(neighbour, l *loss) {
 
 // isFirstSharedLoss reports that the switch of b cannot have opened before l, so that both its sides lost voltage together.
 // That saves the comparison of times in the usual case of a report that is still on its way.
+// An inherited loss does not qualify, since the first that reaches a segment may belong to a later trip.
 func isFirstSharedLoss(l *loss, b *border) bool {
-	return l == l.segment.losses[0] && !l.isProved && !b.startsAfter(l) && !b.IsSilent && !b.canInterrupt() && b.Sighting == nil && len(b.Events) > 0 && b.isLastClosed() &&
+	return l.phase != 0 && l == l.segment.losses[0] && !l.isProved && !b.startsAfter(l) && !b.IsSilent && !b.canInterrupt() && b.Sighting == nil && len(b.Events) > 0 && b.isLastClosed() &&
 		b.Events[0].Closed && b.Events[0].Live == [2]bool{true, true}
 }
 
