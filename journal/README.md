@@ -18,6 +18,8 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [planner-search](planner-search.md) | The restoration search, against exhaustive search and the best known plans. |
 | [expected-time](expected-time.md) | Dividing a pickup among closes for the least expected time, and limits for each independent outage. |
 | [early-cuts](early-cuts.md) | Cutting an outage between its ties at the first report, and the storm figures of the planner. |
+| [slow-switches](slow-switches.md) | Capacity that a chain of slow closes reserved, and dead closes that gained too little. |
+| [backup-isolation](backup-isolation.md) | The causes of late isolation, and opens behind a boundary that may be stuck. |
 | [waiting-closes](waiting-closes.md) | A chain of closes is released at once, and each waits at its switch for supply. |
 | [repair-order](repair-order.md) | Ranking open faults by what their repair restores. |
 | [limit-check](limit-check.md) | A rating and voltage check that stays true when more switches open. |

@@ -82,3 +82,33 @@ In the slow incidents of seeds 9001 to 9003, a hidden fault fails the first test
 so the second close ends at 1.75 s and the next in series at 2.15 s. Most of the rest is a backup feeder that trips during the close, or a long chain after a collector returns.
 With hidden faults at their floor, seed 9001 would have a p99 of 1.43 s instead of 2.05.
 Two changes to the protocol would each save about 0.1 s of that round, by estimate, and neither is built: a close that waits at its switch for its peers' opens, and opens that a peer's failed test starts.
+
+## The tail by its critical path
+
+I followed each of the 508 samples over 2 s in seeds 9101 to 9112 back through the moves that it waited for.
+
+| on the critical path | share |
+| --- | --- |
+| one failed test | 35% |
+| a blocked spell, mostly followed by a chain of closes | 32% |
+| no failed test, trip or blocked spell; mostly closes in series | 14% |
+| a second trip, of the segment or of its backup | 11% |
+| two or more failed tests | 7% |
+
+Closes that wait for an earlier close take 0.73 s of the mean sample, more than any other link. The most frequent path, 17%, is a failed test, its cuts and two closes in series.
+From an open to the end of the next close takes 0.57 s at the median, of which the mechanism has 0.40. So a close that waits at its switch for its peers' opens could save under 0.17 s a round. It was not built.
+
+Commit ab85f73 has the variants behind `PLAN_ON`, `PLAN_PRIOR` and `PLAN_DELAY`. They were measured before it was rebased.
+Each cell is `fenmark bench leader-kill --mode simulate --runs 24 --tail 8s`, as p50 / p99 / share over 2 s / operations a fault. The seeds from 9201 were run last.
+
+| variant | from seed 9101 | from 9201 |
+| --- | --- | --- |
+| unchanged | 0.827 / 2.35 / 1.62% | 0.823 / 2.39 / 1.71% / 5.36 |
+| 1. early cuts only for ties that are live | 0.822 / 2.31 / 1.61% / 5.55 | |
+| 1, with twice the prior's weight | 0.828 / 2.23 / 1.45% / 5.78 | 0.825 / 2.39 / 1.75% / 5.53 |
+| **1, with 0.5 s more exposure in the prior** | 0.833 / 2.26 / 1.51% / 5.87 | 0.832 / 2.32 / 1.62% / 5.63 |
+| earlier cuts close dead, where every switch around can test | 0.827 / 2.33 / 1.59% / 5.62 | |
+| 1, with none of the rules that limit cuts in a large area | 0.823 / 2.33 / 1.65% / 5.58 | |
+
+Only the bold row gained on both sets, by about as much as 24 runs resolve. It costs the median 0.01 s, and a quarter of an operation. The exposure was not measured without 1, nor on other workloads than this and `slow-switches`.
+I expected dead closes to remove the chains. But a dead close and its read-back shorten only a chain of three or more, and cannot join the suspects of a failed test.
