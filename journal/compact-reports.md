@@ -64,7 +64,7 @@ The row without yielding also broke promise 4 once.
 - **Announcing a new leader to every controller** (`ANNOUNCE`, ade253a). Without it the top 5% was 1.49 against 1.61 s on the reference radio, and 4.60 against 4.95 s at 19.2 kbit/s. Detours already reach another replica.
 - **Congestion feedback** (added in ba79ed0 and removed in fdb9317). The leader stopped copies and slowed the retries while a collector's reports arrived late. In full-size storms
   from seed 7003, p99 went from 3.16 to 3.42 s at 64 kbit/s, from 7.60 to 7.39 s at 19.2 kbit/s (6 storms each), and from 5.19 to 5.17 s on the crowded collector (18 storms). Only p90 gained, by 6 to 9% in the last two.
-- Polls driven by operators' queries were not built.
+- Polls driven by operators' queries were not built then. [A later entry](feeder-gathering.md) measures them, and gathering by feeder.
 
 ## Learning the bandwidth
 
