@@ -72,3 +72,26 @@ A third reviewer, who wrote none of them, read the remaining commits up to d4bc0
 | 6ac1823: a complete group resumes with no witness | Sound. Every log is known, and the votes are unproved, so the leader takes each open switch as in doubt. |
 | 953fcef: a voltage test gets a higher load | The old load stays as a case, and a new test compares the bound with every set of opens. |
 | b9e0b5f, 5dc343d, 504f87e, b7708b6, fbce8fb, and the simulator's part of d586212 | No gap, and no gain that real equipment would not give. |
+
+## A fourth review
+
+A model that wrote none of them read each change to the auditor, the other checkers and the simulator after ac84c17. The first verdicts on the commits up to
+65696ba were lost before they were recorded, so those commits were read again after they had landed. Six doctored traces, each just outside one of their new excuses, all gave a violation.
+The later commits were checked by reading alone.
+
+| commit | verdict |
+| --- | --- |
+| 01655ff, f370b02, 65696ba, and the simulator's option in a6b30e0 | Accepted. They only add failures. f370b02 closes the gap that the third review found in d6bd78a. |
+| 6f31707, b4998a5: when a silent tie may have failed a line test | Accepted. A plan must have named the close, and the tie must have been reachable shortly before and silent since. A tie that lost its radio 6 s before the fault excuses nothing. |
+| d0ffc7e, 388702f: the indications of an earlier trip block a segment | Accepted. The earlier trip lies within `sense_ms` on the same path, or cut another supply of the same fault. Correct indicators, a trip on another feeder and the loop of an earlier fault excuse nothing. |
+| dc9a69e: an inoperable boundary switch extends the isolation limit | Accepted, as the promise's wording allows it. The limit is generous: with a dead controller on a 4 s switch, a fast switch behind it may open after 5 s. After 6.1 s it is a violation. |
+| 578ed98: the hold of a refused plan | Accepted. It excuses only stranded load near that plan, and no later outage. It may cover segments that the plan did not serve. |
+| 611255c: a repair within the trip time | Accepted. The window grows by `trip_ms`, and the other history must still agree with every witness. |
+| 3cdea90: the truth monitor uses only the leader's evidence | Accepted on condition that the planted defects are still found. The auditor is unchanged. Both excuses read the leader's own log and have no time limit, so a loss count that is logged too low, or a close by hand that is never logged, turns that comparison off. |
+| The simulated crew patrols again after an uncleared report (never on main) | **Rejected.** A scenario's `repair` is one report. A crew that repeats it until the supervisor agrees would hide every report that the supervisor wrongly ignores, and no real patrol takes 5 s. |
+
+### Equipment settings that the fuzzer seldom draws
+
+| finding | evidence |
+| --- | --- |
+| 4b2fd26 lost the limit of three energizations when protection took 320 to 500 ms and the setting was 20 ms. | Fixed in a6b30e0. Its case was played with 8 trip times from 300 to 500 ms, 5 seeds and 2 radios: all 80 pass, and 76 fail with the fix reverted. 4,000 random seeds with such trips found it in neither build. |
