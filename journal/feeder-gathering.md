@@ -97,3 +97,12 @@ With the searches at their floor, p99 would be 2.18 s.
 
 The violation, on seed 9104, makes the `collector-19` row no valid speed result. It is of promise 4: after three faults on one feeder in 4 s, a plan showed as applied 5.9 s after its last close.
 Reports were taking about 1 s, which is a full queue. No report of that close arrived until the reply to the third repeat that reached the controller, and those repeats arrived 2 to 3 s apart. This is open.
+
+At 007bdbd, from the new seed 9201, again with no stranded load:
+
+| Workload | Storms | p50 | p99 | Violations, worst run |
+| --- | --- | --- | --- | --- |
+| `collector-64` | 24 | 0.93 | 3.03 | 0 |
+| `leader-kill` | 8 | 0.83 | 2.25 | 0 |
+| `burst` | 8 | 0.83 | 2.60 | 0 |
+| `slow-mesh` | 8 | 1.67 | 5.01 | 0 |
