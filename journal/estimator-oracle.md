@@ -94,10 +94,13 @@ The rewrite did not fix the most frequent failure. Two more causes were errors o
   a shown fault, with no failure injected. Such a trip now implies an inherited loss. `fuzz` rarely draws these times. In 2,000 seeds of a temporary draw with
   `trip_ms` from 1 to 500 and `sense_ms` up to 200, the two fixes took closes onto a fault from 2 to 0 and wrong estimates from 1 to 0. Stranded seeds stayed at 16.
 
-Two seeds are open:
+Five seeds are open:
 
 - 7104239 breaks promise 1. A recloser and its breaker trip together, and 93% field loss makes the breaker count as unreachable. The recloser's current left
   the breaker's segment, so that segment is only `unproved`, and a line test meets its located fault.
+- 81501795 breaks promise 1. At 67% field loss, a silent switch joins two faulted segments into one zone. The repair of one makes the other `doubtful`, which allows a line test.
+- 81491808 excludes a blown fuse behind an indicator that missed, 137 ms before the breaker's trip.
+- 81589114 excludes a grant open at a switch that flags falsely, 0.9 s after another trip. It passes before eff47e3, and its cause is not established.
 - 81169603 counts a closed tie as open in admission. The tie fell silent as it closed, and a crew then closed a loop through a switch with no uplink.
 
 ## Direct tests of the leader
