@@ -88,6 +88,8 @@ The later commits were checked by reading alone.
 | 578ed98: the hold of a refused plan | Accepted. It excuses only stranded load near that plan, and no later outage. It may cover segments that the plan did not serve. |
 | 611255c: a repair within the trip time | Accepted. The window grows by `trip_ms`, and the other history must still agree with every witness. |
 | 3cdea90: the truth monitor uses only the leader's evidence | Accepted on condition that the planted defects are still found. The auditor is unchanged. Both excuses read the leader's own log and have no time limit, so a loss count that is logged too low, or a close by hand that is never logged, turns that comparison off. |
+| 7336322, 12c6ea8: holds that an operator's open begins | Accepted. They add a check of forbidden moves. The new excuse needs an unrefused request to open that switch, and covers no safety promise. A request whose plan has failed still excuses a trip in the next 10 s. |
+| 4b2fd26: a story's expected outcome | Accepted. It now requires one more segment to have supply. |
 | The simulated crew patrols again after an uncleared report (never on main) | **Rejected.** A scenario's `repair` is one report. A crew that repeats it until the supervisor agrees would hide every report that the supervisor wrongly ignores, and no real patrol takes 5 s. |
 
 ### Equipment settings that the fuzzer seldom draws
@@ -95,3 +97,15 @@ The later commits were checked by reading alone.
 | finding | evidence |
 | --- | --- |
 | 4b2fd26 lost the limit of three energizations when protection took 320 to 500 ms and the setting was 20 ms. | Fixed in a6b30e0. Its case was played with 8 trip times from 300 to 500 ms, 5 seeds and 2 radios: all 80 pass, and 76 fail with the fix reverted. 4,000 random seeds with such trips found it in neither build. |
+| With `trip_ms` below `sense_ms`, a tie closed onto a hidden fault, a recloser tripped, and the leader closed that recloser onto the shown fault. | No failure was needed, and ac84c17 has it too. With 20 and 60 ms, 3 of 12 seeds broke promise 1 before 126b4f4, and 0 at 4930b6d. |
+| A failed line test strands a healthy segment. | **Open.** Every shrunk case has a `sense_ms` of 200, and the fuzzer draws at most 60. The cause was not diagnosed. |
+
+The last two came from a temporary feature of the fuzzer, which drew `trip_ms` from 1 to 500, `sense_ms` from 0 to 200, `open_ms` from 1 to 1,000 and `close_ms` from 1 to 2,000.
+It ran with storms, hidden faults, failed indicators and missing line tests, on the 8,000 seeds from 9300000.
+
+| commit | promise 1 | wrong estimate | stranded or untested suspect |
+| --- | --- | --- | --- |
+| f8fbbdd | 4 | 5 | 45 |
+| 4930b6d | 0 | 0 | 49 |
+
+The fixes were made with cases from the first row at hand, so the second row is no independent sample.

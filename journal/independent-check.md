@@ -213,3 +213,38 @@ Seed 8106 left out the events that were due during pauses. A seventh run had six
 The script at first rejected the two dead closes of 8103, which the first check's commit never made. It passed once it had the contract's rule for them.
 Eight located faults in the storms took 4.3 to 8.3 s to isolate. Each had a controller failure, a radio outage or a recent mode change on its feeder, and the auditor applied no limit to them.
 The real partitions took 1 to 2.6 s to start or end, and the auditor was given the time of each request.
+
+## The check at `4930b6d`
+
+A model that wrote none of the product played three runs, once each, on 12 virtual machines with 56 cores and a least round trip of 2 ms. Each run had a client machine,
+three replica machines and two field machines, whose two gateways were killed in turn for 17 s, 22 times a run. Both storms had 12,000 controllers, six operators and 0.2 device failures a fault, for 6 minutes.
+
+The first and the third run shared their machines and these external failures: a power cut of one replica, two of all three, two replicas cut off from the field in both directions and in each one alone,
+disks capped at 50 operations a second, a one-way partition and a three-way partition.
+
+| seed | run | `restore_s` p50 / p99 / max | result |
+| --- | --- | --- | --- |
+| 9101 | A storm, with external failures in place of the soak's replica failures | 0.87 / 2.86 / 4.82 | Passed. |
+| 9102 | A storm with mixed line tests and the soak's replica failures, among them 8 lost disks | 0.95 / 4.98 / 11.88 | Passed. |
+| 9103 | Six single faults on 100 feeders | 0.77 / 1.19 / 1.19 | Passed. |
+
+| promise | evidence, with no violation |
+| --- | --- |
+| 1 | 2,388 faults, 9,877 closes and 414 failed line tests. In 9102, 41 closes with no line test energized faults that had not been shown. |
+| 2 | 15,925 commands. |
+| 3 | A second load flow after each close: at most 99.998% of a rating, and at least 0.932 pu. |
+| 4 | 7,908 applied plans. |
+| 5 | 16 losses of the majority, 8 of them over 2.4 s; two runs share three of those. The latest close came 0.65 s after one. All 2,651 opens under a grant were dead. |
+| 6 | Single faults were isolated in at most 0.30 s, and located faults in the storms in 1.98 s. Nothing was stranded. With blocked time included, the longest outage that ended before its repair took 88 s. |
+| 7 | 312,603 positions in 23,488 queries, of which 2,540 were refused. All 24,800 final positions match the plant. |
+| linearizable writes | 94,681 calls, with 5,684 unknown outcomes, 1,803 repeats, 1,578 reused keys and 401 cancellations. |
+| tags | 6,094 confirmed, and 1,768 closes refused. |
+| modes, stops and approvals | 1,988 mode changes, 23 stops, and 395 accepted approvals with 718 moves. |
+| event streams and the audit log | 139,468 events, with no gap. |
+
+A new script that shares no code with the auditor checked promises 1 to 5 and 7, tags and stops again, and caught all 12 kinds of doctored record. Only the auditor checked promise 6,
+tests against located faults, the 5 s of promise 4 and the 5% limits. The script takes every fault on a live bus as shown, and so reported three closes of 9102. The trace shows that none of those faults was:
+two had a false indicator on their boundary, and a fault further out masked the third.
+
+**These runs do not show that promise 1 always holds.** At the same commit, `fenmark fuzz --seeds 1` with `--seed 7104239` or `--seed 81501795` tests a line against a located fault.
+The line test stops both closes. A slow sensor setting also [strands load](auditor-review.md#equipment-settings-that-the-fuzzer-seldom-draws).
