@@ -173,7 +173,12 @@ func (o *Observer) holdBehind(sw grid.SwitchIndex) {
 		if !o.Draft.Switch(sw).Held || !o.Draft.IsDead(segment) || !isSighted && !e.HasCutSupply(sw, segment) {
 			continue
 		}
-		for _, member := range o.FindDeadComponent(segment) {
+		// A person's later open within the outage may be logged before this one.
+		outage := e.ListTripSegments(segment)
+		wasClosed := func(boundary grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return o.Draft.IsDead(far) && (o.Draft.IsClosed(boundary) || boundary != sw && o.Draft.Switch(boundary).Held && slices.Contains(outage, far))
+		}
+		for _, member := range o.Walker.Walk(wasClosed, segment).Segments {
 			o.Draft.UpdateSegment(member, func(record *statepb.Segment) {
 				record.Held, record.HeldByOpen = true, record.HeldByOpen || !record.Held
 			})

@@ -108,6 +108,11 @@ func (r *Releaser) CompleteFailedPlan(sw grid.SwitchIndex) {
 	}
 	r.Counters["plan_completed_after_failure"]++
 	r.putFinishedPlan(completed)
+	// An operator's open that shows as applied holds its switch, whatever moved it.
+	isOpenStep := func(step *statepb.Step) bool { return grid.SwitchIndex(step.Switch) == sw && !step.Close }
+	if completed.Purpose == statepb.Purpose_PURPOSE_OPERATOR && !r.Draft.IsClosed(sw) && slices.ContainsFunc(completed.Steps, isOpenStep) {
+		r.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.HeldByOperator = true, true })
+	}
 	for _, step := range failed.Steps {
 		if other := grid.SwitchIndex(step.Switch); r.failedPlans[other] == failed {
 			delete(r.failedPlans, other)
