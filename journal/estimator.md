@@ -101,3 +101,10 @@ At `b489cb1`, `fenmark fuzz --seed 70000001 --seeds 1000000` failed 742, against
 
 Undecidable seeds, by kind: `unknown_order` 776, `partly_repaired_zone` 316, `silent_boundary` 156, `wrong_indicator` 125, `lost_tag` 92, `energization_limit` 51,
 `undivided_failed_test` 31, `silent_recloser` 27 and `unreported_line_test` 26.
+
+## A second sweep
+
+At `ac84c17`, 331,500 seeds from 80000001 failed 236, or 71 in 100,000. At `4930b6d`, 640,000 from 81740001 failed 136, or 21 in 100,000:
+52 `stranded`, 30 `time_limit`, 20 `untested_suspect`, 17 `forbidden_move`, 8 `wrong_estimate`, 4 `applied_means_done`, 3 `fresh_or_refused`, 1 `unconfirmed_counterexample`, 1 `close_onto_fault`.
+The auditor changed between the two, in both directions ([review](auditor-review.md)). The promise 1 seed, 82308291, and the promise 7 seeds, 81804852, 81816326 and 81989143, are not traced.
+On real processes, alternately on seeds 310001 to 310012, `leader-kill` had a p99 of 2.40 at `ac84c17` and 2.30 at `4930b6d`, which is within the noise.
