@@ -93,3 +93,4 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [simulator-review](simulator-review.md) | The plant, the radio and the fuzzer's draws, read by a second reviewer. |
 | [estimator-oracle](estimator-oracle.md) | The estimator against enumerated histories and against the plant, and what that found. |
 | [retests](retests.md) | Suspects that no line test could reach, a voltage bound that was too wide, and needless cuts. |
+| [repair-reports](repair-reports.md) | Ordering a repair report against trips and line tests, and a retry that lost its date. |
