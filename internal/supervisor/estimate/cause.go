@@ -29,7 +29,7 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 	case !own.isEntryMissed && (!own.isPartial && !containsBorder(node, border.mayBeClosedUnreported) || e.hasNoSag(l)):
 		return false
 	}
-	paths := slices.DeleteFunc(e.listSupplyPaths(l), e.isImpossibleSupply)
+	paths := e.listPossibleSupplies(l)
 	if len(paths) == 0 {
 		return true // A person has closed a switch that has not reported, or the losses were matched wrongly.
 	}
@@ -65,6 +65,11 @@ func (b *border) mayHaveCausedLoss() bool { return b.hasTripped || b.isUnmatched
 // staysOpenAfterTrip reports a switch that counts as closed, and that nothing would have closed again if it had tripped.
 func (b *border) staysOpenAfterTrip() bool {
 	return b.IsSilent && b.isKnownClosed() && b.Command == nil && b.Sighting == nil
+}
+
+// listPossibleSupplies returns the supply paths of l that the records do not rule out.
+func (e *Estimate) listPossibleSupplies(l *loss) [][]*border {
+	return slices.DeleteFunc(e.listSupplyPaths(l), e.isImpossibleSupply)
 }
 
 // isImpossibleSupply reports a path on which the last fault current flowed outward, or whose last switch cannot have cut the supply.

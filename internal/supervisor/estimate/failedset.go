@@ -150,7 +150,7 @@ func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, set *FailedSet) bo
 // hasHadSupplySince reports that a segment has been live since the test, other than until a trip.
 func (e *Estimate) hasHadSupplySince(s *segmentState, set *FailedSet) bool {
 	// A supply that is only derived may have stopped at a fuse, so a switch in contact must confirm it.
-	if !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !slices.ContainsFunc(s.terminals, func(t terminal) bool { return !t.IsSilent })) {
+	if !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !s.hasSensor()) {
 		return true
 	}
 	start := getLogStamp(set.ReleasedAt)

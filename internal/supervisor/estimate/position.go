@@ -133,7 +133,7 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	if hasEntry && maxBalance > 0 || !hasUnreported {
 		return hasEntry && maxBalance > 0
 	}
-	paths := slices.DeleteFunc(e.listSupplyPaths(l), e.isImpossibleSupply)
+	paths := e.listPossibleSupplies(l)
 	return len(paths) == 0 || e.mayHaveLoop(l) || slices.ContainsFunc(paths, func(path []*border) bool {
 		// An unreported entry outweighs an exit unless a witness has counted a single trip.
 		return !path[0].isReported && (maxBalance >= 0 || !slices.ContainsFunc(path, func(witness *border) bool { return len(witness.passages) == 1 }))

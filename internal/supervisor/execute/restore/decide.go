@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"iter"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -123,20 +124,37 @@ func (v *planView) findRefusedClose(steps []plan.Step) grid.SwitchIndex {
 	if len(v.failedSets) == 0 && !slices.ContainsFunc(v.segments, func(s segmentView) bool { return s.verdict == estimate.Unproved }) {
 		return grid.None
 	}
-	positions := map[grid.SwitchIndex]bool{}
-	isClosed := v.overlayPositions(positions)
-	for _, step := range steps {
-		for _, side := range v.Model.Switches[step.Switch].Segments {
-			if !step.Close || step.Dead || !v.Draft.IsDead(side) {
-				continue
-			}
-			if pickup := v.Walker.WalkClosed(isClosed, side); !pickup.IsSupplied() && v.estimate.CheckEnergize(step.Switch, pickup.Segments) != nil {
-				return step.Switch
-			}
+	for sw, segments := range v.iteratePickups(steps) {
+		if v.estimate.CheckEnergize(sw, segments) != nil {
+			return sw
 		}
-		positions[step.Switch] = step.Close
 	}
 	return grid.None
+}
+
+// iteratePickups yields the switch of each live close among steps, and the segments that
+// it energizes after the earlier steps, the adjacent one first.
+func (v *planView) iteratePickups(steps []plan.Step) iter.Seq2[grid.SwitchIndex, []grid.SegmentIndex] {
+	return func(yield func(grid.SwitchIndex, []grid.SegmentIndex) bool) {
+		positions := map[grid.SwitchIndex]bool{}
+		isClosed := func(sw grid.SwitchIndex) bool {
+			if isClosed, isMoved := positions[sw]; isMoved {
+				return isClosed
+			}
+			return v.IsClosed(sw)
+		}
+		for _, step := range steps {
+			for _, side := range v.Model.Switches[step.Switch].Segments {
+				if !step.Close || step.Dead || !v.Draft.IsDead(side) {
+					continue
+				}
+				if pickup := v.Walker.WalkClosed(isClosed, side); !pickup.IsSupplied() && !yield(step.Switch, pickup.Segments) {
+					return
+				}
+			}
+			positions[step.Switch] = step.Close
+		}
+	}
 }
 
 // listProposals separates the steps that need an approval from the others, and those of a large area by its parts.

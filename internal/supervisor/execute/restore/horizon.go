@@ -24,32 +24,16 @@ func (v *planView) planWithinHorizon() plan.Result {
 
 // excludeBeyondHorizon excludes the segments whose close in steps could start only after reservationHorizon. It reports whether there are any.
 func (v *planView) excludeBeyondHorizon(steps []plan.Step) (hasExcluded bool) {
-	positions, suppliedAfter := map[grid.SwitchIndex]bool{}, map[grid.SegmentIndex]time.Duration{}
-	isClosed := v.overlayPositions(positions)
-	for _, step := range steps {
-		device := &v.Model.Switches[step.Switch]
-		for _, side := range v.listDeadSides(step.Switch) {
-			if pickup := v.Walker.WalkClosed(isClosed, side); step.Close && !step.Dead && !pickup.IsSupplied() {
-				startsAfter := suppliedAfter[device.Across(side)]
-				for _, segment := range pickup.Segments {
-					suppliedAfter[segment] = startsAfter + device.GetCloseTime(v.Settings.CloseTime)
-					if startsAfter > reservationHorizon {
-						v.getSegment(segment).isExcluded, hasExcluded = true, true
-					}
-				}
+	suppliedAfter := map[grid.SegmentIndex]time.Duration{}
+	for sw, segments := range v.iteratePickups(steps) {
+		device := &v.Model.Switches[sw]
+		startsAfter := suppliedAfter[device.Across(segments[0])]
+		for _, segment := range segments {
+			suppliedAfter[segment] = startsAfter + device.GetCloseTime(v.Settings.CloseTime)
+			if startsAfter > reservationHorizon {
+				v.getSegment(segment).isExcluded, hasExcluded = true, true
 			}
 		}
-		positions[step.Switch] = step.Close
 	}
 	return hasExcluded
-}
-
-// overlayPositions returns an IsClosed in which the current entries of positions take precedence.
-func (v *planView) overlayPositions(positions map[grid.SwitchIndex]bool) func(grid.SwitchIndex) bool {
-	return func(sw grid.SwitchIndex) bool {
-		if isClosed, isMoved := positions[sw]; isMoved {
-			return isClosed
-		}
-		return v.IsClosed(sw)
-	}
 }
