@@ -8,7 +8,7 @@ const upgradedSettleMS = 10_000
 // upgradeEntry converts an entry or a snapshot of format 1, which logged conclusions and no
 // events. Its faults and failed tests are carried over as findings whose events are lost.
 func upgradeEntry(entry *statepb.Entry) {
-	entry.Format, entry.TimeAnchor = Format, nil
+	entry.Format, entry.TimeAnchor = 2, nil
 	for _, record := range entry.Switches {
 		if command := record.Pending; command != nil {
 			command.SettledMs = entry.LogTimeMs + upgradedSettleMS
@@ -29,4 +29,9 @@ func upgradeEntry(entry *statepb.Entry) {
 	for _, plan := range entry.Plans {
 		plan.NeedsApproval = plan.State == statepb.PlanState_PLAN_STATE_PROPOSED
 	}
+}
+
+// upgradeFormat2Entry converts an entry or a snapshot of format 2.
+func upgradeFormat2Entry(entry *statepb.Entry) {
+	entry.Format = Format
 }
