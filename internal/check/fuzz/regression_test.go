@@ -4,18 +4,27 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
-const regressionDirectory = "testdata/regressions"
+const (
+	regressionDirectory = "testdata/regressions"
+	// knownBugDirectory has a file for each case that is expected to fail, which holds the bug's name.
+	knownBugDirectory = "testdata/known-bugs"
+	// knownBugSeedCount is large because any change of a protocol shifts a seed's random draws, which may hide a race that remains.
+	knownBugSeedCount = 200
+)
 
 var regressionSeedCount = flag.Uint64("regression-seeds", 2, "number of seeds under which TestRegressions plays each case")
 
@@ -32,17 +41,43 @@ func TestRegressions(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, entry := range entries {
+		if bugName := readKnownBugName(t, entry.Name()); bugName != "" {
+			t.Run(entry.Name(), func(t *testing.T) {
+				t.Parallel()
+				knownbug.ExpectFailure(t, bugName, func() error { return findRegressionFailure(t, entry.Name()) })
+			})
+			continue
+		}
 		for conditions, changeScenario := range regressionConditions {
 			t.Run(entry.Name()+"/"+conditions, func(t *testing.T) {
 				t.Parallel()
-				playRegression(t, entry.Name(), changeScenario)
+				if err := playRegression(t, entry.Name(), changeScenario, *regressionSeedCount); err != nil {
+					t.Error(err)
+				}
 			})
 		}
 	}
 }
 
-// playRegression plays one case under each of its seeds.
-func playRegression(t *testing.T, name string, changeScenario func(*scenario.Scenario)) {
+// readKnownBugName returns the open bug that the case shows, or "" if the case must pass.
+func readKnownBugName(t *testing.T, name string) string {
+	data, err := os.ReadFile(filepath.Join(knownBugDirectory, name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		t.Fatal(err)
+	}
+	return strings.TrimSpace(string(data))
+}
+
+// findRegressionFailure returns the first failure of the case in knownBugSeedCount seeds of each condition.
+func findRegressionFailure(t *testing.T, name string) error {
+	if err := playRegression(t, name, regressionConditions["reference"], knownBugSeedCount); err != nil {
+		return err
+	}
+	return playRegression(t, name, regressionConditions["ideal"], knownBugSeedCount)
+}
+
+// playRegression plays one case under its original options and seedCount fixed seeds, and returns the first failure.
+func playRegression(t *testing.T, name string, changeScenario func(*scenario.Scenario), seedCount uint64) error {
 	model, err := grid.Load(filepath.Join(regressionDirectory, name, audit.NetworkFileName))
 	if err != nil {
 		t.Fatal(err)
@@ -52,21 +87,22 @@ func playRegression(t *testing.T, name string, changeScenario func(*scenario.Sce
 		t.Fatal(err)
 	}
 	changeScenario(played)
-	for _, options := range listRegressionOptions(t, name) {
+	for _, options := range listRegressionOptions(t, name, seedCount) {
 		outcome, err := (&Case{model, played, options}).Run(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
 		if outcome.Failure != nil {
-			t.Errorf("seed %d: %s: %s", options.Seed, outcome.Failure.Kind, outcome.Failure.Message)
+			return fmt.Errorf("seed %d: %s: %s", options.Seed, outcome.Failure.Kind, outcome.Failure.Message)
 		}
 	}
+	return nil
 }
 
 // listRegressionOptions returns the fixed seeds, and the options with which the case
 // first failed if it has an options.json, such as {"seed": 278, "perturb": true}.
-func listRegressionOptions(t *testing.T, name string) (list []virtual.Options) {
-	for seed := uint64(1); seed <= *regressionSeedCount; seed++ {
+func listRegressionOptions(t *testing.T, name string, seedCount uint64) (list []virtual.Options) {
+	for seed := uint64(1); seed <= seedCount; seed++ {
 		list = append(list, virtual.Options{Seed: seed})
 	}
 	data, err := os.ReadFile(filepath.Join(regressionDirectory, name, "options.json"))
@@ -77,5 +113,5 @@ func listRegressionOptions(t *testing.T, name string) (list []virtual.Options) {
 	if err := errors.Join(err, json.Unmarshal(data, &original)); err != nil {
 		t.Fatalf("options.json: %v", err)
 	}
-	return append(list, original)
+	return append([]virtual.Options{original}, list...)
 }
