@@ -89,6 +89,9 @@ const (
 	Event_KIND_PLAN      Event_Kind = 6
 	Event_KIND_TAG       Event_Kind = 7
 	Event_KIND_POLICY    Event_Kind = 8
+	// A change of the model removed a dead segment, or changed its customers or its load. The fields
+	// are those of a restoration, and describe the interruption up to the change.
+	Event_KIND_OUTAGE_REVISED Event_Kind = 9
 )
 
 // Enum value maps for Event_Kind.
@@ -103,6 +106,7 @@ var (
 		6: "KIND_PLAN",
 		7: "KIND_TAG",
 		8: "KIND_POLICY",
+		9: "KIND_OUTAGE_REVISED",
 	}
 	Event_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -114,6 +118,7 @@ var (
 		"KIND_PLAN":            6,
 		"KIND_TAG":             7,
 		"KIND_POLICY":          8,
+		"KIND_OUTAGE_REVISED":  9,
 	}
 )
 
@@ -191,7 +196,7 @@ func (x GetReportRequest_Format) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use GetReportRequest_Format.Descriptor instead.
 func (GetReportRequest_Format) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{30, 0}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type GetSessionRequest struct {
@@ -2494,76 +2499,6 @@ func (x *Event) GetHeldFault() bool {
 	return false
 }
 
-// HistoryGap is a range of log entries whose events this replica lacks.
-type HistoryGap struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	FirstVersion uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
-	LastVersion  uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// The times of the nearest known entries. from_unix_ms is 0 at the start of the log.
-	FromUnixMs    int64 `protobuf:"varint,3,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
-	ToUnixMs      int64 `protobuf:"varint,4,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HistoryGap) Reset() {
-	*x = HistoryGap{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistoryGap) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistoryGap) ProtoMessage() {}
-
-func (x *HistoryGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistoryGap.ProtoReflect.Descriptor instead.
-func (*HistoryGap) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *HistoryGap) GetFirstVersion() uint64 {
-	if x != nil {
-		return x.FirstVersion
-	}
-	return 0
-}
-
-func (x *HistoryGap) GetLastVersion() uint64 {
-	if x != nil {
-		return x.LastVersion
-	}
-	return 0
-}
-
-func (x *HistoryGap) GetFromUnixMs() int64 {
-	if x != nil {
-		return x.FromUnixMs
-	}
-	return 0
-}
-
-func (x *HistoryGap) GetToUnixMs() int64 {
-	if x != nil {
-		return x.ToUnixMs
-	}
-	return 0
-}
-
 // Set at most one of incident, feeder and writes_only.
 type ListEventsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2585,7 +2520,7 @@ type ListEventsRequest struct {
 
 func (x *ListEventsRequest) Reset() {
 	*x = ListEventsRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[26]
+	mi := &file_fenmark_v1_console_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2532,7 @@ func (x *ListEventsRequest) String() string {
 func (*ListEventsRequest) ProtoMessage() {}
 
 func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[26]
+	mi := &file_fenmark_v1_console_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2545,7 @@ func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
 func (*ListEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{26}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListEventsRequest) GetIncident() uint64 {
@@ -2676,7 +2611,7 @@ type ListEventsResponse struct {
 
 func (x *ListEventsResponse) Reset() {
 	*x = ListEventsResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[27]
+	mi := &file_fenmark_v1_console_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2623,7 @@ func (x *ListEventsResponse) String() string {
 func (*ListEventsResponse) ProtoMessage() {}
 
 func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[27]
+	mi := &file_fenmark_v1_console_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2636,7 @@ func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
 func (*ListEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{27}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListEventsResponse) GetEvents() []*Event {
@@ -2742,7 +2677,7 @@ type WatchEventsRequest struct {
 
 func (x *WatchEventsRequest) Reset() {
 	*x = WatchEventsRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[28]
+	mi := &file_fenmark_v1_console_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2754,7 +2689,7 @@ func (x *WatchEventsRequest) String() string {
 func (*WatchEventsRequest) ProtoMessage() {}
 
 func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[28]
+	mi := &file_fenmark_v1_console_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2767,7 +2702,7 @@ func (x *WatchEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsRequest.ProtoReflect.Descriptor instead.
 func (*WatchEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{28}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchEventsRequest) GetAfterVersion() uint64 {
@@ -2791,7 +2726,7 @@ type WatchEventsResponse struct {
 
 func (x *WatchEventsResponse) Reset() {
 	*x = WatchEventsResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[29]
+	mi := &file_fenmark_v1_console_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2738,7 @@ func (x *WatchEventsResponse) String() string {
 func (*WatchEventsResponse) ProtoMessage() {}
 
 func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[29]
+	mi := &file_fenmark_v1_console_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2751,7 @@ func (x *WatchEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEventsResponse.ProtoReflect.Descriptor instead.
 func (*WatchEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{29}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchEventsResponse) GetEvents() []*Event {
@@ -2852,7 +2787,7 @@ type GetReportRequest struct {
 
 func (x *GetReportRequest) Reset() {
 	*x = GetReportRequest{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[30]
+	mi := &file_fenmark_v1_console_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2799,7 @@ func (x *GetReportRequest) String() string {
 func (*GetReportRequest) ProtoMessage() {}
 
 func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[30]
+	mi := &file_fenmark_v1_console_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2812,7 @@ func (x *GetReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportRequest.ProtoReflect.Descriptor instead.
 func (*GetReportRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{30}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetReportRequest) GetFromUnixMs() int64 {
@@ -2925,7 +2860,7 @@ type GetReportResponse struct {
 
 func (x *GetReportResponse) Reset() {
 	*x = GetReportResponse{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	mi := &file_fenmark_v1_console_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +2872,7 @@ func (x *GetReportResponse) String() string {
 func (*GetReportResponse) ProtoMessage() {}
 
 func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[31]
+	mi := &file_fenmark_v1_console_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +2885,7 @@ func (x *GetReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReportResponse.ProtoReflect.Descriptor instead.
 func (*GetReportResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{31}
+	return file_fenmark_v1_console_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetReportResponse) GetDocument() string {
@@ -3059,7 +2994,7 @@ type SearchResponse_Match struct {
 
 func (x *SearchResponse_Match) Reset() {
 	*x = SearchResponse_Match{}
-	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3071,7 +3006,7 @@ func (x *SearchResponse_Match) String() string {
 func (*SearchResponse_Match) ProtoMessage() {}
 
 func (x *SearchResponse_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_console_proto_msgTypes[32]
+	mi := &file_fenmark_v1_console_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3277,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"substation\x18\x03 \x01(\tR\n" +
 	"substation\x12\x16\n" +
 	"\x06feeder\x18\x04 \x01(\tR\x06feeder\x12\x18\n" +
-	"\asegment\x18\x05 \x01(\tR\asegment\"\xf2\x04\n" +
+	"\asegment\x18\x05 \x01(\tR\asegment\"\x8b\x05\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x17\n" +
@@ -3361,7 +3296,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x02kw\x18\x0e \x01(\x01R\x02kw\x12+\n" +
 	"\x12dead_since_unix_ms\x18\x0f \x01(\x03R\x0fdeadSinceUnixMs\x12\x1d\n" +
 	"\n" +
-	"held_fault\x18\x10 \x01(\bR\theldFault\"\xaf\x01\n" +
+	"held_fault\x18\x10 \x01(\bR\theldFault\"\xc8\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3372,15 +3307,8 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x0eKIND_CONDITION\x10\x05\x12\r\n" +
 	"\tKIND_PLAN\x10\x06\x12\f\n" +
 	"\bKIND_TAG\x10\a\x12\x0f\n" +
-	"\vKIND_POLICY\x10\b\"\x94\x01\n" +
-	"\n" +
-	"HistoryGap\x12#\n" +
-	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
-	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12 \n" +
-	"\ffrom_unix_ms\x18\x03 \x01(\x03R\n" +
-	"fromUnixMs\x12\x1c\n" +
-	"\n" +
-	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\"\xcf\x01\n" +
+	"\vKIND_POLICY\x10\b\x12\x17\n" +
+	"\x13KIND_OUTAGE_REVISED\x10\t\"\xcf\x01\n" +
 	"\x11ListEventsRequest\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\x04R\bincident\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1f\n" +
@@ -3456,7 +3384,7 @@ func file_fenmark_v1_console_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_console_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_fenmark_v1_console_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fenmark_v1_console_proto_goTypes = []any{
 	(Alarm_Priority)(0),           // 0: fenmark.v1.Alarm.Priority
 	(Event_Kind)(0),               // 1: fenmark.v1.Event.Kind
@@ -3486,61 +3414,61 @@ var file_fenmark_v1_console_proto_goTypes = []any{
 	(*SearchRequest)(nil),         // 25: fenmark.v1.SearchRequest
 	(*SearchResponse)(nil),        // 26: fenmark.v1.SearchResponse
 	(*Event)(nil),                 // 27: fenmark.v1.Event
-	(*HistoryGap)(nil),            // 28: fenmark.v1.HistoryGap
-	(*ListEventsRequest)(nil),     // 29: fenmark.v1.ListEventsRequest
-	(*ListEventsResponse)(nil),    // 30: fenmark.v1.ListEventsResponse
-	(*WatchEventsRequest)(nil),    // 31: fenmark.v1.WatchEventsRequest
-	(*WatchEventsResponse)(nil),   // 32: fenmark.v1.WatchEventsResponse
-	(*GetReportRequest)(nil),      // 33: fenmark.v1.GetReportRequest
-	(*GetReportResponse)(nil),     // 34: fenmark.v1.GetReportResponse
-	(*SearchResponse_Match)(nil),  // 35: fenmark.v1.SearchResponse.Match
-	(Role)(0),                     // 36: fenmark.v1.Role
-	(*ReplicaHealth)(nil),         // 37: fenmark.v1.ReplicaHealth
-	(Mode)(0),                     // 38: fenmark.v1.Mode
-	(*NextAction)(nil),            // 39: fenmark.v1.NextAction
-	(*Plan)(nil),                  // 40: fenmark.v1.Plan
-	(*Tag)(nil),                   // 41: fenmark.v1.Tag
-	(*SwitchState)(nil),           // 42: fenmark.v1.SwitchState
+	(*ListEventsRequest)(nil),     // 28: fenmark.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),    // 29: fenmark.v1.ListEventsResponse
+	(*WatchEventsRequest)(nil),    // 30: fenmark.v1.WatchEventsRequest
+	(*WatchEventsResponse)(nil),   // 31: fenmark.v1.WatchEventsResponse
+	(*GetReportRequest)(nil),      // 32: fenmark.v1.GetReportRequest
+	(*GetReportResponse)(nil),     // 33: fenmark.v1.GetReportResponse
+	(*SearchResponse_Match)(nil),  // 34: fenmark.v1.SearchResponse.Match
+	(Role)(0),                     // 35: fenmark.v1.Role
+	(*ReplicaHealth)(nil),         // 36: fenmark.v1.ReplicaHealth
+	(Mode)(0),                     // 37: fenmark.v1.Mode
+	(*NextAction)(nil),            // 38: fenmark.v1.NextAction
+	(*Plan)(nil),                  // 39: fenmark.v1.Plan
+	(*Tag)(nil),                   // 40: fenmark.v1.Tag
+	(*SwitchState)(nil),           // 41: fenmark.v1.SwitchState
+	(*HistoryGap)(nil),            // 42: fenmark.v1.HistoryGap
 }
 var file_fenmark_v1_console_proto_depIdxs = []int32{
-	36, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
-	37, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
+	35, // 0: fenmark.v1.GetSessionResponse.role:type_name -> fenmark.v1.Role
+	36, // 1: fenmark.v1.ClusterView.replicas:type_name -> fenmark.v1.ReplicaHealth
 	5,  // 2: fenmark.v1.Overview.cluster:type_name -> fenmark.v1.ClusterView
-	38, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
+	37, // 3: fenmark.v1.Overview.mode:type_name -> fenmark.v1.Mode
 	8,  // 4: fenmark.v1.Overview.substations:type_name -> fenmark.v1.AreaSummary
 	10, // 5: fenmark.v1.Overview.alarms:type_name -> fenmark.v1.Alarm
 	9,  // 6: fenmark.v1.Overview.trend:type_name -> fenmark.v1.Trend
-	38, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
+	37, // 7: fenmark.v1.AreaSummary.mode:type_name -> fenmark.v1.Mode
 	0,  // 8: fenmark.v1.AreaSummary.priority:type_name -> fenmark.v1.Alarm.Priority
 	0,  // 9: fenmark.v1.Alarm.priority:type_name -> fenmark.v1.Alarm.Priority
-	39, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
+	38, // 10: fenmark.v1.Alarm.next_action:type_name -> fenmark.v1.NextAction
 	13, // 11: fenmark.v1.Alarm.repair:type_name -> fenmark.v1.Repair
 	13, // 12: fenmark.v1.ListRepairsResponse.repairs:type_name -> fenmark.v1.Repair
 	8,  // 13: fenmark.v1.GetSubstationResponse.summary:type_name -> fenmark.v1.AreaSummary
 	8,  // 14: fenmark.v1.GetSubstationResponse.feeders:type_name -> fenmark.v1.AreaSummary
-	38, // 15: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
-	38, // 16: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
+	37, // 15: fenmark.v1.GetFeederResponse.mode:type_name -> fenmark.v1.Mode
+	37, // 16: fenmark.v1.GetFeederResponse.own_mode:type_name -> fenmark.v1.Mode
 	18, // 17: fenmark.v1.GetFeederResponse.segments:type_name -> fenmark.v1.SegmentDetail
 	19, // 18: fenmark.v1.GetFeederResponse.switches:type_name -> fenmark.v1.SwitchDetail
 	20, // 19: fenmark.v1.GetFeederResponse.loadings:type_name -> fenmark.v1.FeederLoading
-	40, // 20: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
-	41, // 21: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
+	39, // 20: fenmark.v1.GetFeederResponse.plans:type_name -> fenmark.v1.Plan
+	40, // 21: fenmark.v1.GetFeederResponse.tags:type_name -> fenmark.v1.Tag
 	8,  // 22: fenmark.v1.GetFeederResponse.summary:type_name -> fenmark.v1.AreaSummary
 	10, // 23: fenmark.v1.GetFeederResponse.alarms:type_name -> fenmark.v1.Alarm
-	39, // 24: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
-	42, // 25: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
+	38, // 24: fenmark.v1.SegmentDetail.next_action:type_name -> fenmark.v1.NextAction
+	41, // 25: fenmark.v1.SwitchDetail.state:type_name -> fenmark.v1.SwitchState
 	5,  // 26: fenmark.v1.GetHealthResponse.cluster:type_name -> fenmark.v1.ClusterView
 	23, // 27: fenmark.v1.GetHealthResponse.collectors:type_name -> fenmark.v1.Collector
 	24, // 28: fenmark.v1.GetHealthResponse.problems:type_name -> fenmark.v1.SwitchProblem
-	28, // 29: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	35, // 30: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
+	42, // 29: fenmark.v1.GetHealthResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	34, // 30: fenmark.v1.SearchResponse.matches:type_name -> fenmark.v1.SearchResponse.Match
 	1,  // 31: fenmark.v1.Event.kind:type_name -> fenmark.v1.Event.Kind
 	27, // 32: fenmark.v1.ListEventsResponse.events:type_name -> fenmark.v1.Event
-	28, // 33: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	42, // 33: fenmark.v1.ListEventsResponse.gaps:type_name -> fenmark.v1.HistoryGap
 	27, // 34: fenmark.v1.WatchEventsResponse.events:type_name -> fenmark.v1.Event
-	28, // 35: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
+	42, // 35: fenmark.v1.WatchEventsResponse.gap:type_name -> fenmark.v1.HistoryGap
 	2,  // 36: fenmark.v1.GetReportRequest.format:type_name -> fenmark.v1.GetReportRequest.Format
-	28, // 37: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
+	42, // 37: fenmark.v1.GetReportResponse.gaps:type_name -> fenmark.v1.HistoryGap
 	3,  // 38: fenmark.v1.ConsoleService.GetSession:input_type -> fenmark.v1.GetSessionRequest
 	6,  // 39: fenmark.v1.ConsoleService.GetOverview:input_type -> fenmark.v1.GetOverviewRequest
 	6,  // 40: fenmark.v1.ConsoleService.WatchOverview:input_type -> fenmark.v1.GetOverviewRequest
@@ -3549,9 +3477,9 @@ var file_fenmark_v1_console_proto_depIdxs = []int32{
 	11, // 43: fenmark.v1.ConsoleService.ListRepairs:input_type -> fenmark.v1.ListRepairsRequest
 	21, // 44: fenmark.v1.ConsoleService.GetHealth:input_type -> fenmark.v1.GetHealthRequest
 	25, // 45: fenmark.v1.ConsoleService.Search:input_type -> fenmark.v1.SearchRequest
-	29, // 46: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
-	31, // 47: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
-	33, // 48: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
+	28, // 46: fenmark.v1.ConsoleService.ListEvents:input_type -> fenmark.v1.ListEventsRequest
+	30, // 47: fenmark.v1.ConsoleService.WatchEvents:input_type -> fenmark.v1.WatchEventsRequest
+	32, // 48: fenmark.v1.ConsoleService.GetReport:input_type -> fenmark.v1.GetReportRequest
 	4,  // 49: fenmark.v1.ConsoleService.GetSession:output_type -> fenmark.v1.GetSessionResponse
 	7,  // 50: fenmark.v1.ConsoleService.GetOverview:output_type -> fenmark.v1.Overview
 	7,  // 51: fenmark.v1.ConsoleService.WatchOverview:output_type -> fenmark.v1.Overview
@@ -3560,9 +3488,9 @@ var file_fenmark_v1_console_proto_depIdxs = []int32{
 	12, // 54: fenmark.v1.ConsoleService.ListRepairs:output_type -> fenmark.v1.ListRepairsResponse
 	22, // 55: fenmark.v1.ConsoleService.GetHealth:output_type -> fenmark.v1.GetHealthResponse
 	26, // 56: fenmark.v1.ConsoleService.Search:output_type -> fenmark.v1.SearchResponse
-	30, // 57: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
-	32, // 58: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
-	34, // 59: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
+	29, // 57: fenmark.v1.ConsoleService.ListEvents:output_type -> fenmark.v1.ListEventsResponse
+	31, // 58: fenmark.v1.ConsoleService.WatchEvents:output_type -> fenmark.v1.WatchEventsResponse
+	33, // 59: fenmark.v1.ConsoleService.GetReport:output_type -> fenmark.v1.GetReportResponse
 	49, // [49:60] is the sub-list for method output_type
 	38, // [38:49] is the sub-list for method input_type
 	38, // [38:38] is the sub-list for extension type_name
@@ -3576,14 +3504,14 @@ func file_fenmark_v1_console_proto_init() {
 		return
 	}
 	file_fenmark_v1_types_proto_init()
-	file_fenmark_v1_console_proto_msgTypes[28].OneofWrappers = []any{}
+	file_fenmark_v1_console_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_console_proto_rawDesc), len(file_fenmark_v1_console_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

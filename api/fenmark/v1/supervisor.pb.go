@@ -203,7 +203,7 @@ type WriteResponse struct {
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The tag or plan that the write created.
 	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Only from a dry run: what the write would do to customers and crews.
+	// What the write does to customers and crews, as of its log entry. From a dry run, this is a prediction.
 	Effects []*Effect `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`
 	// Only from CancelWrite: the write did not take effect, and never will.
 	Cancelled bool `protobuf:"varint,4,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
@@ -395,9 +395,12 @@ type GetStatusResponse struct {
 	// By index.
 	Replicas []*ReplicaHealth `protobuf:"bytes,40,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// At the leader: the longest recent time from a proposal to its commit.
-	CommitMs      int32 `protobuf:"varint,41,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitMs int32 `protobuf:"varint,41,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// The last log entry whose events this replica's history holds, and the earlier ones that it lacks.
+	HistoryVersion uint64        `protobuf:"varint,50,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
+	HistoryGaps    []*HistoryGap `protobuf:"bytes,51,rep,name=history_gaps,json=historyGaps,proto3" json:"history_gaps,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -547,6 +550,20 @@ func (x *GetStatusResponse) GetCommitMs() int32 {
 		return x.CommitMs
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetHistoryVersion() uint64 {
+	if x != nil {
+		return x.HistoryVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetHistoryGaps() []*HistoryGap {
+	if x != nil {
+		return x.HistoryGaps
+	}
+	return nil
 }
 
 // With no switch and no feeder, the request covers every switch.
@@ -1995,7 +2012,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06Effect\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +
-	"\x10GetStatusRequest\"\xc9\x05\n" +
+	"\x10GetStatusRequest\"\xad\x06\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x05R\x06leader\x12\x12\n" +
@@ -2016,7 +2033,9 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x04mode\x18\x0e \x01(\x0e2\x10.fenmark.v1.ModeR\x04mode\x12'\n" +
 	"\x0fclosing_stopped\x18\x0f \x01(\bR\x0eclosingStopped\x125\n" +
 	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\x12\x1b\n" +
-	"\tcommit_ms\x18) \x01(\x05R\bcommitMs\x1a;\n" +
+	"\tcommit_ms\x18) \x01(\x05R\bcommitMs\x12'\n" +
+	"\x0fhistory_version\x182 \x01(\x04R\x0ehistoryVersion\x129\n" +
+	"\fhistory_gaps\x183 \x03(\v2\x16.fenmark.v1.HistoryGapR\vhistoryGaps\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
@@ -2204,86 +2223,88 @@ var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(*SetForecastRequest_Step)(nil),      // 32: fenmark.v1.SetForecastRequest.Step
 	(Mode)(0),                            // 33: fenmark.v1.Mode
 	(*ReplicaHealth)(nil),                // 34: fenmark.v1.ReplicaHealth
-	(*SwitchState)(nil),                  // 35: fenmark.v1.SwitchState
-	(*Plan)(nil),                         // 36: fenmark.v1.Plan
-	(*Tag)(nil),                          // 37: fenmark.v1.Tag
-	(*DeadSegment)(nil),                  // 38: fenmark.v1.DeadSegment
-	(Position)(0),                        // 39: fenmark.v1.Position
+	(*HistoryGap)(nil),                   // 35: fenmark.v1.HistoryGap
+	(*SwitchState)(nil),                  // 36: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 37: fenmark.v1.Plan
+	(*Tag)(nil),                          // 38: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 39: fenmark.v1.DeadSegment
+	(Position)(0),                        // 40: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	4,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
 	30, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
 	33, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
 	34, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
-	35, // 4: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	36, // 5: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
-	37, // 6: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	38, // 7: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	33, // 8: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	31, // 9: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	32, // 10: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 11: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 12: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 13: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 14: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 15: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 16: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	32, // 17: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 18: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	33, // 19: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	2,  // 20: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 21: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	39, // 22: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	2,  // 23: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 24: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	2,  // 25: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 26: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 27: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	1,  // 28: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	33, // 29: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	5,  // 30: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	7,  // 31: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	9,  // 32: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	11, // 33: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	13, // 34: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	15, // 35: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	18, // 36: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	19, // 37: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	20, // 38: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	21, // 39: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	22, // 40: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	23, // 41: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	24, // 42: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	25, // 43: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	26, // 44: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	27, // 45: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	28, // 46: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	29, // 47: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	17, // 48: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	6,  // 49: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	8,  // 50: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	10, // 51: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	12, // 52: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	14, // 53: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	16, // 54: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	3,  // 55: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 56: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 57: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	3,  // 58: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	3,  // 59: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	3,  // 60: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	3,  // 61: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	3,  // 62: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 63: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	3,  // 64: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	3,  // 65: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	3,  // 66: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 67: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	49, // [49:68] is the sub-list for method output_type
-	30, // [30:49] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	35, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	36, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	37, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	38, // 7: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	39, // 8: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	33, // 9: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	31, // 10: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	32, // 11: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 12: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 13: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 14: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 15: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 16: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 17: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	32, // 18: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 19: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	33, // 20: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	2,  // 21: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 22: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	40, // 23: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	2,  // 24: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 25: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	2,  // 26: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 27: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 28: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	1,  // 29: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	33, // 30: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	5,  // 31: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	7,  // 32: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	9,  // 33: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	11, // 34: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	13, // 35: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	15, // 36: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	18, // 37: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	19, // 38: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	20, // 39: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	21, // 40: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	22, // 41: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	23, // 42: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	24, // 43: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	25, // 44: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	26, // 45: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	27, // 46: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	28, // 47: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	29, // 48: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	17, // 49: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	6,  // 50: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	8,  // 51: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	10, // 52: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	12, // 53: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	14, // 54: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	16, // 55: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	3,  // 56: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 57: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 58: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	3,  // 59: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	3,  // 60: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	3,  // 61: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	3,  // 62: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	3,  // 63: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 64: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	3,  // 65: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	3,  // 66: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	3,  // 67: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 68: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	50, // [50:69] is the sub-list for method output_type
+	31, // [31:50] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }

@@ -1074,8 +1074,11 @@ type Tag struct {
 	// The id of the segment of bus.
 	Segment string `protobuf:"bytes,8,opt,name=segment,proto3" json:"segment,omitempty"`
 	Feeder  string `protobuf:"bytes,9,opt,name=feeder,proto3" json:"feeder,omitempty"`
-	// That segment has supply, or closed switches join it to a source, so the tag protects nobody on it.
-	Live          bool `protobuf:"varint,10,opt,name=live,proto3" json:"live,omitempty"`
+	// That segment is not proved dead, so the tag protects nobody on it. The proof is a reading of no voltage, taken
+	// after the confirmation and within the last 5 s, while no switches that may be closed join it to a source.
+	Live bool `protobuf:"varint,10,opt,name=live,proto3" json:"live,omitempty"`
+	// With live: nothing shows that the segment has supply either. That is normal for a moment after the confirmation.
+	SupplyUnknown bool `protobuf:"varint,11,opt,name=supply_unknown,json=supplyUnknown,proto3" json:"supply_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1183,13 @@ func (x *Tag) GetLive() bool {
 	return false
 }
 
+func (x *Tag) GetSupplyUnknown() bool {
+	if x != nil {
+		return x.SupplyUnknown
+	}
+	return false
+}
+
 type DeadSegment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the segment's first bus.
@@ -1193,10 +1203,12 @@ type DeadSegment struct {
 	// The cause in a sentence, with the limit that binds.
 	Detail string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
 	// One sentence for each tie that could not be used.
-	RejectedTies  []string    `protobuf:"bytes,8,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
-	Incident      uint64      `protobuf:"varint,9,opt,name=incident,proto3" json:"incident,omitempty"`
-	NextAction    *NextAction `protobuf:"bytes,10,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
-	Held          bool        `protobuf:"varint,11,opt,name=held,proto3" json:"held,omitempty"`
+	RejectedTies []string    `protobuf:"bytes,8,rep,name=rejected_ties,json=rejectedTies,proto3" json:"rejected_ties,omitempty"`
+	Incident     uint64      `protobuf:"varint,9,opt,name=incident,proto3" json:"incident,omitempty"`
+	NextAction   *NextAction `protobuf:"bytes,10,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	Held         bool        `protobuf:"varint,11,opt,name=held,proto3" json:"held,omitempty"`
+	// No controller that senses its voltage has reported in the last 5 s, so it is only last known to be dead.
+	Unknown       bool `protobuf:"varint,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1320,13 @@ func (x *DeadSegment) GetHeld() bool {
 	return false
 }
 
+func (x *DeadSegment) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
+}
+
 // ReplicaHealth is the condition of one replica. All else is unset if it is not reachable.
 type ReplicaHealth struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1394,6 +1413,85 @@ func (x *ReplicaHealth) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+// HistoryGap is a range of log entries whose events this replica lacks.
+type HistoryGap struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstVersion uint64                 `protobuf:"varint,1,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	LastVersion  uint64                 `protobuf:"varint,2,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// The times of the nearest known entries. from_unix_ms is 0 at the start of the log.
+	FromUnixMs int64 `protobuf:"varint,3,opt,name=from_unix_ms,json=fromUnixMs,proto3" json:"from_unix_ms,omitempty"`
+	ToUnixMs   int64 `protobuf:"varint,4,opt,name=to_unix_ms,json=toUnixMs,proto3" json:"to_unix_ms,omitempty"`
+	// The replica cannot prove its view, so it may also lack every entry after last_version.
+	OpenEnded     bool `protobuf:"varint,5,opt,name=open_ended,json=openEnded,proto3" json:"open_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryGap) Reset() {
+	*x = HistoryGap{}
+	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryGap) ProtoMessage() {}
+
+func (x *HistoryGap) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_types_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryGap.ProtoReflect.Descriptor instead.
+func (*HistoryGap) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_types_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *HistoryGap) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
+func (x *HistoryGap) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *HistoryGap) GetFromUnixMs() int64 {
+	if x != nil {
+		return x.FromUnixMs
+	}
+	return 0
+}
+
+func (x *HistoryGap) GetToUnixMs() int64 {
+	if x != nil {
+		return x.ToUnixMs
+	}
+	return 0
+}
+
+func (x *HistoryGap) GetOpenEnded() bool {
+	if x != nil {
+		return x.OpenEnded
+	}
+	return false
 }
 
 var File_fenmark_v1_types_proto protoreflect.FileDescriptor
@@ -1502,7 +1600,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x0eSTATE_RELEASED\x10\x02\x12\x0e\n" +
 	"\n" +
 	"STATE_DONE\x10\x03\x12\x10\n" +
-	"\fSTATE_FAILED\x10\x04\"\xf9\x01\n" +
+	"\fSTATE_FAILED\x10\x04\"\xa0\x02\n" +
 	"\x03Tag\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03bus\x18\x02 \x01(\tR\x03bus\x12\x16\n" +
@@ -1514,7 +1612,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\asegment\x18\b \x01(\tR\asegment\x12\x16\n" +
 	"\x06feeder\x18\t \x01(\tR\x06feeder\x12\x12\n" +
 	"\x04live\x18\n" +
-	" \x01(\bR\x04live\"\xcc\x02\n" +
+	" \x01(\bR\x04live\x12%\n" +
+	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\"\xe6\x02\n" +
 	"\vDeadSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x0e\n" +
@@ -1528,14 +1627,25 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\vnext_action\x18\n" +
 	" \x01(\v2\x16.fenmark.v1.NextActionR\n" +
 	"nextAction\x12\x12\n" +
-	"\x04held\x18\v \x01(\bR\x04held\"\xc3\x01\n" +
+	"\x04held\x18\v \x01(\bR\x04held\x12\x18\n" +
+	"\aunknown\x18\f \x01(\bR\aunknown\"\xc3\x01\n" +
 	"\rReplicaHealth\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12%\n" +
 	"\x0efield_impaired\x18\x02 \x01(\bR\rfieldImpaired\x12\x17\n" +
 	"\async_ms\x18\x03 \x01(\x05R\x06syncMs\x12\x1b\n" +
 	"\tdisk_slow\x18\x04 \x01(\bR\bdiskSlow\x12\x1b\n" +
 	"\tdisk_full\x18\x05 \x01(\bR\bdiskFull\x12\x1a\n" +
-	"\bproblems\x18\x06 \x03(\tR\bproblems*H\n" +
+	"\bproblems\x18\x06 \x03(\tR\bproblems\"\xb3\x01\n" +
+	"\n" +
+	"HistoryGap\x12#\n" +
+	"\rfirst_version\x18\x01 \x01(\x04R\ffirstVersion\x12!\n" +
+	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\x12 \n" +
+	"\ffrom_unix_ms\x18\x03 \x01(\x03R\n" +
+	"fromUnixMs\x12\x1c\n" +
+	"\n" +
+	"to_unix_ms\x18\x04 \x01(\x03R\btoUnixMs\x12\x1d\n" +
+	"\n" +
+	"open_ended\x18\x05 \x01(\bR\topenEnded*H\n" +
 	"\bPosition\x12\x14\n" +
 	"\x10POSITION_UNKNOWN\x10\x00\x12\x11\n" +
 	"\rPOSITION_OPEN\x10\x01\x12\x13\n" +
@@ -1565,7 +1675,7 @@ func file_fenmark_v1_types_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fenmark_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fenmark_v1_types_proto_goTypes = []any{
 	(Position)(0),           // 0: fenmark.v1.Position
 	(Mode)(0),               // 1: fenmark.v1.Mode
@@ -1584,6 +1694,7 @@ var file_fenmark_v1_types_proto_goTypes = []any{
 	(*Tag)(nil),             // 14: fenmark.v1.Tag
 	(*DeadSegment)(nil),     // 15: fenmark.v1.DeadSegment
 	(*ReplicaHealth)(nil),   // 16: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),      // 17: fenmark.v1.HistoryGap
 }
 var file_fenmark_v1_types_proto_depIdxs = []int32{
 	3,  // 0: fenmark.v1.Refusal.code:type_name -> fenmark.v1.Refusal.Code
@@ -1618,7 +1729,7 @@ func file_fenmark_v1_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_types_proto_rawDesc), len(file_fenmark_v1_types_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -127,6 +127,7 @@ type SupervisorServiceClient interface {
 	MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error)
 	// Settles a write whose outcome is unknown. If it has committed, this returns its
 	// response. Otherwise the response is cancelled, and the write can no longer take effect.
+	// It is refused as unsafe if the write may have committed before the last 10,000, whose responses are kept.
 	CancelWrite(context.Context, *v1.CancelWriteRequest) (*v1.WriteResponse, error)
 }
 
@@ -487,6 +488,7 @@ type SupervisorServiceHandler interface {
 	MarkSwitch(context.Context, *v1.MarkSwitchRequest) (*v1.WriteResponse, error)
 	// Settles a write whose outcome is unknown. If it has committed, this returns its
 	// response. Otherwise the response is cancelled, and the write can no longer take effect.
+	// It is refused as unsafe if the write may have committed before the last 10,000, whose responses are kept.
 	CancelWrite(context.Context, *v1.CancelWriteRequest) (*v1.WriteResponse, error)
 }
 

@@ -227,6 +227,8 @@ type Entry struct {
 	RemovedIds []uint64 `protobuf:"varint,13,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removedIds,omitempty"`
 	// In a snapshot: the highest version among pruned plans.
 	PrunedVersion uint64 `protobuf:"varint,14,opt,name=pruned_version,json=prunedVersion,proto3" json:"prunedVersion,omitempty"`
+	// In a snapshot: a Bloom filter of the callers and keys of the receipts that are no longer kept.
+	ExpiredKeys []byte `protobuf:"bytes,50,opt,name=expired_keys,json=expiredKeys,proto3" json:"expiredKeys,omitempty"`
 	// The digest of the network that the records' indexes refer to.
 	ModelDigest uint64 `protobuf:"fixed64,20,opt,name=model_digest,json=modelDigest,proto3" json:"modelDigest,omitempty"`
 	// The network in force, unless it is still the initial one. A log entry that has
@@ -350,6 +352,13 @@ func (x *Entry) GetPrunedVersion() uint64 {
 		return x.PrunedVersion
 	}
 	return 0
+}
+
+func (x *Entry) GetExpiredKeys() []byte {
+	if x != nil {
+		return x.ExpiredKeys
+	}
+	return nil
 }
 
 func (x *Entry) GetModelDigest() uint64 {
@@ -1722,7 +1731,10 @@ type Receipt struct {
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	Id      uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
 	// The response's field of the same name.
-	UnclearedBuses []string `protobuf:"bytes,8,rep,name=uncleared_buses,json=unclearedBuses,proto3" json:"unclearedBuses,omitempty"`
+	UnclearedBuses []string  `protobuf:"bytes,8,rep,name=uncleared_buses,json=unclearedBuses,proto3" json:"unclearedBuses,omitempty"`
+	Effects        []*Effect `protobuf:"bytes,50,rep,name=effects,proto3" json:"effects,omitempty"`
+	// The request, if `request` holds only its digest. It is in the log entry, for the audit log, and not in a snapshot.
+	LongRequest string `protobuf:"bytes,51,opt,name=long_request,json=longRequest,proto3" json:"longRequest,omitempty"`
 }
 
 func (x *Receipt) Reset() {
@@ -1787,6 +1799,47 @@ func (x *Receipt) GetUnclearedBuses() []string {
 	return nil
 }
 
+func (x *Receipt) GetEffects() []*Effect {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
+func (x *Receipt) GetLongRequest() string {
+	if x != nil {
+		return x.LongRequest
+	}
+	return ""
+}
+
+// Effect is the API's message of the same name.
+type Effect struct {
+	unknownFields []byte
+	Text          string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	Warning       bool   `protobuf:"varint,2,opt,name=warning,proto3" json:"warning,omitempty"`
+}
+
+func (x *Effect) Reset() {
+	*x = Effect{}
+}
+
+func (*Effect) ProtoMessage() {}
+
+func (x *Effect) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Effect) GetWarning() bool {
+	if x != nil {
+		return x.Warning
+	}
+	return false
+}
+
 type Model_GatewaysEntry struct {
 	unknownFields []byte
 	Key           string `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1835,6 +1888,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Policy = protobuf_go_lite.CloneVTValue(m.Policy)
 	r.Receipts = protobuf_go_lite.CloneVTSlice(m.Receipts)
 	r.RemovedIds = protobuf_go_lite.CloneSlice(m.RemovedIds)
+	r.ExpiredKeys = protobuf_go_lite.CloneBytes(m.ExpiredKeys)
 	r.Model = protobuf_go_lite.CloneVTValue(m.Model)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2265,7 +2319,9 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Reason = m.Reason
 	r.Version = m.Version
 	r.Id = m.Id
+	r.LongRequest = m.LongRequest
 	r.UnclearedBuses = protobuf_go_lite.CloneSlice(m.UnclearedBuses)
+	r.Effects = protobuf_go_lite.CloneVTSlice(m.Effects)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2273,6 +2329,23 @@ func (m *Receipt) CloneVT() *Receipt {
 }
 
 func (m *Receipt) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Effect) CloneVT() *Effect {
+	if m == nil {
+		return (*Effect)(nil)
+	}
+	r := new(Effect)
+	r.Text = m.Text
+	r.Warning = m.Warning
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Effect) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2304,6 +2377,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ExpiredKeys) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.ExpiredKeys)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if len(m.Observations) > 0 {
 		for iNdEx := len(m.Observations) - 1; iNdEx >= 0; iNdEx-- {
@@ -3868,6 +3948,27 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.LongRequest) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.LongRequest)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if len(m.Effects) > 0 {
+		for iNdEx := len(m.Effects) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Effects[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.UnclearedBuses) > 0 {
 		for iNdEx := len(m.UnclearedBuses) - 1; iNdEx >= 0; iNdEx-- {
 			i = protobuf_go_lite.EncodeString(dAtA, i, m.UnclearedBuses[iNdEx])
@@ -3907,6 +4008,48 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.Caller) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.Caller)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Effect) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Effect) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Warning {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Warning)
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Text) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Text)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3970,6 +4113,7 @@ func (m *Entry) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4337,6 +4481,23 @@ func (m *Receipt) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Id)
 	n += protobuf_go_lite.SizeStringSlice(1, m.UnclearedBuses)
+	for _, e := range m.Effects {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.LongRequest)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Effect) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Text)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Warning)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4596,6 +4757,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredKeys", wireType)
+			}
+			m.ExpiredKeys, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.ExpiredKeys, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6986,6 +7155,91 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.UnclearedBuses = append(m.UnclearedBuses, v)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Effects", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Effects = append(m.Effects, &Effect{})
+			if err := m.Effects[len(m.Effects)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongRequest", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LongRequest = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Effect) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Effect: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Effect: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Text", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Text = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Warning", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Warning = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
