@@ -42,9 +42,13 @@ func (r *Replica) sendToPeers(mask uint32, kind byte, message interface{ Marshal
 
 // sendData is sendToPeers for an encoded message.
 func (r *Replica) sendData(mask uint32, data []byte) {
+	channel := replication.ChannelControl
+	if data[len(data)-1] == kindForwardedAnswer {
+		channel = replication.ChannelBulk
+	}
 	for to := range r.config.Count {
 		if to != r.config.Index && mask&(1<<to) != 0 {
-			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data})
+			r.output.Messages = append(r.output.Messages, replication.Message{To: to, Data: data, Channel: channel})
 		}
 	}
 }

@@ -204,7 +204,8 @@ func (r *Replica) flushNode() error {
 		return err
 	}
 	for _, message := range messages {
-		r.output.Messages = append(r.output.Messages, replication.Message{To: message.To, Data: append(message.Data, kindRaft)})
+		message.Data = append(message.Data, kindRaft)
+		r.output.Messages = append(r.output.Messages, message)
 	}
 	r.status = r.node.Status()
 	r.supervisor.ClockCheckedSince = r.status.ClockCheckedSince

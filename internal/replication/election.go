@@ -266,7 +266,8 @@ func (n *Node) sendHeartbeats() {
 		follower.missedHeartbeats++
 		if n.now >= follower.snapshotDeadline {
 			follower.snapshotDeadline = never
-			n.raft.ReportSnapshot(toRaftID(replica), raft.SnapshotFailure) // No effect if it arrived.
+			// The probes follow the snapshot on its channel, so one is rejected only if the snapshot was lost.
+			n.raft.ReportSnapshot(toRaftID(replica), raft.SnapshotFinish)
 		}
 	}
 	switch {

@@ -78,9 +78,24 @@ type Config struct {
 
 // Message is addressed to the replica with index To. The receiver of a Message owns Data.
 type Message struct {
-	To   int
-	Data []byte
+	To      int
+	Data    []byte
+	Channel Channel
 }
+
+// Channel is a stream of messages to one replica. A transport keeps each in order, and lets none wait behind another.
+type Channel uint8
+
+const (
+	// ChannelControl carries the small messages on which timeouts depend, such as heartbeats and votes.
+	ChannelControl Channel = iota
+	// ChannelLog carries entries and snapshots.
+	ChannelLog
+	// ChannelBulk carries the large messages of other layers.
+	ChannelBulk
+	// ChannelCount is the number of channels.
+	ChannelCount
+)
 
 // Status describes a Node as of its last Flush.
 type Status struct {

@@ -40,6 +40,7 @@ type grantedVote struct {
 type followerState struct {
 	missedHeartbeats int
 	snapshotDeadline time.Duration
+	probed           probedRange
 	stamp            time.Duration
 	proof            *proof
 	// awaitedStamp is the stamp of the follower's last request for a proof.

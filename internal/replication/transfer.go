@@ -26,7 +26,11 @@ func (n *Node) finishTransfer() {
 	if e.successor != raft.None && e.role == raft.StateLeader {
 		n.counters["leadership_transferred"]++
 		order := &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(toRaftID(n.config.Index)), To: new(e.successor), Term: new(n.log.term)}
+		first := len(n.outbox)
 		n.broadcastEnvelope(&replicationpb.Envelope{Raft: marshalRaftMessage(order)})
+		for index := first; index < len(n.outbox); index++ {
+			n.outbox[index].Channel = ChannelLog // The order must not overtake the entries.
+		}
 		n.restartRaft()
 		n.awaitSuccessor()
 	}

@@ -13,8 +13,9 @@ import (
 const (
 	// wireVersion is the first byte of every message.
 	wireVersion = 1
-	// A snapshot is sent again after snapshotTimeout plus its transfer time at 10 MB/s.
-	snapshotTimeout        = time.Second
+	// snapshotTimeout is how long after a snapshot the leader probes whether it has arrived.
+	snapshotTimeout = time.Second
+	// snapshotTimeoutPerByte allows for installing a snapshot at 10 MB/s.
 	snapshotTimeoutPerByte = 100 * time.Nanosecond
 )
 
@@ -120,7 +121,11 @@ func (n *Node) deliverRaftMessage(message *raftpb.Message) {
 	if to := toReplica(message.GetTo()); to == n.config.Index {
 		_ = n.raft.Step(message) // Raft accepts its own messages.
 	} else if to < len(n.peers) {
+		remainder := n.splitRepeatedProbe(message)
 		n.outbox = append(n.outbox, n.encodeRaftMessage(message))
+		if remainder != nil {
+			n.outbox = append(n.outbox, n.encodeRaftMessage(remainder))
+		}
 	}
 }
 
@@ -128,7 +133,10 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 	to := toReplica(message.GetTo())
 	follower := &n.peers[to].follower
 	var envelope replicationpb.Envelope
+	channel := ChannelControl
 	switch message.GetType() {
+	case raftpb.MsgApp:
+		channel = ChannelLog
 	case raftpb.MsgHeartbeat:
 		envelope.Proof = follower.proof
 		if follower.isReset {
@@ -140,10 +148,12 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 		envelope.Unproved = !n.isProved()
 	case raftpb.MsgSnap:
 		n.counters["snapshot_sent"]++
-		follower.snapshotDeadline = n.now + snapshotTimeout + time.Duration(len(message.GetSnapshot().GetData()))*snapshotTimeoutPerByte
+		channel, follower.snapshotDeadline = ChannelLog, n.now+snapshotTimeout
 	}
 	envelope.Raft = marshalRaftMessage(message)
-	return n.encodeEnvelope(to, &envelope)
+	encoded := n.encodeEnvelope(to, &envelope)
+	encoded.Channel = channel
+	return encoded
 }
 
 func marshalRaftMessage(message *raftpb.Message) []byte {

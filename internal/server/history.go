@@ -36,7 +36,7 @@ func (n compactionNotifier) Save(update replication.Update) error {
 }
 
 func (s *Server) runHistory(ctx context.Context) {
-	s.recorder.Run(ctx, func(to int, data []byte) { s.peers.Send(to, append(data, kindHistory)) })
+	s.recorder.Run(ctx, func(to int, data []byte) { s.peers.SendOn(replication.ChannelBulk, to, append(data, kindHistory)) })
 }
 
 // takeHistoryMessage passes message to the recorder if it is of that kind.

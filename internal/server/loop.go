@@ -194,7 +194,7 @@ func (s *Server) sendOutput(output *replica.Output, err error) error {
 	}
 	s.followModel()
 	for _, message := range output.Messages {
-		s.peers.Send(message.To, message.Data)
+		s.peers.SendOn(message.Channel, message.To, message.Data)
 	}
 	for _, datagram := range output.Datagrams {
 		s.field.Send(datagram)

@@ -1,7 +1,7 @@
 // Package peernet carries messages between replicas over mutual TLS, and spreads
 // the newest manifest among them.
 //
-// Each ordered pair of replicas has one connection, on which only the dialer
+// Each ordered pair of replicas has one connection for each replication.Channel, on which only the dialer
 // writes. A frame is a kind byte, a 4-byte big-endian length and a body. The
 // first frame is the dialer's manifest, so a replica that was down during a
 // certificate rotation learns the new certificates before it checks them.
@@ -13,11 +13,13 @@ import (
 	"expvar"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/issuer"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 const (
@@ -52,7 +54,7 @@ type Transport struct {
 
 	replica  *cluster.Replica
 	listener net.Listener
-	senders  []*sender // by replica index; nil for this replica
+	senders  [][]*sender // by replica index and channel; empty for this replica
 	counters *expvar.Map
 	logger   *slog.Logger
 }
@@ -64,10 +66,15 @@ func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger)
 		return nil, err
 	}
 	t := &Transport{Inbound: make(chan Message, inboundCapacity), replica: replica, listener: listener, counters: counters, logger: logger}
-	t.senders = make([]*sender, len(replica.Manifest().Replicas))
+	t.senders = make([][]*sender, len(replica.Manifest().Replicas))
 	for index := range t.senders {
-		if index != replica.Config.Index {
-			t.senders[index] = &sender{Transport: t, index: index, queue: make(chan []byte, outboundCapacity), wakeup: make(chan struct{}, 1)}
+		if index == replica.Config.Index {
+			continue
+		}
+		for channel := range replication.ChannelCount {
+			t.senders[index] = append(t.senders[index], &sender{
+				Transport: t, index: index, channel: channel, queue: make(chan []byte, outboundCapacity), wakeup: make(chan struct{}, 1),
+			})
 		}
 	}
 	return t, nil
@@ -77,10 +84,8 @@ func Listen(replica *cluster.Replica, counters *expvar.Map, logger *slog.Logger)
 func (t *Transport) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
-	for _, s := range t.senders {
-		if s != nil {
-			group.Go(func() { s.run(ctx) })
-		}
+	for _, s := range slices.Concat(t.senders...) {
+		group.Go(func() { s.run(ctx) })
 	}
 	context.AfterFunc(ctx, t.Close)
 	for ctx.Err() == nil {
@@ -96,16 +101,19 @@ func (t *Transport) Run(ctx context.Context) {
 // Close releases the peer address.
 func (t *Transport) Close() { _ = t.listener.Close() }
 
-// Send queues data for the replica with index to, and retains it. It never
+// Send is SendOn for replication.ChannelControl.
+func (t *Transport) Send(to int, data []byte) { t.SendOn(replication.ChannelControl, to, data) }
+
+// SendOn queues data for the replica with index to, and retains it. It never
 // blocks: it drops and counts the message if the queue is full.
-func (t *Transport) Send(to int, data []byte) { t.senders[to].enqueue(data) }
+func (t *Transport) SendOn(channel replication.Channel, to int, data []byte) {
+	t.senders[to][channel].enqueue(data)
+}
 
 // AnnounceManifest sends the installed manifest to the peers that lack it.
 func (t *Transport) AnnounceManifest() {
-	for _, s := range t.senders {
-		if s != nil {
-			s.wake()
-		}
+	for _, s := range slices.Concat(t.senders...) {
+		s.wake()
 	}
 }
 

@@ -57,7 +57,9 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 			checked, limit = manifest, maxMessageBytes
 			_ = connection.SetDeadline(time.Time{})
 			// The peer is up, so do not wait out the redial delay.
-			t.senders[from].wake()
+			for _, s := range t.senders[from] {
+				s.wake()
+			}
 		}
 		if kind == frameMessage {
 			select {

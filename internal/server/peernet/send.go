@@ -16,6 +16,7 @@ import (
 
 	"fenmark.example/fenmark/api/client"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 const (
@@ -33,10 +34,11 @@ const (
 	unacknowledgedTimeout = 1500 * time.Millisecond
 )
 
-// sender owns the connection to one peer.
+// sender owns the connection of one channel to one peer.
 type sender struct {
 	*Transport
 	index       int
+	channel     replication.Channel
 	queue       chan []byte
 	queuedBytes atomic.Int64
 	// wakeup ends a redial delay, and makes a connected sender check the manifest.
@@ -76,7 +78,7 @@ func (s *sender) run(ctx context.Context) {
 			s.counters.Add("peer_connections_refused", 1)
 		}
 		if ctx.Err() == nil && (logged == nil || refused && !errors.Is(logged, errRefused)) {
-			s.logger.Warn("no connection to peer", "peer", s.index, "error", err)
+			s.logger.Warn("no connection to peer", "peer", s.index, "channel", s.channel, "error", err)
 			logged = err
 		}
 		// Raft repeats what still matters, so old messages would only delay it.
