@@ -399,6 +399,8 @@ type GetStatusResponse struct {
 	// The last log entry whose events this replica's history holds, and the earlier ones that it lacks.
 	HistoryVersion uint64        `protobuf:"varint,50,opt,name=history_version,json=historyVersion,proto3" json:"history_version,omitempty"`
 	HistoryGaps    []*HistoryGap `protobuf:"bytes,51,rep,name=history_gaps,json=historyGaps,proto3" json:"history_gaps,omitempty"`
+	// Why the history stores no events, if it does not.
+	HistoryProblem string `protobuf:"bytes,52,opt,name=history_problem,json=historyProblem,proto3" json:"history_problem,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -564,6 +566,13 @@ func (x *GetStatusResponse) GetHistoryGaps() []*HistoryGap {
 		return x.HistoryGaps
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetHistoryProblem() string {
+	if x != nil {
+		return x.HistoryProblem
+	}
+	return ""
 }
 
 // With no switch and no feeder, the request covers every switch.
@@ -2012,7 +2021,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06Effect\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +
-	"\x10GetStatusRequest\"\xad\x06\n" +
+	"\x10GetStatusRequest\"\xd6\x06\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x05R\x06leader\x12\x12\n" +
@@ -2035,7 +2044,8 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\breplicas\x18( \x03(\v2\x19.fenmark.v1.ReplicaHealthR\breplicas\x12\x1b\n" +
 	"\tcommit_ms\x18) \x01(\x05R\bcommitMs\x12'\n" +
 	"\x0fhistory_version\x182 \x01(\x04R\x0ehistoryVersion\x129\n" +
-	"\fhistory_gaps\x183 \x03(\v2\x16.fenmark.v1.HistoryGapR\vhistoryGaps\x1a;\n" +
+	"\fhistory_gaps\x183 \x03(\v2\x16.fenmark.v1.HistoryGapR\vhistoryGaps\x12'\n" +
+	"\x0fhistory_problem\x184 \x01(\tR\x0ehistoryProblem\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
