@@ -37,6 +37,7 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	s.wallMS, s.lastID = entry.WallMs, entry.LastId
 	s.timeAnchor = cmp.Or(entry.TimeAnchor, s.timeAnchor)
 	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
+	s.securedVersion = max(s.securedVersion, entry.SecuredVersion)
 	if s.partial != nil {
 		s.partial.noteChanges(entry)
 	}
@@ -109,6 +110,9 @@ func (s *State) putPlan(plan *statepb.Plan) {
 	if plan.State == statepb.PlanState_PLAN_STATE_APPLIED && plan.FailedMs != 0 {
 		s.finishedPlans = slices.DeleteFunc(s.finishedPlans, func(failed *statepb.Plan) bool { return failed.Id == plan.Id })
 	}
+	if plan.State == statepb.PlanState_PLAN_STATE_APPLIED {
+		s.reliedVersion = max(s.reliedVersion, plan.Version)
+	}
 	if isFinished {
 		s.finishedPlans = append(s.finishedPlans, plan)
 		if len(s.finishedPlans) > maxFinishedPlans {
@@ -130,7 +134,7 @@ func (s *State) putPlan(plan *statepb.Plan) {
 
 func (s *State) putTag(tag *statepb.Tag) {
 	s.remove(tag.Id)
-	s.tags[tag.Id] = tag
+	s.tags[tag.Id], s.reliedVersion = tag, max(s.reliedVersion, tag.Version)
 	s.countTag(tag, 1)
 }
 
@@ -160,6 +164,7 @@ func (s *State) remove(id uint64) {
 }
 
 func (s *State) putReceipt(receipt *statepb.Receipt) {
+	s.reliedVersion = max(s.reliedVersion, receipt.Version)
 	if receipt.IdempotencyKey == "" {
 		return
 	}

@@ -34,4 +34,9 @@ func upgradeEntry(entry *statepb.Entry) {
 // upgradeFormat2Entry converts an entry or a snapshot of format 2.
 func upgradeFormat2Entry(entry *statepb.Entry) {
 	entry.Format = Format
+	for _, plan := range entry.Plans {
+		if plan.State == statepb.PlanState_PLAN_STATE_APPLIED { // Answers have already shown it as applied.
+			entry.SecuredVersion = max(entry.SecuredVersion, plan.Version)
+		}
+	}
 }

@@ -234,6 +234,8 @@ type Entry struct {
 	// The network in force, unless it is still the initial one. A log entry that has
 	// it is a snapshot: it replaces the whole state, and its last receipt is its own.
 	Model *Model `protobuf:"bytes,21,opt,name=model,proto3" json:"model,omitempty"`
+	// Every replica held the entries up to this index, or a quorum of witnesses had saved it, before this entry was proposed.
+	SecuredVersion uint64 `protobuf:"varint,40,opt,name=secured_version,json=securedVersion,proto3" json:"securedVersion,omitempty"`
 }
 
 func (x *Entry) Reset() {
@@ -373,6 +375,13 @@ func (x *Entry) GetModel() *Model {
 		return x.Model
 	}
 	return nil
+}
+
+func (x *Entry) GetSecuredVersion() uint64 {
+	if x != nil {
+		return x.SecuredVersion
+	}
+	return 0
 }
 
 type Model struct {
@@ -1641,6 +1650,16 @@ type Policy struct {
 	// The lowest index of an entry that may have been lost and may have closed a switch
 	// that is now unverified; 0 if that is not known, or a switch is unverified for another reason.
 	UnprovedFrom uint64 `protobuf:"varint,20,opt,name=unproved_from,json=unprovedFrom,proto3" json:"unprovedFrom,omitempty"`
+	// The controllers that witness the log. While it is absent, the set derives from the initial model.
+	Witnesses *WitnessSet `protobuf:"bytes,40,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The set before the last change, for as long as a candidate may still rely on it.
+	PreviousWitnesses *WitnessSet `protobuf:"bytes,41,opt,name=previous_witnesses,json=previousWitnesses,proto3" json:"previousWitnesses,omitempty"`
+	// For each term, the last entry known to be lost. Such a loss stops closing only once.
+	LostPositions []*LogPosition `protobuf:"bytes,42,rep,name=lost_positions,json=lostPositions,proto3" json:"lostPositions,omitempty"`
+	// The index of the entry that last extended lost_positions.
+	ConflictVersion uint64 `protobuf:"varint,43,opt,name=conflict_version,json=conflictVersion,proto3" json:"conflictVersion,omitempty"`
+	// With entries_lost: a lower bound on the index of a lost entry.
+	LostFrom uint64 `protobuf:"varint,44,opt,name=lost_from,json=lostFrom,proto3" json:"lostFrom,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -1715,6 +1734,95 @@ func (x *Policy) GetUnprovedVersion() uint64 {
 func (x *Policy) GetUnprovedFrom() uint64 {
 	if x != nil {
 		return x.UnprovedFrom
+	}
+	return 0
+}
+
+func (x *Policy) GetWitnesses() *WitnessSet {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Policy) GetPreviousWitnesses() *WitnessSet {
+	if x != nil {
+		return x.PreviousWitnesses
+	}
+	return nil
+}
+
+func (x *Policy) GetLostPositions() []*LogPosition {
+	if x != nil {
+		return x.LostPositions
+	}
+	return nil
+}
+
+func (x *Policy) GetConflictVersion() uint64 {
+	if x != nil {
+		return x.ConflictVersion
+	}
+	return 0
+}
+
+func (x *Policy) GetLostFrom() uint64 {
+	if x != nil {
+		return x.LostFrom
+	}
+	return 0
+}
+
+type WitnessSet struct {
+	unknownFields []byte
+	// Controller addresses, ascending.
+	Addresses []uint32 `protobuf:"varint,1,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	// The index of the entry that logged the set.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+}
+
+func (x *WitnessSet) Reset() {
+	*x = WitnessSet{}
+}
+
+func (*WitnessSet) ProtoMessage() {}
+
+func (x *WitnessSet) GetAddresses() []uint32 {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *WitnessSet) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type LogPosition struct {
+	unknownFields []byte
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+}
+
+func (x *LogPosition) Reset() {
+	*x = LogPosition{}
+}
+
+func (*LogPosition) ProtoMessage() {}
+
+func (x *LogPosition) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LogPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
 	}
 	return 0
 }
@@ -1877,6 +1985,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
 	r.ModelDigest = m.ModelDigest
+	r.SecuredVersion = m.SecuredVersion
 	r.TimeAnchor = protobuf_go_lite.CloneVTValue(m.TimeAnchor)
 	r.Switches = protobuf_go_lite.CloneVTSlice(m.Switches)
 	r.Observations = protobuf_go_lite.CloneVTSlice(m.Observations)
@@ -2295,8 +2404,13 @@ func (m *Policy) CloneVT() *Policy {
 	r.EntriesLost = m.EntriesLost
 	r.UnprovedVersion = m.UnprovedVersion
 	r.UnprovedFrom = m.UnprovedFrom
+	r.ConflictVersion = m.ConflictVersion
+	r.LostFrom = m.LostFrom
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
+	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
+	r.PreviousWitnesses = protobuf_go_lite.CloneVTValue(m.PreviousWitnesses)
+	r.LostPositions = protobuf_go_lite.CloneVTSlice(m.LostPositions)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2304,6 +2418,40 @@ func (m *Policy) CloneVT() *Policy {
 }
 
 func (m *Policy) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *WitnessSet) CloneVT() *WitnessSet {
+	if m == nil {
+		return (*WitnessSet)(nil)
+	}
+	r := new(WitnessSet)
+	r.Version = m.Version
+	r.Addresses = protobuf_go_lite.CloneSlice(m.Addresses)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *WitnessSet) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *LogPosition) CloneVT() *LogPosition {
+	if m == nil {
+		return (*LogPosition)(nil)
+	}
+	r := new(LogPosition)
+	r.Term = m.Term
+	r.Index = m.Index
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *LogPosition) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -2384,6 +2532,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.SecuredVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SecuredVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Observations) > 0 {
 		for iNdEx := len(m.Observations) - 1; iNdEx >= 0; iNdEx-- {
@@ -3857,6 +4012,58 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LostFrom != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostFrom))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.ConflictVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ConflictVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.LostPositions) > 0 {
+		for iNdEx := len(m.LostPositions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if m.PreviousWitnesses != nil {
+		size, err := m.PreviousWitnesses.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Witnesses != nil {
+		size, err := m.Witnesses.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.UnprovedFrom != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnprovedFrom))
 		i--
@@ -3913,6 +4120,90 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Mode != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Mode))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *WitnessSet) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *WitnessSet) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *WitnessSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Addresses) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Addresses)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *LogPosition) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LogPosition) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LogPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Index != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Term != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4113,6 +4404,7 @@ func (m *Entry) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuredVersion)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
 	n += len(m.unknownFields)
 	return n
@@ -4463,6 +4755,44 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.EntriesLost)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.UnprovedVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnprovedFrom)
+	if m.Witnesses != nil {
+		l = m.Witnesses.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.PreviousWitnesses != nil {
+		l = m.PreviousWitnesses.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	for _, e := range m.LostPositions {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ConflictVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostFrom)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *WitnessSet) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintPacked(1, m.Addresses)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LogPosition) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4757,6 +5087,15 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecuredVersion", wireType)
+			}
+			m.SecuredVersion = 0
+			m.SecuredVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredKeys", wireType)
@@ -7032,6 +7371,208 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnprovedFrom = 0
 			m.UnprovedFrom, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Witnesses == nil {
+				m.Witnesses = &WitnessSet{}
+			}
+			if err := m.Witnesses.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWitnesses", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.PreviousWitnesses == nil {
+				m.PreviousWitnesses = &WitnessSet{}
+			}
+			if err := m.PreviousWitnesses.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPositions", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LostPositions = append(m.LostPositions, &LogPosition{})
+			if err := m.LostPositions[len(m.LostPositions)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictVersion", wireType)
+			}
+			m.ConflictVersion = 0
+			m.ConflictVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 44:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostFrom", wireType)
+			}
+			m.LostFrom = 0
+			m.LostFrom, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *WitnessSet) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: WitnessSet: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: WitnessSet: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Addresses = append(m.Addresses, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Addresses) == 0 {
+					m.Addresses = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Addresses = append(m.Addresses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Addresses", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *LogPosition) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: LogPosition: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: LogPosition: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			m.Index, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
