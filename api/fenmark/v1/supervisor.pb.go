@@ -140,9 +140,12 @@ type WriteOptions struct {
 	// Check the write and change nothing.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Free text for the audit log. It may be empty, but not only white space.
-	Reason        string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reason string `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Only for ReportRepair: the log_time_ms of a dry run made after the crew finished, or 0.
+	// The report then clears no fault that began after that dry run, however long it is delayed.
+	CheckedLogTimeMs uint64 `protobuf:"varint,60,opt,name=checked_log_time_ms,json=checkedLogTimeMs,proto3" json:"checked_log_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteOptions) Reset() {
@@ -196,6 +199,13 @@ func (x *WriteOptions) GetReason() string {
 	return ""
 }
 
+func (x *WriteOptions) GetCheckedLogTimeMs() uint64 {
+	if x != nil {
+		return x.CheckedLogTimeMs
+	}
+	return 0
+}
+
 // WriteResponse is returned once a majority has logged the write.
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -210,8 +220,10 @@ type WriteResponse struct {
 	// Only from ReportRepair: a bus of each segment that may have tripped on a fault newer than the report,
 	// or whose controllers the leader has not heard. Have the crew check it, and report again with a new idempotency key.
 	UnclearedBuses []string `protobuf:"bytes,5,rep,name=uncleared_buses,json=unclearedBuses,proto3" json:"uncleared_buses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only from a dry run of ReportRepair: the value for WriteOptions.checked_log_time_ms.
+	LogTimeMs     uint64 `protobuf:"varint,60,opt,name=log_time_ms,json=logTimeMs,proto3" json:"log_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -277,6 +289,13 @@ func (x *WriteResponse) GetUnclearedBuses() []string {
 		return x.UnclearedBuses
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetLogTimeMs() uint64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
 }
 
 type Effect struct {
@@ -2007,17 +2026,19 @@ var File_fenmark_v1_supervisor_proto protoreflect.FileDescriptor
 const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\n" +
 	"\x1bfenmark/v1/supervisor.proto\x12\n" +
-	"fenmark.v1\x1a\x16fenmark/v1/types.proto\"h\n" +
+	"fenmark.v1\x1a\x16fenmark/v1/types.proto\"\x97\x01\n" +
 	"\fWriteOptions\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xae\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12-\n" +
+	"\x13checked_log_time_ms\x18< \x01(\x04R\x10checkedLogTimeMs\"\xce\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12,\n" +
 	"\aeffects\x18\x03 \x03(\v2\x12.fenmark.v1.EffectR\aeffects\x12\x1c\n" +
 	"\tcancelled\x18\x04 \x01(\bR\tcancelled\x12'\n" +
-	"\x0funcleared_buses\x18\x05 \x03(\tR\x0eunclearedBuses\"6\n" +
+	"\x0funcleared_buses\x18\x05 \x03(\tR\x0eunclearedBuses\x12\x1e\n" +
+	"\vlog_time_ms\x18< \x01(\x04R\tlogTimeMs\"6\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +

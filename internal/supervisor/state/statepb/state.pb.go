@@ -203,6 +203,55 @@ func (x StepState) String() string {
 	return strconv.Itoa(int(x))
 }
 
+// The numbers equal those of estimate.Verdict.
+type Finding_Verdict int32
+
+const (
+	Finding_VERDICT_CLEAR       Finding_Verdict = 0
+	Finding_VERDICT_UNPROVED    Finding_Verdict = 1
+	Finding_VERDICT_PROVISIONAL Finding_Verdict = 2
+	Finding_VERDICT_DOUBTFUL    Finding_Verdict = 3
+	Finding_VERDICT_PENDING     Finding_Verdict = 4
+	Finding_VERDICT_IN_ZONE     Finding_Verdict = 5
+	Finding_VERDICT_FAULTED     Finding_Verdict = 6
+)
+
+// Enum value maps for Finding_Verdict.
+var (
+	Finding_Verdict_name = map[int32]string{
+		0: "VERDICT_CLEAR",
+		1: "VERDICT_UNPROVED",
+		2: "VERDICT_PROVISIONAL",
+		3: "VERDICT_DOUBTFUL",
+		4: "VERDICT_PENDING",
+		5: "VERDICT_IN_ZONE",
+		6: "VERDICT_FAULTED",
+	}
+	Finding_Verdict_value = map[string]int32{
+		"VERDICT_CLEAR":       0,
+		"VERDICT_UNPROVED":    1,
+		"VERDICT_PROVISIONAL": 2,
+		"VERDICT_DOUBTFUL":    3,
+		"VERDICT_PENDING":     4,
+		"VERDICT_IN_ZONE":     5,
+		"VERDICT_FAULTED":     6,
+	}
+)
+
+func (x Finding_Verdict) Enum() *Finding_Verdict {
+	p := new(Finding_Verdict)
+	*p = x
+	return p
+}
+
+func (x Finding_Verdict) String() string {
+	name, valid := Finding_Verdict_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 type Entry struct {
 	unknownFields []byte
 	Format        uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -479,6 +528,8 @@ type Switch struct {
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
 	// around it had been checked, so its own witness excludes no lost tag.
 	WitnessInDoubt bool `protobuf:"varint,31,opt,name=witness_in_doubt,json=witnessInDoubt,proto3" json:"witnessInDoubt,omitempty"`
+	// Fault current that no reported trip explains may have opened this switch, which cannot report.
+	MayHaveTripped bool `protobuf:"varint,60,opt,name=may_have_tripped,json=mayHaveTripped,proto3" json:"mayHaveTripped,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -609,6 +660,13 @@ func (x *Switch) GetBoot() uint32 {
 func (x *Switch) GetWitnessInDoubt() bool {
 	if x != nil {
 		return x.WitnessInDoubt
+	}
+	return false
+}
+
+func (x *Switch) GetMayHaveTripped() bool {
+	if x != nil {
+		return x.MayHaveTripped
 	}
 	return false
 }
@@ -971,6 +1029,79 @@ func (x *Command) GetSettledMs() uint64 {
 	return 0
 }
 
+// Finding is the verdict on a segment's outages at the time when some of their events were dropped.
+// It ends with the segment's own repair report or lasting supply.
+type Finding struct {
+	unknownFields []byte
+	Verdict       Finding_Verdict `protobuf:"varint,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// It covers the outages up to last_outage. Those before first_outage were repaired, or followed by a lasting supply.
+	// If first_outage is 0, it comes from an earlier format, and covers the outages that precede a switch's record.
+	FirstOutage uint32 `protobuf:"varint,2,opt,name=first_outage,json=firstOutage,proto3" json:"firstOutage,omitempty"`
+	LastOutage  uint32 `protobuf:"varint,3,opt,name=last_outage,json=lastOutage,proto3" json:"lastOutage,omitempty"`
+	// How many supplies may have energized a fault in the segment.
+	SupplyCount uint32 `protobuf:"varint,4,opt,name=supply_count,json=supplyCount,proto3" json:"supplyCount,omitempty"`
+	// The remaining and later events may raise the verdict, or prove the segment clear.
+	CanRise  bool `protobuf:"varint,5,opt,name=can_rise,json=canRise,proto3" json:"canRise,omitempty"`
+	CanClear bool `protobuf:"varint,6,opt,name=can_clear,json=canClear,proto3" json:"canClear,omitempty"`
+	// A log time after the start of every covered outage.
+	LogTimeMs uint64 `protobuf:"varint,7,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) GetVerdict() Finding_Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return Finding_VERDICT_CLEAR
+}
+
+func (x *Finding) GetFirstOutage() uint32 {
+	if x != nil {
+		return x.FirstOutage
+	}
+	return 0
+}
+
+func (x *Finding) GetLastOutage() uint32 {
+	if x != nil {
+		return x.LastOutage
+	}
+	return 0
+}
+
+func (x *Finding) GetSupplyCount() uint32 {
+	if x != nil {
+		return x.SupplyCount
+	}
+	return 0
+}
+
+func (x *Finding) GetCanRise() bool {
+	if x != nil {
+		return x.CanRise
+	}
+	return false
+}
+
+func (x *Finding) GetCanClear() bool {
+	if x != nil {
+		return x.CanClear
+	}
+	return false
+}
+
+func (x *Finding) GetLogTimeMs() uint64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
+}
+
 // ColdLoad is a load multiplier that holds until a log time.
 type ColdLoad struct {
 	unknownFields []byte
@@ -1084,9 +1215,9 @@ type Segment struct {
 	// These two are derived from the events, and the estimator never reads them.
 	Dead      bool      `protobuf:"varint,2,opt,name=dead,proto3" json:"dead,omitempty"`
 	Condition Condition `protobuf:"varint,3,opt,name=condition,proto3" json:"condition,omitempty"`
-	// The condition at the time when the events of the present outage were lost: in
-	// an upgrade from format 1, a change of the model, or the replacement of a cabinet.
+	// Only in format 2, where it stands for `finding`.
 	Carried Condition `protobuf:"varint,23,opt,name=carried,proto3" json:"carried,omitempty"`
+	Finding *Finding  `protobuf:"bytes,60,opt,name=finding,proto3" json:"finding,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// With held: the hold rests only on an open by a person, so it ends if the outage proves to have another cause.
@@ -1138,6 +1269,13 @@ func (x *Segment) GetCarried() Condition {
 		return x.Carried
 	}
 	return Condition_CONDITION_NONE
+}
+
+func (x *Segment) GetFinding() *Finding {
+	if x != nil {
+		return x.Finding
+	}
+	return nil
 }
 
 func (x *Segment) GetHeld() bool {
@@ -1518,11 +1656,14 @@ type FailedTest struct {
 	Segments []int32 `protobuf:"varint,2,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// Those that it was known to have reached when the events that showed this were lost.
 	Certain []int32 `protobuf:"varint,3,rep,packed,name=certain,proto3" json:"certain,omitempty"`
+	// Those that cannot have failed it, since they had supply afterwards with no repair before that.
+	Passed []int32 `protobuf:"varint,60,rep,packed,name=passed,proto3" json:"passed,omitempty"`
 	// The controller has not reported the outcome of `command`.
 	Assumed bool     `protobuf:"varint,4,opt,name=assumed,proto3" json:"assumed,omitempty"`
 	Command *Command `protobuf:"bytes,11,opt,name=command,proto3" json:"command,omitempty"`
-	Switch  int32    `protobuf:"varint,5,opt,name=switch,proto3" json:"switch,omitempty"`
-	Epoch   uint64   `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// -1 once a change of the model has removed it.
+	Switch int32  `protobuf:"varint,5,opt,name=switch,proto3" json:"switch,omitempty"`
+	Epoch  uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The test happened between these log times.
 	ReleasedMs uint64 `protobuf:"varint,13,opt,name=released_ms,json=releasedMs,proto3" json:"releasedMs,omitempty"`
 	SettledMs  uint64 `protobuf:"varint,14,opt,name=settled_ms,json=settledMs,proto3" json:"settledMs,omitempty"`
@@ -1553,6 +1694,13 @@ func (x *FailedTest) GetSegments() []int32 {
 func (x *FailedTest) GetCertain() []int32 {
 	if x != nil {
 		return x.Certain
+	}
+	return nil
+}
+
+func (x *FailedTest) GetPassed() []int32 {
+	if x != nil {
+		return x.Passed
 	}
 	return nil
 }
@@ -2051,6 +2199,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.ToLossOffset = m.ToLossOffset
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
+	r.MayHaveTripped = m.MayHaveTripped
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
 	if len(m.unknownFields) > 0 {
@@ -2175,6 +2324,28 @@ func (m *Command) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *Finding) CloneVT() *Finding {
+	if m == nil {
+		return (*Finding)(nil)
+	}
+	r := new(Finding)
+	r.Verdict = m.Verdict
+	r.FirstOutage = m.FirstOutage
+	r.LastOutage = m.LastOutage
+	r.SupplyCount = m.SupplyCount
+	r.CanRise = m.CanRise
+	r.CanClear = m.CanClear
+	r.LogTimeMs = m.LogTimeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Finding) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *ColdLoad) CloneVT() *ColdLoad {
 	if m == nil {
 		return (*ColdLoad)(nil)
@@ -2246,6 +2417,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
 	r.Probed = m.Probed
+	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2363,6 +2535,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.CabinetMs = m.CabinetMs
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
+	r.Passed = protobuf_go_lite.CloneSlice(m.Passed)
 	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2812,6 +2985,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.MayHaveTripped {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MayHaveTripped)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.WitnessInDoubt {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WitnessInDoubt)
@@ -3301,6 +3481,73 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Finding) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Finding) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LogTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.CanClear {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.CanClear)
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.CanRise {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.CanRise)
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.SupplyCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SupplyCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.LastOutage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastOutage))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.FirstOutage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FirstOutage))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Verdict != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Verdict))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *ColdLoad) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3477,6 +3724,18 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Finding != nil {
+		size, err := m.Finding.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.HeldByOpen {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOpen)
@@ -3882,6 +4141,13 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Passed) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Passed)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.CabinetMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CabinetMs))
@@ -4461,6 +4727,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnverifiedUntilMs)
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4558,6 +4825,23 @@ func (m *Command) SizeVT() (n int) {
 	return n
 }
 
+func (m *Finding) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Verdict)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FirstOutage)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastOutage)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SupplyCount)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.CanRise)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.CanClear)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *ColdLoad) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4622,6 +4906,10 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Carried)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OutageCount)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldByOpen)
+	if m.Finding != nil {
+		l = m.Finding.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4720,6 +5008,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.ReleasedMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SettledMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CabinetMs)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.Passed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5490,6 +5779,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.WitnessInDoubt = bool(v)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveTripped", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.MayHaveTripped = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6102,6 +6401,115 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Finding) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Finding: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Finding: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Verdict", wireType)
+			}
+			m.Verdict = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Verdict = Finding_Verdict(_v)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOutage", wireType)
+			}
+			m.FirstOutage = 0
+			m.FirstOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOutage", wireType)
+			}
+			m.LastOutage = 0
+			m.LastOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupplyCount", wireType)
+			}
+			m.SupplyCount = 0
+			m.SupplyCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanRise", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CanRise = bool(v)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanClear", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.CanClear = bool(v)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
+			}
+			m.LogTimeMs = 0
+			m.LogTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *ColdLoad) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -6471,6 +6879,21 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HeldByOpen = bool(v)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Finding", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Finding == nil {
+				m.Finding = &Finding{}
+			}
+			if err := m.Finding.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7150,6 +7573,36 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 			m.CabinetMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 60:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Passed = append(m.Passed, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Passed) == 0 {
+					m.Passed = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Passed = append(m.Passed, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Passed", wireType)
 			}
 		default:
 			iNdEx = preIndex
