@@ -1229,7 +1229,9 @@ type Segment struct {
 	// The number of the last outage whose cold load has been logged.
 	OutageCount uint32      `protobuf:"varint,24,opt,name=outage_count,json=outageCount,proto3" json:"outageCount,omitempty"`
 	ColdLoads   []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
-	// Measured load over forecast load, when above 1; otherwise 0.
+	// Measured load over nominal load, if that was above the forecast; otherwise 0.
+	MeasuredScale float64 `protobuf:"fixed64,50,opt,name=measured_scale,json=measuredScale,proto3" json:"measuredScale,omitempty"`
+	// Formats 1 and 2 logged measured load over the forecast's peak instead. It holds until the next measurement.
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
 	// The log time at which the last repair report arrived, or 0.
 	RepairedMs uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
@@ -1320,6 +1322,13 @@ func (x *Segment) GetColdLoads() []*ColdLoad {
 	return nil
 }
 
+func (x *Segment) GetMeasuredScale() float64 {
+	if x != nil {
+		return x.MeasuredScale
+	}
+	return 0
+}
+
 func (x *Segment) GetMeasuredFactor() float64 {
 	if x != nil {
 		return x.MeasuredFactor
@@ -1344,10 +1353,11 @@ func (x *Segment) GetProbed() bool {
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
 type Feeder struct {
 	unknownFields   []byte
-	Index           int32  `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Mode            int32  `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	ReturnRequested bool   `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
-	GrantVersion    uint64 `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	Index           int32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Mode            int32     `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	ReturnRequested bool      `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
+	GrantVersion    uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	Overload        *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 }
 
 func (x *Feeder) Reset() {
@@ -1380,6 +1390,59 @@ func (x *Feeder) GetReturnRequested() bool {
 func (x *Feeder) GetGrantVersion() uint64 {
 	if x != nil {
 		return x.GrantVersion
+	}
+	return 0
+}
+
+func (x *Feeder) GetOverload() *Overload {
+	if x != nil {
+		return x.Overload
+	}
+	return nil
+}
+
+// Overload is a limit that a live feeder's load breaks.
+type Overload struct {
+	unknownFields []byte
+	// Identifies the limit, which several feeders may share.
+	Element string `protobuf:"bytes,1,opt,name=element,proto3" json:"element,omitempty"`
+	// The element, its value and its limit.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// The forecast load breaks the limit, and no measurement has shown that.
+	ForecastOnly bool  `protobuf:"varint,3,opt,name=forecast_only,json=forecastOnly,proto3" json:"forecastOnly,omitempty"`
+	SinceWallMs  int64 `protobuf:"varint,4,opt,name=since_wall_ms,json=sinceWallMs,proto3" json:"sinceWallMs,omitempty"`
+}
+
+func (x *Overload) Reset() {
+	*x = Overload{}
+}
+
+func (*Overload) ProtoMessage() {}
+
+func (x *Overload) GetElement() string {
+	if x != nil {
+		return x.Element
+	}
+	return ""
+}
+
+func (x *Overload) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Overload) GetForecastOnly() bool {
+	if x != nil {
+		return x.ForecastOnly
+	}
+	return false
+}
+
+func (x *Overload) GetSinceWallMs() int64 {
+	if x != nil {
+		return x.SinceWallMs
 	}
 	return 0
 }
@@ -2414,6 +2477,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
 	r.OutageCount = m.OutageCount
+	r.MeasuredScale = m.MeasuredScale
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
 	r.Probed = m.Probed
@@ -2438,6 +2502,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.Mode = m.Mode
 	r.ReturnRequested = m.ReturnRequested
 	r.GrantVersion = m.GrantVersion
+	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2445,6 +2510,25 @@ func (m *Feeder) CloneVT() *Feeder {
 }
 
 func (m *Feeder) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Overload) CloneVT() *Overload {
+	if m == nil {
+		return (*Overload)(nil)
+	}
+	r := new(Overload)
+	r.Element = m.Element
+	r.Text = m.Text
+	r.ForecastOnly = m.ForecastOnly
+	r.SinceWallMs = m.SinceWallMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Overload) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -3737,6 +3821,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.MeasuredScale != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.MeasuredScale))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.HeldByOpen {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOpen)
 		i--
@@ -3847,6 +3938,16 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Overload != nil {
+		size, err := m.Overload.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.GrantVersion != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.GrantVersion))
 		i--
@@ -3866,6 +3967,58 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Overload) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Overload) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Overload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SinceWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SinceWallMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ForecastOnly {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ForecastOnly)
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Text) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Text)
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Element) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Element)
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -4906,6 +5059,7 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Carried)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OutageCount)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldByOpen)
+	n += protobuf_go_lite.SizeFixed64NonZero(2, m.MeasuredScale)
 	if m.Finding != nil {
 		l = m.Finding.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -4924,6 +5078,24 @@ func (m *Feeder) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Mode)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReturnRequested)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.GrantVersion)
+	if m.Overload != nil {
+		l = m.Overload.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Overload) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Element)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Text)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ForecastOnly)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SinceWallMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6879,6 +7051,18 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HeldByOpen = bool(v)
+		case 50:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredScale", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.MeasuredScale = float64(math.Float64frombits(v))
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Finding", wireType)
@@ -6970,6 +7154,102 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GrantVersion = 0
 			m.GrantVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overload", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Overload == nil {
+				m.Overload = &Overload{}
+			}
+			if err := m.Overload.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Overload) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Overload: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Overload: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Element", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Element = v
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Text", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Text = v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForecastOnly", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ForecastOnly = bool(v)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceWallMs", wireType)
+			}
+			m.SinceWallMs = 0
+			m.SinceWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
