@@ -7,8 +7,14 @@ import (
 	"slices"
 )
 
-// maxAddressCount bounds the controller addresses that a cluster ever gives out.
-const maxAddressCount = 1 << 24
+const (
+	// maxAddressCount bounds the controller addresses that a cluster ever gives out.
+	maxAddressCount = 1 << 24
+	// A model may skip to an address of at most skippedAddressLimit, plus skippedAddressesPerSwitch for
+	// each of its switches. Replicas and gateways keep tables with an element for every address.
+	skippedAddressLimit       = 100_000
+	skippedAddressesPerSwitch = 4
+)
 
 // GetAddress returns the radio address of the controller of sw, from which its key
 // is derived. It equals sw unless SetAddresses was called.
@@ -66,6 +72,9 @@ func (m *Model) SetAddresses(addresses []uint32, addressCount int) error {
 // InheritAddresses keeps the address of each switch whose id is in previous. The
 // others get addresses that were never used, and none below firstFree.
 func (m *Model) InheritAddresses(previous *Model, firstFree int) error {
+	if limit := max(previous.GetAddressCount(), skippedAddressLimit+skippedAddressesPerSwitch*len(m.Switches)); firstFree > limit {
+		return fmt.Errorf("first_free_address is %d, expected at most %d for a network of %d switches", firstFree, limit, len(m.Switches))
+	}
 	addresses, addressCount := make([]uint32, len(m.Switches)), max(firstFree, previous.GetAddressCount())
 	for sw := range m.Switches {
 		if earlier, exists := previous.SwitchByID[m.Switches[sw].ID]; exists {

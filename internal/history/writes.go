@@ -26,7 +26,8 @@ type writeArguments struct {
 		AtS   float64 `json:"at_s"`
 		Scale float64
 	}
-	Digest string
+	Digest          string
+	DifferenceCount *int `json:"difference_count"`
 }
 
 // compareReceipt adds the audit log's event for one write.
@@ -125,6 +126,9 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 	case "CancelWrite":
 		return "cancelled a write before it took effect"
 	case "ChangeModel":
+		if count := arguments.DifferenceCount; count != nil && *count == 0 {
+			return "applied the network model that was already in force"
+		}
 		return strings.TrimSuffix("changed the network model to "+arguments.Digest, " to ")
 	}
 	return "called " + receipt.Action

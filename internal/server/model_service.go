@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/grid"
@@ -50,6 +52,9 @@ func (s modelService) GetModel(ctx context.Context, _ *fenmarkv1.GetModelRequest
 }
 
 func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.ChangeModelRequest) (*fenmarkv1.ChangeModelResponse, error) {
+	if call, ok := connect.CallInfoForHandlerContext(ctx); ok {
+		setDefaultIdempotencyKey(request, call.RequestHeader().Get(client.IdempotencyKeyHeader))
+	}
 	base, err := s.getVersion(ctx)
 	if err != nil {
 		return nil, err
@@ -60,7 +65,9 @@ func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.Change
 	}
 	caller := getCaller(ctx)
 	message, err := s.awaitResponse(ctx, s.writes, func(now time.Duration, id uint64) {
-		s.core.HandleModelRequest(now, id, caller, supervisor.ModelRequest{Options: request.Options, ExpectedDigest: request.ExpectedDigest, Change: change})
+		s.core.HandleModelRequest(now, id, caller, supervisor.ModelRequest{
+			Options: request.Options, ExpectedDigest: request.ExpectedDigest, Gateways: request.Gateways, Change: change,
+		})
 	})
 	response, _ := message.(*fenmarkv1.ChangeModelResponse)
 	s.logger.Info("write", "method", "ChangeModel", "caller", caller.Name, "options", request.Options,
@@ -90,8 +97,9 @@ func (s modelService) prepareChange(base migrate.Version, request *fenmarkv1.Cha
 // followModel routes the field's datagrams by the committed model.
 func (s *Server) followModel() {
 	version, _ := s.core.GetModelVersion(s.readClock())
-	if version.Model != s.routedModel {
-		s.routedModel = version.Model
+	previous := s.routedVersion
+	s.routedVersion = version
+	if version != previous && (version.Model != previous.Model || !maps.Equal(version.Record.GetGateways(), previous.Record.GetGateways())) {
 		if err := s.field.SetModel(version.Model, version.Record.GetGateways()); err != nil {
 			s.logger.Error("a substation has no usable gateway, so its controllers cannot be reached", "error", err)
 		}

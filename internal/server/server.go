@@ -21,13 +21,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"fenmark.example/fenmark/internal/cluster"
-	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/server/fieldnet"
 	"fenmark.example/fenmark/internal/server/peernet"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -50,8 +50,8 @@ type Server struct {
 	// urgentRelays and routineRelays belong to the event loop.
 	urgentRelays, routineRelays relayQueue
 	inputDelay                  inputDelay
-	// routedModel is the model that field was last given.
-	routedModel *grid.Model
+	// routedVersion is the model and the gateways that field was last given.
+	routedVersion migrate.Version
 
 	recorder *history.Recorder
 	// fileSystem holds the history.

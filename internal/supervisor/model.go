@@ -2,13 +2,13 @@ package supervisor
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 	"strings"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/input"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -26,6 +26,7 @@ const (
 type ModelRequest struct {
 	Options        *fenmarkv1.WriteOptions
 	ExpectedDigest string
+	Gateways       map[string]string
 	Change         *migrate.Change
 }
 
@@ -47,16 +48,20 @@ func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request Model
 	}
 	response := describeChange(change)
 	if earlier := draft.FindReceipt(caller.Name, options.GetIdempotencyKey()); earlier != nil && !options.GetDryRun() {
-		if earlier.Action != changeModelAction {
-			return nil, nil, refuseInvalid("idempotency_key %q was already used for %s", earlier.IdempotencyKey, earlier.Action)
-		}
-		return nil, &fenmarkv1.ChangeModelResponse{Version: earlier.Version, BaseDigest: response.BaseDigest}, nil
+		response, refusal := answerModelRepeat(earlier, caller, request)
+		return nil, response, refusal
 	}
+	receipt := newModelReceipt(caller, request, modelOutcome{response.BaseDigest, response.DifferenceCount})
 	if len(change.Differences) == 0 {
+		if receipt.IdempotencyKey != "" && !options.GetDryRun() { // A repeat must not undo a later change.
+			receipt.Version = draft.Version
+			s.Leader.RecordReceipt(receipt)
+		}
 		return nil, response, nil
 	}
 	if expected := request.ExpectedDigest; expected != "" && !strings.EqualFold(expected, response.BaseDigest) {
-		return nil, nil, Refuse(fenmarkv1.Refusal_CODE_UNSAFE, "the model in force has digest %s, expected %.32s; review the difference again", response.BaseDigest, expected)
+		return nil, nil, refuseUnsafe(advice.Advise("Compare the network with `fenmark admin model diff`, and apply it with the new digest."),
+			"the model in force has digest %s, expected %.32s; review the difference again", response.BaseDigest, expected)
 	}
 	outcome := change.Convert(draft, index)
 	response.Notes, response.Obstacles = outcome.Notes, outcome.Obstacles
@@ -64,17 +69,12 @@ func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request Model
 		return nil, response, nil
 	}
 	if count := len(outcome.Obstacles); count > 0 {
-		return nil, nil, Refuse(fenmarkv1.Refusal_CODE_UNSAFE, "%s", strings.Join(outcome.Obstacles[:min(count, maxListedObstacles)], "\n"))
+		return nil, nil, refuseUnsafe(advice.Advise("Resolve each cause, or edit the network, and apply it again."),
+			"%s", strings.Join(outcome.Obstacles[:min(count, maxListedObstacles)], "\n"))
 	}
-	arguments, _ := json.Marshal(map[string]any{ // every value is encodable
-		"base_digest": response.BaseDigest, "digest": migrate.FormatDigest(change.Next.GetDigest()), "difference_count": len(change.Differences),
-	})
 	entry := outcome.Entry
 	entry.LogTimeMs = uint64(draft.LogTime(now).Milliseconds())
-	entry.Receipts = append(entry.Receipts, &statepb.Receipt{
-		Caller: caller.Name, IdempotencyKey: options.GetIdempotencyKey(), Reason: options.GetReason(),
-		Action: changeModelAction, Request: string(arguments), Version: index,
-	})
+	receipt.Version, entry.Receipts = index, append(entry.Receipts, receipt)
 	data, err := entry.MarshalVT()
 	if err != nil {
 		return nil, nil, refuseInvalid("%v", err)

@@ -138,7 +138,8 @@ type ChangeModelRequest struct {
 	ExpectedDigest string `protobuf:"bytes,3,opt,name=expected_digest,json=expectedDigest,proto3" json:"expected_digest,omitempty"`
 	// HOST:PORT of the radio gateway, by id, for substations that the replicas' config does not list.
 	Gateways map[string]string `protobuf:"bytes,4,rep,name=gateways,proto3" json:"gateways,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// New switches get no address below this, since keys for those may exist.
+	// New switches get no address below this, since keys for those may exist. It may not exceed
+	// both address_count and 100,000 plus four for each switch.
 	FirstFreeAddress uint32 `protobuf:"varint,5,opt,name=first_free_address,json=firstFreeAddress,proto3" json:"first_free_address,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -298,7 +299,7 @@ func (x *ModelDifference) GetAfter() string {
 
 type ChangeModelResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index of the log entry; 0 if nothing was committed.
+	// The index of the log entry; 0 if nothing was changed.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The digest of the model that the network was compared with.
 	BaseDigest string `protobuf:"bytes,2,opt,name=base_digest,json=baseDigest,proto3" json:"base_digest,omitempty"`

@@ -65,7 +65,7 @@ func (h *host) awaitTimeZero(ctx context.Context) error {
 // findObstacle returns why time 0 cannot be set yet, or "".
 func (h *host) findObstacle(ctx context.Context) string {
 	if h.share.Client {
-		return h.statuses.findObstacle()
+		return h.statuses.findObstacle(h.countAbsentControllers(ctx))
 	}
 	if _, err := h.synchronizeClock(ctx); err != nil {
 		return err.Error()

@@ -24,6 +24,8 @@ import (
 
 const (
 	logDirectory = "logs"
+	// fieldDirectory holds the state of the field devices. It tells a simulated utility's cluster directory from a deployment's.
+	fieldDirectory = "field"
 	// inboxSize bounds the inputs that wait for the host's loop. Past it, their sources block.
 	inboxSize = 1 << 14
 )
@@ -47,6 +49,8 @@ type host struct {
 	gatewayAddresses [][]netip.AddrPort
 	// attachedAddress is this machine's, if it runs only the field of a deployed cluster.
 	attachedAddress netip.Addr
+	// absentControllerCount is the result of countAbsentControllers, once it is known.
+	absentControllerCount *int32
 
 	timeZero     atomic.Pointer[time.Time]
 	inbox        chan func(*player)
@@ -126,7 +130,7 @@ func (h *host) startProcesses(ctx context.Context) (err error) {
 func (h *host) listenFleet(ctx context.Context) (err error) {
 	config := fleet.Config{
 		Model: h.Model, Scenario: h.Scenario, Seed: h.Seed, Keys: h.cluster.Keyring(),
-		Directory: filepath.Join(h.stateDirectory, "field"), BinaryDirectory: h.BinaryDirectory,
+		Directory: filepath.Join(h.stateDirectory, fieldDirectory), BinaryDirectory: h.BinaryDirectory,
 		Packed: h.Packed, Persistent: h.lasting, OnRecord: h.handlePlantRecord, Gateways: h.gatewayAddresses,
 	}
 	if h.attachedAddress.IsValid() {

@@ -8,6 +8,7 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/input"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
@@ -72,13 +73,26 @@ func (h *host) runAlone(ctx context.Context) (err error) {
 		defer reservation.Close()
 		h.share.Replicas, endpoints = append(h.share.Replicas, index), append(endpoints, reservation.Endpoints)
 	}
-	if entries, _ := os.ReadDir(h.stateDirectory); len(entries) == 0 {
-		h.cluster, err = h.initializeCluster(h.stateDirectory, endpoints)
-	} else if h.cluster, err = cluster.Open(h.stateDirectory); err == nil {
-		err = h.cluster.Relocate(h.buildSpec(endpoints))
-	}
-	if err != nil {
+	if err := h.prepareCluster(endpoints); err != nil {
 		return err
 	}
 	return h.runShare(ctx)
+}
+
+// prepareCluster creates the cluster, or moves that of an earlier start to endpoints.
+func (h *host) prepareCluster(endpoints []cluster.Endpoints) (err error) {
+	fieldPath := filepath.Join(h.stateDirectory, fieldDirectory)
+	if entries, _ := os.ReadDir(h.stateDirectory); len(entries) == 0 {
+		if h.cluster, err = h.initializeCluster(h.stateDirectory, endpoints); err != nil {
+			return err
+		}
+		return os.Mkdir(fieldPath, 0o700)
+	}
+	if _, err := os.Stat(fieldPath); err != nil {
+		return input.Errorf(h.stateDirectory, "this cluster directory was not created by a complete start of `up`, which would replace its addresses and certificates; give another --dir")
+	}
+	if h.cluster, err = cluster.Open(h.stateDirectory); err != nil {
+		return err
+	}
+	return h.cluster.Relocate(h.buildSpec(endpoints))
 }

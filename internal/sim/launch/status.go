@@ -52,8 +52,8 @@ func (w *statusWatcher) getStatus(replica int) *fenmarkv1.GetStatusResponse {
 	return w.statuses[replica]
 }
 
-// findObstacle returns why the cluster is not ready, or "" if it is.
-func (w *statusWatcher) findObstacle() string {
+// findObstacle returns why the cluster is not ready, or "" if it is. absentCount controllers of the model do not exist.
+func (w *statusWatcher) findObstacle(absentCount int32) string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if index := slices.Index(w.statuses, nil); index >= 0 {
@@ -63,7 +63,7 @@ func (w *statusWatcher) findObstacle() string {
 	if int(leader.Leader) != w.leader {
 		return "there is no leader"
 	}
-	if !leader.Ready {
+	if !leader.Ready && (absentCount == 0 || leader.ControllersGranted+absentCount < leader.ControllerCount) {
 		return fmt.Sprintf("the leader has heard from %d of %d controllers, and %d hold their grants",
 			leader.ControllersHeard, leader.ControllerCount, leader.ControllersGranted)
 	}

@@ -45,7 +45,8 @@ type ModelServiceClient interface {
 	// Returns the model in force. A replica that cannot prove its view refuses.
 	GetModel(context.Context, *v1.GetModelRequest) (*v1.GetModelResponse, error)
 	// Compares a network with the one in force, and commits it through the log. It
-	// needs the leader. A network with no difference commits nothing.
+	// needs the leader. A network with no difference changes nothing. A repeat with the same
+	// idempotency key returns the first version, base_digest and difference_count, without the lists.
 	ChangeModel(context.Context, *v1.ChangeModelRequest) (*v1.ChangeModelResponse, error)
 }
 
@@ -104,7 +105,8 @@ type ModelServiceHandler interface {
 	// Returns the model in force. A replica that cannot prove its view refuses.
 	GetModel(context.Context, *v1.GetModelRequest) (*v1.GetModelResponse, error)
 	// Compares a network with the one in force, and commits it through the log. It
-	// needs the leader. A network with no difference commits nothing.
+	// needs the leader. A network with no difference changes nothing. A repeat with the same
+	// idempotency key returns the first version, base_digest and difference_count, without the lists.
 	ChangeModel(context.Context, *v1.ChangeModelRequest) (*v1.ChangeModelResponse, error)
 }
 
