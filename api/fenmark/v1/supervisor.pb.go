@@ -70,7 +70,7 @@ func (x DecidePlanRequest_Decision) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecidePlanRequest_Decision.Descriptor instead.
 func (DecidePlanRequest_Decision) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{24, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type MarkSwitchRequest_Mark int32
@@ -129,7 +129,7 @@ func (x MarkSwitchRequest_Mark) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MarkSwitchRequest_Mark.Descriptor instead.
 func (MarkSwitchRequest_Mark) EnumDescriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // WriteOptions is common to all writes.
@@ -761,8 +761,10 @@ type ListPlansResponse struct {
 	Plans []*Plan `protobuf:"bytes,2,rep,name=plans,proto3" json:"plans,omitempty"`
 	// Finished plans with a version up to this one may have left the replicated state.
 	PrunedVersion uint64 `protobuf:"varint,3,opt,name=pruned_version,json=prunedVersion,proto3" json:"pruned_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The returns to normal that may still start plans, in the order of the model's feeders.
+	PendingReturns []*PendingReturn `protobuf:"bytes,70,rep,name=pending_returns,json=pendingReturns,proto3" json:"pending_returns,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListPlansResponse) Reset() {
@@ -816,6 +818,66 @@ func (x *ListPlansResponse) GetPrunedVersion() uint64 {
 	return 0
 }
 
+func (x *ListPlansResponse) GetPendingReturns() []*PendingReturn {
+	if x != nil {
+		return x.PendingReturns
+	}
+	return nil
+}
+
+type PendingReturn struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Feeder string                 `protobuf:"bytes,1,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	// The switches that it may still move to their normal positions.
+	Switches      []string `protobuf:"bytes,2,rep,name=switches,proto3" json:"switches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingReturn) Reset() {
+	*x = PendingReturn{}
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingReturn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingReturn) ProtoMessage() {}
+
+func (x *PendingReturn) ProtoReflect() protoreflect.Message {
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingReturn.ProtoReflect.Descriptor instead.
+func (*PendingReturn) Descriptor() ([]byte, []int) {
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PendingReturn) GetFeeder() string {
+	if x != nil {
+		return x.Feeder
+	}
+	return ""
+}
+
+func (x *PendingReturn) GetSwitches() []string {
+	if x != nil {
+		return x.Switches
+	}
+	return nil
+}
+
 type ListTagsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -824,7 +886,7 @@ type ListTagsRequest struct {
 
 func (x *ListTagsRequest) Reset() {
 	*x = ListTagsRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +898,7 @@ func (x *ListTagsRequest) String() string {
 func (*ListTagsRequest) ProtoMessage() {}
 
 func (x *ListTagsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[9]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +911,7 @@ func (x *ListTagsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTagsRequest.ProtoReflect.Descriptor instead.
 func (*ListTagsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{9}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{10}
 }
 
 type ListTagsResponse struct {
@@ -862,7 +924,7 @@ type ListTagsResponse struct {
 
 func (x *ListTagsResponse) Reset() {
 	*x = ListTagsResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +936,7 @@ func (x *ListTagsResponse) String() string {
 func (*ListTagsResponse) ProtoMessage() {}
 
 func (x *ListTagsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[10]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +949,7 @@ func (x *ListTagsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTagsResponse.ProtoReflect.Descriptor instead.
 func (*ListTagsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{10}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListTagsResponse) GetVersion() uint64 {
@@ -914,7 +976,7 @@ type ListOutagesRequest struct {
 
 func (x *ListOutagesRequest) Reset() {
 	*x = ListOutagesRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +988,7 @@ func (x *ListOutagesRequest) String() string {
 func (*ListOutagesRequest) ProtoMessage() {}
 
 func (x *ListOutagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[11]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1001,7 @@ func (x *ListOutagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutagesRequest.ProtoReflect.Descriptor instead.
 func (*ListOutagesRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{11}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListOutagesRequest) GetBuses() []string {
@@ -959,7 +1021,7 @@ type ListOutagesResponse struct {
 
 func (x *ListOutagesResponse) Reset() {
 	*x = ListOutagesResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1033,7 @@ func (x *ListOutagesResponse) String() string {
 func (*ListOutagesResponse) ProtoMessage() {}
 
 func (x *ListOutagesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[12]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1046,7 @@ func (x *ListOutagesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutagesResponse.ProtoReflect.Descriptor instead.
 func (*ListOutagesResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{12}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListOutagesResponse) GetVersion() uint64 {
@@ -1009,7 +1071,7 @@ type GetSettingsRequest struct {
 
 func (x *GetSettingsRequest) Reset() {
 	*x = GetSettingsRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1083,7 @@ func (x *GetSettingsRequest) String() string {
 func (*GetSettingsRequest) ProtoMessage() {}
 
 func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[13]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1096,7 @@ func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{13}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{14}
 }
 
 type GetSettingsResponse struct {
@@ -1057,7 +1119,7 @@ type GetSettingsResponse struct {
 
 func (x *GetSettingsResponse) Reset() {
 	*x = GetSettingsResponse{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1131,7 @@ func (x *GetSettingsResponse) String() string {
 func (*GetSettingsResponse) ProtoMessage() {}
 
 func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[14]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1144,7 @@ func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{14}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetSettingsResponse) GetVersion() uint64 {
@@ -1151,7 +1213,7 @@ type CancelWriteRequest struct {
 
 func (x *CancelWriteRequest) Reset() {
 	*x = CancelWriteRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1225,7 @@ func (x *CancelWriteRequest) String() string {
 func (*CancelWriteRequest) ProtoMessage() {}
 
 func (x *CancelWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[15]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1238,7 @@ func (x *CancelWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelWriteRequest.ProtoReflect.Descriptor instead.
 func (*CancelWriteRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{15}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelWriteRequest) GetOptions() *WriteOptions {
@@ -1198,7 +1260,7 @@ type PlaceTagRequest struct {
 
 func (x *PlaceTagRequest) Reset() {
 	*x = PlaceTagRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1272,7 @@ func (x *PlaceTagRequest) String() string {
 func (*PlaceTagRequest) ProtoMessage() {}
 
 func (x *PlaceTagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[16]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1285,7 @@ func (x *PlaceTagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlaceTagRequest.ProtoReflect.Descriptor instead.
 func (*PlaceTagRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{16}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlaceTagRequest) GetOptions() *WriteOptions {
@@ -1259,7 +1321,7 @@ type ReleaseTagRequest struct {
 
 func (x *ReleaseTagRequest) Reset() {
 	*x = ReleaseTagRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1333,7 @@ func (x *ReleaseTagRequest) String() string {
 func (*ReleaseTagRequest) ProtoMessage() {}
 
 func (x *ReleaseTagRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[17]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1346,7 @@ func (x *ReleaseTagRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseTagRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseTagRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{17}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseTagRequest) GetOptions() *WriteOptions {
@@ -1325,7 +1387,7 @@ type ReportRepairRequest struct {
 
 func (x *ReportRepairRequest) Reset() {
 	*x = ReportRepairRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1399,7 @@ func (x *ReportRepairRequest) String() string {
 func (*ReportRepairRequest) ProtoMessage() {}
 
 func (x *ReportRepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[18]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1412,7 @@ func (x *ReportRepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRepairRequest.ProtoReflect.Descriptor instead.
 func (*ReportRepairRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{18}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReportRepairRequest) GetOptions() *WriteOptions {
@@ -1388,17 +1450,20 @@ func (x *ReportRepairRequest) GetIncident() uint64 {
 	return 0
 }
 
+// Covers the feeder's switches that are off normal now, and those that automation has moved on its backups.
 type ReturnToNormalRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
-	Feeder        string                 `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
+	Feeder  string                 `protobuf:"bytes,2,opt,name=feeder,proto3" json:"feeder,omitempty"`
+	// Ends the feeder's pending request instead. A transfer that has interrupted load is completed.
+	Withdraw      bool `protobuf:"varint,3,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReturnToNormalRequest) Reset() {
 	*x = ReturnToNormalRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1475,7 @@ func (x *ReturnToNormalRequest) String() string {
 func (*ReturnToNormalRequest) ProtoMessage() {}
 
 func (x *ReturnToNormalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[19]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1488,7 @@ func (x *ReturnToNormalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReturnToNormalRequest.ProtoReflect.Descriptor instead.
 func (*ReturnToNormalRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{19}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReturnToNormalRequest) GetOptions() *WriteOptions {
@@ -1440,6 +1505,13 @@ func (x *ReturnToNormalRequest) GetFeeder() string {
 	return ""
 }
 
+func (x *ReturnToNormalRequest) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
+}
+
 type SetForecastRequest struct {
 	state         protoimpl.MessageState     `protogen:"open.v1"`
 	Options       *WriteOptions              `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
@@ -1450,7 +1522,7 @@ type SetForecastRequest struct {
 
 func (x *SetForecastRequest) Reset() {
 	*x = SetForecastRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1534,7 @@ func (x *SetForecastRequest) String() string {
 func (*SetForecastRequest) ProtoMessage() {}
 
 func (x *SetForecastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[20]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1547,7 @@ func (x *SetForecastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetForecastRequest.ProtoReflect.Descriptor instead.
 func (*SetForecastRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{20}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetForecastRequest) GetOptions() *WriteOptions {
@@ -1505,7 +1577,7 @@ type SetModeRequest struct {
 
 func (x *SetModeRequest) Reset() {
 	*x = SetModeRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1589,7 @@ func (x *SetModeRequest) String() string {
 func (*SetModeRequest) ProtoMessage() {}
 
 func (x *SetModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[21]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1602,7 @@ func (x *SetModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetModeRequest.ProtoReflect.Descriptor instead.
 func (*SetModeRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{21}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetModeRequest) GetOptions() *WriteOptions {
@@ -1571,7 +1643,7 @@ type SetClosingStoppedRequest struct {
 
 func (x *SetClosingStoppedRequest) Reset() {
 	*x = SetClosingStoppedRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1655,7 @@ func (x *SetClosingStoppedRequest) String() string {
 func (*SetClosingStoppedRequest) ProtoMessage() {}
 
 func (x *SetClosingStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[22]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1668,7 @@ func (x *SetClosingStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClosingStoppedRequest.ProtoReflect.Descriptor instead.
 func (*SetClosingStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{22}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetClosingStoppedRequest) GetOptions() *WriteOptions {
@@ -1624,7 +1696,7 @@ type OperateSwitchRequest struct {
 
 func (x *OperateSwitchRequest) Reset() {
 	*x = OperateSwitchRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1708,7 @@ func (x *OperateSwitchRequest) String() string {
 func (*OperateSwitchRequest) ProtoMessage() {}
 
 func (x *OperateSwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[23]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1721,7 @@ func (x *OperateSwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperateSwitchRequest.ProtoReflect.Descriptor instead.
 func (*OperateSwitchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{23}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OperateSwitchRequest) GetOptions() *WriteOptions {
@@ -1686,7 +1758,7 @@ type DecidePlanRequest struct {
 
 func (x *DecidePlanRequest) Reset() {
 	*x = DecidePlanRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1770,7 @@ func (x *DecidePlanRequest) String() string {
 func (*DecidePlanRequest) ProtoMessage() {}
 
 func (x *DecidePlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[24]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1783,7 @@ func (x *DecidePlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidePlanRequest.ProtoReflect.Descriptor instead.
 func (*DecidePlanRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{24}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DecidePlanRequest) GetOptions() *WriteOptions {
@@ -1752,7 +1824,7 @@ type ProbeSegmentRequest struct {
 
 func (x *ProbeSegmentRequest) Reset() {
 	*x = ProbeSegmentRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1836,7 @@ func (x *ProbeSegmentRequest) String() string {
 func (*ProbeSegmentRequest) ProtoMessage() {}
 
 func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[25]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1849,7 @@ func (x *ProbeSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ProbeSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{25}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProbeSegmentRequest) GetOptions() *WriteOptions {
@@ -1794,7 +1866,8 @@ func (x *ProbeSegmentRequest) GetBus() string {
 	return ""
 }
 
-// Releases the hold on the segment of bus, and on the held segments connected to it.
+// Releases the segment of bus, the held segments that closed switches join to it, and the held switches
+// on their boundary, except one whose far segment stays held.
 type ReleaseHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Options       *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`
@@ -1805,7 +1878,7 @@ type ReleaseHoldRequest struct {
 
 func (x *ReleaseHoldRequest) Reset() {
 	*x = ReleaseHoldRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1890,7 @@ func (x *ReleaseHoldRequest) String() string {
 func (*ReleaseHoldRequest) ProtoMessage() {}
 
 func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[26]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1903,7 @@ func (x *ReleaseHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseHoldRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseHoldRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{26}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleaseHoldRequest) GetOptions() *WriteOptions {
@@ -1858,7 +1931,7 @@ type MarkSwitchRequest struct {
 
 func (x *MarkSwitchRequest) Reset() {
 	*x = MarkSwitchRequest{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1943,7 @@ func (x *MarkSwitchRequest) String() string {
 func (*MarkSwitchRequest) ProtoMessage() {}
 
 func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[27]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1956,7 @@ func (x *MarkSwitchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSwitchRequest.ProtoReflect.Descriptor instead.
 func (*MarkSwitchRequest) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{27}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarkSwitchRequest) GetOptions() *WriteOptions {
@@ -1919,7 +1992,7 @@ type GetSettingsResponse_AreaMode struct {
 
 func (x *GetSettingsResponse_AreaMode) Reset() {
 	*x = GetSettingsResponse_AreaMode{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2004,7 @@ func (x *GetSettingsResponse_AreaMode) String() string {
 func (*GetSettingsResponse_AreaMode) ProtoMessage() {}
 
 func (x *GetSettingsResponse_AreaMode) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[29]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2017,7 @@ func (x *GetSettingsResponse_AreaMode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSettingsResponse_AreaMode.ProtoReflect.Descriptor instead.
 func (*GetSettingsResponse_AreaMode) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{14, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *GetSettingsResponse_AreaMode) GetFeeder() string {
@@ -1979,7 +2052,7 @@ type SetForecastRequest_Step struct {
 
 func (x *SetForecastRequest_Step) Reset() {
 	*x = SetForecastRequest_Step{}
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2064,7 @@ func (x *SetForecastRequest_Step) String() string {
 func (*SetForecastRequest_Step) ProtoMessage() {}
 
 func (x *SetForecastRequest_Step) ProtoReflect() protoreflect.Message {
-	mi := &file_fenmark_v1_supervisor_proto_msgTypes[30]
+	mi := &file_fenmark_v1_supervisor_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2077,7 @@ func (x *SetForecastRequest_Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetForecastRequest_Step.ProtoReflect.Descriptor instead.
 func (*SetForecastRequest_Step) Descriptor() ([]byte, []int) {
-	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{20, 0}
+	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *SetForecastRequest_Step) GetAtS() float64 {
@@ -2078,11 +2151,15 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\tlog_index\x18\x03 \x01(\x04R\blogIndex\x123\n" +
 	"\bswitches\x18\x02 \x03(\v2\x17.fenmark.v1.SwitchStateR\bswitches\"7\n" +
 	"\x10ListPlansRequest\x12#\n" +
-	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"|\n" +
+	"\rafter_version\x18\x01 \x01(\x04R\fafterVersion\"\xc0\x01\n" +
 	"\x11ListPlansResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12&\n" +
 	"\x05plans\x18\x02 \x03(\v2\x10.fenmark.v1.PlanR\x05plans\x12%\n" +
-	"\x0epruned_version\x18\x03 \x01(\x04R\rprunedVersion\"\x11\n" +
+	"\x0epruned_version\x18\x03 \x01(\x04R\rprunedVersion\x12B\n" +
+	"\x0fpending_returns\x18F \x03(\v2\x19.fenmark.v1.PendingReturnR\x0ependingReturns\"C\n" +
+	"\rPendingReturn\x12\x16\n" +
+	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1a\n" +
+	"\bswitches\x18\x02 \x03(\tR\bswitches\"\x11\n" +
 	"\x0fListTagsRequest\"Q\n" +
 	"\x10ListTagsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
@@ -2128,10 +2205,11 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x10return_to_normal\x18\x03 \x01(\bR\x0ereturnToNormal\x12\x1d\n" +
 	"\n" +
 	"more_buses\x18\x04 \x03(\tR\tmoreBuses\x12\x1a\n" +
-	"\bincident\x18\x05 \x01(\x04R\bincident\"c\n" +
+	"\bincident\x18\x05 \x01(\x04R\bincident\"\x7f\n" +
 	"\x15ReturnToNormalRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12\x16\n" +
-	"\x06feeder\x18\x02 \x01(\tR\x06feeder\"\xb8\x01\n" +
+	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1a\n" +
+	"\bwithdraw\x18\x03 \x01(\bR\bwithdraw\"\xb8\x01\n" +
 	"\x12SetForecastRequest\x122\n" +
 	"\aoptions\x18\x01 \x01(\v2\x18.fenmark.v1.WriteOptionsR\aoptions\x12=\n" +
 	"\aprofile\x18\x02 \x03(\v2#.fenmark.v1.SetForecastRequest.StepR\aprofile\x1a/\n" +
@@ -2217,7 +2295,7 @@ func file_fenmark_v1_supervisor_proto_rawDescGZIP() []byte {
 }
 
 var file_fenmark_v1_supervisor_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_fenmark_v1_supervisor_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(DecidePlanRequest_Decision)(0),      // 0: fenmark.v1.DecidePlanRequest.Decision
 	(MarkSwitchRequest_Mark)(0),          // 1: fenmark.v1.MarkSwitchRequest.Mark
@@ -2230,112 +2308,114 @@ var file_fenmark_v1_supervisor_proto_goTypes = []any{
 	(*GetSwitchStatesResponse)(nil),      // 8: fenmark.v1.GetSwitchStatesResponse
 	(*ListPlansRequest)(nil),             // 9: fenmark.v1.ListPlansRequest
 	(*ListPlansResponse)(nil),            // 10: fenmark.v1.ListPlansResponse
-	(*ListTagsRequest)(nil),              // 11: fenmark.v1.ListTagsRequest
-	(*ListTagsResponse)(nil),             // 12: fenmark.v1.ListTagsResponse
-	(*ListOutagesRequest)(nil),           // 13: fenmark.v1.ListOutagesRequest
-	(*ListOutagesResponse)(nil),          // 14: fenmark.v1.ListOutagesResponse
-	(*GetSettingsRequest)(nil),           // 15: fenmark.v1.GetSettingsRequest
-	(*GetSettingsResponse)(nil),          // 16: fenmark.v1.GetSettingsResponse
-	(*CancelWriteRequest)(nil),           // 17: fenmark.v1.CancelWriteRequest
-	(*PlaceTagRequest)(nil),              // 18: fenmark.v1.PlaceTagRequest
-	(*ReleaseTagRequest)(nil),            // 19: fenmark.v1.ReleaseTagRequest
-	(*ReportRepairRequest)(nil),          // 20: fenmark.v1.ReportRepairRequest
-	(*ReturnToNormalRequest)(nil),        // 21: fenmark.v1.ReturnToNormalRequest
-	(*SetForecastRequest)(nil),           // 22: fenmark.v1.SetForecastRequest
-	(*SetModeRequest)(nil),               // 23: fenmark.v1.SetModeRequest
-	(*SetClosingStoppedRequest)(nil),     // 24: fenmark.v1.SetClosingStoppedRequest
-	(*OperateSwitchRequest)(nil),         // 25: fenmark.v1.OperateSwitchRequest
-	(*DecidePlanRequest)(nil),            // 26: fenmark.v1.DecidePlanRequest
-	(*ProbeSegmentRequest)(nil),          // 27: fenmark.v1.ProbeSegmentRequest
-	(*ReleaseHoldRequest)(nil),           // 28: fenmark.v1.ReleaseHoldRequest
-	(*MarkSwitchRequest)(nil),            // 29: fenmark.v1.MarkSwitchRequest
-	nil,                                  // 30: fenmark.v1.GetStatusResponse.CountersEntry
-	(*GetSettingsResponse_AreaMode)(nil), // 31: fenmark.v1.GetSettingsResponse.AreaMode
-	(*SetForecastRequest_Step)(nil),      // 32: fenmark.v1.SetForecastRequest.Step
-	(Mode)(0),                            // 33: fenmark.v1.Mode
-	(*ReplicaHealth)(nil),                // 34: fenmark.v1.ReplicaHealth
-	(*HistoryGap)(nil),                   // 35: fenmark.v1.HistoryGap
-	(*SwitchState)(nil),                  // 36: fenmark.v1.SwitchState
-	(*Plan)(nil),                         // 37: fenmark.v1.Plan
-	(*Tag)(nil),                          // 38: fenmark.v1.Tag
-	(*DeadSegment)(nil),                  // 39: fenmark.v1.DeadSegment
-	(Position)(0),                        // 40: fenmark.v1.Position
+	(*PendingReturn)(nil),                // 11: fenmark.v1.PendingReturn
+	(*ListTagsRequest)(nil),              // 12: fenmark.v1.ListTagsRequest
+	(*ListTagsResponse)(nil),             // 13: fenmark.v1.ListTagsResponse
+	(*ListOutagesRequest)(nil),           // 14: fenmark.v1.ListOutagesRequest
+	(*ListOutagesResponse)(nil),          // 15: fenmark.v1.ListOutagesResponse
+	(*GetSettingsRequest)(nil),           // 16: fenmark.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),          // 17: fenmark.v1.GetSettingsResponse
+	(*CancelWriteRequest)(nil),           // 18: fenmark.v1.CancelWriteRequest
+	(*PlaceTagRequest)(nil),              // 19: fenmark.v1.PlaceTagRequest
+	(*ReleaseTagRequest)(nil),            // 20: fenmark.v1.ReleaseTagRequest
+	(*ReportRepairRequest)(nil),          // 21: fenmark.v1.ReportRepairRequest
+	(*ReturnToNormalRequest)(nil),        // 22: fenmark.v1.ReturnToNormalRequest
+	(*SetForecastRequest)(nil),           // 23: fenmark.v1.SetForecastRequest
+	(*SetModeRequest)(nil),               // 24: fenmark.v1.SetModeRequest
+	(*SetClosingStoppedRequest)(nil),     // 25: fenmark.v1.SetClosingStoppedRequest
+	(*OperateSwitchRequest)(nil),         // 26: fenmark.v1.OperateSwitchRequest
+	(*DecidePlanRequest)(nil),            // 27: fenmark.v1.DecidePlanRequest
+	(*ProbeSegmentRequest)(nil),          // 28: fenmark.v1.ProbeSegmentRequest
+	(*ReleaseHoldRequest)(nil),           // 29: fenmark.v1.ReleaseHoldRequest
+	(*MarkSwitchRequest)(nil),            // 30: fenmark.v1.MarkSwitchRequest
+	nil,                                  // 31: fenmark.v1.GetStatusResponse.CountersEntry
+	(*GetSettingsResponse_AreaMode)(nil), // 32: fenmark.v1.GetSettingsResponse.AreaMode
+	(*SetForecastRequest_Step)(nil),      // 33: fenmark.v1.SetForecastRequest.Step
+	(Mode)(0),                            // 34: fenmark.v1.Mode
+	(*ReplicaHealth)(nil),                // 35: fenmark.v1.ReplicaHealth
+	(*HistoryGap)(nil),                   // 36: fenmark.v1.HistoryGap
+	(*SwitchState)(nil),                  // 37: fenmark.v1.SwitchState
+	(*Plan)(nil),                         // 38: fenmark.v1.Plan
+	(*Tag)(nil),                          // 39: fenmark.v1.Tag
+	(*DeadSegment)(nil),                  // 40: fenmark.v1.DeadSegment
+	(Position)(0),                        // 41: fenmark.v1.Position
 }
 var file_fenmark_v1_supervisor_proto_depIdxs = []int32{
 	4,  // 0: fenmark.v1.WriteResponse.effects:type_name -> fenmark.v1.Effect
-	30, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
-	33, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
-	34, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
-	35, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
-	36, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
-	37, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
-	38, // 7: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
-	39, // 8: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
-	33, // 9: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
-	31, // 10: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
-	32, // 11: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 12: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 13: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 14: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 15: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 16: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 17: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
-	32, // 18: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
-	2,  // 19: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
-	33, // 20: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
-	2,  // 21: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 22: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	40, // 23: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
-	2,  // 24: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
-	0,  // 25: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
-	2,  // 26: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 27: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
-	2,  // 28: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
-	1,  // 29: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
-	33, // 30: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
-	5,  // 31: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
-	7,  // 32: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
-	9,  // 33: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
-	11, // 34: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
-	13, // 35: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
-	15, // 36: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
-	18, // 37: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
-	19, // 38: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
-	20, // 39: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
-	21, // 40: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
-	22, // 41: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
-	23, // 42: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
-	24, // 43: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
-	25, // 44: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
-	26, // 45: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
-	27, // 46: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
-	28, // 47: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
-	29, // 48: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
-	17, // 49: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
-	6,  // 50: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
-	8,  // 51: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
-	10, // 52: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
-	12, // 53: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
-	14, // 54: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
-	16, // 55: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
-	3,  // 56: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 57: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
-	3,  // 58: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
-	3,  // 59: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
-	3,  // 60: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
-	3,  // 61: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
-	3,  // 62: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
-	3,  // 63: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 64: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
-	3,  // 65: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
-	3,  // 66: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
-	3,  // 67: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
-	3,  // 68: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
-	50, // [50:69] is the sub-list for method output_type
-	31, // [31:50] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	31, // 1: fenmark.v1.GetStatusResponse.counters:type_name -> fenmark.v1.GetStatusResponse.CountersEntry
+	34, // 2: fenmark.v1.GetStatusResponse.mode:type_name -> fenmark.v1.Mode
+	35, // 3: fenmark.v1.GetStatusResponse.replicas:type_name -> fenmark.v1.ReplicaHealth
+	36, // 4: fenmark.v1.GetStatusResponse.history_gaps:type_name -> fenmark.v1.HistoryGap
+	37, // 5: fenmark.v1.GetSwitchStatesResponse.switches:type_name -> fenmark.v1.SwitchState
+	38, // 6: fenmark.v1.ListPlansResponse.plans:type_name -> fenmark.v1.Plan
+	11, // 7: fenmark.v1.ListPlansResponse.pending_returns:type_name -> fenmark.v1.PendingReturn
+	39, // 8: fenmark.v1.ListTagsResponse.tags:type_name -> fenmark.v1.Tag
+	40, // 9: fenmark.v1.ListOutagesResponse.segments:type_name -> fenmark.v1.DeadSegment
+	34, // 10: fenmark.v1.GetSettingsResponse.system_mode:type_name -> fenmark.v1.Mode
+	32, // 11: fenmark.v1.GetSettingsResponse.area_modes:type_name -> fenmark.v1.GetSettingsResponse.AreaMode
+	33, // 12: fenmark.v1.GetSettingsResponse.forecast:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 13: fenmark.v1.CancelWriteRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 14: fenmark.v1.PlaceTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 15: fenmark.v1.ReleaseTagRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 16: fenmark.v1.ReportRepairRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 17: fenmark.v1.ReturnToNormalRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 18: fenmark.v1.SetForecastRequest.options:type_name -> fenmark.v1.WriteOptions
+	33, // 19: fenmark.v1.SetForecastRequest.profile:type_name -> fenmark.v1.SetForecastRequest.Step
+	2,  // 20: fenmark.v1.SetModeRequest.options:type_name -> fenmark.v1.WriteOptions
+	34, // 21: fenmark.v1.SetModeRequest.mode:type_name -> fenmark.v1.Mode
+	2,  // 22: fenmark.v1.SetClosingStoppedRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 23: fenmark.v1.OperateSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	41, // 24: fenmark.v1.OperateSwitchRequest.position:type_name -> fenmark.v1.Position
+	2,  // 25: fenmark.v1.DecidePlanRequest.options:type_name -> fenmark.v1.WriteOptions
+	0,  // 26: fenmark.v1.DecidePlanRequest.decision:type_name -> fenmark.v1.DecidePlanRequest.Decision
+	2,  // 27: fenmark.v1.ProbeSegmentRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 28: fenmark.v1.ReleaseHoldRequest.options:type_name -> fenmark.v1.WriteOptions
+	2,  // 29: fenmark.v1.MarkSwitchRequest.options:type_name -> fenmark.v1.WriteOptions
+	1,  // 30: fenmark.v1.MarkSwitchRequest.mark:type_name -> fenmark.v1.MarkSwitchRequest.Mark
+	34, // 31: fenmark.v1.GetSettingsResponse.AreaMode.mode:type_name -> fenmark.v1.Mode
+	5,  // 32: fenmark.v1.SupervisorService.GetStatus:input_type -> fenmark.v1.GetStatusRequest
+	7,  // 33: fenmark.v1.SupervisorService.GetSwitchStates:input_type -> fenmark.v1.GetSwitchStatesRequest
+	9,  // 34: fenmark.v1.SupervisorService.ListPlans:input_type -> fenmark.v1.ListPlansRequest
+	12, // 35: fenmark.v1.SupervisorService.ListTags:input_type -> fenmark.v1.ListTagsRequest
+	14, // 36: fenmark.v1.SupervisorService.ListOutages:input_type -> fenmark.v1.ListOutagesRequest
+	16, // 37: fenmark.v1.SupervisorService.GetSettings:input_type -> fenmark.v1.GetSettingsRequest
+	19, // 38: fenmark.v1.SupervisorService.PlaceTag:input_type -> fenmark.v1.PlaceTagRequest
+	20, // 39: fenmark.v1.SupervisorService.ReleaseTag:input_type -> fenmark.v1.ReleaseTagRequest
+	21, // 40: fenmark.v1.SupervisorService.ReportRepair:input_type -> fenmark.v1.ReportRepairRequest
+	22, // 41: fenmark.v1.SupervisorService.ReturnToNormal:input_type -> fenmark.v1.ReturnToNormalRequest
+	23, // 42: fenmark.v1.SupervisorService.SetForecast:input_type -> fenmark.v1.SetForecastRequest
+	24, // 43: fenmark.v1.SupervisorService.SetMode:input_type -> fenmark.v1.SetModeRequest
+	25, // 44: fenmark.v1.SupervisorService.SetClosingStopped:input_type -> fenmark.v1.SetClosingStoppedRequest
+	26, // 45: fenmark.v1.SupervisorService.OperateSwitch:input_type -> fenmark.v1.OperateSwitchRequest
+	27, // 46: fenmark.v1.SupervisorService.DecidePlan:input_type -> fenmark.v1.DecidePlanRequest
+	28, // 47: fenmark.v1.SupervisorService.ProbeSegment:input_type -> fenmark.v1.ProbeSegmentRequest
+	29, // 48: fenmark.v1.SupervisorService.ReleaseHold:input_type -> fenmark.v1.ReleaseHoldRequest
+	30, // 49: fenmark.v1.SupervisorService.MarkSwitch:input_type -> fenmark.v1.MarkSwitchRequest
+	18, // 50: fenmark.v1.SupervisorService.CancelWrite:input_type -> fenmark.v1.CancelWriteRequest
+	6,  // 51: fenmark.v1.SupervisorService.GetStatus:output_type -> fenmark.v1.GetStatusResponse
+	8,  // 52: fenmark.v1.SupervisorService.GetSwitchStates:output_type -> fenmark.v1.GetSwitchStatesResponse
+	10, // 53: fenmark.v1.SupervisorService.ListPlans:output_type -> fenmark.v1.ListPlansResponse
+	13, // 54: fenmark.v1.SupervisorService.ListTags:output_type -> fenmark.v1.ListTagsResponse
+	15, // 55: fenmark.v1.SupervisorService.ListOutages:output_type -> fenmark.v1.ListOutagesResponse
+	17, // 56: fenmark.v1.SupervisorService.GetSettings:output_type -> fenmark.v1.GetSettingsResponse
+	3,  // 57: fenmark.v1.SupervisorService.PlaceTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 58: fenmark.v1.SupervisorService.ReleaseTag:output_type -> fenmark.v1.WriteResponse
+	3,  // 59: fenmark.v1.SupervisorService.ReportRepair:output_type -> fenmark.v1.WriteResponse
+	3,  // 60: fenmark.v1.SupervisorService.ReturnToNormal:output_type -> fenmark.v1.WriteResponse
+	3,  // 61: fenmark.v1.SupervisorService.SetForecast:output_type -> fenmark.v1.WriteResponse
+	3,  // 62: fenmark.v1.SupervisorService.SetMode:output_type -> fenmark.v1.WriteResponse
+	3,  // 63: fenmark.v1.SupervisorService.SetClosingStopped:output_type -> fenmark.v1.WriteResponse
+	3,  // 64: fenmark.v1.SupervisorService.OperateSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 65: fenmark.v1.SupervisorService.DecidePlan:output_type -> fenmark.v1.WriteResponse
+	3,  // 66: fenmark.v1.SupervisorService.ProbeSegment:output_type -> fenmark.v1.WriteResponse
+	3,  // 67: fenmark.v1.SupervisorService.ReleaseHold:output_type -> fenmark.v1.WriteResponse
+	3,  // 68: fenmark.v1.SupervisorService.MarkSwitch:output_type -> fenmark.v1.WriteResponse
+	3,  // 69: fenmark.v1.SupervisorService.CancelWrite:output_type -> fenmark.v1.WriteResponse
+	51, // [51:70] is the sub-list for method output_type
+	32, // [32:51] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fenmark_v1_supervisor_proto_init() }
@@ -2350,7 +2430,7 @@ func file_fenmark_v1_supervisor_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fenmark_v1_supervisor_proto_rawDesc), len(file_fenmark_v1_supervisor_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

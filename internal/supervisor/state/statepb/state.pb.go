@@ -64,6 +64,50 @@ func (x Condition) String() string {
 	return strconv.Itoa(int(x))
 }
 
+// Origin is what has been settled about the start of a dead segment's outage.
+type Origin int32
+
+const (
+	// A trip may have begun it, or it has not been examined.
+	Origin_ORIGIN_UNSPECIFIED Origin = 0
+	// An automatic command began it.
+	Origin_ORIGIN_COMMAND Origin = 1
+	// A person may have begun it, and a silent controller or lost events keep that from being proved. It is not restored automatically.
+	Origin_ORIGIN_UNEXPLAINED Origin = 2
+	// An operator has released it, whatever began it.
+	Origin_ORIGIN_RELEASED Origin = 3
+)
+
+// Enum value maps for Origin.
+var (
+	Origin_name = map[int32]string{
+		0: "ORIGIN_UNSPECIFIED",
+		1: "ORIGIN_COMMAND",
+		2: "ORIGIN_UNEXPLAINED",
+		3: "ORIGIN_RELEASED",
+	}
+	Origin_value = map[string]int32{
+		"ORIGIN_UNSPECIFIED": 0,
+		"ORIGIN_COMMAND":     1,
+		"ORIGIN_UNEXPLAINED": 2,
+		"ORIGIN_RELEASED":    3,
+	}
+)
+
+func (x Origin) Enum() *Origin {
+	p := new(Origin)
+	*p = x
+	return p
+}
+
+func (x Origin) String() string {
+	name, valid := Origin_name[int32(x)]
+	if valid {
+		return name
+	}
+	return strconv.Itoa(int(x))
+}
+
 // The numbers of these enums equal the API's.
 type PlanState int32
 
@@ -513,6 +557,8 @@ type Switch struct {
 	Held bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
 	// With held: an operator's command opened it, so the hold ends once a person has supplied its load again.
 	HeldByOperator bool `protobuf:"varint,15,opt,name=held_by_operator,json=heldByOperator,proto3" json:"heldByOperator,omitempty"`
+	// The last move was by protection, a grant or an automatic plan.
+	MovedByAutomation bool `protobuf:"varint,70,opt,name=moved_by_automation,json=movedByAutomation,proto3" json:"movedByAutomation,omitempty"`
 	// The last move was a protection trip.
 	Tripped bool `protobuf:"varint,10,opt,name=tripped,proto3" json:"tripped,omitempty"`
 	// The electronics whose events are logged, or 0, and the sequence number of the last of them.
@@ -608,6 +654,13 @@ func (x *Switch) GetHeldByOperator() bool {
 	return false
 }
 
+func (x *Switch) GetMovedByAutomation() bool {
+	if x != nil {
+		return x.MovedByAutomation
+	}
+	return false
+}
+
 func (x *Switch) GetTripped() bool {
 	if x != nil {
 		return x.Tripped
@@ -678,6 +731,8 @@ type Sighting struct {
 	ByPerson      bool   `protobuf:"varint,2,opt,name=by_person,json=byPerson,proto3" json:"byPerson,omitempty"`
 	// A close in doubt provably never happened.
 	StayedOpen bool `protobuf:"varint,3,opt,name=stayed_open,json=stayedOpen,proto3" json:"stayedOpen,omitempty"`
+	// An open under load had been commanded.
+	ByCommand bool `protobuf:"varint,70,opt,name=by_command,json=byCommand,proto3" json:"byCommand,omitempty"`
 }
 
 func (x *Sighting) Reset() {
@@ -703,6 +758,13 @@ func (x *Sighting) GetByPerson() bool {
 func (x *Sighting) GetStayedOpen() bool {
 	if x != nil {
 		return x.StayedOpen
+	}
+	return false
+}
+
+func (x *Sighting) GetByCommand() bool {
+	if x != nil {
+		return x.ByCommand
 	}
 	return false
 }
@@ -913,6 +975,8 @@ type Command struct {
 	OnlyIfDead bool   `protobuf:"varint,6,opt,name=only_if_dead,json=onlyIfDead,proto3" json:"onlyIfDead,omitempty"`
 	Plan       uint64 `protobuf:"varint,7,opt,name=plan,proto3" json:"plan,omitempty"`
 	Probe      bool   `protobuf:"varint,8,opt,name=probe,proto3" json:"probe,omitempty"`
+	// An operator asked for the move or the probe.
+	ByOperator bool `protobuf:"varint,70,opt,name=by_operator,json=byOperator,proto3" json:"byOperator,omitempty"`
 	// For a close: the segments that it may energize, starting with the adjacent one. For a dead close: those that it joins.
 	Energizes []int32 `protobuf:"varint,9,rep,packed,name=energizes,proto3" json:"energizes,omitempty"`
 	// For a close: the side that must be live, 0 for `from` and 1 for `to`, and whether to wait for that.
@@ -983,6 +1047,13 @@ func (x *Command) GetPlan() uint64 {
 func (x *Command) GetProbe() bool {
 	if x != nil {
 		return x.Probe
+	}
+	return false
+}
+
+func (x *Command) GetByOperator() bool {
+	if x != nil {
+		return x.ByOperator
 	}
 	return false
 }
@@ -1220,7 +1291,10 @@ type Segment struct {
 	Finding *Finding  `protobuf:"bytes,60,opt,name=finding,proto3" json:"finding,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	// With held: the hold rests only on an open by a person, so it ends if the outage proves to have another cause.
+	// With held: the log time at which the hold began.
+	HeldMs uint64 `protobuf:"varint,70,opt,name=held_ms,json=heldMs,proto3" json:"heldMs,omitempty"`
+	Origin Origin `protobuf:"varint,71,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Only in format 2: a person's open began the outage.
 	HeldByOpen bool `protobuf:"varint,25,opt,name=held_by_open,json=heldByOpen,proto3" json:"heldByOpen,omitempty"`
 	// Groups the segments that lost supply together; 0 while live.
 	Incident uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
@@ -1285,6 +1359,20 @@ func (x *Segment) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *Segment) GetHeldMs() uint64 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
+func (x *Segment) GetOrigin() Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return Origin_ORIGIN_UNSPECIFIED
 }
 
 func (x *Segment) GetHeldByOpen() bool {
@@ -1353,11 +1441,13 @@ func (x *Segment) GetProbed() bool {
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
 type Feeder struct {
 	unknownFields   []byte
-	Index           int32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Mode            int32     `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	ReturnRequested bool      `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
-	GrantVersion    uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	Overload        *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
+	Index           int32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Mode            int32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	ReturnRequested bool  `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
+	// The switches that the requested return to normal may still move.
+	ReturnSwitches []int32   `protobuf:"varint,70,rep,packed,name=return_switches,json=returnSwitches,proto3" json:"returnSwitches,omitempty"`
+	GrantVersion   uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	Overload       *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 }
 
 func (x *Feeder) Reset() {
@@ -1385,6 +1475,13 @@ func (x *Feeder) GetReturnRequested() bool {
 		return x.ReturnRequested
 	}
 	return false
+}
+
+func (x *Feeder) GetReturnSwitches() []int32 {
+	if x != nil {
+		return x.ReturnSwitches
+	}
+	return nil
 }
 
 func (x *Feeder) GetGrantVersion() uint64 {
@@ -1549,7 +1646,7 @@ type Plan struct {
 	Steps         []*Step   `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	Version       uint64    `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	CreatedWallMs int64     `protobuf:"varint,6,opt,name=created_wall_ms,json=createdWallMs,proto3" json:"createdWallMs,omitempty"`
-	// The dead segments that the plan serves.
+	// The dead segments that the plan serves. For an operator's open: the live ones that it is to de-energize.
 	Segments []int32 `protobuf:"varint,7,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// An operator rejected or aborted it, or it could not proceed.
 	Cancelled bool `protobuf:"varint,8,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
@@ -1557,6 +1654,11 @@ type Plan struct {
 	NeedsApproval bool `protobuf:"varint,9,opt,name=needs_approval,json=needsApproval,proto3" json:"needsApproval,omitempty"`
 	// The log time at which the plan failed or was cancelled. It stays set if a later event makes the plan applied.
 	FailedMs uint64 `protobuf:"varint,10,opt,name=failed_ms,json=failedMs,proto3" json:"failedMs,omitempty"`
+	// An operator rejected or aborted it, so it gains no step.
+	Aborted bool `protobuf:"varint,70,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	// With needs_approval: the segments that its waiting closes would energize, and those that an operator has approved. Both are sorted.
+	Pickups         []int32 `protobuf:"varint,71,rep,packed,name=pickups,proto3" json:"pickups,omitempty"`
+	ApprovedPickups []int32 `protobuf:"varint,72,rep,packed,name=approved_pickups,json=approvedPickups,proto3" json:"approvedPickups,omitempty"`
 }
 
 func (x *Plan) Reset() {
@@ -1633,6 +1735,27 @@ func (x *Plan) GetFailedMs() uint64 {
 		return x.FailedMs
 	}
 	return 0
+}
+
+func (x *Plan) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
+	}
+	return false
+}
+
+func (x *Plan) GetPickups() []int32 {
+	if x != nil {
+		return x.Pickups
+	}
+	return nil
+}
+
+func (x *Plan) GetApprovedPickups() []int32 {
+	if x != nil {
+		return x.ApprovedPickups
+	}
+	return nil
 }
 
 type Tag struct {
@@ -2255,6 +2378,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.UnverifiedUntilMs = m.UnverifiedUntilMs
 	r.Held = m.Held
 	r.HeldByOperator = m.HeldByOperator
+	r.MovedByAutomation = m.MovedByAutomation
 	r.Tripped = m.Tripped
 	r.Cabinet = m.Cabinet
 	r.Sequence = m.Sequence
@@ -2283,6 +2407,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.LogTimeMs = m.LogTimeMs
 	r.ByPerson = m.ByPerson
 	r.StayedOpen = m.StayedOpen
+	r.ByCommand = m.ByCommand
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2371,6 +2496,7 @@ func (m *Command) CloneVT() *Command {
 	r.OnlyIfDead = m.OnlyIfDead
 	r.Plan = m.Plan
 	r.Probe = m.Probe
+	r.ByOperator = m.ByOperator
 	r.SupplySide = m.SupplySide
 	r.AwaitsSupply = m.AwaitsSupply
 	r.Dead = m.Dead
@@ -2473,6 +2599,8 @@ func (m *Segment) CloneVT() *Segment {
 	r.Condition = m.Condition
 	r.Carried = m.Carried
 	r.Held = m.Held
+	r.HeldMs = m.HeldMs
+	r.Origin = m.Origin
 	r.HeldByOpen = m.HeldByOpen
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
@@ -2502,6 +2630,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.Mode = m.Mode
 	r.ReturnRequested = m.ReturnRequested
 	r.GrantVersion = m.GrantVersion
+	r.ReturnSwitches = protobuf_go_lite.CloneSlice(m.ReturnSwitches)
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2570,8 +2699,11 @@ func (m *Plan) CloneVT() *Plan {
 	r.Cancelled = m.Cancelled
 	r.NeedsApproval = m.NeedsApproval
 	r.FailedMs = m.FailedMs
+	r.Aborted = m.Aborted
 	r.Steps = protobuf_go_lite.CloneVTSlice(m.Steps)
 	r.Segments = protobuf_go_lite.CloneSlice(m.Segments)
+	r.Pickups = protobuf_go_lite.CloneSlice(m.Pickups)
+	r.ApprovedPickups = protobuf_go_lite.CloneSlice(m.ApprovedPickups)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3070,6 +3202,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.MovedByAutomation {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MovedByAutomation)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.MayHaveTripped {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MayHaveTripped)
 		i--
@@ -3224,6 +3363,13 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ByCommand {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ByCommand)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.StayedOpen {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.StayedOpen)
@@ -3481,6 +3627,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ByOperator {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ByOperator)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SettledMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SettledMs))
@@ -3809,6 +3962,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Origin != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Origin))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.HeldMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.HeldMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Finding != nil {
 		size, err := m.Finding.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3937,6 +4104,13 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ReturnSwitches) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ReturnSwitches)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Overload != nil {
 		size, err := m.Overload.MarshalToSizedBufferVT(dAtA[:i])
@@ -4133,6 +4307,27 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.ApprovedPickups) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ApprovedPickups)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc2
+	}
+	if len(m.Pickups) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Pickups)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.Aborted {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Aborted)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FailedMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FailedMs))
@@ -4881,6 +5076,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.MovedByAutomation)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4894,6 +5090,7 @@ func (m *Sighting) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ByPerson)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.StayedOpen)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ByCommand)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4974,6 +5171,7 @@ func (m *Command) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Dead)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ReleasedMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SettledMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ByOperator)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5064,6 +5262,8 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.Finding.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.HeldMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Origin)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5082,6 +5282,7 @@ func (m *Feeder) SizeVT() (n int) {
 		l = m.Overload.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintPacked(2, m.ReturnSwitches)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5139,6 +5340,9 @@ func (m *Plan) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Cancelled)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.NeedsApproval)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.FailedMs)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Aborted)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.Pickups)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.ApprovedPickups)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5961,6 +6165,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.MayHaveTripped = bool(v)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedByAutomation", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.MovedByAutomation = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6032,6 +6246,16 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.StayedOpen = bool(v)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByCommand", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ByCommand = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6551,6 +6775,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByOperator", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ByOperator = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7078,6 +7312,26 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldMs", wireType)
+			}
+			m.HeldMs = 0
+			m.HeldMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
+			}
+			m.Origin = 0
+			var _v uint64
+			_v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			m.Origin = Origin(_v)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7172,6 +7426,36 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.ReturnSwitches = append(m.ReturnSwitches, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.ReturnSwitches) == 0 {
+					m.ReturnSwitches = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.ReturnSwitches = append(m.ReturnSwitches, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnSwitches", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7555,6 +7839,76 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 			m.FailedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
+			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Aborted", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Aborted = bool(v)
+		case 71:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Pickups = append(m.Pickups, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Pickups) == 0 {
+					m.Pickups = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Pickups = append(m.Pickups, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pickups", wireType)
+			}
+		case 72:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.ApprovedPickups = append(m.ApprovedPickups, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.ApprovedPickups) == 0 {
+					m.ApprovedPickups = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.ApprovedPickups = append(m.ApprovedPickups, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedPickups", wireType)
 			}
 		default:
 			iNdEx = preIndex
