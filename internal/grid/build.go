@@ -130,6 +130,11 @@ func (b *builder) addBuses(records []BusRecord) {
 			X: b.checkSigned(e, "x", applyDefault(r.X, 0)), Y: b.checkSigned(e, "y", applyDefault(r.Y, 0)),
 			HasCoordinates: r.X != nil, Segment: None,
 		}
+		// The limits count no generation, so negative generation must be load.
+		if bus := &m.Buses[index]; bus.GenKW < 0 {
+			bus.listedPower = &[4]float64{bus.KW, bus.KVAR, bus.GenKW, bus.GenKVAR}
+			bus.KW, bus.KVAR, bus.GenKW, bus.GenKVAR = bus.KW-bus.GenKW, bus.KVAR-bus.GenKVAR, 0, 0
+		}
 	}
 }
 

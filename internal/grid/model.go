@@ -85,6 +85,9 @@ type Bus struct {
 	Segment        SegmentIndex
 	Lines          []LineIndex
 	Switches       []SwitchIndex
+
+	// listedPower holds the file's kw, kvar, gen_kw and gen_kvar, if its negative generation is part of KW and KVAR.
+	listedPower *[4]float64
 }
 
 // Line is an ideal transformer at its From bus, followed by a series impedance with optional total charging susceptance.

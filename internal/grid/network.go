@@ -147,6 +147,9 @@ func (m *Model) Network() *Network {
 			ID: b.ID, KW: b.KW, KVAR: b.KVAR, GenKW: b.GenKW, GenKVAR: b.GenKVAR,
 			Customers: b.Customers, Priority: omitDefault(b.Priority, 1),
 		}
+		if listed := b.listedPower; listed != nil {
+			record.KW, record.KVAR, record.GenKW, record.GenKVAR = listed[0], listed[1], listed[2], listed[3]
+		}
 		if b.HasCoordinates {
 			record.X, record.Y = new(b.X), new(b.Y)
 		}

@@ -34,7 +34,7 @@ func (c *circuit) checkNetwork(network *grid.Network) *grid.Model {
 				break
 			}
 		}
-		if result.MinVoltagePU < model.MinVoltagePU {
+		if !result.IsIdle() && result.MinVoltagePU < model.MinVoltagePU {
 			c.addNote(fmt.Sprintf("warning: the normal state is below min_voltage_pu %g, which --min-voltage sets, at buses", model.MinVoltagePU),
 				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU))
 		}

@@ -69,8 +69,10 @@ type branch struct {
 	shiftDegrees float64
 	// ratingKVA is at nominal voltage, and 0 if unknown.
 	ratingKVA float64
-	noLoadKW  float64
-	switches  [2]*fileSwitch
+	// isRatingApplied is set for a branch above the sources whose rating a source's rating keeps.
+	isRatingApplied bool
+	noLoadKW        float64
+	switches        [2]*fileSwitch
 	// members lists the parallel branches that this one replaces, or is nil.
 	members []*branch
 }
@@ -183,6 +185,17 @@ func (c *circuit) addDemand(index int, power complex128) {
 		c.addNote("assumed: a negative load is generation, at buses", b.id)
 	} else {
 		b.load += power
+	}
+}
+
+// addGeneration counts a generator that only consumes as load, since the limits count no generation.
+func (c *circuit) addGeneration(index int, power complex128) {
+	b := &c.buses[index]
+	if real(power) < 0 || real(power) == 0 && imag(power) < 0 {
+		b.load -= power
+		c.addNote("assumed: a generator with negative output is a load of that size, at buses", b.id)
+	} else {
+		b.generation += power
 	}
 }
 

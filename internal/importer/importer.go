@@ -85,6 +85,7 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 		c.findSources,
 		c.mergeParallelBranches,
 		func() { c.traceSupply(options.OpensLoops) },
+		c.removeNegativeStarImpedances,
 		c.solveCircuit,
 		func() { network = c.emitNetwork(options) },
 		func() { model = c.checkNetwork(network) },

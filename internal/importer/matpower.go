@@ -17,6 +17,7 @@ const (
 	busNumber, busType, busPD, busQD, busGS, busBS, busVM, busBaseKV = 0, 1, 2, 3, 4, 5, 7, 9
 	busVA, busVMin, branchShift                                      = 8, 12, 9
 	genBus, genPG, genQG, genVG, genStatus                           = 0, 1, 2, 5, 7
+	genPMax, genPMin                                                 = 8, 9
 	branchFrom, branchTo, branchR, branchX, branchB                  = 0, 1, 2, 3, 4
 	branchRateA, branchTap, branchStatus                             = 5, 8, 10
 
@@ -135,6 +136,10 @@ func (r *matpowerReader) readBuses(rows [][]float64) {
 	}
 }
 
+func isDispatchableLoad(row []float64) bool {
+	return len(row) > genPMin && row[genPMin] < 0 && row[genPMax] == 0
+}
+
 func (r *matpowerReader) readGenerators(rows, buses [][]float64) {
 	setpoints := map[int]float64{}
 	for rowIndex, row := range rows {
@@ -142,10 +147,10 @@ func (r *matpowerReader) readGenerators(rows, buses [][]float64) {
 		switch index, exists := r.findBus(element, formatNumber(row[genBus])); {
 		case !exists || row[genStatus] <= 0:
 			r.addNote("dropped: elements out of service", element)
-		case buses[index][busType] == slackBus:
+		case buses[index][busType] == slackBus && !isDispatchableLoad(row):
 			setpoints[index] = row[genVG]
 		default:
-			r.buses[index].generation += r.convertPower(row[genPG], row[genQG])
+			r.addGeneration(index, r.convertPower(row[genPG], row[genQG]))
 			if buses[index][busType] == voltageControlledBus {
 				r.addVoltageControl(index, row[genVG])
 			}
@@ -175,7 +180,7 @@ func (r *matpowerReader) readBranches(rows [][]float64, baseMVA float64) {
 		if isAdded && (b.ratio != 1 || r.buses[b.ends[0]].kv != r.buses[b.ends[1]].kv) {
 			b.kind = transformerBranch
 			if !b.inService { // Status 0 is the format's only way to write an open switch.
-				b.inService, b.switches[1] = true, &fileSwitch{id: b.id + "-to-switch"}
+				b.inService, b.switches = true, [2]*fileSwitch{{id: b.id + "-from-switch"}, {id: b.id + "-to-switch"}}
 			}
 		}
 	}

@@ -156,6 +156,14 @@ func (r row) getPower(activeColumn, reactiveColumn string) complex128 {
 	return complex(scale*r.requireNumber(activeColumn), scale*r.getNumber(reactiveColumn, 0))
 }
 
+// getLoadingLimit returns the share of its rating that max_loading_percent leaves an element. As in pandapower, 0 is no limit.
+func (r row) getLoadingLimit() float64 {
+	if percent := r.getNumber("max_loading_percent", 0); percent > 0 {
+		return min(1, percent/100)
+	}
+	return 1
+}
+
 func (r *pandapowerReader) readInjections() {
 	addSlack := func(element row, index int) {
 		r.slacks = append(r.slacks, slack{bus: index, voltagePU: element.getNumber("vm_pu", 1), angleDegrees: element.getNumber("va_degree", 0)})
@@ -182,14 +190,14 @@ func (r *pandapowerReader) readInjections() {
 		r.addInternalSource(element, index)
 	})
 	r.forEachInjection("shunt", r.readShunt)
-	r.forEachInjection("sgen", func(element row, index int) { r.buses[index].generation += element.getPower("p_mw", "q_mvar") })
-	r.forEachInjection("asymmetric_sgen", func(element row, index int) { r.buses[index].generation += sumPhases(element) })
+	r.forEachInjection("sgen", func(element row, index int) { r.addGeneration(index, element.getPower("p_mw", "q_mvar")) })
+	r.forEachInjection("asymmetric_sgen", func(element row, index int) { r.addGeneration(index, sumPhases(element)) })
 	r.forEachInjection("gen", func(element row, index int) {
 		if element.getBool("slack", false) {
 			addSlack(element, index)
 			return
 		}
-		r.buses[index].generation += element.getPower("p_mw", "")
+		r.addGeneration(index, element.getPower("p_mw", ""))
 		r.addVoltageControl(index, element.getNumber("vm_pu", 1))
 	})
 }

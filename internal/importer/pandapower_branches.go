@@ -32,7 +32,7 @@ func (r *pandapowerReader) readLines() {
 		kv, lengthKM, parallel := r.buses[b.ends[0]].kv, element.requireNumber("length_km"), element.getNumber("parallel", 1)
 		b.impedance = complex(element.requireNumber("r_ohm_per_km"), element.requireNumber("x_ohm_per_km")) * complex(lengthKM/parallel/(kv*kv), 0)
 		b.susceptance = 2 * math.Pi * frequencyHz * element.getNumber("c_nf_per_km", 0) * 1e-9 * lengthKM * parallel * kv * kv
-		b.ratingKVA = 1000 * math.Sqrt(3) * kv * element.getNumber("max_i_ka", 0) * element.getNumber("df", 1) * parallel
+		b.ratingKVA = 1000 * math.Sqrt(3) * kv * element.getNumber("max_i_ka", 0) * element.getNumber("df", 1) * parallel * element.getLoadingLimit()
 		b.noLoadKW = element.getNumber("g_us_per_km", 0) * 1e-3 * lengthKM * parallel * kv * kv
 	}
 }
@@ -103,6 +103,7 @@ func (r *pandapowerReader) attachSwitch(element row, device *fileSwitch, branchI
 		kept, dropped = dropped, device
 	}
 	if b.switches[side] = kept; dropped != nil {
-		r.addNote("dropped: switches in series with another at the same end of a branch", dropped.id)
+		kept.ratingA = selectTighterRating(kept.ratingA, dropped.ratingA)
+		r.addNote("dropped: switches in series with another at the same end of a branch, which takes the lower rating", dropped.id)
 	}
 }

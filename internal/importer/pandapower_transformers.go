@@ -36,7 +36,7 @@ func (r *pandapowerReader) readTaps(element row) (map[string]complex128, row) {
 	factors := map[string]complex128{"hv": 1, "mv": 1, "lv": 1}
 	factors[element.getKeyword("tap2_side")] *= computeTapFactor(element, "tap2")
 	if element.getBool("tap_dependent_impedance", false) {
-		r.problems.Addf("%s %s: tap_dependent_impedance is not supported; save the file with pandapower 3 and a tap_dependency_table", element.table, element.index)
+		r.problems.Addf("%s %s: tap_dependent_impedance is not supported; set it to false, or move its characteristic to a tap_dependency_table of pandapower 3", element.table, element.index)
 	}
 	if element.getCell("tap_pos") != nil {
 		r.addNote("assumed: taps stay at their position", element.getID())
@@ -102,7 +102,7 @@ func (r *pandapowerReader) readTransformers() {
 		}
 		taps, values := r.readTaps(element)
 		ratingMVA, count := element.requireNumber("sn_mva"), element.getNumber("parallel", 1)
-		b.ratingKVA, b.shiftDegrees = 1000*ratingMVA*count*element.getNumber("df", 1), element.getNumber("shift_degree", 0)
+		b.ratingKVA, b.shiftDegrees = 1000*ratingMVA*count*element.getNumber("df", 1)*element.getLoadingLimit(), element.getNumber("shift_degree", 0)
 		b.setWindings(r.getWindingPU(element, "hv", b.ends[0])*taps["hv"], r.getWindingPU(element, "lv", b.ends[1])*taps["lv"],
 			r.readShortCircuitImpedance(values, "", ratingMVA*count))
 		b.setMagnetizing(element, ratingMVA, count)
@@ -127,7 +127,7 @@ func (r *pandapowerReader) readThreeWindingTransformers() {
 			pairs[i] = r.readShortCircuitImpedance(values, "_"+side, min(ratingsMVA[i], ratingsMVA[(i+1)%3]))
 		}
 		for i, side := range windingSides {
-			b := &branch{id: element.getID() + "-" + side, kind: transformerBranch, inService: true, ratingKVA: 1000 * ratingsMVA[i]}
+			b := &branch{id: element.getID() + "-" + side, kind: transformerBranch, inService: true, ratingKVA: 1000 * ratingsMVA[i] * element.getLoadingLimit()}
 			if r.branchByID[b.id] = nil; !r.addBranch(b, star, element.getReference(side+"_bus")) {
 				continue
 			}

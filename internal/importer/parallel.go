@@ -15,13 +15,9 @@ type rated struct {
 func combineInParallel(a, b rated) rated {
 	sum := a.impedance + b.impedance
 	if a.impedance == 0 || b.impedance == 0 || sum == 0 {
-		return rated{0, min(a.rating, b.rating)}
+		return rated{0, selectTighterRating(a.rating, b.rating)}
 	}
-	limitA, limitB := a.rating*cmplx.Abs(sum/b.impedance), b.rating*cmplx.Abs(sum/a.impedance)
-	if limitA == 0 || limitB != 0 && limitB < limitA {
-		limitA = limitB
-	}
-	return rated{a.impedance * b.impedance / sum, limitA}
+	return rated{a.impedance * b.impedance / sum, selectTighterRating(a.rating*cmplx.Abs(sum/b.impedance), b.rating*cmplx.Abs(sum/a.impedance))}
 }
 
 // mergeParallelBranches replaces the closed branches of one kind between two buses with one branch.
@@ -59,11 +55,14 @@ func (c *circuit) mergeBranch(target, other *branch) {
 	target.members = append(target.members, other)
 	ratio, impedance := other.referTo(target.ends[1])
 	for side, end := range target.ends {
-		own, added := target.switches[side], other.switches[slices.Index(other.ends[:], end)]
+		otherSide := slices.Index(other.ends[:], end)
+		own, added := target.switches[side], other.switches[otherSide]
 		if own != nil && added != nil {
 			own.ratingA = combineInParallel(rated{target.impedance, own.ratingA}, rated{impedance, added.ratingA}).rating
 			own.isBreaker = own.isBreaker && added.isBreaker
 		} else if own != added {
+			c.limitBranch(target, c.getSwitchRatingKVA(target, side))
+			c.limitBranch(other, c.getSwitchRatingKVA(other, otherSide))
 			target.switches[side] = nil
 			c.addNote("dropped: switches that a parallel branch bypasses, on", target.id)
 		}

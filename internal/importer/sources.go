@@ -64,6 +64,9 @@ func (c *circuit) descendFrom(supply *source) {
 	for _, index := range level {
 		c.buses[index].isUpstream = true
 	}
+	for _, d := range descents {
+		c.limitTransformer(d)
+	}
 	if c.buses[supply.bus].isStar {
 		c.shareRating(supply.ratingKVA, descents)
 	}
@@ -75,7 +78,9 @@ func (c *circuit) descendFrom(supply *source) {
 		_, impedance := d.transformer.referTo(below)
 		switch next := (&source{id: d.transformer.id, bus: below, impedance: impedance, ratingKVA: d.transformer.ratingKVA}); {
 		case c.buses[below].isUpstream:
+			d.transformer.isRatingApplied = false
 		case c.buses[below].kv > maxMediumVoltageKV || c.buses[below].isStar:
+			d.transformer.isRatingApplied = c.buses[below].isStar
 			c.descendFrom(next)
 		default:
 			c.addSource(next)
@@ -106,6 +111,9 @@ func (c *circuit) addStandbyBus(d descent) {
 	side := 1 - slices.Index(b.ends[:], d.from)
 	original := c.buses[b.ends[side]]
 	id := b.id + sideSuffixes[side]
+	if !slices.ContainsFunc(b.switches[:], func(s *fileSwitch) bool { return s == nil || s.isClosed }) {
+		b.noLoadKW, b.susceptance = 0, 0 // Open at both ends, it draws nothing in the file.
+	}
 	device := b.switches[side]
 	if device == nil || device.isClosed {
 		device = b.switches[1-side]
@@ -148,6 +156,7 @@ func (c *circuit) fuseBusbar(s *source) {
 			continue
 		}
 		c.addNote("assumed: busbar sections behind closed couplers are part of their source's bus", section.id)
+		c.keepCouplerRating(s, coupler)
 		if section.source != nil {
 			c.mergeSources(s, section.source)
 		}

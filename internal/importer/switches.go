@@ -21,7 +21,8 @@ func (e *emitter) placeSwitches(b *branch, isSecondary bool) [2]placement {
 	for side, device := range b.switches {
 		switch {
 		case device != nil && isSecondary:
-			e.addNote("dropped: closed switches at transformers and on low voltage", device.id)
+			b.ratingKVA = selectTighterRating(b.ratingKVA, e.getSwitchRatingKVA(b, side))
+			e.addNote("dropped: closed switches at transformers and on low voltage, whose branches take the lower rating", device.id)
 		case device != nil:
 			placements[side] = placement{device: device, isOpen: !device.isClosed, isInFile: true}
 		}
@@ -60,7 +61,7 @@ func (e *emitter) placeSwitches(b *branch, isSecondary bool) [2]placement {
 func (e *emitter) emitSwitch(p placement, index int, to string, isToSourceBus bool) {
 	record := grid.SwitchRecord{
 		ID: p.device.id, Kind: grid.Sectionalizer.String(), From: e.buses[index].id, To: to,
-		NormallyOpen: p.isOpen, RatingA: roundSignificant(p.device.ratingA),
+		NormallyOpen: p.isOpen, RatingA: roundSignificant(p.device.ratingA * e.buses[index].kv / e.getSourceKV(index)),
 	}
 	_, isListed := e.isListed[record.ID]
 	if isListed {

@@ -90,6 +90,12 @@ func (r *Result) FindNode(bus grid.BusIndex) *Node {
 	return nil
 }
 
+// IsIdle reports that the source supplies nothing, as a standby transformer does: no other bus, and no load on its own.
+func (r *Result) IsIdle() bool {
+	bus := &r.model.Buses[r.Nodes[0].Bus]
+	return len(r.Nodes) == 1 && bus.KW == 0 && bus.KVAR == 0
+}
+
 // SwitchAmps returns the current in a switch, or 0 if it supplies nothing in this island.
 func (r *Result) SwitchAmps(index grid.SwitchIndex) float64 {
 	for _, bus := range r.model.Switches[index].Buses {

@@ -17,21 +17,22 @@ type Summary struct {
 	MinVoltageBus string  `json:"min_voltage_bus"`
 }
 
-// SummarizeNormalState solves every source of model at load scale 1.
+// SummarizeNormalState solves every source of model at load scale 1. The bus of an idle source has the lowest voltage only if all are idle.
 func SummarizeNormalState(model *grid.Model) (Summary, error) {
 	summary := Summary{MinVoltagePU: math.Inf(1)}
 	for index := range model.Buses {
 		summary.LoadKW += model.Buses[index].KW - model.Buses[index].GenKW
 		summary.GenerationKW += model.Buses[index].GenKW
 	}
-	solver := NewSolver(model)
+	solver, isMinimumIdle := NewSolver(model), true
 	for index := range model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(index), NormalState{Model: model, Scale: 1}, Options{NetGeneration: true})
 		if err != nil {
 			return Summary{}, fmt.Errorf("source %q: %w; check the units of its loads and impedances", model.Sources[index].ID, err)
 		}
 		summary.LossKW += result.LossKW
-		if result.MinVoltagePU < summary.MinVoltagePU {
+		if isIdle := result.IsIdle(); isMinimumIdle && !isIdle || isMinimumIdle == isIdle && result.MinVoltagePU < summary.MinVoltagePU {
+			isMinimumIdle = isIdle
 			summary.MinVoltagePU, summary.MinVoltageBus = result.MinVoltagePU, model.Buses[result.MinVoltageBus].ID
 		}
 	}
