@@ -5,11 +5,11 @@
 //
 // A Client follows the leader, and retries until its context ends. All attempts
 // at one write carry the same idempotency key, so the write takes effect once.
+// A write is reported as refused only once no attempt with its key can commit.
 package client
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -28,8 +28,10 @@ import (
 const IdempotencyKeyHeader = "Idempotency-Key"
 
 const (
-	// attemptTimeout bounds the time lost to a paused or unreachable replica.
-	attemptTimeout = 2 * time.Second
+	// attemptTimeout bounds the time lost to a paused or unreachable replica. It runs only while no data arrives,
+	// and doubles, up to maxAttemptTimeout, each time that one replica exceeds it in one call.
+	attemptTimeout    = 2 * time.Second
+	maxAttemptTimeout = 16 * time.Second
 	// retryDelay separates rounds in which every replica was tried.
 	retryDelay = 50 * time.Millisecond
 )
@@ -101,72 +103,18 @@ func (c *Client) Close() {
 	}
 }
 
-// targetKey is the context key of the replica index of one attempt.
-type targetKey struct{}
-
 // Do sends request to the replica of the current attempt, or else to the one
 // that answered last. It makes Client a connect.HTTPClient.
 func (c *Client) Do(request *http.Request) (*http.Response, error) {
-	target, ok := request.Context().Value(targetKey{}).(int)
+	current, ok := request.Context().Value(attemptKey{}).(*attempt)
 	if !ok {
-		target = c.LastReplica()
+		return c.replicas[c.LastReplica()].Do(request)
 	}
-	return c.replicas[target].Do(request)
-}
-
-func (c *Client) addRetries(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		// Connect reports a failure to encode like a broken connection, which would be retried.
-		if _, err := proto.Marshal(request.Any().(proto.Message)); err != nil {
-			return nil, connect.NewError(connect.CodeInvalidArgument, err)
-		}
-		request.Header().Set(IdempotencyKeyHeader, rand.Text())
-		target := c.LastReplica()
-		var cause error // the latest answer from a replica, or else the latest failure
-		// A replica that is cut off may lack a new token, so only a majority can reject one.
-		rejecting := map[int]bool{}
-		for attempt := 1; ; attempt++ {
-			attemptContext, cancel := context.WithTimeout(context.WithValue(ctx, targetKey{}, target), attemptTimeout)
-			response, err := next(attemptContext, request)
-			cancel()
-			if err == nil {
-				c.preferred.Store(int32(target))
-				return response, nil
-			}
-			if connect.CodeOf(err) == connect.CodeUnauthenticated {
-				if rejecting[target] = true; 2*len(rejecting) > len(c.replicas) {
-					return nil, err
-				}
-			} else if ctx.Err() == nil && !isRetryable(err) {
-				return nil, err
-			}
-			if isAnswer(err) || !isAnswer(cause) {
-				cause = fmt.Errorf("replica %d: %w", target, err)
-			}
-			target = c.chooseNext(target, GetRefusal(err))
-			if attempt%len(c.replicas) == 0 {
-				select {
-				case <-time.After(retryDelay):
-				case <-ctx.Done():
-				}
-			}
-			if ctx.Err() != nil {
-				return nil, buildTimeoutError(ctx, attempt, cause)
-			}
-		}
+	response, err := c.replicas[current.target].Do(request)
+	if err == nil {
+		response.Body = progressReader{response.Body, current}
 	}
-}
-
-// buildTimeoutError leaves the last refusal out of the error chain: an earlier
-// attempt at a write may still commit, so the call as a whole was not refused.
-func buildTimeoutError(ctx context.Context, attemptCount int, cause error) error {
-	return connect.NewError(connect.CodeUnavailable,
-		fmt.Errorf("no answer after %d attempts (%w), so a write may or may not take effect; %s", attemptCount, ctx.Err(), cause.Error()))
-}
-
-// isAnswer reports whether err is a replica's refusal of the request or of the token.
-func isAnswer(err error) bool {
-	return GetRefusal(err) != nil || connect.CodeOf(err) == connect.CodeUnauthenticated
+	return response, err
 }
 
 func isRetryable(err error) bool {

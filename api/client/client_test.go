@@ -2,11 +2,8 @@ package client_test
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
-	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +13,6 @@ import (
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
-	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
@@ -26,29 +22,16 @@ type answerFunc func(ctx context.Context, idempotencyKey string) error
 // startCluster serves PlaceTag with one answerFunc for each replica. A replica
 // whose function is nil is down.
 func startCluster(t *testing.T, answers ...answerFunc) *client.Client {
-	directory := clustertest.Initialize(t, len(answers), "")
+	handlers := make([]http.Handler, len(answers))
 	for index, answer := range answers {
-		if answer == nil {
-			continue
+		if answer != nil {
+			handlers[index] = connect.NewUnaryHandler(fenmarkv1connect.SupervisorServicePlaceTagProcedure,
+				func(ctx context.Context, call *connect.Request[fenmarkv1.PlaceTagRequest]) (*connect.Response[fenmarkv1.WriteResponse], error) {
+					return connect.NewResponse(&fenmarkv1.WriteResponse{Id: uint64(index)}), answer(ctx, call.Header().Get(client.IdempotencyKeyHeader))
+				})
 		}
-		replica := clustertest.Load(t, directory, index)
-		listener, err := net.Listen("tcp", replica.GetListenEndpoints().API)
-		clustertest.Check(t, err)
-		handler := connect.NewUnaryHandler(fenmarkv1connect.SupervisorServicePlaceTagProcedure,
-			func(ctx context.Context, call *connect.Request[fenmarkv1.PlaceTagRequest]) (*connect.Response[fenmarkv1.WriteResponse], error) {
-				return connect.NewResponse(&fenmarkv1.WriteResponse{Id: uint64(index)}), answer(ctx, call.Header().Get(client.IdempotencyKeyHeader))
-			})
-		server := &httptest.Server{
-			Listener: listener, Config: &http.Server{Handler: handler}, EnableHTTP2: true,
-			TLS: &tls.Config{Certificates: []tls.Certificate{*replica.Identity()}},
-		}
-		server.StartTLS()
-		t.Cleanup(server.Close)
 	}
-	c, err := client.Open(directory.ProfilePath(cluster.AdminName))
-	clustertest.Check(t, err)
-	t.Cleanup(c.Close)
-	return c
+	return startHandlers(t, handlers...)
 }
 
 func buildRefusal(code connect.Code, refusal *fenmarkv1.Refusal) error {
