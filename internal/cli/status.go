@@ -28,7 +28,9 @@ func init() { register("status", "Show each replica of a running cluster.", &sta
 
 type statusCommand struct {
 	remoteFlags
-	Wait string `enum:"none,leader,replicas,ready" default:"none" help:"First wait, up to --timeout, for a serving leader (leader), for every replica to serve (replicas), or for that and every controller too (ready)."`
+	Wait string `enum:"none,leader,replicas,ready" default:"none" help:"First wait, up to --timeout, for a serving leader (leader), for every replica to serve and to hold the whole history (replicas), or for every controller too (ready)."`
+	// historyVersion is the log's version when every replica first served.
+	historyVersion uint64
 }
 
 // replicaResult is one replica's answer to a call that went to all.
@@ -90,8 +92,40 @@ func (c *statusCommand) checkStatuses(results []statusResult) error {
 		return fmt.Errorf("replica %d is not serving", notServing)
 	case c.Wait == "ready" && !results[leader].response.Ready:
 		return errors.New("some controller is silent or lacks its grant")
+	case c.Wait == "replicas" || c.Wait == "ready":
+		c.historyVersion = cmp.Or(c.historyVersion, results[leader].response.Version)
+		return c.checkHistories(results)
 	}
 	return nil
+}
+
+// checkHistories fails while a replica lacks events that it will derive or copy. Until then, replacing another may erase their last copy.
+func (c *statusCommand) checkHistories(results []statusResult) error {
+	for index, result := range results {
+		switch status := result.response; {
+		case status.HistoryProblem != "" && c.Wait == "ready": // Restoration does not need the history.
+		case status.HistoryProblem != "":
+			return fmt.Errorf("replica %d cannot write its history: %s", index, status.HistoryProblem)
+		case status.HistoryVersion < c.historyVersion:
+			return fmt.Errorf("the history of replica %d ends at version %d, expected %d", index, status.HistoryVersion, c.historyVersion)
+		}
+	}
+	for index, result := range results {
+		for _, gap := range result.response.HistoryGaps {
+			if result.response.HistoryProblem == "" && slices.ContainsFunc(results, func(peer statusResult) bool { return holdsPartOf(peer.response, gap) }) {
+				return fmt.Errorf("replica %d is still copying versions %d to %d of the history", index, gap.FirstVersion, gap.LastVersion)
+			}
+		}
+	}
+	return nil
+}
+
+// holdsPartOf reports whether the history of a replica has any entry of gap.
+func holdsPartOf(status *fenmarkv1.GetStatusResponse, gap *fenmarkv1.HistoryGap) bool {
+	last := min(gap.LastVersion, status.HistoryVersion)
+	return gap.FirstVersion <= last && !slices.ContainsFunc(status.HistoryGaps, func(own *fenmarkv1.HistoryGap) bool {
+		return own.FirstVersion <= gap.FirstVersion && own.LastVersion >= last
+	})
 }
 
 func (c *statusCommand) printStatuses(console *Console, api *client.Client, results []statusResult) error {
@@ -149,5 +183,9 @@ func describeProblems(status *fenmarkv1.GetStatusResponse) string {
 	if int(status.Replica) >= len(status.Replicas) {
 		return "not reported"
 	}
-	return cmp.Or(strings.Join(status.Replicas[status.Replica].Problems, "; "), "none")
+	problems := slices.Clone(status.Replicas[status.Replica].Problems)
+	if status.HistoryProblem != "" {
+		problems = append(problems, "its history is not written: "+status.HistoryProblem)
+	}
+	return cmp.Or(strings.Join(problems, "; "), "none")
 }

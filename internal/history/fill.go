@@ -107,6 +107,7 @@ func (f *filler) storeReply(from int, reply fillMessage) error {
 	if err := f.Store.appendBatches(batch); err != nil {
 		return err
 	}
+	f.RequestSync() // No restart derives these events again, and the peer may be about to lose its copy.
 	f.Counters.Add("history_events_filled", int64(len(batch.Events)))
 	for _, gap := range f.ListRetainedGaps() {
 		if gap.FirstVersion == reply.Through+1 {

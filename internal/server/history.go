@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/server/peernet"
@@ -46,4 +47,14 @@ func (s *Server) takeHistoryMessage(message peernet.Message) bool {
 		s.recorder.HandlePeerMessage(message.From, data)
 	}
 	return isHistory
+}
+
+// addHistoryStatus sets the fields of status that describe the history.
+func (s *Server) addHistoryStatus(status *fenmarkv1.GetStatusResponse) {
+	// The version is read first: a gap is stored together with the version that passes it.
+	status.HistoryVersion = s.recorder.Store.GetLastVersion()
+	status.HistoryGaps = s.recorder.ListRetainedGaps()
+	if problem := s.recorder.Store.GetProblem(); problem != nil {
+		status.HistoryProblem = problem.Error()
+	}
 }

@@ -115,6 +115,7 @@ func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func
 		}
 		if status, ok := response.Message.(*fenmarkv1.GetStatusResponse); ok {
 			s.addRuntimeCounters(status)
+			s.addHistoryStatus(status)
 		}
 		return response.Message, nil
 	case <-ctx.Done():
