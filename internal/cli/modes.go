@@ -21,19 +21,28 @@ func init() {
 type modeCommand struct {
 	writeFlags
 	Mode       *string `arg:"" optional:"" enum:"automatic,advisory,supply-only,disabled" help:"One of ${enum}. Without it, the modes are shown."`
-	Feeder     string  `xor:"scope" placeholder:"ID" help:"Set this feeder's mode instead of the system's."`
-	Substation string  `xor:"scope" placeholder:"ID" help:"Set this substation's mode instead of the system's."`
+	Feeder     *string `xor:"scope" placeholder:"ID" help:"Set this feeder's mode instead of the system's."`
+	Substation *string `xor:"scope" placeholder:"ID" help:"Set this substation's mode instead of the system's."`
 }
 
 func (c *modeCommand) Run(ctx context.Context, console *Console) error {
 	if c.Mode == nil {
-		if c.Feeder+c.Substation != "" {
+		if c.Feeder != nil || c.Substation != nil {
 			return usageError("--feeder and --substation need a mode to set; without them, all modes are shown")
 		}
 		return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.GetSettingsRequest{}, printModes)
 	}
 	mode := enumname.ParseKeyword[fenmarkv1.Mode](fenmarkv1.Mode_value, "MODE", *c.Mode)
-	return c.runWrite(ctx, console, &fenmarkv1.SetModeRequest{Options: c.buildOptions(), Mode: mode, Feeder: c.Feeder, Substation: c.Substation})
+	request := &fenmarkv1.SetModeRequest{Options: c.buildOptions(), Mode: mode}
+	if c.Feeder != nil {
+		request.Feeder = *c.Feeder
+	} else if c.Substation != nil {
+		request.Substation = *c.Substation
+	}
+	if (c.Feeder != nil || c.Substation != nil) && request.Feeder+request.Substation == "" {
+		return usageError("--feeder or --substation is empty; expected an id, or neither flag to set the mode of the whole system")
+	}
+	return c.runWrite(ctx, console, request)
 }
 
 func printModes(table io.Writer, settings *fenmarkv1.GetSettingsResponse) {

@@ -31,6 +31,9 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 			for _, tie := range segment.RejectedTies {
 				printRow(table, "", "", "", "", "", "", tie)
 			}
+			if segment.Unknown {
+				printRow(table, "", "", "", "", "", "", "warning: no controller reports its voltage, so it is only last known to be dead")
+			}
 			if segment.Held && segment.Cause != "held" {
 				printRow(table, "", "", "", "", "", "", "it is also held")
 			}

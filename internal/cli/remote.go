@@ -113,22 +113,12 @@ func (f *writeFlags) buildOptions() *fenmarkv1.WriteOptions {
 	return &fenmarkv1.WriteOptions{IdempotencyKey: f.IdempotencyKey, DryRun: f.DryRun, Reason: f.Reason}
 }
 
-// sendWrite returns the response to a write, with the effects that a dry run gave just before it.
 func sendWrite(ctx context.Context, c *client.Client, request supervisor.WriteRequest) (*fenmarkv1.WriteResponse, error) {
-	dryRun := proto.CloneOf(request)
-	dryRun.GetOptions().DryRun = true
-	message, err := c.Call(ctx, dryRun)
-	checked, _ := message.(*fenmarkv1.WriteResponse)
-	// The dry run of a write that has already committed may be refused, while its repeat is not.
-	if request.GetOptions().DryRun || err != nil && client.GetRefusal(err) == nil {
-		return checked, err
-	}
-	if message, err = c.Call(ctx, request); err != nil {
+	message, err := c.Call(ctx, request)
+	if err != nil {
 		return nil, err
 	}
-	response := message.(*fenmarkv1.WriteResponse)
-	response.Effects = checked.GetEffects()
-	return response, nil
+	return message.(*fenmarkv1.WriteResponse), nil
 }
 
 func (f *writeFlags) runWrite(ctx context.Context, console *Console, request supervisor.WriteRequest) error {
@@ -138,7 +128,7 @@ func (f *writeFlags) runWrite(ctx context.Context, console *Console, request sup
 		case err != nil:
 			return err
 		case f.DryRun:
-			return f.printOutcome(console, response, "dry run: the write would be accepted")
+			return f.printOutcome(console, response, "dry run: the write would be accepted. Nothing has changed, and its effect is a prediction")
 		case response.Id != 0:
 			return f.printOutcome(console, response, fmt.Sprintf("committed at version %d with id %d", response.Version, response.Id))
 		}
@@ -147,13 +137,9 @@ func (f *writeFlags) runWrite(ctx context.Context, console *Console, request sup
 }
 
 func (f *writeFlags) printOutcome(console *Console, response *fenmarkv1.WriteResponse, outcome string) error {
-	effects := response.Effects
-	if !f.DryRun {
-		response.Effects = nil // The JSON is the API's own response.
-	}
 	return f.printResponse(console, response, func(output io.Writer) {
 		fmt.Fprintln(output, outcome)
-		printEffects(output, effects)
+		printEffects(output, response.Effects)
 		for _, bus := range response.UnclearedBuses {
 			printRow(output, fmt.Sprintf("warning: the report may not clear %s, where a fault could be newer than the report. Have the crew check it, and report again.", bus))
 		}

@@ -9,9 +9,14 @@ import (
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 )
 
-const tagPollInterval = 100 * time.Millisecond
+const (
+	tagPollInterval = 100 * time.Millisecond
+	// voltageTimeout bounds the wait for a reading of the voltage that follows a tag's confirmation.
+	voltageTimeout = 5 * time.Second
+)
 
 func init() {
 	register("tags", "List, place or release a running cluster's safety tags.", &tagsCommand{})
@@ -32,7 +37,9 @@ func (c *listTagsCommand) Run(ctx context.Context, console *Console) error {
 			printRow(table, tag.Id, tag.Bus, tag.Switch, tag.Confirmed, formatTime(tag.PlacedUnixMs), tag.Holder, tag.Reason)
 		}
 		for _, tag := range response.Tags {
-			if tag.Live {
+			if tag.SupplyUnknown {
+				printRow(table, fmt.Sprintf("warning: the voltage of segment %s under tag %d is unknown; treat it as live", tag.Segment, tag.Id))
+			} else if tag.Live {
 				printRow(table, fmt.Sprintf("warning: segment %s is LIVE under tag %d", tag.Segment, tag.Id))
 			}
 		}
@@ -55,30 +62,42 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		if err := waitUntilConfirmed(ctx, api, placed.Id); err != nil {
+		tag, err := waitForTag(ctx, api, placed.Id, (*fenmarkv1.Tag).GetConfirmed)
+		if err != nil {
 			return fmt.Errorf("tag %d is placed but NOT confirmed, so it protects nobody yet; see `fenmark tags list`: %w", placed.Id, err)
 		}
+		if tag.SupplyUnknown {
+			voltageContext, cancel := context.WithTimeout(ctx, voltageTimeout)
+			defer cancel()
+			if observed, err := waitForTag(voltageContext, api, placed.Id, func(tag *fenmarkv1.Tag) bool { return tag.Confirmed && !tag.SupplyUnknown }); err == nil {
+				tag = observed
+			} else if voltageContext.Err() == nil {
+				return err
+			}
+		}
+		placed.Effects = advice.DescribeProtection(tag) // The write's own effects predate the confirmation.
 		return c.printOutcome(console, placed, fmt.Sprintf("tag %d is confirmed", placed.Id))
 	})
 }
 
-func waitUntilConfirmed(ctx context.Context, api *client.Client, id uint64) error {
+// waitForTag returns the tag with that id once isReady holds for it.
+func waitForTag(ctx context.Context, api *client.Client, id uint64, isReady func(*fenmarkv1.Tag) bool) (*fenmarkv1.Tag, error) {
 	for {
 		response, err := api.ListTags(ctx, &fenmarkv1.ListTagsRequest{})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		index := slices.IndexFunc(response.Tags, func(tag *fenmarkv1.Tag) bool { return tag.Id == id })
 		if index < 0 {
-			return fmt.Errorf("tag %d has been released", id)
+			return nil, fmt.Errorf("tag %d has been released", id)
 		}
-		if response.Tags[index].Confirmed {
-			return nil
+		if isReady(response.Tags[index]) {
+			return response.Tags[index], nil
 		}
 		select {
 		case <-time.After(tagPollInterval):
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }

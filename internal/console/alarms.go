@@ -59,6 +59,12 @@ func (s surveyor) addDangerAlarms() {
 			Id: "live/" + id, Priority: high, Danger: true, Kind: "tagged_live", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
 		})
 	}
+	for _, danger := range s.advisor.ListUnobservedTagged() {
+		id := s.model.SegmentID(danger.Segment)
+		s.addAlarm(s.model.Segments[danger.Segment].Feeder, &fenmarkv1.Alarm{
+			Id: "unknown/" + id, Priority: high, Kind: "tagged_unknown", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
+		})
+	}
 	for _, danger := range s.advisor.ListParallels() {
 		tie := &s.model.Switches[danger.Switch]
 		s.addAlarm(tie.Feeder, &fenmarkv1.Alarm{

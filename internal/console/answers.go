@@ -25,22 +25,27 @@ const (
 type leaderQuery struct {
 	segment, loggedDetail string
 	deadSinceMS           int64
+	needsAdmission        bool
 }
 
 func buildLeaderQuery(current *state.State, segment grid.SegmentIndex, logged advice.Reason) leaderQuery {
-	return leaderQuery{current.Model.SegmentID(segment), logged.Detail, current.Segment(segment).DeadSinceWallMs}
+	return leaderQuery{current.Model.SegmentID(segment), logged.Detail, current.Segment(segment).DeadSinceWallMs, logged.NeedsAdmission}
 }
 
 type leaderAnswer struct {
 	reason     plan.Reason
+	nextAction *fenmarkv1.NextAction
 	answeredAt time.Time
 }
+
+// maxAnswerAge is how long the leader's admission of a close by hand is passed on.
+const maxAnswerAge = 5 * time.Second
 
 // leaderAnswers holds the causes that only the leader knows, such as a limit that binds.
 type leaderAnswers map[leaderQuery]leaderAnswer
 
 func (answers leaderAnswers) getDueTime(q leaderQuery) time.Time {
-	if q.loggedDetail != "" {
+	if q.loggedDetail != "" && !q.needsAdmission {
 		return answers[q].answeredAt.Add(recheckDelay)
 	}
 	return answers[q].answeredAt
@@ -82,7 +87,7 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 	response, err := s.host.ListOutages(ctx, int(cluster.Leader), request)
 	for _, segment := range response.GetSegments() {
 		if index := slices.Index(request.Buses, segment.Id); index >= 0 {
-			answers[due[index]] = leaderAnswer{plan.Reason{Cause: segment.Cause, Detail: segment.Detail}, now}
+			answers[due[index]] = leaderAnswer{plan.Reason{Cause: segment.Cause, Detail: segment.Detail}, segment.NextAction, now}
 		}
 	}
 	return answers, err

@@ -57,6 +57,10 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	if err != nil {
 		return nil, err
 	}
+	// The tags are read before the voltages, so that a segment is called dead only after its tag's confirmation.
+	var tags []*statepb.Tag
+	var tagModel *grid.Model
+	s.recorder.ReadState(func(current *state.State) { tags, tagModel = current.Tags(), current.Model })
 	var response *fenmarkv1.GetFeederResponse
 	var refusal *fenmarkv1.Refusal
 	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { response, refusal = core.DescribeFeeder(now, id) }); err != nil {
@@ -65,7 +69,16 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	if refusal != nil {
 		return nil, s.host.ConvertRefusal(refusal)
 	}
-	s.recorder.ReadState(func(current *state.State) { addTagsAndFinishedPlans(current, response) })
+	s.recorder.ReadState(func(current *state.State) {
+		if current.Model != tagModel {
+			err = s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "the network model has just changed")
+			return
+		}
+		addTagsAndFinishedPlans(current, tags, response)
+	})
+	if err != nil {
+		return nil, err
+	}
 	response.Summary = findSummary(current.feeders, current.model.FeederByID[id], id)
 	for _, alarm := range current.alarms {
 		if alarm.Feeder == id || alarm.Feeder == "" && alarm.Substation == response.Substation && response.Summary.SilentCount > 0 {
@@ -76,21 +89,25 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 }
 
 // addTagsAndFinishedPlans does the part of a feeder's detail that needs a scan, off the event loop.
-func addTagsAndFinishedPlans(current *state.State, response *fenmarkv1.GetFeederResponse) {
+func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, response *fenmarkv1.GetFeederResponse) {
 	model := current.Model
-	switches, segments := map[int32]bool{}, map[string]bool{}
+	switches, segments := map[int32]bool{}, map[string]*fenmarkv1.SegmentDetail{}
 	for _, detail := range response.Switches {
 		if sw, ok := model.SwitchByID[detail.State.Id]; ok {
 			switches[int32(sw)] = true
 		}
 	}
 	for _, detail := range response.Segments {
-		segments[detail.Id] = true
+		segments[detail.Id] = detail
+	}
+	isProvedDead := func(segment grid.SegmentIndex) bool {
+		detail := segments[model.SegmentID(segment)]
+		return detail.Tagged && detail.Dead && !detail.Unknown
 	}
 	getAdvisor := sync.OnceValue(func() *advice.Advisor { return newLinkSurvey(model).newAdvisor(current) })
-	for _, tag := range current.Tags() {
-		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] {
-			response.Tags = append(response.Tags, supervisor.DescribeTag(model, getAdvisor(), tag))
+	for _, tag := range tags {
+		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] != nil {
+			response.Tags = append(response.Tags, supervisor.DescribeTag(model, getAdvisor(), tag, isProvedDead))
 		}
 	}
 	limit := len(response.Plans) + maxFinishedPlans

@@ -93,6 +93,9 @@ func (s surveyor) groupDeadSegments() (rows []*outageRow) {
 		reason := s.advisor.ExplainSegment(segment)
 		if answer, ok := s.answers[buildLeaderQuery(s.current, segment, reason)]; ok {
 			reason = s.advisor.CompleteReason(segment, reason, answer.reason)
+			if reason.NeedsAdmission && s.takenAt.Sub(answer.answeredAt) < maxAnswerAge {
+				reason.NextAction = answer.nextAction
+			}
 		}
 		key := rowKey{s.model.Segments[segment].Feeder, s.current.Segment(segment).Incident, reason.Detail}
 		row := healthyRows[key]
@@ -139,6 +142,11 @@ func (s surveyor) describeOutage(alarm *fenmarkv1.Alarm, row *outageRow, isRecen
 	reason := row.reason
 	alarm.Id, alarm.Cause = "outage/"+alarm.Segment, reason.Cause
 	alarm.Text = fmt.Sprintf("No supply in %s: %s", s.advisor.NameSegments(row.segments), cmp.Or(reason.Detail, "the cause is not yet known"))
+	if slices.ContainsFunc(row.segments, func(segment grid.SegmentIndex) bool {
+		return !s.advisor.IsObserved(segment, func(sw grid.SwitchIndex) bool { return !s.links.isSilent(sw) })
+	}) {
+		alarm.Text += ". That is the last known state: no controller reports the voltage"
+	}
 	alarm.NextAction = cmp.Or(reason.NextAction, advice.Advise("Wait a few seconds."))
 	switch cause := reason.Cause; {
 	case cause == advice.CauseApproval:

@@ -49,7 +49,7 @@ interface SwitchDetail {
 interface FeederLoading { feeder: string; presentKva: number; reservedKva: number; limitKva: number }
 interface Plan { id: string; state: string; purpose: string; steps: Step[]; version: string; createdUnixMs: string; restores: { feeder: string; customers: number }[] }
 interface Step { switch: string; position: Position; state: string; underLoad: boolean; failure: string }
-interface Tag { id: string; bus: string; switch: string; holder: string; reason: string; placedUnixMs: string; confirmed: boolean; segment: string; feeder: string; live: boolean }
+interface Tag { id: string; bus: string; switch: string; holder: string; reason: string; placedUnixMs: string; confirmed: boolean; segment: string; feeder: string; live: boolean; supplyUnknown: boolean }
 interface Health {
   cluster: ClusterView; version: string; controllerCount: number; silentCount: number; collectors: Collector[];
   problems: SwitchProblem[]; problemCount: number; historyGaps: HistoryGap[];
@@ -58,7 +58,7 @@ interface Collector { substation: string; controllerCount: number; silentCount: 
 interface SwitchProblem { switch: string; feeder: string; silentS: number; stuck: boolean; local: boolean; indicatorBad: boolean }
 interface Match { kind: string; id: string; substation: string; feeder: string; segment: string }
 interface HistoryEvent { version: string; sequence: number; action: string; unixMs: string; kind: string; text: string; incident: string; feeder: string; request: string; reason: string }
-interface HistoryGap { firstVersion: string; lastVersion: string; fromUnixMs: string; toUnixMs: string }
+interface HistoryGap { firstVersion: string; lastVersion: string; fromUnixMs: string; toUnixMs: string; openEnded: boolean }
 interface EventPage { events: HistoryEvent[]; nextBeforeVersion: string; csv: string; gaps: HistoryGap[] }
 interface StormReport {
   document: string; incidentCount: number; peakCustomersOut: number; customerMinutes: number; customerMinutesAvoided: number;

@@ -5,7 +5,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 )
 
-// predictEffects describes a request that has passed its check, before it is carried out.
+// predictEffects describes a request that has passed its check. A write that is no dry run is carried out on the same state.
 func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	model := w.draft.Model
 	switch r := request.(type) {
@@ -13,20 +13,38 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 		if r.GetBus() != "" {
 			return w.advisor.PredictTag(model.GetSegmentOfBus(r.GetBus()))
 		}
+		return w.advisor.PredictSwitchTag(model.SwitchByID[r.GetSwitch()])
 	case *fenmarkv1.ReleaseTagRequest:
 		return w.advisor.PredictRelease(w.draft.Tag(r.GetId()))
 	case *fenmarkv1.ReportRepairRequest:
 		segments, _ := w.findRepaired(r)
-		return w.advisor.PredictRepair(segments...)
+		return w.advisor.PredictRepair(r.GetReturnToNormal(), segments...)
 	case *fenmarkv1.ReleaseHoldRequest:
 		return w.advisor.PredictHoldRelease(model.GetSegmentOfBus(r.GetBus()))
 	case *fenmarkv1.OperateSwitchRequest:
 		return w.advisor.PredictMove(model.SwitchByID[r.GetSwitch()], r.GetPosition() == fenmarkv1.Position_POSITION_CLOSED)
 	case *fenmarkv1.DecidePlanRequest:
+		active := w.draft.ActivePlan(r.GetId())
 		if r.GetDecision() == fenmarkv1.DecidePlanRequest_DECISION_APPROVE {
-			return w.advisor.PredictApproval(w.draft.ActivePlan(r.GetId()))
+			return w.advisor.PredictApproval(active)
 		}
-		return w.advisor.PredictCancellation(w.draft.ActivePlan(r.GetId()))
+		return w.advisor.PredictCancellation(active, w.leader.ListHeldByAbort(active))
+	case *fenmarkv1.MarkSwitchRequest:
+		sw, mark := model.SwitchByID[r.GetSwitch()], r.GetMark()
+		if mark == fenmarkv1.MarkSwitchRequest_MARK_OPEN || mark == fenmarkv1.MarkSwitchRequest_MARK_CLOSED {
+			return w.advisor.PredictMark(sw, mark == fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+		}
+		return w.advisor.PredictCondition(sw, mark)
+	case *fenmarkv1.ProbeSegmentRequest:
+		return w.advisor.PredictProbe(model.GetSegmentOfBus(r.GetBus()))
+	case *fenmarkv1.ReturnToNormalRequest:
+		return w.advisor.PredictReturn(model.FeederByID[r.GetFeeder()])
+	case *fenmarkv1.SetModeRequest:
+		return w.advisor.PredictMode(r)
+	case *fenmarkv1.SetClosingStoppedRequest:
+		return advice.PredictClosingStop(r.GetStopped())
+	case *fenmarkv1.SetForecastRequest:
+		return advice.PredictForecast(r)
 	}
 	return nil
 }

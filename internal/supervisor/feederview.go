@@ -55,6 +55,9 @@ func (s *Supervisor) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.Ge
 		}
 	}
 	advisor, feeders := s.newAdvisor(now, committed), []grid.FeederIndex{index}
+	if s.Leader != nil {
+		advisor.CheckClose = s.Leader.CheckManualClose
+	}
 	for _, segment := range segments {
 		supplier := s.findSupplier(segment)
 		if supplier != grid.None {
@@ -100,7 +103,7 @@ func (s *Supervisor) findSupplier(segment grid.SegmentIndex) grid.FeederIndex {
 }
 
 func (s *Supervisor) isProved(now time.Duration, sw grid.SwitchIndex) bool {
-	return now-s.Links.Link(sw).SampledAfter < maxPositionAge
+	return s.isFresh(now, s.Links.Link(sw).SampledAfter)
 }
 
 func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor, index grid.SegmentIndex) *fenmarkv1.SegmentDetail {
@@ -109,8 +112,10 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	described := &fenmarkv1.SegmentDetail{
 		Id: model.SegmentID(index), Feeder: GetFeederID(model, segment.Feeder), Customers: int32(segment.Customers), Kw: segment.KW,
 		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held, Incident: record.Incident,
-		Tagged:  s.Committed.IsSegmentTagged(index),
-		Unknown: !advisor.IsObserved(index, func(sw grid.SwitchIndex) bool { return s.isProved(now, sw) }),
+		Tagged: s.Committed.IsSegmentTagged(index), Unknown: s.isUnobserved(now, advisor, index),
+	}
+	if described.Tagged && record.Dead {
+		described.Unknown = !s.isProvedDead(now, advisor, index)
 	}
 	if record.Dead {
 		reason := s.explainSegment(advisor, index)

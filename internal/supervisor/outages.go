@@ -14,6 +14,13 @@ func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice
 	return advice.New(current, s.tools[0].Walker, func(sw grid.SwitchIndex) bool { return s.isSilent(now, sw) })
 }
 
+// newLeaderAdvisor returns the Advisor of the leader's whole log.
+func (s *Supervisor) newLeaderAdvisor(now time.Duration) *advice.Advisor {
+	advisor := s.newAdvisor(now, s.Leader.Draft())
+	advisor.CheckClose = s.Leader.CheckManualClose
+	return advisor
+}
+
 // isSilent reports that operators are shown the controller of sw as silent.
 func (s *Supervisor) isSilent(now time.Duration, sw grid.SwitchIndex) bool {
 	uplinkAge, downlinkAge := s.GetLinkAges(now, sw)
@@ -36,12 +43,12 @@ func (s *Supervisor) ListOutages(now time.Duration, request *fenmarkv1.ListOutag
 	if refusal != nil {
 		return nil, refusal
 	}
-	advisor, response := s.newAdvisor(now, draft), &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
+	advisor, response := s.newLeaderAdvisor(now), &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
 	for _, index := range segments {
 		segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(advisor, index)
 		response.Segments = append(response.Segments, &fenmarkv1.DeadSegment{
 			Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
-			DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident, Held: record.Held,
+			DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident, Held: record.Held, Unknown: s.isUnobserved(now, advisor, index),
 			Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction,
 		})
 	}

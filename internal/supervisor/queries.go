@@ -36,13 +36,18 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
 	sampledAfter := s.dateLoggedPosition(now, record, link)
-	if now-sampledAfter < maxPositionAge-s.config.Settings.SenseTime && sampledAfter >= s.ClockCheckedSince || planted.IsActive(planted.StaleRead) {
+	if s.isFresh(now, sampledAfter) || planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}
 	if record.Pending != nil {
 		described.CommandedPosition = toPosition(record.Pending.Close)
 	}
 	return described
+}
+
+// isFresh reports that what a switch sensed after the local time sampledAfter was true within the last 5 s.
+func (s *Supervisor) isFresh(now, sampledAfter time.Duration) bool {
+	return now-sampledAfter < maxPositionAge-s.config.Settings.SenseTime && sampledAfter >= s.ClockCheckedSince
 }
 
 // dateLoggedPosition returns a time after which the switch sensed the position in record, or state.Never.
@@ -133,18 +138,28 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 func (s *Supervisor) ListTags(now time.Duration) *fenmarkv1.ListTagsResponse {
 	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
 	advisor := s.newAdvisor(now, s.Committed)
+	provedDead := map[grid.SegmentIndex]bool{}
+	isProvedDead := func(segment grid.SegmentIndex) bool {
+		if _, isKnown := provedDead[segment]; !isKnown {
+			provedDead[segment] = s.isProvedDead(now, advisor, segment)
+		}
+		return provedDead[segment]
+	}
 	for _, tag := range s.Committed.Tags() {
-		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, advisor, tag))
+		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, advisor, tag, isProvedDead))
 	}
 	return response
 }
 
 // DescribeTag converts a logged tag for the API.
-func DescribeTag(model *grid.Model, advisor *advice.Advisor, tag *statepb.Tag) *fenmarkv1.Tag {
+func DescribeTag(model *grid.Model, advisor *advice.Advisor, tag *statepb.Tag, isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {
 	described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
 	if tag.Bus != grid.None {
 		segment := model.Buses[tag.Bus].Segment
 		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), advisor.MayBeLive(segment)
+		if !described.Live && !isProvedDead(segment) {
+			described.Live, described.SupplyUnknown = true, true
+		}
 		described.Feeder = GetFeederID(model, model.Segments[segment].Feeder)
 	} else {
 		described.Switch, described.Feeder = model.Switches[tag.Switch].ID, GetFeederID(model, model.Switches[tag.Switch].Feeder)

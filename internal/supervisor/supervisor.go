@@ -57,6 +57,8 @@ type Supervisor struct {
 	proposedModel migrate.Version
 	// lastChangeIndex is the index of the last entry with records, or 0 if a snapshot hides it.
 	lastChangeIndex uint64
+	// confirmedAt holds, for a tagged segment, a local time at or after the last confirmation of a tag on it.
+	confirmedAt map[grid.SegmentIndex]time.Duration
 	// Committed is replaced when a snapshot is installed, and Links too when the model changes.
 	Committed *state.State
 	Links     *telemetry.Table
@@ -73,7 +75,8 @@ func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
 		config: config, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
-		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
+		confirmedAt: map[grid.SegmentIndex]time.Duration{},
+		Committed:   state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
 }
 
@@ -98,6 +101,7 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 	if err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", index, err)
 	}
+	s.dateConfirmations(now, entry)
 	if s.Leader != nil {
 		s.Leader.HandleCommit(entry)
 	}
@@ -124,6 +128,7 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 	if err != nil {
 		return fmt.Errorf("snapshot %d: %w", index, err)
 	}
+	s.dateConfirmations(now, snapshot)
 	return nil
 }
 

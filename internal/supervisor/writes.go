@@ -82,7 +82,7 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 	if earlier := s.Leader.Draft().FindReceipt(caller.Name, receipt.IdempotencyKey); earlier != nil && !options.GetDryRun() {
 		return answerRepeat(earlier, receipt)
 	}
-	w := writer{s.Leader, s.Leader.Draft(), s.newAdvisor(now, s.Leader.Draft()), caller, receipt, write.repair}
+	w := writer{s.Leader, s.Leader.Draft(), s.newLeaderAdvisor(now), caller, receipt, write.repair}
 	perform, refusal := w.check(request)
 	if refusal != nil {
 		return nil, refusal
@@ -95,13 +95,20 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 		write.repair, write.leader = s.Leader.ReceiveRepair(segments), s.Leader
 		return s.TryWrite(now, write)
 	}
+	for _, effect := range w.predictEffects(request) {
+		receipt.Effects = append(receipt.Effects, &statepb.Effect{Text: effect.Text, Warning: effect.Warning})
+	}
 	receipt.Id, receipt.Version = perform(), s.Leader.Draft().Version
 	s.Leader.RecordReceipt(receipt)
 	return buildResponse(receipt), nil
 }
 
 func buildResponse(receipt *statepb.Receipt) *fenmarkv1.WriteResponse {
-	return &fenmarkv1.WriteResponse{Version: receipt.Version, Id: receipt.Id, Cancelled: receipt.Action == cancelWriteAction, UnclearedBuses: receipt.UnclearedBuses}
+	response := &fenmarkv1.WriteResponse{Version: receipt.Version, Id: receipt.Id, Cancelled: receipt.Action == cancelWriteAction, UnclearedBuses: receipt.UnclearedBuses}
+	for _, effect := range receipt.Effects {
+		response.Effects = append(response.Effects, &fenmarkv1.Effect{Text: effect.Text, Warning: effect.Warning})
+	}
+	return response
 }
 
 // answerRepeat answers a write whose caller and idempotency key are those of an earlier one.

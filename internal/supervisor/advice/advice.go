@@ -31,6 +31,8 @@ type Advisor struct {
 	model    *grid.Model
 	walker   *topology.Walker
 	isSilent func(grid.SwitchIndex) bool
+	// CheckClose is the admission check for a close by hand. It is nil except at the leader.
+	CheckClose func(grid.SwitchIndex) error
 
 	// These caches keep the cost of explaining every dead segment linear.
 	restoringPlans map[grid.SegmentIndex]*statepb.Plan
@@ -61,6 +63,8 @@ type Reason struct {
 	Faults []grid.SegmentIndex
 	// NeedsLeader means that the leader may know a cause that the log does not show. See CompleteReason.
 	NeedsLeader bool
+	// NeedsAdmission means that only the leader's NextAction can advise the close by hand that the log allows.
+	NeedsAdmission bool
 }
 
 // Advise returns a next action that no write carries out.
@@ -120,6 +124,24 @@ func NameCustomers(counts []*fenmarkv1.FeederCustomers) string {
 // findZone returns segments and all that closed switches with no controller join to them.
 func (a *Advisor) findZone(segments ...grid.SegmentIndex) []grid.SegmentIndex {
 	return a.walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !a.model.Switches[sw].Remote && a.current.IsClosed(sw) }, segments...).Segments
+}
+
+// Sensor is one side of a switch with a controller.
+type Sensor struct {
+	Switch grid.SwitchIndex
+	Side   grid.Side
+}
+
+// ListSensors returns the sensors of the voltage of segment.
+func (a *Advisor) ListSensors(segment grid.SegmentIndex) (sensors []Sensor) {
+	for _, member := range a.findZone(segment) {
+		for _, sw := range a.model.Segments[member].Switches {
+			if device := &a.model.Switches[sw]; device.Remote {
+				sensors = append(sensors, Sensor{sw, device.SideOf(member)})
+			}
+		}
+	}
+	return sensors
 }
 
 // IsObserved reports whether isReporting holds for some controller that senses the voltage of segment.

@@ -61,6 +61,8 @@ var leaderAdvice = map[string]string{
 	CauseRestoring:         "Wait a few seconds.",
 	CauseLocating:          "Wait a few seconds, then check the radio.",
 	plan.CauseLimit:        "Repair the fault, or lower the forecast if load will stay below it.",
+	plan.CauseInseparable:  "Repair the fault, or have the switches between it and the fault opened.",
+	plan.CauseNoPath:       "Repair the fault, or restore the dead segments around it.",
 	"failed_line_test":     "Have a crew patrol the tested segments, then report each one repaired.",
 	"unreported_line_test": "Restore the radio, or have a crew patrol the segment and report it repaired.",
 	"fault_zone":           "Have a crew patrol the zone, then report each of its segments repaired.",

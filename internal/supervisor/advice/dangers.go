@@ -2,6 +2,7 @@ package advice
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -21,6 +22,11 @@ type Danger struct {
 // A crew is told that a segment is dead only if its voltage and the positions agree on that.
 func (a *Advisor) MayBeLive(segment grid.SegmentIndex) bool {
 	return !a.current.IsDead(segment) || a.walker.FindSupplyPath(a.current.IsClosed, segment) != nil
+}
+
+// MayGainSupply reports a segment that switches which are closed or in doubt join to a source.
+func (a *Advisor) MayGainSupply(segment grid.SegmentIndex) bool {
+	return a.walker.FindSupplyPath(a.current.MayBeClosed, segment) != nil
 }
 
 // describeLiveness returns the predicate for a segment for which MayBeLive holds.
@@ -50,17 +56,30 @@ func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 	return dangers
 }
 
-// adviseOpen returns the open of the first of switches that takes a command, or else the field action for the first.
+// ListUnobservedTagged returns the tagged segments that are logged as dead, and whose controllers are all silent.
+func (a *Advisor) ListUnobservedTagged() (dangers []Danger) {
+	a.indexTags()
+	for _, segment := range slices.Sorted(maps.Keys(a.segmentTags)) {
+		if !a.IsObserved(segment, a.isReporting) && !a.MayBeLive(segment) && len(a.ListSensors(segment)) > 0 {
+			text := fmt.Sprintf("No controller reports the voltage of segment %s, which is under %s", a.model.SegmentID(segment), nameTags(a.segmentTags[segment]))
+			dangers = append(dangers, Danger{segment, grid.None, text, Advise("Tell the crew to treat it as live until they have tested it. Restore the radio.")})
+		}
+	}
+	return dangers
+}
+
+// adviseOpen returns the open of the first of switches that takes a command, or else the field action for the first with no tag.
 func (a *Advisor) adviseOpen(switches []grid.SwitchIndex) *fenmarkv1.NextAction {
 	for _, sw := range switches {
 		if a.findCommandObstacle(sw, false) == nil && !a.current.Switch(sw).Stuck {
 			return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_OPEN_SWITCH, sw, "Open %s.")
 		}
 	}
-	if !a.model.Switches[switches[0]].Remote {
-		return a.findCommandObstacle(switches[0], false).NextAction
+	sw := switches[max(0, slices.IndexFunc(switches, func(sw grid.SwitchIndex) bool { return !a.current.IsSwitchTagged(sw) }))]
+	if !a.model.Switches[sw].Remote || a.current.IsSwitchTagged(sw) {
+		return a.findCommandObstacle(sw, false).NextAction
 	}
-	return Advise("Have a crew open %s by hand.", a.model.Switches[switches[0]].ID)
+	return Advise("Have a crew open %s by hand.", a.model.Switches[sw].ID)
 }
 
 // ListParallels returns the closed ties that join two supplies or close a live loop.

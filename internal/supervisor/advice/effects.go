@@ -7,7 +7,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/wording"
 )
@@ -28,16 +27,36 @@ func (a *Advisor) nameLoad(segments []grid.SegmentIndex) string {
 	return fmt.Sprintf("%s (%s)", NameCustomers(a.CountCustomers(segments)), a.NameSegments(slices.Sorted(slices.Values(segments))))
 }
 
-// PredictTag returns the effects of a do-not-energize tag on segment.
+// PredictTag returns the effects of a do-not-energize tag on segment. It never calls the segment dead: only a confirmed tag's state does.
 func (a *Advisor) PredictTag(segment grid.SegmentIndex) Effects {
 	switch id := a.model.SegmentID(segment); {
 	case a.MayBeLive(segment):
-		return buildWarning("Segment %s %s. A tag does not de-energize it: open its switches before anyone works on it.", id, a.describeLiveness(segment))
+		return buildWarning("Segment %s %s. %s", id, a.describeLiveness(segment), liveTagAdvice)
+	case a.MayGainSupply(segment):
+		return buildWarning("Segment %s may be LIVE: a close onto it is under way, which the tag cannot stop. %s", id, liveTagAdvice)
 	case !a.IsObserved(segment, a.isReporting):
-		return buildWarning("Segment %s was last known to be dead, but no controller reports its voltage. Treat it as live.", id)
+		return buildWarning(unknownSupplyFormat, id)
 	default:
-		return buildNote("Segment %s is dead.", id)
+		return buildNote("No further close energizes segment %s. Send no crew until the tag is listed as confirmed, and the segment as dead.", id)
 	}
+}
+
+const (
+	liveTagAdvice       = "A tag does not de-energize it: open its switches before anyone works on it."
+	unknownSupplyFormat = "The voltage of segment %s is unknown, since no fresh reading proves it dead. Treat it as live."
+)
+
+// DescribeProtection says what a confirmed tag means to its crew.
+func DescribeProtection(tag *fenmarkv1.Tag) Effects {
+	switch {
+	case tag.Switch != "":
+		return buildNote("No command moves switch %s. Protection may still trip it.", tag.Switch)
+	case tag.SupplyUnknown:
+		return buildWarning(unknownSupplyFormat, tag.Segment)
+	case tag.Live:
+		return buildWarning("Segment %s is LIVE. %s", tag.Segment, liveTagAdvice)
+	}
+	return buildNote("Segment %s is dead.", tag.Segment)
 }
 
 // PredictRelease returns the effects of releasing tag.
@@ -95,39 +114,74 @@ func (a *Advisor) PredictApproval(proposed *statepb.Plan) Effects {
 	return append(effects, buildNote("Its steps are: %s.", strings.Join(steps, ", "))...)
 }
 
-// PredictCancellation returns the effects of rejecting or aborting a plan.
-func (a *Advisor) PredictCancellation(active *statepb.Plan) Effects {
-	held := slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](active.Segments), func(segment grid.SegmentIndex) bool { return !a.current.IsDead(segment) })
-	if len(held) == 0 {
-		return buildNote("The waiting steps of plan %d are cancelled.", active.Id)
-	}
-	return buildWarning("This holds %s out of supply until the hold is released.", a.nameLoad(held))
-}
-
-// PredictRepair returns the effects of a repair report.
-func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects) {
-	left := slices.DeleteFunc(slices.Clone(a.FindFault(segments[0])), func(member grid.SegmentIndex) bool { return slices.Contains(segments, member) })
-	if len(left) > 0 {
-		effects = buildNote("The fault may also lie in %s, which this report does not cover.", a.NameSegments(left))
-	}
-	for _, segment := range segments {
-		effects = append(effects, a.predictSupply(segment)...)
+// PredictCancellation returns the effects of rejecting or aborting a plan, which holds the segments held.
+func (a *Advisor) PredictCancellation(active *statepb.Plan, held []grid.SegmentIndex) Effects {
+	effects := append(buildNote("Plan %d releases no further close.", active.Id), a.warnOfReleasedSteps(active)...)
+	if held = slices.DeleteFunc(slices.Clone(held), a.MayGainSupply); len(held) > 0 {
+		effects = append(effects, buildWarning("This holds %s out of supply until the hold is released.", a.nameLoad(held))...)
 	}
 	return effects
 }
 
-// predictSupply says what happens to a segment that holds no fault any more.
-func (a *Advisor) predictSupply(segment grid.SegmentIndex) Effects {
-	switch id := a.model.SegmentID(segment); {
-	case !a.current.IsDead(segment):
-		return buildNote("Segment %s has supply, and no fault is known in it.", id)
-	case a.current.IsSegmentTagged(segment):
-		return buildNote("Segment %s stays dead under %s.", id, nameTags(a.listSegmentTags(segment)))
-	case a.current.Segment(segment).Held:
-		return buildNote("Segment %s stays dead until its hold is released.", id)
-	default:
-		return buildWarning("Segment %s has no tag, and may be energized at once. Everyone must be clear.", id)
+// warnOfReleasedSteps names the steps of a plan that no write can stop any more, and what they may energize.
+func (a *Advisor) warnOfReleasedSteps(active *statepb.Plan) (effects Effects) {
+	var steps []string
+	var sides []grid.SegmentIndex
+	for _, step := range active.Steps {
+		if step.State == statepb.StepState_STEP_STATE_RELEASED {
+			if steps = append(steps, NameStep(a.model, step)); step.Close {
+				sides = append(sides, a.model.Switches[step.Switch].Segments[:]...)
+			}
+		}
 	}
+	if len(steps) > 0 {
+		effects = buildWarning("Already released, and may still complete: %s.", wording.JoinNames(steps))
+	}
+	sides = slices.DeleteFunc(sides, func(side grid.SegmentIndex) bool { return !a.current.IsDead(side) || !a.MayGainSupply(side) })
+	energized := a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return a.current.MayBeClosed(sw) && a.current.IsDead(far)
+	}, sides...)
+	if len(sides) > 0 {
+		effects = append(effects, buildWarning("That may still energize %s. Treat them as LIVE.", a.nameLoad(energized.Segments))...)
+	}
+	return effects
+}
+
+// PredictRepair returns the effects of a repair report. With isReturning, it also requests a return to normal.
+func (a *Advisor) PredictRepair(isReturning bool, segments ...grid.SegmentIndex) (effects Effects) {
+	var left, live, tagged, held, free []grid.SegmentIndex
+	for _, segment := range segments {
+		left = append(left, a.FindFault(segment)...)
+		switch {
+		case !a.current.IsDead(segment):
+			live = append(live, segment)
+		case a.current.IsSegmentTagged(segment):
+			tagged = append(tagged, segment)
+		case a.current.Segment(segment).Held && !isReturning: // A return may close a switch that an operator opened.
+			held = append(held, segment)
+		default:
+			free = append(free, segment)
+		}
+	}
+	slices.Sort(left)
+	left = slices.DeleteFunc(slices.Compact(left), func(member grid.SegmentIndex) bool { return slices.Contains(segments, member) })
+	addEffect := func(build func(string, ...any) Effects, group []grid.SegmentIndex, format string) {
+		if len(group) > 0 {
+			effects = append(effects, build(format, a.NameSegments(group))...)
+		}
+	}
+	addEffect(buildNote, left, "The fault may also lie in %s, which this report does not cover.")
+	addEffect(buildNote, live, "There is supply, and no known fault, in %s.")
+	addEffect(buildNote, held, "Automation leaves %s dead until the hold is released.")
+	addEffect(buildWarning, free, "No tag protects %s, which may be energized at once. Everyone must be clear.")
+	if len(tagged) > 0 {
+		var tags []*statepb.Tag
+		for _, segment := range tagged {
+			tags = append(tags, a.listSegmentTags(segment)...)
+		}
+		effects = append(effects, buildNote("No close energizes %s under %s.", a.NameSegments(tagged), nameTags(tags))...)
+	}
+	return effects
 }
 
 // PredictHoldRelease returns the effects of releasing the hold on segment, which also frees its switches.

@@ -10,7 +10,7 @@ import (
 
 // AdviseOnRefusedMove returns what would let an operator's refused open or close succeed.
 func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmarkv1.NextAction {
-	if obstacle := a.findCommandObstacle(sw, closing); obstacle != nil {
+	if obstacle := a.findCommandObstacle(sw, closing); obstacle != nil && obstacle.NextAction != nil {
 		return obstacle.NextAction
 	}
 	sides := a.model.Switches[sw].Segments
@@ -29,6 +29,9 @@ func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmar
 		return Advise("Both sides are live. First open the switch that supplies one of them.")
 	case a.current.IsDead(sides[grid.From]) && a.current.IsDead(sides[grid.To]):
 		return Advise("Both sides are dead. First close the switches nearer to a source.")
+	case a.isClosedByHand(sw):
+		action, _ := a.adviseManualClose(sw, a.findDeadSide(sw))
+		return action
 	}
 	energized := a.findUnsuppliedSide(sw)
 	if index := slices.IndexFunc(energized, a.current.IsSegmentTagged); index >= 0 {

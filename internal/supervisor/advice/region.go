@@ -73,6 +73,12 @@ func (a *Advisor) findBoundary(region []grid.SegmentIndex) (boundary regionBound
 	return boundary
 }
 
+// findDeadSide returns a dead segment at sw, which must have one.
+func (a *Advisor) findDeadSide(sw grid.SwitchIndex) grid.SegmentIndex {
+	sides := a.model.Switches[sw].Segments
+	return sides[slices.IndexFunc(sides[:], a.current.IsDead)]
+}
+
 func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true}
 	switch {
@@ -82,6 +88,9 @@ func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 		sw := boundary.blockedSupplies[max(0, slices.IndexFunc(boundary.blockedSupplies, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote }))]
 		obstacle := a.findCloseObstacle(sw)
 		reason.Cause, reason.NextAction = cmp.Or(obstacle.Cause, plan.CauseNoPath), obstacle.NextAction
+		if a.isClosedByHand(sw) {
+			reason.NextAction, reason.NeedsAdmission = a.adviseManualClose(sw, a.findDeadSide(sw))
+		}
 		reason.Detail = fmt.Sprintf("%s leads to a supply, but %s", a.model.Switches[sw].ID, obstacle.Detail)
 	case len(boundary.barriers) > 0:
 		var names []string

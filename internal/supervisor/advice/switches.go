@@ -9,21 +9,22 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
-// findCommandObstacle returns why nobody can command sw, or nil.
+// findCommandObstacle returns why nobody can command sw, or nil. If isClosedByHand(sw), a close has no NextAction: adviseManualClose gives it.
 func (a *Advisor) findCommandObstacle(sw grid.SwitchIndex, closing bool) *Reason {
 	switch isRemote := a.model.Switches[sw].Remote; {
 	case a.current.IsSwitchTagged(sw):
 		tags := a.listSwitchTags(sw)
 		return &Reason{Detail: "it carries do-not-operate " + nameTags(tags), NextAction: adviseRelease(tags[0])}
 	case !isRemote && closing:
-		return &Reason{Detail: "it has no controller", NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_CLOSED, sw,
-			"If the section is clear and the supply has room, have a crew close %s by hand, then record that.")}
+		return &Reason{Detail: "it has no controller"}
 	case !isRemote:
 		return &Reason{Detail: "it has no controller", NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_OPEN, sw, "Have a crew open %s by hand, then record that.")}
 	case a.current.Switch(sw).Local:
 		return &Reason{Detail: "it is in local mode", NextAction: Advise("Have the crew at %s set it to remote.", a.model.Switches[sw].ID)}
+	case a.isSilent(sw) && closing:
+		return &Reason{Detail: "its controller is silent", NextAction: Advise("Restore the radio link of %s.", a.model.Switches[sw].ID)}
 	case a.isSilent(sw):
-		return &Reason{Detail: "its controller is silent", NextAction: Advise("Restore the radio link of %s, or have a crew move it by hand.", a.model.Switches[sw].ID)}
+		return &Reason{Detail: "its controller is silent", NextAction: Advise("Restore the radio link of %s, or have a crew open it by hand.", a.model.Switches[sw].ID)}
 	}
 	return nil
 }

@@ -50,7 +50,8 @@ export async function selectAction(action) {
 
 /** @param {Selection} selected @returns {Promise<Effect[]>} */
 async function checkWrite(selected) {
-  return (await sendWrite(selected, { dryRun: true, reason: "dry run" })).effects;
+  const { effects } = await sendWrite(selected, { dryRun: true, reason: "dry run" });
+  return selected.action.numberField ? [] : effects; // They would describe the number before it is typed.
 }
 
 /** Retries through a change of leader, until the selection ends. @param {Selection} selected @param {{dryRun?: boolean, idempotencyKey?: string, reason: string}} options */
@@ -73,7 +74,11 @@ async function sendWrite(selected, options) {
 /** @param {Selection} selected @param {unknown} error */
 function recordFailure(selected, error) {
   const cause = describeError(error);
-  if (error instanceof ApiError && !isTransient(error)) {
+  if (error instanceof ApiError && !isTransient(error) && selected.isInDoubt) {
+    // An earlier attempt may still commit, so the refusal is not final until the key is barred.
+    showNotice(`${selected.key}/refusal`, "plain", `${selected.action.title}: a repeat was refused: ${cause}`);
+    if (selection === selected) closeDialog();
+  } else if (error instanceof ApiError && !isTransient(error)) {
     Object.assign(selected, { phase: "refused", message: `Refused: ${cause}`, effects: [], nextAction: error.nextAction });
   } else {
     Object.assign(selected, {
@@ -163,7 +168,7 @@ function renderDialog() {
   action.numberField && node("label", null, action.numberField.label,
     node("input", { id: "action-number", type: "number", min: 0, step: "any", value: action.numberField.value, required: true, readonly: selected.isInDoubt })),
   node("label", null, action.reasonLabel ?? "Reason",
-    node("input", { id: "action-reason", maxlength: 500, autocomplete: "off", required: Boolean(action.reasonLabel), pattern: ".*\\S.*", title: "Spaces alone are not a reason." })),
+    node("input", { id: "action-reason", maxlength: 500, autocomplete: "off", required: Boolean(action.reasonLabel), readonly: selected.isInDoubt, pattern: ".*\\S.*", title: "Spaces alone are not a reason." })),
   node("p.verdict", { class: phase, role: "status" }, context.canOperate || phase !== "ready" ? selected.message : "The data is stale, so this cannot be confirmed."),
   node("div", null, selected.nextAction && renderRemedy(selected.nextAction)),
   node("div.buttons", null,

@@ -8,8 +8,9 @@ import { renderChip, renderControl, renderPanel, renderTable } from "./widgets.j
 
 /** Returns the least safe state among tags: a chip's tone, its label, and the text in the diagram. @param {Tag[]} tags */
 export function getTagState(tags) {
-  if (tags.some((tag) => tag.live)) return { tone: "high", label: "tagged but LIVE", symbol: "TAG: LIVE" };
+  if (tags.some((tag) => tag.live && !tag.supplyUnknown)) return { tone: "high", label: "tagged but LIVE", symbol: "TAG: LIVE" };
   if (tags.some((tag) => !tag.confirmed)) return { tone: "unconfirmed", label: "tag not confirmed", symbol: "TAG PENDING" };
+  if (tags.some((tag) => tag.supplyUnknown)) return { tone: "high", label: "tagged, voltage unknown", symbol: "TAG: UNKNOWN" };
   return tags.length > 0 && { tone: "tagged", label: "tagged", symbol: "TAG" };
 }
 
@@ -20,7 +21,7 @@ export function renderTags(context, tags) {
     node("a", { href: tag.feeder !== "" && formatRoute({ view: "feeder", feeder: tag.feeder, segment: tag.segment, switch: tag.switch }) },
       tag.switch ? `switch ${tag.switch}` : `segment ${tag.segment}`, tag.bus !== tag.segment && ` (bus ${tag.bus})`),
     tag.holder, node("span.text", null, tag.reason), node("time", null, formatInstant(tag.placedUnixMs)),
-    [tag.confirmed ? renderChip("tagged", "Confirmed") : renderChip("unconfirmed", "Not confirmed"), tag.live && renderChip("high", "LIVE")],
+    [tag.confirmed ? renderChip("tagged", "Confirmed") : renderChip("unconfirmed", "Not confirmed"), tag.live && renderChip("high", tag.supplyUnknown ? "Voltage unknown" : "LIVE")],
     buildTagRelease(tag.id, tag.holder, context.session).map((action) => renderControl(context, action)),
   ]), "No tags.", tags.map((tag) => tag.id));
 }

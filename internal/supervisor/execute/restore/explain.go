@@ -36,20 +36,21 @@ const (
 var obstacleCauses = map[error]string{release.ErrTagged: causeTagged, release.ErrUnheard: causeUnheard, release.ErrHeld: causeHeld}
 
 var causeDetails = map[string]string{
-	causeTagged:         release.ErrTagged.Error(),
-	causeHeld:           release.ErrHeld.Error(),
-	causeUnheard:        release.ErrUnheard.Error(),
-	causeFaulted:        "it holds a fault",
-	causeZone:           "it lies in a fault zone that silent or manual switches keep from being divided",
-	causeLocating:       "the indications that would clear it have not arrived",
-	causeUnproved:       "the indications cannot rule out a fault in it, and no switch with a line test can energize it",
-	causeMode:           "its feeder's mode forbids automatic restoration",
-	causeStopped:        "automatic closing is stopped",
-	causeFailedTest:     "a line test failed, and no operable switch can test fewer of its segments",
-	causeUnreportedTest: "a close went unanswered and energized nothing, so its line test may have failed",
-	causeInDoubt:        "a switch on its boundary may be closed, and its controller is silent",
-	causeRestoring:      "a plan is restoring it",
-	causeApproval:       "its plan waits for approval",
+	causeTagged:           release.ErrTagged.Error(),
+	causeHeld:             release.ErrHeld.Error(),
+	causeUnheard:          release.ErrUnheard.Error(),
+	causeFaulted:          "it holds a fault",
+	causeZone:             "it lies in a fault zone that silent or manual switches keep from being divided",
+	plan.CauseInseparable: "closed switches that cannot be opened now join it to a fault",
+	causeLocating:         "the indications that would clear it have not arrived",
+	causeUnproved:         "the indications cannot rule out a fault in it, and no switch with a line test can energize it",
+	causeMode:             "its feeder's mode forbids automatic restoration",
+	causeStopped:          "automatic closing is stopped",
+	causeFailedTest:       "a line test failed, and no operable switch can test fewer of its segments",
+	causeUnreportedTest:   "a close went unanswered and energized nothing, so its line test may have failed",
+	causeInDoubt:          "a switch on its boundary may be closed, and its controller is silent",
+	causeRestoring:        "a plan is restoring it",
+	causeApproval:         "its plan waits for approval",
 }
 
 // explanation is a cached answer of Explain.
@@ -155,7 +156,7 @@ func (v *planView) explainExclusion(segment grid.SegmentIndex, silent grid.Switc
 		return v.Draft.IsDead(far) && v.IsClosed(sw)
 	}, segment).Segments {
 		if s := v.getSegment(member); s.holdsFault || s.verdict == estimate.InZone {
-			return causeZone, silent
+			return plan.CauseInseparable, silent
 		}
 		awaited = max(awaited, v.findUnexplainedSwitch(member))
 	}

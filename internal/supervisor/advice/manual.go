@@ -1,0 +1,99 @@
+package advice
+
+import (
+	"fmt"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// isClosedByHand reports a switch that only a crew can close, and that no tag keeps open.
+func (a *Advisor) isClosedByHand(sw grid.SwitchIndex) bool {
+	return !a.model.Switches[sw].Remote && !a.current.IsSwitchTagged(sw)
+}
+
+// forbidsSupply reports a segment that no advised close may energize.
+func (a *Advisor) forbidsSupply(segment grid.SegmentIndex) bool {
+	return a.holdsFault(segment) || a.current.IsSegmentTagged(segment) || a.current.Segment(segment).Held
+}
+
+// listRequiredOpens returns the switches that may be closed between start and the segments that forbid
+// supply, and those segments. Each switch is the last one on its path, so that the least load stays dead.
+func (a *Advisor) listRequiredOpens(start grid.SegmentIndex) (opens []grid.SwitchIndex, barriers []grid.SegmentIndex) {
+	a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		if !a.current.MayBeClosed(sw) || !a.current.IsDead(far) {
+			return false
+		}
+		if a.forbidsSupply(far) {
+			opens, barriers = append(opens, sw), append(barriers, far)
+		}
+		return !a.forbidsSupply(far)
+	}, start)
+	return opens, barriers
+}
+
+// adviseManualClose returns the next step toward closing sw by hand onto the dead segment start. That is the close itself only
+// if it passes the admission check. needsAdmission means that the log allows it, and that this Advisor cannot run that check.
+func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex) (action *fenmarkv1.NextAction, needsAdmission bool) {
+	id := a.model.Switches[sw].ID
+	switch opens, barriers := a.listRequiredOpens(start); {
+	case a.current.Policy().EntriesLost:
+		return AdviseResumption(), false
+	case a.holdsFault(start):
+		return a.AdviseRepair(a.FindFault(start)...), false
+	case a.forbidsSupply(start):
+		return a.findOwnObstacle(start).NextAction, false
+	case a.current.Switch(sw).Held:
+		return a.AdviseOnHeldSwitch(sw), false
+	case len(opens) > 0:
+		var openIDs, barrierNames []string
+		for i, open := range opens {
+			openIDs, barrierNames = append(openIDs, a.model.Switches[open].ID), append(barrierNames, a.nameBarrier(barriers[i]))
+		}
+		action = a.adviseOpen(opens)
+		action.Text = fmt.Sprintf("Do NOT close %s yet: it would energize %s. First %s must be open. %s", id, wording.JoinNames(barrierNames), wording.JoinNames(openIDs), action.Text)
+		return action, false
+	case a.CheckClose == nil:
+		return Advise("Do not close %s by hand until the leader has checked that close: see `fenmark outages`.", id), true
+	}
+	if err := a.CheckClose(sw); err != nil {
+		return Advise("Do NOT close %s by hand: %v. Repair the fault, or use another supply.", id, err), false
+	}
+	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_CLOSED, sw, "Closing %s passes the check for faults, tags, holds and limits. If everyone is clear, have a crew close it by hand, then record that."), false
+}
+
+// PredictMark returns the effects of recording that a crew has moved sw, which has no controller.
+func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
+	id := a.model.Switches[sw].ID
+	switch {
+	case a.current.IsClosed(sw) == closing:
+		return buildNote("%s is already recorded in that position.", id)
+	case !closing:
+		return a.PredictMove(sw, false)
+	}
+	sides := a.model.Switches[sw].Segments
+	segments, effects := a.findUnsuppliedSide(sw), buildNote("Closing %s joins dead segments, and energizes none.", id)
+	switch {
+	case len(segments) == 0:
+		effects = buildWarning("Closing %s joins two supplies, or makes a loop.", id)
+	case !slices.Contains(segments, sides[grid.From]) || !slices.Contains(segments, sides[grid.To]):
+		effects = a.PredictMove(sw, true)
+		var names []string
+		for _, segment := range segments {
+			if a.forbidsSupply(segment) {
+				names = append(names, a.nameBarrier(segment))
+			}
+		}
+		if len(names) > 0 {
+			effects = append(effects, buildWarning("DANGER: that includes %s.", wording.JoinNames(names))...)
+		} else if err := a.CheckClose(sw); err != nil {
+			effects = append(effects, buildWarning("A command to close it would be refused: %v.", err)...)
+		}
+	}
+	if tags := a.listSwitchTags(sw); len(tags) > 0 {
+		effects = append(effects, buildWarning("DANGER: %s carries do-not-operate %s.", id, nameTags(tags))...)
+	}
+	return effects
+}

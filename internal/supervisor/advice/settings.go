@@ -1,0 +1,87 @@
+package advice
+
+import (
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/enumname"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+var modeConsequences = map[state.Mode]string{
+	state.Automatic:  "Where no stricter mode applies, dead segments with no fault, tag or hold may be energized at once.",
+	state.Advisory:   "Its plans wait for approval.",
+	state.SupplyOnly: "Its faults are not isolated, and its customers are not restored, automatically.",
+	state.Disabled:   "Its faults are not isolated, its customers are not restored, and it picks up no load, automatically.",
+}
+
+// PredictMode returns the effects of a checked SetModeRequest.
+func (a *Advisor) PredictMode(request *fenmarkv1.SetModeRequest) Effects {
+	area := "the whole system"
+	if request.GetFeeder() != "" {
+		area = "feeder " + request.GetFeeder()
+	} else if request.GetSubstation() != "" {
+		area = "substation " + request.GetSubstation()
+	}
+	return append(buildNote("This sets the mode of %s to %s. The strictest of a feeder's, its substation's and the system's mode applies.",
+		area, enumname.FormatKeyword(request.GetMode().String())), buildWarning("%s", modeConsequences[state.Mode(request.GetMode())])...)
+}
+
+// PredictClosingStop returns the effects of stopping or resuming automatic closing.
+func PredictClosingStop(isStopped bool) Effects {
+	if !isStopped {
+		return buildWarning("Automatic closing resumes. Dead segments with no fault, tag or hold may be energized at once.")
+	}
+	// The text names no switch: the console asks again when an effect changes, and that must not delay a stop.
+	return buildWarning("No automatic close is released, so no customer is restored automatically. A close that is already released may still complete. Isolation continues.")
+}
+
+// PredictForecast returns the effects of a checked SetForecastRequest.
+func PredictForecast(request *fenmarkv1.SetForecastRequest) Effects {
+	var scales []float64
+	for _, step := range request.GetProfile() {
+		scales = append(scales, step.GetScale())
+	}
+	return buildNote("This replaces the forecast with %s, from %g to %g times nominal load.", wording.FormatQuantity(len(scales), "step"), slices.Min(scales), slices.Max(scales))
+}
+
+// PredictReturn returns the effects of requesting the return of feeder to normal.
+func (a *Advisor) PredictReturn(feeder grid.FeederIndex) Effects {
+	var ids []string
+	for _, segment := range a.model.Feeders[feeder].Segments {
+		for _, sw := range a.model.Segments[segment].Switches {
+			if device := &a.model.Switches[sw]; a.current.IsClosed(sw) == device.NormallyOpen && !slices.Contains(ids, device.ID) {
+				ids = append(ids, device.ID)
+			}
+		}
+	}
+	if len(ids) == 0 {
+		return buildNote("Every switch of feeder %s is in its normal position.", a.model.Feeders[feeder].ID)
+	}
+	return buildWarning("Off normal at feeder %s: %s. They move back only as faults, tags, holds, modes and limits allow. That may energize dead segments, and briefly interrupts the customers of each tie.",
+		a.model.Feeders[feeder].ID, wording.JoinNames(ids))
+}
+
+// PredictProbe returns the effects of an admitted line test of segment.
+func (a *Advisor) PredictProbe(segment grid.SegmentIndex) Effects {
+	return buildWarning("This tests segment %s, and energizes it if the test finds no fault. Everyone must be clear.", a.model.SegmentID(segment))
+}
+
+// PredictSwitchTag returns the effects of a do-not-operate tag on sw.
+func (a *Advisor) PredictSwitchTag(sw grid.SwitchIndex) Effects {
+	return buildNote("Once the tag is confirmed, no command moves switch %s. Until then, a move that is under way may complete.", a.model.Switches[sw].ID)
+}
+
+// PredictCondition returns the effects of marking the indicator or the mechanism of sw.
+func (a *Advisor) PredictCondition(sw grid.SwitchIndex, mark fenmarkv1.MarkSwitchRequest_Mark) Effects {
+	switch id := a.model.Switches[sw].ID; mark {
+	case fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD:
+		return buildNote("Fault location no longer relies on the indicator of %s, so more segments may wait for a patrol.", id)
+	case fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_GOOD:
+		return buildWarning("Fault location relies on the indicator of %s again. Segments that it clears may be energized at once.", id)
+	default:
+		return buildWarning("Automation may move %s at once. Everyone must be clear.", id)
+	}
+}

@@ -1,0 +1,46 @@
+package supervisor
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// dateConfirmations notes the tags that a committed entry or a snapshot confirms. One that replaces the state lists every tag.
+func (s *Supervisor) dateConfirmations(now time.Duration, entry *statepb.Entry) {
+	for _, tag := range entry.Tags {
+		if tag.Confirmed && tag.Bus != grid.None {
+			s.confirmedAt[s.Committed.Model.Buses[tag.Bus].Segment] = now
+		}
+	}
+}
+
+// isUnobserved reports that no controller that senses the voltage of segment has reported in the last 5 s.
+func (s *Supervisor) isUnobserved(now time.Duration, advisor *advice.Advisor, segment grid.SegmentIndex) bool {
+	return !advisor.IsObserved(segment, func(sw grid.SwitchIndex) bool { return s.isProved(now, sw) })
+}
+
+// isProvedDead reports whether a crew may be told that a tagged segment is dead: the log and every fresh reading agree on that, and
+// one reading follows the last confirmation of a tag on it. If only that reading is missing, the leader polls for it.
+func (s *Supervisor) isProvedDead(now time.Duration, advisor *advice.Advisor, segment grid.SegmentIndex) bool {
+	if !s.Committed.IsDead(segment) || advisor.MayGainSupply(segment) {
+		return false
+	}
+	sensors, hasProof := advisor.ListSensors(segment), false
+	for _, sensor := range sensors {
+		if link := s.Links.Link(sensor.Switch); s.isProved(now, sensor.Switch) {
+			if link.Status.Live[sensor.Side] {
+				return false
+			}
+			hasProof = hasProof || link.SampledAfter-s.config.Settings.SenseTime >= s.confirmedAt[segment]
+		}
+	}
+	for _, sensor := range sensors {
+		if !hasProof && s.Leader != nil && !s.isSilent(now, sensor.Switch) {
+			s.Leader.Contacts.RequestStatus(sensor.Switch, s.config.Settings.SenseTime, false)
+		}
+	}
+	return hasProof
+}
