@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ type adminCommand struct {
 	ReplaceReplica    replaceReplicaCommand    `cmd:"" help:"Revoke a replica, and write the directory of its replacement."`
 	Credentials       credentialsCommand       `cmd:"" help:"Print each replica's manifest version and certificate."`
 	FieldAddresses    fieldAddressesCommand    `cmd:"" help:"Print the replicas' field addresses, for fenmark-gateway --replicas."`
-	Sync              syncCommand              `cmd:"" help:"Send the manifest to the replicas again."`
+	Sync              syncCommand              `cmd:"" help:"Bring the cluster directory and the replicas to the same manifest."`
 	Model             modelCommand             `cmd:"" help:"Export, compare or replace the network model."`
 	Backup            backupCommand            `cmd:"" help:"Save a running cluster's state to a file."`
 	OfflineBackup     offlineBackupCommand     `cmd:"" help:"Save a stopped replica's state to a file, when no majority is left."`
@@ -51,17 +52,25 @@ func (f *clusterFlag) useSession(console *Console, use func(*adminSession) error
 		return err
 	}
 	defer unlock()
-	profile, err := client.LoadProfile(directory.ProfilePath(cluster.AdminName))
+	session := &adminSession{Directory: directory, console: console}
+	if err := session.connect(""); err != nil {
+		return err
+	}
+	defer func() { session.api.Close() }()
+	return use(session)
+}
+
+// connect creates the session's client. An empty token selects that of the administrator's profile.
+func (s *adminSession) connect(token string) error {
+	profile, err := client.LoadProfile(s.ProfilePath(cluster.AdminName))
 	if err != nil {
 		return usageError("%w", err)
 	}
-	profile.CheckCertificate, profile.AcceptsExpired = directory.CheckCertificate, true
-	api, err := client.New(profile)
-	if err != nil {
-		return usageError("%s: %w", directory.ProfilePath(cluster.AdminName), err)
+	profile.Token, profile.CheckCertificate, profile.AcceptsExpired = cmp.Or(token, profile.Token), s.CheckCertificate, true
+	if s.api, err = client.New(profile); err != nil {
+		return usageError("%s: %w", s.ProfilePath(cluster.AdminName), err)
 	}
-	defer api.Close()
-	return use(&adminSession{directory, api, console})
+	return nil
 }
 
 // publishManifest saves the changed manifest and sends it to the replicas.
@@ -92,8 +101,10 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 	for _, failure := range failures {
 		fmt.Fprintf(s.console.Err, "%v (it gets the manifest when it reaches a peer)\n", failure)
 	}
-	_, err := fmt.Fprintln(s.console.Out, summary)
-	return err
+	if _, err := fmt.Fprintln(s.console.Out, summary); err != nil {
+		return err
+	}
+	return s.activateAdminToken(ctx)
 }
 
 func listFailures[Response any](results []replicaResult[Response]) (failures []error) {
@@ -103,10 +114,4 @@ func listFailures[Response any](results []replicaResult[Response]) (failures []e
 		}
 	}
 	return failures
-}
-
-type syncCommand struct{ clusterFlag }
-
-func (c *syncCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error { return session.sendManifest(ctx) })
 }

@@ -13,7 +13,7 @@ type authorityCommand struct {
 type addAuthorityCommand struct{ clusterFlag }
 
 func (c *addAuthorityCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		if err := session.AddAuthority(); err != nil {
 			return err
 		}
@@ -27,7 +27,7 @@ type retireAuthorityCommand struct{ clusterFlag }
 // Run needs every replica, since one that missed a step could not verify the next.
 // After an interruption, running it again is safe.
 func (c *retireAuthorityCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		if !session.IsRotatingAuthority() {
 			return usageError("the cluster has one authority: run `fenmark admin authority add` first")
 		}

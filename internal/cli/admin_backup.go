@@ -37,19 +37,17 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		if backup.Index < tags.Version {
 			return errors.New("the replica lost state during the backup; try again")
 		}
-		if err := writeBackupFile(c.Output, data); err != nil {
-			return err
-		}
-		if c.JSON {
-			err = console.printJSON(backup)
-		} else {
-			_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, %d bytes\n", c.Output, backup.Index, len(data))
-		}
+		err = saveBackup(console, c.Output, data, func(path string) ([]*fenmarkv1.HistoryGap, error) {
+			return downloadHistory(ctx, leader, path, backup.Index, c.Timeout)
+		})
 		if err != nil {
 			return err
 		}
-		gaps, err := downloadHistory(ctx, leader, c.Output, backup.Index, c.Timeout)
-		return reportHistoryCopy(console, c.Output, gaps, err)
+		if c.JSON {
+			return console.printJSON(backup)
+		}
+		_, err = fmt.Fprintf(console.Out, "wrote %s: version %d, %d bytes\n", c.Output, backup.Index, len(data))
+		return err
 	})
 }
 
@@ -88,17 +86,17 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 				return usageError("replica %d still runs: stop every replica before a restore", index)
 			}
 		}
-		if err := session.Restore(backup); err != nil {
+		err := session.Restore(backup, func() error {
+			session.restoreHistory(findHistoryPath(c.File, data), backup.Index)
+			return session.restoreModel(backup.Data)
+		})
+		if err != nil {
 			return err
 		}
-		if err := session.restoreModel(backup.Data); err != nil {
-			return err
-		}
-		session.restoreHistory(c.File, backup.Index)
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}
-		_, err := fmt.Fprintf(console.Out, "Closing is stopped. Tags placed after %s are LOST: place them again, then run `fenmark closing resume`.\n",
+		_, err = fmt.Fprintf(console.Out, "Closing is stopped. Tags placed after %s are LOST: place them again, then run `fenmark closing resume`.\n",
 			backup.Created.Local().Format(time.DateTime))
 		return err
 	})

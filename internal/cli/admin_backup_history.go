@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"fenmark.example/fenmark/api/client"
@@ -16,24 +18,80 @@ import (
 	"fenmark.example/fenmark/internal/history"
 )
 
-// historySuffix names the history file beside a backup. The history has no
-// size limit, so it is not part of the backup file, which is read into memory.
-const historySuffix = ".history"
+const (
+	// historySuffix names the history file beside a backup. The history has no
+	// size limit, so it is not part of the backup file, which is read into memory.
+	historySuffix = ".history"
+	// stateOnlySuffix names a backup that has no history, if a whole one is at the requested path.
+	stateOnlySuffix = ".state-only"
+	// stagedHistoryInfix is followed by a digest of the backup that the history belongs to.
+	stagedHistoryInfix = historySuffix + "-staged-"
+)
 
-// writeBackupFile also removes the history of an earlier backup at path, which a restore would take for this one's.
-func writeBackupFile(path string, data []byte) error {
+// getStagedHistoryPath returns where the history of the backup with the contents data is until it replaces the earlier backup's.
+func getStagedHistoryPath(backupPath string, data []byte) string {
+	return fmt.Sprintf("%s%s%.8x", backupPath, stagedHistoryInfix, sha256.Sum256(data))
+}
+
+// findHistoryPath returns the history of the backup at backupPath, which has the contents data.
+func findHistoryPath(backupPath string, data []byte) string {
+	staged := getStagedHistoryPath(backupPath, data)
+	if _, err := os.Lstat(staged); err == nil {
+		return staged
+	}
+	return backupPath + historySuffix
+}
+
+// saveBackup writes the backup data to path, and has writeHistory write its history. After an
+// interruption at any point, path holds the earlier backup or this one, each with its own history.
+func saveBackup(console *Console, path string, data []byte, writeHistory func(path string) ([]*fenmarkv1.HistoryGap, error)) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return usageError("--output: %w", err)
+	}
+	stagedPath := getStagedHistoryPath(path, data)
+	gaps, historyErr := writeHistory(stagedPath)
+	if historyErr != nil {
+		return saveStateOnly(path, data, historyErr)
+	}
+	if err := cluster.WriteSecret(path, data); err != nil {
+		return errors.Join(usageError("--output: %w", err), os.Remove(stagedPath))
+	}
+	if err := errors.Join(cluster.RenameDurably(stagedPath, path+historySuffix), removeStagedHistories(path)); err != nil {
+		return usageError("--output: %w", err)
+	}
+	printGaps(console, gaps)
+	_, err := fmt.Fprintln(console.Err, "wrote", path+historySuffix)
+	return err
+}
+
+// saveStateOnly writes a backup whose history failed with historyErr. It replaces no backup that has a history.
+func saveStateOnly(path string, data []byte, historyErr error) error {
+	earlier, _ := os.ReadFile(path) // An absent backup has no staged history.
+	if _, err := os.Lstat(findHistoryPath(path, earlier)); err == nil {
+		historyErr = fmt.Errorf("%w\n%s keeps the earlier backup", historyErr, path)
+		path += stateOnlySuffix
+	}
 	if err := cluster.WriteSecret(path, data); err != nil {
 		return usageError("--output: %w", err)
 	}
-	if err := os.Remove(path + historySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return usageError("--output: %w", err)
-	}
-	return nil
+	return fmt.Errorf("%s can be restored, but has no history: %w", path, historyErr)
 }
 
-// downloadHistory writes the replica's history up to the version through beside the
-// backup at backupPath. timeout bounds the time in which the download makes no progress.
-func downloadHistory(ctx context.Context, replica *client.Replica, backupPath string, through uint64, timeout time.Duration) ([]*fenmarkv1.HistoryGap, error) {
+// removeStagedHistories deletes what interrupted backups to backupPath have left.
+func removeStagedHistories(backupPath string) error {
+	entries, err := os.ReadDir(filepath.Dir(backupPath))
+	for _, entry := range entries {
+		// A file that was still being written has a leading dot.
+		if strings.HasPrefix(strings.TrimPrefix(entry.Name(), "."), filepath.Base(backupPath)+stagedHistoryInfix) {
+			err = errors.Join(err, os.Remove(filepath.Join(filepath.Dir(backupPath), entry.Name())))
+		}
+	}
+	return err
+}
+
+// downloadHistory writes the replica's history up to the version through to
+// path. timeout bounds the time in which the download makes no progress.
+func downloadHistory(ctx context.Context, replica *client.Replica, path string, through uint64, timeout time.Duration) ([]*fenmarkv1.HistoryGap, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(timeout, cancel)
@@ -42,7 +100,7 @@ func downloadHistory(ctx context.Context, replica *client.Replica, backupPath st
 	if err != nil {
 		return nil, err
 	}
-	return history.WriteArchive(backupPath+historySuffix, func(visit func(history.Batch) error) error {
+	return history.WriteArchive(path, func(visit func(history.Batch) error) error {
 		for after := uint64(0); after < through; {
 			if !stream.Receive() {
 				return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
@@ -68,21 +126,11 @@ func convertToBatch(after uint64, response *fenmarkv1.WatchEventsResponse) histo
 	return batch
 }
 
-// reportHistoryCopy prints the outcome of writing the history beside the backup at backupPath.
-func reportHistoryCopy(console *Console, backupPath string, gaps []*fenmarkv1.HistoryGap, err error) error {
-	if err != nil {
-		return fmt.Errorf("%s can be restored, but has no history: %w", backupPath, err)
-	}
-	printGaps(console, gaps)
-	_, err = fmt.Fprintln(console.Err, "wrote", backupPath+historySuffix)
-	return err
-}
-
-// restoreHistory gives every replica the history beside the backup at backupPath.
+// restoreHistory gives every replica the history at path.
 // A restore is urgent and the history is not, so a failure is only a warning.
-func (s *adminSession) restoreHistory(backupPath string, through uint64) {
+func (s *adminSession) restoreHistory(path string, through uint64) {
 	for index := range s.Manifest.Replicas {
-		if err := history.RestoreArchive(s.HistoryPath(index), backupPath+historySuffix, through); err != nil {
+		if err := history.RestoreArchive(s.HistoryPath(index), path, through); err != nil {
 			fmt.Fprintln(s.console.Err, "warning: the history is not restored:", err)
 			return
 		}

@@ -62,20 +62,22 @@ type provisionCommand struct {
 	Switches []string `arg:"" optional:"" help:"Switch ids. Default: all."`
 }
 
-func (c *provisionCommand) Run(_ context.Context, console *Console) error {
-	directory, err := cluster.Open(c.Dir)
-	if err != nil {
-		return err
-	}
-	model, err := directory.LoadModel()
-	if err != nil {
-		return err
-	}
-	switches, err := findControllers(model, c.Switches...)
-	if err != nil {
-		return err
-	}
-	return c.writeKeyFiles(console, directory.Keyring(), model, switches)
+// Run needs no replica, but takes any newer keys from those that answer.
+func (c *provisionCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		if _, _, err := session.reconcileManifest(ctx, false); err != nil {
+			return err
+		}
+		model, err := session.LoadModel()
+		if err != nil {
+			return err
+		}
+		switches, err := findControllers(model, c.Switches...)
+		if err != nil {
+			return err
+		}
+		return c.writeKeyFiles(console, session.Keyring(), model, switches)
+	})
 }
 
 type keyCommand struct {
@@ -88,7 +90,7 @@ type keyCommand struct {
 type addKeyCommand struct{ clusterFlag }
 
 func (c *addKeyCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		fmt.Fprintln(console.Out, "added generation", session.AddFieldGeneration())
 		return session.publishManifest(ctx)
 	})
@@ -149,7 +151,7 @@ type retireKeyCommand struct {
 }
 
 func (c *retireKeyCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		groups, err := session.groupByGeneration(ctx)
 		if err != nil {
 			return err
@@ -181,7 +183,7 @@ type revokeKeyCommand struct {
 }
 
 func (c *revokeKeyCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		model, err := session.LoadModel()
 		if err != nil {
 			return err

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/history"
 	"fenmark.example/fenmark/internal/input"
@@ -48,13 +49,15 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	}
 	// The replica may have lagged, so the backup is dated by its last entry.
 	lastEntryTime := time.UnixMilli(decoded.WallMs)
-	if err := writeBackupFile(c.Output, cluster.EncodeBackup(snapshot, directory.Model, lastEntryTime)); err != nil {
-		return err
+	description := fmt.Sprintf("version %d, term %d, last entry at %s", snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
+	err = saveBackup(console, c.Output, cluster.EncodeBackup(snapshot, directory.Model, lastEntryTime), func(path string) ([]*fenmarkv1.HistoryGap, error) {
+		return history.WriteArchive(path, history.ReadStopped(directory.HistoryPath()), snapshot.Index)
+	})
+	if err != nil {
+		return fmt.Errorf("the backup with %s: %w", description, err)
 	}
-	fmt.Fprintf(console.Out, "wrote %s: version %d, term %d, last entry at %s\n",
-		c.Output, snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
-	gaps, err := history.WriteArchive(c.Output+historySuffix, history.ReadStopped(directory.HistoryPath()), snapshot.Index)
-	return reportHistoryCopy(console, c.Output, gaps, err)
+	_, err = fmt.Fprintf(console.Out, "wrote %s: %s\n", c.Output, description)
+	return err
 }
 
 // replayMachine is a replication.Machine that only rebuilds the committed state.

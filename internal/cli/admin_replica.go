@@ -19,10 +19,14 @@ func (s *adminSession) getCredentials(ctx context.Context) ([]credentialsResult,
 	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*fenmarkv1.GetCredentialsResponse, error) {
 		return replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
 	})
+	return results, checkMajority(results)
+}
+
+func checkMajority[Response any](results []replicaResult[Response]) error {
 	if failures := listFailures(results); 2*len(failures) >= len(results) {
-		return results, fmt.Errorf("only %d of %d replicas answer\n%w", len(results)-len(failures), len(results), errors.Join(failures...))
+		return fmt.Errorf("only %d of %d replicas answer\n%w", len(results)-len(failures), len(results), errors.Join(failures...))
 	}
-	return results, nil
+	return nil
 }
 
 type credentialsCommand struct{ clusterFlag }
@@ -48,7 +52,7 @@ type renewCertificatesCommand struct{ clusterFlag }
 
 // Run fails if any replica is left with a certificate that is due or unknown.
 func (c *renewCertificatesCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		results, err := session.getCredentials(ctx)
 		if err := errors.Join(err, session.CheckAuthorityExpiry()); err != nil {
 			return err
@@ -74,10 +78,10 @@ type rotateCertificateCommand struct {
 }
 
 func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) error {
+	if c.Offline == "" {
+		return c.changeManifest(ctx, console, func(session *adminSession) error { return session.rotateCertificate(ctx, c.Replica) })
+	}
 	return c.useSession(console, func(session *adminSession) error {
-		if c.Offline == "" {
-			return session.rotateCertificate(ctx, c.Replica)
-		}
 		if err := session.WriteCredentials(c.Replica, c.Offline); err != nil {
 			return err
 		}
@@ -119,7 +123,7 @@ func (c *replaceReplicaCommand) Run(ctx context.Context, console *Console) (err 
 			return err
 		}
 	}
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		if err := session.ReplaceReplica(c.Replica, endpoints); err != nil {
 			return err
 		}

@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"fenmark.example/fenmark/internal/cluster"
 )
 
 type tokenCommand struct {
 	Add    addTokenCommand    `cmd:"" help:"Create a token and its profile. Earlier tokens of that name stay valid."`
-	List   listTokensCommand  `cmd:"" help:"Print the valid tokens, oldest first."`
+	List   listTokensCommand  `cmd:"" help:"Print the tokens that the replicas accept, oldest first."`
 	Revoke revokeTokenCommand `cmd:"" help:"Revoke the tokens of a name."`
 }
 
@@ -21,34 +22,43 @@ type addTokenCommand struct {
 }
 
 func (c *addTokenCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
-		if c.Name == cluster.AdminName {
-			// The new profile replaces the one that these commands use, so it must
-			// not be written unless the replicas can learn of it.
-			if err := session.sendManifest(ctx); err != nil {
-				return err
-			}
-		}
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		if err := session.AddToken(c.Name, c.Role); err != nil {
 			return err
 		}
-		fmt.Fprintln(console.Out, "wrote", session.ProfilePath(c.Name))
+		if c.Name != cluster.AdminName {
+			fmt.Fprintln(console.Out, "wrote", session.ProfilePath(c.Name))
+		}
 		return session.publishManifest(ctx)
 	})
 }
 
 type listTokensCommand struct{ clusterFlag }
 
-func (c *listTokensCommand) Run(_ context.Context, console *Console) error {
-	directory, err := cluster.Open(c.Dir)
-	if err != nil {
-		return err
-	}
-	return printTable(console, func(table io.Writer) {
-		printRow(table, "NAME", "ROLE", "SHA256")
-		for _, token := range directory.Manifest.Tokens {
-			printRow(table, token.Name, token.Role, token.SHA256)
+// Run lists each token that an answering replica accepts, or the directory's tokens if none answers.
+func (c *listTokensCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		held, err := session.fetchManifests(ctx)
+		if err != nil {
+			fmt.Fprintf(console.Err, "warning: the replicas may accept other tokens than these: %v\n", err)
+		} else if session.IsStaged(held) {
+			fmt.Fprintln(console.Err, "the cluster directory's manifest differs from the replicas'; run `fenmark admin sync`")
 		}
+		if held = slices.DeleteFunc(held, func(manifest *cluster.Manifest) bool { return manifest == nil }); len(held) == 0 {
+			held = append(held, session.Manifest)
+		}
+		return printTable(console, func(table io.Writer) {
+			printRow(table, "NAME", "ROLE", "SHA256")
+			isListed := map[cluster.Token]bool{}
+			for _, manifest := range held {
+				for _, token := range manifest.Tokens {
+					if !isListed[token] {
+						isListed[token] = true
+						printRow(table, token.Name, token.Role, token.SHA256)
+					}
+				}
+			}
+		})
 	})
 }
 
@@ -59,7 +69,7 @@ type revokeTokenCommand struct {
 }
 
 func (c *revokeTokenCommand) Run(ctx context.Context, console *Console) error {
-	return c.useSession(console, func(session *adminSession) error {
+	return c.changeManifest(ctx, console, func(session *adminSession) error {
 		if err := session.RevokeTokens(c.Name, c.KeepNewest); err != nil {
 			return err
 		}

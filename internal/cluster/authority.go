@@ -120,9 +120,6 @@ func (d *Directory) saveAuthorities(certificates ...*x509.Certificate) error {
 	for _, certificate := range certificates {
 		d.Manifest.Authorities += string(encodeCertificate(certificate.Raw))
 	}
-	if err := WriteSecret(filepath.Join(d.Path, certificateFile), d.encodeAuthorities()); err != nil {
-		return err
-	}
 	if err := d.Save(); err != nil {
 		return err
 	}

@@ -94,8 +94,8 @@ func TestReplicaInstallsOnlyNewerSignedManifests(t *testing.T) {
 	expectInputError(t, err, "signature")
 	_, err = replica.InstallManifest(clustertest.Initialize(t, 1, "").Manifest.Marshal())
 	expectInputError(t, err, "signature")
-	_, err = replica.InstallManifest([]byte(`{"format": "fenmark-manifest/2"}`))
-	expectInputError(t, err, "fenmark-manifest/2")
+	_, err = replica.InstallManifest([]byte(`{"format": "fenmark-manifest/3"}`))
+	expectInputError(t, err, "fenmark-manifest/3")
 	for _, expected := range []bool{true, false} {
 		if changed, err := replica.InstallManifest(second); changed != expected || err != nil {
 			t.Fatalf("InstallManifest returned %v, %v; expected %v, nil", changed, err, expected)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,7 +24,8 @@ func (d *Directory) ProfilePath(name string) string {
 }
 
 // AddToken adds a token to the manifest, and writes its profile to ProfilePath.
-// role is a key of Roles. Call Save afterwards.
+// role is a key of Roles. Call Save afterwards. A further token named AdminName is only staged,
+// since the present one must deliver the manifest: see LoadStagedAdminToken.
 func (d *Directory) AddToken(name, role string) error {
 	if !namePattern.MatchString(name) {
 		return input.Errorf("token", "name is %q, expected 1 to 64 letters, digits, spaces and ._@'- that start with a letter or digit", name)
@@ -35,8 +37,32 @@ func (d *Directory) AddToken(name, role string) error {
 		return input.Errorf("token", "role is %q, and the name %q needs the role administrator", role, name)
 	}
 	profile := d.buildProfile("fenmark_" + rand.Text())
+	isStaged := name == AdminName && len(d.Manifest.Tokens) > 0
 	d.Manifest.Tokens = append(d.Manifest.Tokens, Token{Name: name, Role: role, SHA256: hashToken(profile.Token)})
+	if isStaged {
+		return WriteSecret(filepath.Join(d.Path, stagedAdminFile), []byte(profile.Token))
+	}
 	return WriteSecret(d.ProfilePath(name), encodeJSON(profile))
+}
+
+// LoadStagedAdminToken returns the token that AddToken staged, if the manifest has it, or else "".
+func (d *Directory) LoadStagedAdminToken() (string, error) {
+	token, err := os.ReadFile(filepath.Join(d.Path, stagedAdminFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	if _, exists := d.Manifest.FindToken(string(token)); !exists {
+		return "", nil
+	}
+	return string(token), nil
+}
+
+// ActivateAdminToken writes the staged token to the profile AdminName.
+func (d *Directory) ActivateAdminToken(token string) error {
+	if err := WriteSecret(d.ProfilePath(AdminName), encodeJSON(d.buildProfile(token))); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(d.Path, stagedAdminFile))
 }
 
 // RevokeTokens removes the tokens of a name from the manifest, except for the
@@ -54,6 +80,15 @@ func (d *Directory) RevokeTokens(name string, keepNewest bool) error {
 	if newest == (Token{}) {
 		return input.Errorf("token", "no token has the name %q", name)
 	}
+	if name == AdminName {
+		profile, err := client.LoadProfile(d.ProfilePath(AdminName))
+		if err != nil {
+			return err
+		}
+		if hashToken(profile.Token) != newest.SHA256 {
+			return input.Errorf("token", "the newest token named %q is not this directory's own token, which would be revoked; add a token of that name first", name)
+		}
+	}
 	d.Manifest.Tokens = slices.DeleteFunc(d.Manifest.Tokens, func(token Token) bool {
 		return token.Name == name && (!keepNewest || token != newest)
 	})
@@ -63,7 +98,7 @@ func (d *Directory) RevokeTokens(name string, keepNewest bool) error {
 // CheckCertificate returns an error if the manifest does not accept certificate.
 func (d *Directory) CheckCertificate(certificate *x509.Certificate) error {
 	if _, ok := d.Manifest.FindReplica(certificate); !ok {
-		return fmt.Errorf("certificate %s is revoked", FormatSerial(certificate))
+		return fmt.Errorf("certificate %s is revoked, or is newer than this directory's manifest.json", FormatSerial(certificate))
 	}
 	return nil
 }

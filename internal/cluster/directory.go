@@ -7,6 +7,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -53,6 +54,10 @@ type Directory struct {
 	Manifest *Manifest
 
 	authority *tls.Certificate
+	// savedDigest is that of the stored manifest, or "" before the first Save.
+	savedDigest string
+	// stagingPath, unless empty, holds the replicas' directories while they are written.
+	stagingPath string
 }
 
 // Initialize creates a cluster in path, which must be absent or empty: the
@@ -160,15 +165,23 @@ func Open(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	authorities, err := loadAuthorities(path)
-	if err != nil {
+	d := &Directory{Path: path, authority: authority}
+	if err := d.loadManifest(); err != nil {
 		return nil, err
 	}
-	manifest, err := loadManifest(filepath.Join(path, manifestFile), authorities)
+	return d, nil
+}
+
+func (d *Directory) loadManifest() error {
+	authorities, err := loadAuthorities(d.Path)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return &Directory{Path: path, Manifest: manifest, authority: authority}, nil
+	manifest, err := loadManifest(filepath.Join(d.Path, manifestFile), authorities)
+	if err == nil {
+		d.Manifest, d.savedDigest = manifest, manifest.computeDigest()
+	}
+	return err
 }
 
 // OpenLocked is like Open, but first waits until no other process holds the
@@ -195,7 +208,7 @@ func (d *Directory) NetworkPath() string { return filepath.Join(d.Path, networkF
 
 // ReplicaDirectory returns the path of a replica's directory.
 func (d *Directory) ReplicaDirectory(index int) string {
-	return filepath.Join(d.Path, fmt.Sprintf("replica-%d", index))
+	return filepath.Join(cmp.Or(d.stagingPath, d.Path), fmt.Sprintf("replica-%d", index))
 }
 
 // DataDirectory returns the path of a replica's Raft log and snapshot. A replica
@@ -207,15 +220,6 @@ func (d *Directory) DataDirectory(index int) string {
 // HistoryPath returns the path of a replica's history database.
 func (d *Directory) HistoryPath(index int) string {
 	return filepath.Join(d.ReplicaDirectory(index), historyDirectory)
-}
-
-// Save signs the manifest as its next version, and stores it.
-func (d *Directory) Save() error {
-	d.Manifest.Version++
-	if err := d.Manifest.sign(d.authority); err != nil {
-		return err
-	}
-	return WriteSecret(filepath.Join(d.Path, manifestFile), d.Manifest.Marshal())
 }
 
 // createReplicas gives each configured replica a new certificate in place of

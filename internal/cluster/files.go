@@ -18,8 +18,11 @@ const (
 	networkFile       = "network.json"
 	configFile        = "config.json"
 	identityFile      = "identity.pem"
-	historyDirectory  = "history"
-	dataDirectory     = "data"
+	// stagedAdminFile holds the administrator's next token until a majority accepts it.
+	stagedAdminFile  = "admin-next.token"
+	stagingDirectory = "staging"
+	historyDirectory = "history"
+	dataDirectory    = "data"
 )
 
 // WriteSecret replaces the file at path atomically and durably. Only its owner
@@ -33,7 +36,19 @@ func WriteSecret(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	directory, err := os.Open(parent)
+	return syncDirectory(parent)
+}
+
+// RenameDurably renames a file or directory, and syncs the directory that it is in afterwards.
+func RenameDurably(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(newPath))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -20,8 +21,12 @@ import (
 	"fenmark.example/fenmark/internal/input"
 )
 
-// ManifestFormat is the value of Manifest.Format.
-const ManifestFormat = "fenmark-manifest/1"
+const (
+	// ManifestFormat is the value of Manifest.Format.
+	ManifestFormat = "fenmark-manifest/2"
+	// firstManifestFormat has no Ancestors.
+	firstManifestFormat = "fenmark-manifest/1"
+)
 
 // Roles maps the role names of tokens to the API's roles.
 var Roles = map[string]fenmarkv1.Role{
@@ -31,8 +36,8 @@ var Roles = map[string]fenmarkv1.Role{
 }
 
 // Manifest says who belongs to the cluster: its replicas, API tokens and field
-// keys. The certificate authority signs it, and a replica keeps the highest
-// version that it has seen. It is kept outside the Raft log because replicas
+// keys. The certificate authority signs it, and a replica takes only a
+// descendant of the one that it holds. It is kept outside the Raft log because replicas
 // need it to form a majority, and so that a restore revives no revoked credential.
 type Manifest struct {
 	Format    string             `json:"format"`
@@ -42,6 +47,10 @@ type Manifest struct {
 	FieldKeys *fieldlink.Keyring `json:"field_keys"`
 	// Authorities replaces ca.crt. It is empty until the authority is first rotated.
 	Authorities string `json:"authorities,omitempty"`
+	// Ancestors has the digests of the manifests that this one replaces, back to the version
+	// LineageStart, which is the last of firstManifestFormat, or 0.
+	Ancestors    []string `json:"ancestors,omitempty"`
+	LineageStart uint64   `json:"lineage_start,omitempty"`
 	// Signature covers the compact JSON encoding of the other fields.
 	Signature []byte `json:"signature,omitempty"`
 }
@@ -116,7 +125,7 @@ func parseManifest(name string, data []byte, authorities *authoritySet) (*Manife
 	if err := json.NewDecoder(bytes.NewReader(data)).Decode(m); err != nil {
 		return nil, input.Errorf(name, "%v", err)
 	}
-	if m.Format != ManifestFormat {
+	if m.Format != ManifestFormat && m.Format != firstManifestFormat {
 		return nil, input.Errorf(name, "format is %q, expected %q", m.Format, ManifestFormat)
 	}
 	if !authorities.hasSigned(m.encodeSignedPart(), m.Signature) {
@@ -134,6 +143,16 @@ func loadManifest(path string, authorities *authoritySet) (*Manifest, error) {
 		return nil, err
 	}
 	return parseManifest(path, data, authorities)
+}
+
+// storeManifest writes a manifest, and the authorities that it names, to a cluster directory or a replica directory.
+func storeManifest(directory string, manifest *Manifest) error {
+	if manifest.Authorities != "" {
+		if err := WriteSecret(filepath.Join(directory, certificateFile), []byte(manifest.Authorities)); err != nil {
+			return err
+		}
+	}
+	return WriteSecret(filepath.Join(directory, manifestFile), manifest.Marshal())
 }
 
 func (m *Manifest) checkReplicaIndex(index int) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -29,12 +30,34 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints) error {
 	if endpoints != (Endpoints{}) {
 		d.Manifest.Replicas[index].Endpoints = endpoints
 	}
-	return d.createReplicas([]*Config{config})
+	return d.stageReplicas([]*Config{config}, func() error { return nil })
+}
+
+// stageReplicas writes the directories of the configured replicas, calls complete to add their data, and
+// only then gives them their names. So an interruption leaves no partial directory that could be installed.
+func (d *Directory) stageReplicas(configs []*Config, complete func() error) error {
+	stagingPath := filepath.Join(d.Path, stagingDirectory)
+	if err := os.RemoveAll(stagingPath); err != nil {
+		return err
+	}
+	d.stagingPath = stagingPath
+	err := d.createReplicas(configs)
+	if err == nil {
+		err = complete()
+	}
+	d.stagingPath = ""
+	for _, config := range configs {
+		if path := d.ReplicaDirectory(config.Index); err == nil {
+			err = RenameDurably(filepath.Join(stagingPath, filepath.Base(path)), path)
+		}
+	}
+	return errors.Join(err, os.RemoveAll(stagingPath))
 }
 
 // Restore writes a new directory for every replica, with backup as its state.
 // The new certificates keep any surviving replica out of the restored cluster.
-func (d *Directory) Restore(backup *Backup) error {
+// It calls each of additions once the stores exist, and before the directories get their names.
+func (d *Directory) Restore(backup *Backup, additions ...func() error) error {
 	model, err := grid.Load(d.NetworkPath())
 	if err != nil {
 		return err
@@ -48,12 +71,17 @@ func (d *Directory) Restore(backup *Backup) error {
 			return err
 		}
 	}
-	if err := d.createReplicas(configs); err != nil {
-		return err
-	}
 	snapshot, restoredAt := replication.Snapshot{Index: backup.Index, Term: backup.Term, Data: backup.Data}, time.Now()
-	return d.initializeStores(func(store replication.Store) error {
-		return replication.InitializeFromSnapshot(store, len(configs), snapshot, restoredAt)
+	return d.stageReplicas(configs, func() error {
+		err := d.initializeStores(func(store replication.Store) error {
+			return replication.InitializeFromSnapshot(store, len(configs), snapshot, restoredAt)
+		})
+		for _, add := range additions {
+			if err == nil {
+				err = add()
+			}
+		}
+		return err
 	})
 }
 

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"crypto/x509"
@@ -16,8 +15,7 @@ import (
 	"fenmark.example/fenmark/internal/input"
 )
 
-// ErrOldManifest reports a manifest that is behind the installed one, or that
-// differs from it at the same version.
+// ErrOldManifest reports a manifest that does not descend from the installed one.
 var ErrOldManifest = errors.New("the installed manifest is newer or different")
 
 // Replica is a loaded replica directory. Its authorities, manifest and identity
@@ -35,6 +33,8 @@ type Replica struct {
 	identity    atomic.Pointer[tls.Certificate]
 	// peerExpiries maps the serial number of each certificate that a peer has presented to its expiry.
 	peerExpiries sync.Map
+	// agreeingPeers has a bit for each peer whose manifest the installed one has included.
+	agreeingPeers atomic.Uint32
 }
 
 // LoadReplica reads and checks the replica directory at path.
@@ -118,8 +118,8 @@ func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
 		return false, err
 	}
 	installed := r.Manifest()
-	changed = !bytes.Equal(manifest.Signature, installed.Signature)
-	if changed && manifest.Version <= installed.Version {
+	changed = !manifest.IsEqual(installed)
+	if !manifest.Includes(installed) {
 		return false, fmt.Errorf("%w: received version %d, installed version %d", ErrOldManifest, manifest.Version, installed.Version)
 	}
 	if changed {
@@ -128,19 +128,10 @@ func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
 		r.manifest.Store(manifest)
 	}
 	if changed || r.unstored {
-		err = r.storeManifest(manifest, data)
+		err = storeManifest(r.Path, manifest)
 		r.unstored = err != nil
 	}
 	return changed, err
-}
-
-func (r *Replica) storeManifest(manifest *Manifest, data []byte) error {
-	if manifest.Authorities != "" {
-		if err := WriteSecret(filepath.Join(r.Path, certificateFile), []byte(manifest.Authorities)); err != nil {
-			return err
-		}
-	}
-	return WriteSecret(filepath.Join(r.Path, manifestFile), data)
 }
 
 // InstallIdentity verifies and stores a certificate and key in PEM.

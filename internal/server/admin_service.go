@@ -26,10 +26,20 @@ func (s *Server) mountAdminService() {
 	s.mountHandler(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
 }
 
-func (s adminService) GetCredentials(context.Context, *fenmarkv1.GetCredentialsRequest) (*fenmarkv1.GetCredentialsResponse, error) {
-	certificate := s.directory.Identity().Leaf
+func (s adminService) GetCredentials(_ context.Context, request *fenmarkv1.GetCredentialsRequest) (*fenmarkv1.GetCredentialsResponse, error) {
+	certificate, manifest := s.directory.Identity().Leaf, s.directory.Manifest()
+	var manifestData []byte
+	if len(request.AuthorityProof) > 0 {
+		if !s.directory.IsAuthorityProof(request.AuthorityProof) {
+			return nil, convertRefusal(&fenmarkv1.Refusal{
+				Code: fenmarkv1.Refusal_CODE_FORBIDDEN, Leader: -1, Reason: "authority_proof is not from an authority that the replica trusts",
+			})
+		}
+		manifestData = manifest.Marshal()
+	}
 	return &fenmarkv1.GetCredentialsResponse{
-		ManifestVersion:         s.directory.Manifest().Version,
+		Manifest:                manifestData,
+		ManifestVersion:         manifest.Version,
 		CertificateSerial:       cluster.FormatSerial(certificate),
 		CertificateExpiryUnixMs: certificate.NotAfter.UnixMilli(),
 		KeyGenerations:          s.field.ListKeyGenerations(),

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/replica"
 )
@@ -81,12 +83,26 @@ func (s *Server) mountHandler(pattern string, role fenmarkv1.Role, handler http.
 	})
 }
 
+// recoveryPaths are served by a replica that may not know of a revocation yet. They show its
+// own condition, or do nothing without a signature of the certificate authority.
+var recoveryPaths = []string{
+	"/metrics", fenmarkv1connect.SupervisorServiceGetStatusProcedure, fenmarkv1connect.ConsoleServiceGetHealthProcedure,
+	fenmarkv1connect.AdminServiceGetCredentialsProcedure, fenmarkv1connect.AdminServiceInstallManifestProcedure, fenmarkv1connect.AdminServiceInstallCertificateProcedure,
+}
+
 func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role) (replica.Caller, error) {
 	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return replica.Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New(`the request has no "Authorization: Bearer TOKEN" header`))
 	}
+	isManifestKnown := s.directory.KnowsManifestInForce()
 	token, ok := s.directory.Manifest().FindToken(strings.TrimSpace(secret))
+	if !isManifestKnown && (!ok || !slices.Contains(recoveryPaths, request.URL.Path)) {
+		return replica.Caller{}, convertRefusal(&fenmarkv1.Refusal{
+			Code: fenmarkv1.Refusal_CODE_STALE, Leader: -1,
+			Reason: fmt.Sprintf("replica %d cannot check the token: since its start, no majority has confirmed its manifest", s.directory.Config.Index),
+		})
+	}
 	if !ok {
 		return replica.Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New("the token is unknown or revoked"))
 	}

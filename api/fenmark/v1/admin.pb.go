@@ -22,9 +22,11 @@ const (
 )
 
 type GetCredentialsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A signature by the certificate authority, with which the response includes the manifest.
+	AuthorityProof []byte `protobuf:"bytes,1,opt,name=authority_proof,json=authorityProof,proto3" json:"authority_proof,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCredentialsRequest) Reset() {
@@ -57,6 +59,13 @@ func (*GetCredentialsRequest) Descriptor() ([]byte, []int) {
 	return file_fenmark_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetCredentialsRequest) GetAuthorityProof() []byte {
+	if x != nil {
+		return x.AuthorityProof
+	}
+	return nil
+}
+
 type GetCredentialsResponse struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
 	ManifestVersion         uint64                 `protobuf:"varint,1,opt,name=manifest_version,json=manifestVersion,proto3" json:"manifest_version,omitempty"`
@@ -65,8 +74,10 @@ type GetCredentialsResponse struct {
 	// By controller address: the newest key generation in which the controller has sent
 	// to this replica since the replica started, or 0.
 	KeyGenerations []uint32 `protobuf:"varint,4,rep,packed,name=key_generations,json=keyGenerations,proto3" json:"key_generations,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The contents of manifest.json, if the request has a valid authority_proof.
+	Manifest      []byte `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetCredentialsResponse) Reset() {
@@ -123,6 +134,13 @@ func (x *GetCredentialsResponse) GetCertificateExpiryUnixMs() int64 {
 func (x *GetCredentialsResponse) GetKeyGenerations() []uint32 {
 	if x != nil {
 		return x.KeyGenerations
+	}
+	return nil
+}
+
+func (x *GetCredentialsResponse) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
 	}
 	return nil
 }
@@ -374,13 +392,15 @@ var File_fenmark_v1_admin_proto protoreflect.FileDescriptor
 const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x16fenmark/v1/admin.proto\x12\n" +
-	"fenmark.v1\"\x17\n" +
-	"\x15GetCredentialsRequest\"\xd8\x01\n" +
+	"fenmark.v1\"@\n" +
+	"\x15GetCredentialsRequest\x12'\n" +
+	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\xf4\x01\n" +
 	"\x16GetCredentialsResponse\x12)\n" +
 	"\x10manifest_version\x18\x01 \x01(\x04R\x0fmanifestVersion\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12;\n" +
 	"\x1acertificate_expiry_unix_ms\x18\x03 \x01(\x03R\x17certificateExpiryUnixMs\x12'\n" +
-	"\x0fkey_generations\x18\x04 \x03(\rR\x0ekeyGenerations\"4\n" +
+	"\x0fkey_generations\x18\x04 \x03(\rR\x0ekeyGenerations\x12\x1a\n" +
+	"\bmanifest\x18\x05 \x01(\fR\bmanifest\"4\n" +
 	"\x16InstallManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x19\n" +
 	"\x17InstallManifestResponse\"7\n" +

@@ -61,6 +61,9 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 				s.wake()
 			}
 		}
+		if kind == frameManifest {
+			t.replica.ObservePeerManifest(from, body)
+		}
 		if kind == frameMessage {
 			select {
 			case t.Inbound <- Message{From: from, Data: body}:

@@ -49,7 +49,7 @@ const (
 // AdminServiceClient is a client for the fenmark.v1.AdminService service.
 type AdminServiceClient interface {
 	GetCredentials(context.Context, *v1.GetCredentialsRequest) (*v1.GetCredentialsResponse, error)
-	// Stores a newer manifest. The replica passes it on to its peers.
+	// Stores a manifest that descends from the installed one. The replica passes it on to its peers.
 	InstallManifest(context.Context, *v1.InstallManifestRequest) (*v1.InstallManifestResponse, error)
 	// Replaces this replica's TLS key and certificate. The manifest must list the certificate.
 	InstallCertificate(context.Context, *v1.InstallCertificateRequest) (*v1.InstallCertificateResponse, error)
@@ -138,7 +138,7 @@ func (c *adminServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) 
 // AdminServiceHandler is an implementation of the fenmark.v1.AdminService service.
 type AdminServiceHandler interface {
 	GetCredentials(context.Context, *v1.GetCredentialsRequest) (*v1.GetCredentialsResponse, error)
-	// Stores a newer manifest. The replica passes it on to its peers.
+	// Stores a manifest that descends from the installed one. The replica passes it on to its peers.
 	InstallManifest(context.Context, *v1.InstallManifestRequest) (*v1.InstallManifestResponse, error)
 	// Replaces this replica's TLS key and certificate. The manifest must list the certificate.
 	InstallCertificate(context.Context, *v1.InstallCertificateRequest) (*v1.InstallCertificateResponse, error)

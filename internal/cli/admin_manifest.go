@@ -1,0 +1,101 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
+)
+
+// changeManifest is useSession for a command that changes the manifest. The change builds on the
+// replicas' manifest, and follows any change that an earlier command staged and did not deliver.
+func (f *clusterFlag) changeManifest(ctx context.Context, console *Console, change func(*adminSession) error) error {
+	return f.useSession(console, func(session *adminSession) error {
+		held, fetchErr, err := session.reconcileManifest(ctx, false)
+		if err != nil {
+			return err
+		}
+		if fetchErr == nil && session.IsStaged(held) {
+			fmt.Fprintln(console.Out, "completing an earlier change")
+			fetchErr = session.sendManifest(ctx)
+		}
+		version := session.Manifest.Version
+		if err = change(session); err != nil && fetchErr != nil && session.Manifest.Version == version {
+			// Only the text of err is kept, since it describes the directory's manifest and not bad usage.
+			return fmt.Errorf("%s\nthe replicas may not have the directory's manifest; run `fenmark admin sync` when a majority is up: %w", err.Error(), fetchErr)
+		}
+		return err
+	})
+}
+
+// fetchManifests returns each replica's manifest, or nil. It returns an error too if fewer than a majority answer.
+func (s *adminSession) fetchManifests(ctx context.Context) ([]*cluster.Manifest, error) {
+	proof, err := s.CreateAuthorityProof()
+	if err != nil {
+		return nil, err
+	}
+	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*cluster.Manifest, error) {
+		response, err := replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{AuthorityProof: proof})
+		if err != nil {
+			return nil, err
+		}
+		return s.ParseManifest(response.Manifest)
+	})
+	held := make([]*cluster.Manifest, len(results))
+	for index, result := range results {
+		held[index] = result.response
+	}
+	return held, checkMajority(results)
+}
+
+// reconcileManifest brings the directory's manifest up to date with the replicas that answer. fetchErr is that of fetchManifests.
+func (s *adminSession) reconcileManifest(ctx context.Context, discardsStaged bool) (held []*cluster.Manifest, fetchErr, err error) {
+	if err := s.activateAdminToken(ctx); err != nil {
+		return nil, nil, err
+	}
+	held, fetchErr = s.fetchManifests(ctx)
+	if ctx.Err() != nil {
+		return nil, nil, ctx.Err()
+	}
+	if err = s.Reconcile(held, discardsStaged); errors.Is(err, cluster.ErrDiverged) {
+		err = fmt.Errorf("%w. Run `fenmark admin sync --discard-staged`, then repeat every change that did not succeed from this directory", err)
+	}
+	return held, fetchErr, err
+}
+
+// activateAdminToken replaces the administrator's profile once a majority accepts the staged token.
+func (s *adminSession) activateAdminToken(ctx context.Context) error {
+	token, err := s.LoadStagedAdminToken()
+	if token == "" {
+		return err
+	}
+	next := &adminSession{Directory: s.Directory, console: s.console}
+	if err := next.connect(token); err != nil {
+		return err
+	}
+	if _, refusal := next.getCredentials(ctx); refusal == nil {
+		s.api, next.api = next.api, s.api
+		if err = s.ActivateAdminToken(token); err == nil {
+			fmt.Fprintln(s.console.Out, "wrote", s.ProfilePath(cluster.AdminName))
+		}
+	}
+	next.api.Close()
+	return err
+}
+
+type syncCommand struct {
+	clusterFlag
+	DiscardStaged bool `help:"If the replicas have changes that this directory lacks, drop the changes that it has not delivered."`
+}
+
+func (c *syncCommand) Run(ctx context.Context, console *Console) error {
+	return c.useSession(console, func(session *adminSession) error {
+		if _, _, err := session.reconcileManifest(ctx, c.DiscardStaged); err != nil {
+			return err
+		}
+		return session.sendManifest(ctx)
+	})
+}

@@ -1,0 +1,168 @@
+package cluster
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+)
+
+// manifestDigestBytes is short, since every manifest lists the digests of all earlier ones, and only the authority makes manifests.
+const manifestDigestBytes = 8
+
+// authorityProofMessage is what a caller signs to show that it holds the authority's key.
+const authorityProofMessage = "fenmark: read the manifest"
+
+// ErrDiverged reports that the cluster directory's manifest and the one in force have different changes.
+var ErrDiverged = errors.New("the cluster directory's manifest does not descend from the one in force")
+
+func (m *Manifest) computeDigest() string {
+	digest := sha256.Sum256(m.encodeSignedPart())
+	return hex.EncodeToString(digest[:manifestDigestBytes])
+}
+
+// IsEqual reports whether other is the same manifest.
+func (m *Manifest) IsEqual(other *Manifest) bool { return bytes.Equal(m.Signature, other.Signature) }
+
+// Includes reports whether m is other, or descends from it.
+func (m *Manifest) Includes(other *Manifest) bool {
+	return m.IsEqual(other) || slices.Contains(m.Ancestors, other.computeDigest()) ||
+		other.Format == firstManifestFormat && other.Version < m.getLineageStart()
+}
+
+// getLineageStart returns the version below which the ancestors of m are known only by their numbers.
+func (m *Manifest) getLineageStart() uint64 {
+	if m.Format == firstManifestFormat {
+		return m.Version
+	}
+	return m.LineageStart
+}
+
+// findManifestInForce returns the newest of the replicas' manifests that includes those of a majority, or nil.
+// It includes every change that a majority has stored. held is nil for a replica that did not answer.
+func findManifestInForce(held []*Manifest) (inForce *Manifest) {
+	for _, candidate := range held {
+		if candidate != nil && (inForce == nil || candidate.Version > inForce.Version) && isMajority(held, candidate.Includes) {
+			inForce = candidate
+		}
+	}
+	return inForce
+}
+
+func isMajority(held []*Manifest, matches func(*Manifest) bool) bool {
+	count := 0
+	for _, manifest := range held {
+		if manifest != nil && matches(manifest) {
+			count++
+		}
+	}
+	return 2*count > len(held)
+}
+
+// IsStaged reports that fewer than a majority of held are the directory's manifest.
+func (d *Directory) IsStaged(held []*Manifest) bool { return !isMajority(held, d.Manifest.IsEqual) }
+
+// Reconcile makes the directory's manifest include those that the replicas hold, as far as that is safe.
+// held is nil for a replica that did not answer. If the directory has changes that the manifest in force
+// lacks, and lacks some of its changes, Reconcile returns ErrDiverged, or with discardsStaged drops the former.
+func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool) error {
+	inForce := findManifestInForce(held)
+	if inForce == nil {
+		for _, manifest := range held {
+			if manifest != nil && !d.Manifest.Includes(manifest) && manifest.Includes(d.Manifest) {
+				if err := d.adoptManifest(manifest); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	if !d.Manifest.Includes(inForce) {
+		if !inForce.Includes(d.Manifest) && !discardsStaged {
+			return fmt.Errorf("%w: the directory has version %d, and the replicas version %d", ErrDiverged, d.Manifest.Version, inForce.Version)
+		}
+		if err := d.adoptManifest(inForce); err != nil {
+			return err
+		}
+	}
+	// Any other manifest has a change that never reached a majority, and so never succeeded.
+	for _, manifest := range held {
+		if manifest != nil && !d.Manifest.Includes(manifest) {
+			if err := d.saveSuccessor(manifest); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Directory) adoptManifest(manifest *Manifest) error {
+	if err := storeManifest(d.Path, manifest); err != nil {
+		return err
+	}
+	if err := d.loadManifest(); err != nil {
+		return err
+	}
+	return d.updateProfiles()
+}
+
+// Save signs the manifest as its next version, and stores it.
+func (d *Directory) Save() error { return d.saveSuccessor(nil) }
+
+// saveSuccessor is Save for a version that also replaces superseded, unless that is nil.
+func (d *Directory) saveSuccessor(superseded *Manifest) error {
+	m := d.Manifest
+	m.LineageStart, m.Format = m.getLineageStart(), ManifestFormat
+	if d.savedDigest != "" {
+		m.Ancestors = append(m.Ancestors, d.savedDigest)
+	}
+	if superseded != nil {
+		m.Version = max(m.Version, superseded.Version)
+		m.Ancestors = slices.Concat(m.Ancestors, superseded.Ancestors, []string{superseded.computeDigest()})
+		slices.Sort(m.Ancestors)
+		m.Ancestors = slices.Compact(m.Ancestors)
+	}
+	m.Version++
+	if err := m.sign(d.authority); err != nil {
+		return err
+	}
+	d.savedDigest = m.computeDigest()
+	return storeManifest(d.Path, m)
+}
+
+// ParseManifest decodes a replica's manifest, and checks its signature.
+func (d *Directory) ParseManifest(data []byte) (*Manifest, error) {
+	authorities, err := loadAuthorities(d.Path)
+	if err != nil {
+		return nil, err
+	}
+	return parseManifest("the replica's manifest", data, authorities)
+}
+
+// CreateAuthorityProof returns the value for which a replica shows its manifest. The manifest holds the field keys, so a token is not enough.
+func (d *Directory) CreateAuthorityProof() ([]byte, error) {
+	return crypto.SignMessage(d.authority.PrivateKey.(crypto.Signer), rand.Reader, []byte(authorityProofMessage), crypto.SHA256)
+}
+
+// IsAuthorityProof reports whether proof is from CreateAuthorityProof of a trusted authority.
+func (r *Replica) IsAuthorityProof(proof []byte) bool {
+	return r.authorities.Load().hasSigned([]byte(authorityProofMessage), proof)
+}
+
+// ObservePeerManifest notes that the accepted replica with that index holds data, which InstallManifest has been given.
+func (r *Replica) ObservePeerManifest(index int, data []byte) {
+	if manifest, err := parseManifest("manifest", data, r.authorities.Load()); err == nil && r.Manifest().Includes(manifest) {
+		r.agreeingPeers.Or(1 << index)
+	}
+}
+
+// KnowsManifestInForce reports that, since its start, the replica's manifest has included those of a majority.
+// Until then, it may accept credentials that were revoked while it was down.
+func (r *Replica) KnowsManifestInForce() bool {
+	return 2*(1+bits.OnesCount32(r.agreeingPeers.Load())) > len(r.Manifest().Replicas)
+}

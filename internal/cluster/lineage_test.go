@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"errors"
+	"testing"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+)
+
+// createFirstFormatDirectory returns a directory whose manifest has firstManifestFormat and that version.
+func createFirstFormatDirectory(t *testing.T, authority []byte, version uint64) *Directory {
+	identity, err := parseIdentity(authority)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := &Directory{Path: t.TempDir(), authority: identity, Manifest: &Manifest{
+		Format: firstManifestFormat, Version: version, FieldKeys: fieldlink.NewKeyring(createFieldSecret()),
+	}}
+	err = errors.Join(d.Manifest.sign(identity), storeManifest(d.Path, d.Manifest), WriteSecret(d.Path+"/"+certificateFile, d.encodeAuthorities()), d.loadManifest())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+func TestManifestsOfTheFirstFormatAreOrderedOnlyUpToTheUpgrade(t *testing.T) {
+	authority, err := createAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	current, stale := createFirstFormatDirectory(t, authority, 5), createFirstFormatDirectory(t, authority, 3)
+	version5, version3 := *current.Manifest, *stale.Manifest
+	if err := errors.Join(current.Save(), stale.Save(), stale.Save(), stale.Save(), stale.Save()); err != nil {
+		t.Fatal(err)
+	}
+	version9 := createFirstFormatDirectory(t, authority, 9).Manifest
+	for _, c := range []struct {
+		name            string
+		next, installed *Manifest
+		expected        bool
+	}{
+		{"a higher version before the upgrade", &version5, &version3, true},
+		{"a lower version before the upgrade", &version3, &version5, false},
+		{"the first change after the upgrade", current.Manifest, &version5, true},
+		{"the same, at a replica that had missed changes", current.Manifest, &version3, true},
+		{"repeated changes of an older copy", stale.Manifest, &version5, false},
+		{"the same, after a change", stale.Manifest, current.Manifest, false},
+		{"a higher version of the first format, after a change", version9, current.Manifest, false},
+	} {
+		if actual := c.next.Includes(c.installed); actual != c.expected {
+			t.Errorf("%s: Includes is %v, expected %v", c.name, actual, c.expected)
+		}
+	}
+}

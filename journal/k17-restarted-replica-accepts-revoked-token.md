@@ -1,0 +1,13 @@
+# K17: a replica that was down accepted revoked tokens until it reached a peer
+
+Known from the manual, which stated it as a limit.
+
+**Fix.** A replica counts the peers whose manifests its own includes. Until they make a majority with it, it serves only its status, health and
+metrics, and the calls that need the authority's signature, so `admin sync` still works. Other calls are refused as `STALE`.
+
+**Cost.** A replica that restarts alone no longer serves its history.
+
+**Not covered.** A revocation that only two of three replicas stored is unknown to a majority if one of those returns on an old disk while the other is down.
+It takes effect again when that one returns.
+
+**Test.** `TestRestartedReplicaServesNoRevokedTokenBeforeItReachesAPeer` in `deploy`.
