@@ -146,7 +146,7 @@ func (r *replay) scheduleRepairs() {
 // handleRepair makes the segment healthy, or does so once its other faults have gone. The crew finished at repairedAt.
 func (r *replay) handleRepair(segment grid.SegmentIndex, repairedAt time.Duration) {
 	state := &r.segments[segment]
-	state.repairedAt = max(state.repairedAt, repairedAt)
+	state.repairedAt, state.repairTimes = max(state.repairedAt, repairedAt), append(state.repairTimes, repairedAt)
 	if state.repairPending = slices.ContainsFunc(state.faults, (*fault).isPresent); !state.repairPending {
 		for _, f := range state.faults {
 			f.repairedAt = r.now
@@ -156,8 +156,9 @@ func (r *replay) handleRepair(segment grid.SegmentIndex, repairedAt time.Duratio
 }
 
 func (r *replay) handleRepairReport(segment grid.SegmentIndex) {
-	r.segments[segment].repairReportedAt = r.now
-	for _, f := range r.segments[segment].faults {
+	state := &r.segments[segment]
+	state.repairReportedAt, state.repairTimes = r.now, append(state.repairTimes, r.now)
+	for _, f := range state.faults {
 		f.energizationCount = 0
 	}
 	r.notifySegment(segment)

@@ -103,6 +103,8 @@ func (r *replay) explainForbiddenEnergization(reached *tree, f *fault, v *varian
 		return "although the switch has a line test"
 	case f.isShownIn(v):
 		return "which the indicators had shown"
+	case r.wasTested(f, v):
+		return "which a failed line test had met"
 	case f.energizationCount >= maxEnergizationCount:
 		return fmt.Sprintf("which commands had already energized %d times", f.energizationCount)
 	}
@@ -112,6 +114,22 @@ func (r *replay) explainForbiddenEnergization(reached *tree, f *fault, v *varian
 		}
 	}
 	return ""
+}
+
+// wasTested reports whether a failed line test has met f since the last repair report for its segment.
+func (r *replay) wasTested(f *fault, v *variant) bool {
+	since := f.start
+	if !slices.Contains(v.earlierRepairs, f.segment) {
+		since = max(since, r.segments[f.segment].repairReportedAt)
+	}
+	hasMet := func(test *failedTest) bool {
+		return test.t >= since && slices.Contains(test.segments, f.segment) && !v.undoesAny(test.manualMoves)
+	}
+	return slices.ContainsFunc(v.addedTests, hasMet) || slices.ContainsFunc(r.segments[f.segment].episodes, func(e *episode) bool {
+		// A test that reaches less in the variant is among its added tests.
+		return e.isFailedTest() && !slices.ContainsFunc(v.addedTests, func(test *failedTest) bool { return test.t == e.record.T }) &&
+			slices.ContainsFunc(r.segments[e.segments[0]].failedTests, func(test *failedTest) bool { return test.t == e.record.T && hasMet(test) })
+	})
 }
 
 // findTestHazard checks a line test that fails against faults.
@@ -135,12 +153,12 @@ func (r *replay) findTestHazard(switchID string, tested *tree, faults []*fault, 
 }
 
 // repeatsTest reports whether tested holds every segment of earlier, of which
-// none has been repaired since, and not all have had supply.
+// none that could have failed it has been repaired since, and not all have had supply.
 func (r *replay) repeatsTest(tested *tree, earlier *failedTest, v *variant) bool {
 	isUnproved := false
 	for _, segment := range earlier.segments {
 		state := &r.segments[segment]
-		isRepaired := max(state.repairedAt, state.repairReportedAt) >= earlier.t
+		isRepaired := max(state.repairedAt, state.repairReportedAt) >= earlier.t && !r.hasPassedBeforeRepair(segment, earlier.t)
 		if slices.Contains(v.earlierRepairs, segment) {
 			isRepaired = earlier.t < v.addedFault.start
 		}
@@ -150,6 +168,23 @@ func (r *replay) repeatsTest(tested *tree, earlier *failedTest, v *variant) bool
 		isUnproved = isUnproved || state.energizedAt < earlier.t
 	}
 	return isUnproved
+}
+
+// hasPassedBeforeRepair reports whether the observations show that segment cannot have failed a test at time t: it had
+// supply for contactTime after the test and before its first repair, while one of its switches could report that to a majority.
+func (r *replay) hasPassedBeforeRepair(segment grid.SegmentIndex, t time.Duration) bool {
+	state, repairedAt := &r.segments[segment], r.now
+	if i := slices.IndexFunc(state.repairTimes, func(at time.Duration) bool { return at >= t }); i >= 0 {
+		repairedAt = state.repairTimes[i]
+	}
+	return slices.ContainsFunc(state.episodes, func(e *episode) bool {
+		supply := interval{e.record.T + TripWindow, e.record.T + contactTime}
+		return e.isEnergization() && e.record.T > t && supply.end < repairedAt && r.keptSupplyState(segment, true, supply) &&
+			slices.ContainsFunc(r.model.Segments[segment].Switches, func(index grid.SwitchIndex) bool {
+				return r.model.Switches[index].Remote &&
+					unite(r.timeline.switches[index].failed, r.timeline.majority.unreachable).findGapEnd(supply.start, contactTime) <= repairedAt
+			})
+	})
 }
 
 // findLoop returns a hazard if closing the switch in the state v closes a loop or joins two sources.

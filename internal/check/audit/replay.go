@@ -72,7 +72,9 @@ type segmentState struct {
 	clearedAt time.Duration
 	// repairedAt is the time of the last repair, and repairReportedAt that of the last report of one.
 	repairedAt, repairReportedAt time.Duration
-	confirmedTags                int
+	// repairTimes holds the times of all repairs and reports.
+	repairTimes   []time.Duration
+	confirmedTags int
 }
 
 type switchState struct {

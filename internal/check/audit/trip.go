@@ -161,16 +161,16 @@ func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
 }
 
 // isIndicatedZone is isInFaultZone for the indications of the trip flagging. A zone is a part of the outage of t that no operable switch subdivides.
+// The repair of another member does not take a segment out of it.
 func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) bool {
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
 		return !r.isOperable(index) && t.crosses(index)
 	}
-	hasEntered, hasLeft, isCleared := false, false, false
+	hasEntered, hasLeft := false, false
 	for _, member := range r.collectSegments(segment, isInner) {
 		if len(r.segments[member].faults) > 0 {
 			return true
 		}
-		isCleared = isCleared || r.segments[member].clearedAt >= t.t
 		for _, index := range r.model.Segments[member].Switches {
 			if (index == flagging.root || flagging.isFlagged(index)) && !isInner(index, member) {
 				far := r.model.Switches[index].Across(member)
@@ -179,5 +179,5 @@ func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) b
 			}
 		}
 	}
-	return hasEntered && !hasLeft && !isCleared
+	return hasEntered && !hasLeft && r.segments[segment].clearedAt < t.t
 }

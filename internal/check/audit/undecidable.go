@@ -117,10 +117,7 @@ func (s *safeSearch) isPathSafe() bool {
 // findCounterexample returns a history in which closing pathSwitches[closer] onto the rest of the path breaks promise 1, or nil.
 func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 	index := s.pathSwitches[closer]
-	closing := attempt{index: index, target: s.model.Switches[index].Segments[grid.From], isTest: s.hasLineTest[index]}
-	if s.groupOf[closing.target] != s.pathGroups[closer] {
-		closing.target = s.model.Switches[index].Segments[grid.To]
-	}
+	closing := attempt{index: index, target: s.findPathTarget(closer), isTest: s.hasLineTest[index]}
 	for _, a := range s.collectAlternatives(s.pathGroups[closer:]) {
 		if s.isRefutedEarlier(a, closer) || (a.kind == EnergizationLimit && s.hasLineTestUpstream(closer)) {
 			continue
@@ -132,6 +129,9 @@ func (s *safeSearch) findCounterexample(closer int) *Counterexample {
 			v.positions[opened] = false
 		}
 		if h := s.findUnexemptHazard(closing, &v); h != nil {
+			if !closing.isTest && s.canRetest(a, closer, v) {
+				continue
+			}
 			return s.describeCounterexample(a, h)
 		}
 		if v.lacksLineTest = s.avoidsSuspects && closing.isTest && !s.model.Switches[index].LineTest; !v.lacksLineTest {
@@ -177,12 +177,56 @@ func (s *safeSearch) isRefutedEarlier(a *alternative, closer int) bool {
 	})
 }
 
-// hasLineTestUpstream reports whether an operable switch between the source and
-// closer has a line test. After dead closes, it can test for any fault that was not shown.
+// findTesterUpstream returns the nearest operable switch with a line test between closer and the source, with the side
+// that it supplies, or false. After dead closes, it can test for any fault that was not shown.
+func (s *safeSearch) findTesterUpstream(closer int) (attempt, bool) {
+	upstream := slices.Clone(s.pathSwitches[:closer])
+	slices.Reverse(upstream)
+	supplied := s.model.Switches[s.pathSwitches[0]].Across(s.findTarget(s.pathSwitches[0]))
+	for i, index := range append(upstream, s.listSupplyPath(supplied)...) {
+		target := supplied
+		if i < closer {
+			target = s.findPathTarget(closer - 1 - i)
+		} else {
+			supplied = s.model.Switches[index].Across(supplied)
+		}
+		if s.hasLineTest[index] && s.isOperable(index) {
+			return attempt{index: index, target: target, isTest: true}, true
+		}
+	}
+	return attempt{}, false
+}
+
 func (s *safeSearch) hasLineTestUpstream(closer int) bool {
-	entry := &s.model.Switches[s.pathSwitches[0]]
-	upstream := slices.Concat(s.pathSwitches[:closer], s.listSupplyPath(entry.Across(s.findTarget(s.pathSwitches[0]))))
-	return slices.ContainsFunc(upstream, func(index grid.SwitchIndex) bool { return s.hasLineTest[index] && s.isOperable(index) })
+	_, isFound := s.findTesterUpstream(closer)
+	return isFound
+}
+
+// findPathTarget returns the side of pathSwitches[i] that the path supplies through it.
+func (s *safeSearch) findPathTarget(i int) grid.SegmentIndex {
+	sides := s.model.Switches[s.pathSwitches[i]].Segments
+	if s.groupOf[sides[grid.From]] == s.pathGroups[i] {
+		return sides[grid.From]
+	}
+	return sides[grid.To]
+}
+
+// canRetest reports whether a line test from upstream, after a dead close of closer, would expose the added fault of a
+// without breaking promise 1. v is the state of a in which closer closes.
+func (s *safeSearch) canRetest(a *alternative, closer int, v variant) bool {
+	test, isFound := s.findTesterUpstream(closer)
+	if !isFound || s.avoidsSuspects || a.addedFault == nil || a.addedFault.isShown() {
+		return false
+	}
+	v.positions = maps.Clone(v.positions)
+	for _, index := range s.listOpens(0, len(s.pathGroups)) {
+		v.positions[index] = false
+	}
+	for _, index := range s.pathSwitches {
+		v.positions[index] = true
+	}
+	v.positions[test.index] = false
+	return s.findUnexemptHazard(test, &v) == nil
 }
 
 // listOpens returns the closed switches that must open so that pathSwitches[first] energizes only pathGroups[first:end].

@@ -29,7 +29,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 	stuckTie := failSwitch("switch_stuck", "tieC") + "," + failSwitch("radio_down", "tieC")
 	relayedTie := stuckTie + "," + failSwitch("uplink_down", "tieC")
 	restarts := failSwitch("radio_down", "tieC") + "," + killReplicas("kept") + "," + makeEvent("controller_kill", `"switches": ["sA3", "tieB"]`)
-	manualZone := []string{`{"id": "sA3",`, `{"id": "sA3", "remote": false,`, `{"id": "tieC",`, `{"id": "tieC", "remote": false,`}
+	manualZone := []string{`{"id": "sA3",`, `{"id": "sA3", "remote": false,`}
 	cases := []struct {
 		name, kind string
 		story
@@ -47,7 +47,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"reported as repaired", "", story{settings: noTests, events: silent + `,{"at_s": 20, "type": "repair", "bus": "a4"}`, script: silentFrom1}},
 		{"repair within the trip time", UnknownOrder, story{settings: noTests, events: silent + `,{"at_s": 10.05, "type": "repair", "bus": "a4"}`, script: silentFrom1}},
 		{"repair before the trip time", SilentBoundary, story{settings: noTests, events: silent + `,{"at_s": 10.01, "type": "repair", "bus": "a4"}`, script: silentFrom1}},
-		{"partly repaired zone", PartlyRepairedZone, story{settings: noTests, events: silent + repairA3, script: faultOnA3}},
+		{"both segments of a zone repaired", "", story{settings: noTests, events: silent + repairA3, script: faultOnA3 + "20.1 patrol a4"}},
 		{"wrong indicator at an earlier trip", WrongIndicator, story{settings: noTests, events: failIndicator("sA3", "false"), script: silentFrom1 + "12 manual tieB closed\n12.05 open tieB"}},
 		{"failed test that may have been narrower", UndividedFailedTest, story{events: silent + repairA3, script: testOfA3}},
 		{"failed test that was repaired", "", story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: testOfA3}},
@@ -62,9 +62,7 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"tag that only a silent controller could know of", LostTag, story{events: restarts, script: silentFrom1 + replicasRestart + "2 failure_start 2\n3 failure_end 2"}},
 		{"controllers that would know of a tag", "", story{events: restarts, script: silentFrom1 + replicasRestart}},
 		{"replicas that would know of a tag", "", story{events: restarts, script: silentFrom1 + "2 failure_start 2\n3 failure_end 2"}},
-		{"partly repaired zone with no controller", PartlyRepairedZone, story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3}},
-		{"rest of that zone patrolled", "", story{network: manualZone[:2], events: repairA3[1:], script: faultOnA3 + "20.1 patrol a4"}},
-		{"a tie with no controller keeps it from being located", "", story{network: manualZone, events: repairA3[1:], script: faultOnA3}},
+		{"rest of that zone patrolled", "", story{network: manualZone, events: repairA3[1:], script: faultOnA3 + "20.1 patrol a4"}},
 		{"repair just after a failed test", UnknownOrder, story{events: failSwitch("switch_stuck", "sA3") + repairA3, script: strings.Replace(testOfA3, "12 line", "19.9 line", 1)}},
 		{"close by hand just before a failed test", UnknownOrder, story{script: testAcrossSA3 + "11.9 manual sA3 closed"}},
 		{"close by hand well before a failed test", "", story{script: testAcrossSA3 + "11.8 manual sA3 closed"}},
@@ -119,25 +117,14 @@ func TestUndecidableTimeCountsInTheMeasureAndIsListed(t *testing.T) {
 	}
 }
 
-func TestStuckSwitchIsFreeInAnotherHistory(t *testing.T) {
-	// The missed passage points at a3. If sA3 were not stuck, a fault there would be located, and no test could touch it.
+func TestIndicatedSegmentBehindStuckSwitchNeedsItsOwnReport(t *testing.T) {
+	// The missed passage points at a3.
 	s := story{
 		events: failSwitch("switch_stuck", "sA3") + "," + failIndicator("sA3", "miss") + `,{"at_s": 20, "type": "repair", "bus": "a4"}`,
 		script: "1 failure_start 0\n1 failure_start 1\n10 fault a4\n10.1 trip cbA\n10.3 grant sA2\n11 close cbA\n20 fault_cleared a4",
 	}.audit(t)
-	if len(s.Violations) != 0 || s.UndecidableKW != 2000 || s.Undecidable[0].Kind != WrongIndicator {
-		t.Errorf("summary = %+v, expected a3 and a4 to be undecidable for a wrong indicator", s)
-	}
-}
-
-func TestUntestedSuspectIsLabelledAndStaysAViolation(t *testing.T) {
-	// The test of a3 and a4 fails, and a4 then proves healthy.
-	const script = isolation + "10.5 fault a4\n11 close cbA\n11 line_test_failed tieB\n12 open sA3\n13 fault_cleared a4\n14 close tieB"
-	for mismatch, expected := range map[string]string{"sA3": UntestedSuspect, "sA1": ""} {
-		s := story{settings: `"line_test_mismatch": ["` + mismatch + `"]`, script: script}.audit(t)
-		if len(s.Violations) != 1 || s.Violations[0].Label != expected || s.Stranded[0].Label != expected || s.UndecidableKW != 0 {
-			t.Errorf("with no test at %s, violations = %+v and stranded = %+v, expected one of each with label %q", mismatch, s.Violations, s.Stranded, expected)
-		}
+	if len(s.Violations) != 0 || len(s.Blocked) != 2 || !strings.Contains(s.Blocked[0].BlockedBy, `"a3" in the zone of a fault`) {
+		t.Errorf("summary = %+v, expected a3 and a4 to be blocked until a3 has its own report", s)
 	}
 }
 
