@@ -43,7 +43,12 @@ func addUpgradedFields(t *testing.T, actual, expected *statepb.Entry) {
 		t.Fatalf("%d switches and %d failed tests, expected %d and %d", len(actual.Switches), len(actual.FailedTests), len(expected.Switches), len(expected.FailedTests))
 	}
 	for _, record := range expected.Segments {
-		record.Carried = record.Condition
+		if verdict, isCarried := map[statepb.Condition]statepb.Finding_Verdict{
+			statepb.Condition_CONDITION_SUSPECT: statepb.Finding_VERDICT_FAULTED, statepb.Condition_CONDITION_FAULTED: statepb.Finding_VERDICT_FAULTED,
+			statepb.Condition_CONDITION_DOUBTFUL: statepb.Finding_VERDICT_DOUBTFUL, statepb.Condition_CONDITION_REPAIRED: statepb.Finding_VERDICT_CLEAR,
+		}[record.Condition]; isCarried {
+			record.Finding = &statepb.Finding{Verdict: verdict, LogTimeMs: record.RepairedMs + 1}
+		}
 	}
 	for i, record := range expected.Switches {
 		record.Pending.SettledMs = max(1, actual.Switches[i].Pending.GetSettledMs())

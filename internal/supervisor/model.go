@@ -63,7 +63,7 @@ func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request Model
 		return nil, nil, refuseUnsafe(advice.Advise("Compare the network with `fenmark admin model diff`, and apply it with the new digest."),
 			"the model in force has digest %s, expected %.32s; review the difference again", response.BaseDigest, expected)
 	}
-	outcome := change.Convert(draft, index)
+	outcome := change.Convert(draft, index, s.Leader.CarryFindings)
 	response.Notes, response.Obstacles = outcome.Notes, outcome.Obstacles
 	if options.GetDryRun() {
 		return nil, response, nil

@@ -32,8 +32,8 @@ func (r *Refusal) Error() string {
 
 // CheckEnergize returns a Refusal if, in some history that agrees with the records, closing sw onto segments,
 // the adjacent one first, energizes a shown fault, tests a located one, or repeats a failed line test.
-// A switch that reports no line test may not energize any suspect of a failed test either. That rule only
-// limits fault current, so it accepts a line test that the model denies. The verdicts do not.
+// A switch that reports no line test may not energize any suspect of a failed or unanswered test either.
+// That rule accepts a line test that the model denies. The verdicts do not.
 func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentIndex) error {
 	hasLineTest := e.getSwitch(sw).HasLineTest
 	testsLine := hasLineTest || e.getSwitch(sw).ReportsLineTest
@@ -47,8 +47,7 @@ func (e *Estimate) CheckEnergize(sw grid.SwitchIndex, segments []grid.SegmentInd
 			return &Refusal{Segment: segment, Verdict: verdict, name: e.model.SegmentID(segment)}
 		}
 		for _, set := range e.ListFailedSets(segment) {
-			isChecked := slices.Contains(checked, set) || set.IsUnanswered && !testsLine
-			if !testsLine && set.IsOpen() && set.isSuspect(segment) || !isChecked && e.mayRepeat(set, segments) {
+			if set.restricts(segment) && (!testsLine || !set.IsUnanswered && e.HasFailedAlone(segment)) || !slices.Contains(checked, set) && e.mayRepeat(set, segments) {
 				return &Refusal{Segment: segment, Set: set, name: e.model.SegmentID(segment)}
 			}
 			checked = append(checked, set)
@@ -69,7 +68,7 @@ func (e *Estimate) CheckJoin(segments []grid.SegmentIndex) error {
 
 // NeedsLineTest reports that no switch without a line test may energize segment.
 func (e *Estimate) NeedsLineTest(segment grid.SegmentIndex) bool {
-	return e.getVerdictThrough(segment, func(*switchState) bool { return true }) != Clear || slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool { return set.IsOpen() && set.isSuspect(segment) })
+	return e.getVerdictThrough(segment, func(*switchState) bool { return true }) != Clear || slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool { return set.restricts(segment) })
 }
 
 // findPath returns the switches through which a close onto segments, the adjacent one first, reaches target, if `open` is open.

@@ -2,7 +2,7 @@
 //
 // It answers three questions about every history that agrees with the records: may a fault
 // in a segment have been shown, may it have been located, and may a close repeat a failed
-// line test? It stores no conclusion, and reads none. Whatever the records do not prove is
+// line test? It reads a conclusion only where the events behind it have been dropped. Whatever the records do not prove is
 // unknown, so a missing record only widens the estimate.
 package estimate
 
@@ -24,6 +24,9 @@ type Estimate struct {
 	switches map[grid.SwitchIndex]*switchState
 	segments map[grid.SegmentIndex]*segmentState
 	tests    map[uint64]*FailedSet
+	// hasBadIndicator means that a switch with that mark has been read. unmarked is then the estimate that ignores the marks, once it is needed.
+	hasBadIndicator, ignoresMarks bool
+	unmarked                      *Estimate
 	timeline
 }
 
@@ -56,6 +59,8 @@ type segmentState struct {
 	terminals []terminal
 	// firstPhase and phase are the earliest and the latest that a terminal has recorded, or unmeasured.
 	firstPhase, phase int
+	// provedPhase is the latest supply that outlasted a trip, or unmeasured.
+	provedPhase int
 	// losses holds the observed losses of voltage in order, then the inherited ones.
 	losses []*loss
 	// phaseStarts holds the start of each phase from firstPhase to phase+1, once the timeline has them.
@@ -79,7 +84,8 @@ func (e *Estimate) getSwitch(index grid.SwitchIndex) *switchState {
 	if s == nil {
 		s = e.memory.switches.NewValue()
 		s.SwitchRecord, s.index, s.device = e.records.GetSwitchRecord(index), index, &e.model.Switches[index]
-		e.switches[index] = s
+		s.HasBadIndicator = s.HasBadIndicator && !e.ignoresMarks
+		e.switches[index], e.hasBadIndicator = s, e.hasBadIndicator || s.HasBadIndicator
 	}
 	return s
 }

@@ -12,11 +12,14 @@ type FailedSet struct {
 	Test
 	// Reached are those that it certainly reached, and Possible those that it may have. Each starts with the adjacent one.
 	Reached, Possible []grid.SegmentIndex
-	// Suspects are the members of Possible that have not had supply since.
+	// Suspects are the members of Possible that have had neither supply nor a repair since. Each needs a line test,
+	// even if another member is known to hold a fault, since the test may have met two.
 	Suspects []grid.SegmentIndex
-	// IsVoid means that no close can repeat the test: it never happened, a segment that it reached has been repaired, or none is suspect.
+	// Exonerated are those that have had a lasting supply since, and no repair before it.
+	Exonerated []grid.SegmentIndex
+	// IsVoid means that the test restricts no close: it never happened, or no segment is suspect.
 	IsVoid bool
-	// IsExplained means that a segment which it reached is known to hold a fault, or belongs to a smaller set that has failed.
+	// IsExplained means that a suspect which it reached is known to hold a fault, or belongs to a smaller set that has failed.
 	IsExplained bool
 	// Awaited lists the switches in contact whose next status may tell whether the test passed through them.
 	Awaited []grid.SwitchIndex
@@ -54,18 +57,29 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 		return set.positions[t.index] != Open
 	})
 	set.Possible, set.Reached = listIndexes(possible), e.listReached(set, nil)
-	for _, s := range possible {
-		if e.isRepairedSince(s.index, set) {
-			set.repaired = append(set.repaired, s.index)
-		} else if !e.hasHadSupplySince(s, set) {
-			set.Suspects = append(set.Suspects, s.index)
+	for _, segment := range test.Certain { // A change of the model may have cut the set in two.
+		if !slices.Contains(set.Possible, segment) {
+			set.Possible = append(set.Possible, segment)
+		}
+	}
+	for _, segment := range set.Possible {
+		switch {
+		case slices.Contains(test.Passed, segment):
+			set.Exonerated = append(set.Exonerated, segment)
+		case e.isRepairedSince(segment, set):
+			set.repaired = append(set.repaired, segment)
+		case e.hasHadLastingSupplySince(e.getSegment(segment), set):
+			set.Exonerated = append(set.Exonerated, segment)
+		case !e.isConfirmedLive(e.getSegment(segment)):
+			set.Suspects = append(set.Suspects, segment)
 		}
 	}
 	// A test that fails energizes nothing.
-	hasPassed := test.IsUnanswered && !slices.ContainsFunc(set.Reached, set.isSuspect)
-	set.IsVoid = hasPassed || test.IsUnanswered && e.hadNoSupply(set) || len(set.Suspects) == 0 || slices.ContainsFunc(set.Reached, set.isRepaired)
+	hasPassed := test.IsUnanswered && !slices.ContainsFunc(set.Reached, set.isSuspect) && !set.HasRepair() &&
+		test.Switch != grid.None && terminal{switchState: e.getSwitch(test.Switch)}.mayBeClosed()
+	set.IsVoid = hasPassed || test.IsUnanswered && e.hadNoSupply(set) || len(set.Suspects) == 0
 	explains := func(member grid.SegmentIndex) bool {
-		return e.GetVerdict(member) >= InZone || slices.ContainsFunc(e.ListFailedSets(member), set.isNarrowedBy)
+		return set.isSuspect(member) && e.GetVerdict(member) >= InZone || slices.ContainsFunc(e.ListFailedSets(member), set.isNarrowedBy)
 	}
 	set.IsExplained, set.mayBeExplained = slices.ContainsFunc(set.Reached, explains), slices.ContainsFunc(set.Possible, explains)
 	return set
@@ -81,7 +95,7 @@ func (set *FailedSet) isRepaired(segment grid.SegmentIndex) bool {
 
 // isNarrowedBy reports that other failed on some of the segments that set reached, or that it came later and leaves no other suspects.
 func (set *FailedSet) isNarrowedBy(other *FailedSet) bool {
-	return !other.IsUnanswered && !other.IsVoid && (len(other.Possible) < len(set.Possible) && isSubset(other.Possible, set.Possible) ||
+	return !other.IsUnanswered && other.IsRepeatable() && (len(other.Possible) < len(set.Possible) && isSubset(other.Possible, set.Possible) ||
 		other.ID > set.ID && !other.HasRepair() && isSubset(other.Suspects, set.Suspects))
 }
 
@@ -89,7 +103,7 @@ func (e *Estimate) dateTest(test Test) eventorder.Stamp {
 	moment := e.getClocks().AddInstant()
 	e.addOrder(getLogStamp(test.ReleasedAt), moment)
 	e.addOrder(moment, getLogStamp(test.SettledAt))
-	if test.CabinetTime != 0 {
+	if test.CabinetTime != 0 && test.Switch != grid.None {
 		e.addOrder(e.getEarliestCause(e.getSwitch(test.Switch), test.CabinetTime), moment)
 		e.addOrder(moment, e.getLatestCause(e.getSwitch(test.Switch), test.CabinetTime))
 	}
@@ -98,6 +112,9 @@ func (e *Estimate) dateTest(test Test) eventorder.Stamp {
 
 // hadNoSupply reports that the supply side of the switch of set was dead for as long as its command could run, so that it tested nothing.
 func (e *Estimate) hadNoSupply(set *FailedSet) bool {
+	if set.Switch == grid.None {
+		return false
+	}
 	supply := e.model.Switches[set.Switch].Across(set.Segments[0])
 	if e.isSource(supply) {
 		return false
@@ -117,7 +134,7 @@ func (e *Estimate) getPositionInTest(set *FailedSet, t terminal) Position {
 		return Open
 	case slices.Contains(set.Certain, far) && slices.Contains(set.Certain, t.device.Segments[t.side]):
 		return Closed
-	case (!slices.Contains(set.Segments, far) || len(set.Certain) > 0 && !t.mayBeClosed()) && slices.Contains(set.Segments, t.device.Segments[t.side]) && !t.wasClosedByHand():
+	case !slices.Contains(set.Segments, far) && slices.Contains(set.Segments, t.device.Segments[t.side]) && !t.wasClosedByHand():
 		return Open
 	}
 	position := e.getPositionAt(t.switchState, set.moment, false)
@@ -147,12 +164,13 @@ func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, set *FailedSet) bo
 	return order == eventorder.Before || order == eventorder.Unknown && wasAwaited
 }
 
-// hasHadSupplySince reports that a segment has been live since the test, other than until a trip.
-func (e *Estimate) hasHadSupplySince(s *segmentState, set *FailedSet) bool {
-	// A supply that is only derived may have stopped at a fuse, so a switch in contact must confirm it.
-	if !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !s.hasSensor()) {
-		return true
-	}
+// isConfirmedLive reports a present supply. One that is only derived may have stopped at a fuse, so a switch in contact must confirm it.
+func (e *Estimate) isConfirmedLive(s *segmentState) bool {
+	return !e.IsDead(s.index) && (e.IsMeasuredLive(s.index) || !s.hasSensor())
+}
+
+// hasHadLastingSupplySince reports that a segment has been live since the test, for longer than a trip takes.
+func (e *Estimate) hasHadLastingSupplySince(s *segmentState, set *FailedSet) bool {
 	start := getLogStamp(set.ReleasedAt)
 	if set.ReleasedAt == 0 { // The entry that released it is lost.
 		start = set.moment
@@ -169,12 +187,12 @@ func (e *Estimate) hasHadSupplySince(s *segmentState, set *FailedSet) bool {
 // mayRepeat reports whether a close onto segments, the adjacent one first, may reach all that the test of set did. A switch that
 // has not closed since the test, and through which the new close reaches the old one's segments, was closed in both.
 func (e *Estimate) mayRepeat(set *FailedSet, segments []grid.SegmentIndex) bool {
-	if set.IsVoid || !isSubset(set.Reached, segments) || !slices.ContainsFunc(segments, set.isSuspect) {
+	if !set.IsRepeatable() || !isSubset(set.Reached, segments) || !slices.ContainsFunc(segments, set.isSuspect) {
 		return false
 	}
 	// A test that failed left its switch open.
 	tester := grid.SwitchIndex(grid.None)
-	if set.IsUnanswered && !e.getSwitch(set.Switch).isKnownClosed() {
+	if set.IsUnanswered && set.Switch != grid.None && !e.getSwitch(set.Switch).isKnownClosed() {
 		tester = set.Switch
 	}
 	path, isReached := e.findPath(segments, set.Segments[0], tester)
@@ -198,15 +216,25 @@ func isSubset(subset, set []grid.SegmentIndex) bool {
 // HasRepair reports that a segment which the test may have reached has been repaired since.
 func (set *FailedSet) HasRepair() bool { return len(set.repaired) > 0 }
 
+// IsRepeatable reports that a line test of the same segments would be a repeat: none that the test certainly reached has been repaired.
+func (set *FailedSet) IsRepeatable() bool {
+	return !set.IsVoid && !slices.ContainsFunc(set.Reached, set.isRepaired)
+}
+
 // IsOpen reports that the fault which failed the test is among the suspects, and has not been found.
 func (set *FailedSet) IsOpen() bool {
 	return !set.IsUnanswered && !set.IsVoid && !set.mayBeExplained && !set.HasRepair()
 }
 
-// HasFailedAlone reports a failed test that reached only segment, and what switches with no controller join to it.
+// HasFailedAlone reports that segment is suspect in a failed test that reached only it, and what switches with no controller join to it.
 func (e *Estimate) HasFailedAlone(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(e.ListFailedSets(segment), func(set *FailedSet) bool {
 		node, _ := e.walk(segment, func(t terminal) bool { return !t.device.Remote && t.isKnownClosed() })
-		return !set.IsUnanswered && !set.IsVoid && !set.HasRepair() && isSubset(slices.Concat(set.Reached, set.Suspects), listIndexes(node))
+		return !set.IsUnanswered && set.isSuspect(segment) && isSubset(slices.Concat(set.Reached, set.Suspects, set.repaired), listIndexes(node))
 	})
+}
+
+// restricts reports that the test may have met a fault which segment still holds.
+func (set *FailedSet) restricts(segment grid.SegmentIndex) bool {
+	return !set.IsVoid && set.isSuspect(segment)
 }

@@ -83,7 +83,7 @@ func (e *Estimate) readHistory(s *segmentState) {
 		s.phase, provedPhase = max(s.phase, t.getLastPhase()), max(provedPhase, e.findLastingSupply(t, e.settings.MaxTripTime))
 		likelyPhase = max(likelyPhase, e.findLastingSupply(t, e.settings.UsualTripTime))
 	}
-	s.firstPhase = max(s.firstPhase, s.phase-maxPhases)
+	s.firstPhase, s.provedPhase = max(s.firstPhase, s.phase-maxPhases), provedPhase
 	for phase := s.firstPhase | 1; phase <= s.phase && phase > 0; phase += 2 {
 		observed := e.addLoss(s, phase, nil)
 		observed.isProved, observed.isOutlasted = phase < provedPhase, phase < likelyPhase

@@ -37,6 +37,11 @@ const (
 
 // NewEstimate returns the Estimate for records. It is valid until Reset.
 func (m *Memory) NewEstimate(model *grid.Model, settings Settings, records Records) *Estimate {
+	settings.SenseTime = switchio.GetGroupWindow(settings.SenseTime)
+	return m.allocateEstimate(model, settings, records)
+}
+
+func (m *Memory) allocateEstimate(model *grid.Model, settings Settings, records Records) *Estimate {
 	if m.usedCount++; m.usedCount > len(m.estimates) && m.usedCount <= maxKeptEstimates {
 		m.estimates = append(m.estimates, new(Estimate))
 	}
@@ -51,7 +56,6 @@ func (m *Memory) NewEstimate(model *grid.Model, settings Settings, records Recor
 	}
 	clear(e.switches)
 	clear(e.segments)
-	settings.SenseTime = switchio.GetGroupWindow(settings.SenseTime)
 	*e = Estimate{memory: m, model: model, settings: settings, records: records, switches: e.switches, segments: e.segments}
 	return e
 }

@@ -35,9 +35,8 @@ type Anchor struct {
 type SegmentRecord struct {
 	// RepairedAt is when it was last reported free of faults, or 0.
 	RepairedAt time.Duration
-	// CarriedVerdict, if HasCarriedVerdict is set, stands in for lost events of an outage that no lasting supply has followed.
-	CarriedVerdict    Verdict
-	HasCarriedVerdict bool
+	// Carried, unless nil, stands in for events that have been dropped.
+	Carried *CarriedFinding
 }
 
 // Observation is what one switch has reported.
@@ -101,12 +100,15 @@ type Command struct {
 
 // Test is a close that failed its line test, or whose controller has not said whether it did.
 type Test struct {
-	ID     uint64
+	ID uint64
+	// Switch is grid.None once a change of the model has removed it.
 	Switch grid.SwitchIndex
 	// Segments are those that the close was admitted to energize, the adjacent one first.
 	Segments []grid.SegmentIndex
 	// Certain lists segments that it is known to have reached, where the observations that showed this are gone.
-	Certain      []grid.SegmentIndex
+	Certain []grid.SegmentIndex
+	// Passed lists segments that cannot have failed it, since they had supply afterwards with no repair before that.
+	Passed       []grid.SegmentIndex
 	IsUnanswered bool
 	// It happened between the log times ReleasedAt and SettledAt, and was sensed at CabinetTime, unless that is 0.
 	ReleasedAt, SettledAt, CabinetTime time.Duration

@@ -17,7 +17,7 @@ const (
 	Unproved
 	// Provisional is Unproved while reports that may clear the segment are awaited.
 	Provisional
-	// Doubtful is Unproved for a segment at which the indications point, if they contradict each other, or a repair beside it may explain them.
+	// Doubtful is Unproved for a segment at which the indications point, if they contradict each other.
 	Doubtful
 	// Pending: awaited reports could locate a fault here.
 	Pending
@@ -62,27 +62,66 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*s
 }
 
 // judgeOutages returns the verdict of the indications alone, and how many supplies may have energized a fault in segment.
+// A mark only adds suspects: a fault that the marked indicators would locate stays located.
 func (e *Estimate) judgeOutages(segment grid.SegmentIndex, isOnPath func(*switchState) bool) (Verdict, int) {
-	record := e.records.GetSegmentRecord(segment)
-	verdict, supplyCount := record.CarriedVerdict, 0
-	for _, l := range e.getMatchedSegment(segment).losses {
-		if l.isProved || e.isRepaired(l) || record.HasCarriedVerdict && l.precedesRecord() {
-			continue
-		}
-		if e.mayHaveTrippedOnSupply(l) {
-			supplyCount++
-		}
-		f := e.judgeLoss(l)
-		if f.verdict != Unproved || len(f.trippers) == 0 || slices.ContainsFunc(f.trippers, func(s *switchState) bool { return !isOnPath(s) }) {
-			verdict = max(verdict, f.verdict)
+	verdict, supplyCount := e.judgeLosses(e.getMatchedSegment(segment), isOnPath)
+	if e.hasBadIndicator && verdict < InZone {
+		if unmarked := e.getUnmarked().GetVerdict(segment); !unmarked.AllowsLineTest() {
+			verdict = max(verdict, unmarked)
 		}
 	}
 	return verdict, supplyCount
 }
 
+func (e *Estimate) getUnmarked() *Estimate {
+	if e.unmarked == nil {
+		e.unmarked = e.memory.allocateEstimate(e.model, e.settings, e.records)
+		e.unmarked.ignoresMarks = true
+	}
+	return e.unmarked
+}
+
+func (e *Estimate) judgeLosses(s *segmentState, isOnPath func(*switchState) bool) (verdict Verdict, supplyCount int) {
+	carried := e.findStandingFinding(s)
+	coveredVerdict, hasFirstLoss := Clear, false
+	for _, l := range e.listOpenLosses(s) {
+		lossVerdict := Clear
+		if f := e.judgeLoss(l); f.verdict != Unproved || len(f.trippers) == 0 || slices.ContainsFunc(f.trippers, func(s *switchState) bool { return !isOnPath(s) }) {
+			lossVerdict = f.verdict
+		}
+		hasFirstLoss = hasFirstLoss || carried != nil && e.isFirstLoss(l, carried)
+		if e.isCovered(l) {
+			coveredVerdict = max(coveredVerdict, lossVerdict)
+			continue
+		}
+		if verdict = max(verdict, lossVerdict); e.mayHaveTrippedOnSupply(l) {
+			supplyCount++
+		}
+	}
+	if carried == nil {
+		return verdict, supplyCount
+	}
+	return max(verdict, carried.revise(coveredVerdict, max(verdict, coveredVerdict), hasFirstLoss)), supplyCount + carried.SupplyCount
+}
+
+// listOpenLosses returns, latest first, the losses of s that neither a repair nor a lasting supply has followed, and that no carried finding decides.
+func (e *Estimate) listOpenLosses(s *segmentState) (open []*loss) {
+	repairedPhase := 0
+	for _, l := range slices.Backward(s.losses) {
+		switch {
+		case l.isProved || l.phase != 0 && l.phase < repairedPhase || e.isDecidedByFinding(l):
+		case e.isRepaired(l):
+			repairedPhase = max(repairedPhase, l.phase)
+		default:
+			open = e.memory.lossLists.Append(open, l)
+		}
+	}
+	return open
+}
+
 // HasOneSupplyLeft reports that segment will need a line test if its next supply ends in a trip too.
 func (e *Estimate) HasOneSupplyLeft(segment grid.SegmentIndex) bool {
-	if e.isSource(segment) || len(e.getMatchedSegment(segment).losses) < maxBriefSupplies {
+	if e.isSource(segment) || len(e.getMatchedSegment(segment).losses) < maxBriefSupplies && e.records.GetSegmentRecord(segment).Carried == nil {
 		return false
 	}
 	_, supplyCount := e.judgeOutages(segment, func(*switchState) bool { return false })
@@ -98,10 +137,11 @@ func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
 
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.
 func (e *Estimate) ListMissingReports(segment grid.SegmentIndex) (missing []grid.SwitchIndex) {
-	for _, l := range e.getMatchedSegment(segment).losses {
-		if !l.isProved && !e.isRepaired(l) {
-			missing = append(missing, e.judgeLoss(l).awaited...)
-		}
+	for _, l := range slices.Backward(e.listOpenLosses(e.getMatchedSegment(segment))) {
+		missing = append(missing, e.judgeLoss(l).awaited...)
+	}
+	if len(missing) == 0 && e.hasBadIndicator && e.getUnmarked().GetVerdict(segment) == Pending {
+		return e.getUnmarked().ListMissingReports(segment)
 	}
 	return missing
 }
@@ -140,41 +180,23 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && isCutByUnseenTrip(l, boundary)
 	mayBeLocated := (flow.entryCount > 0 || flow.isPartial) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
-	case hasEnded && (l.isOutlasted || !isAwaited && (e.isContradicted(l) || e.isTripRepaired(l))):
+	case hasEnded && (l.isOutlasted || !isAwaited && e.isContradicted(l)):
 		l.finding.verdict = Doubtful
-	case own.hasEnded() && len(zone) == len(node) && !isAwaited && (!hasUnmonitoredTie(node) || !slices.ContainsFunc(zone, e.isRepaired)):
+	case own.hasEnded() && len(zone) == len(node) && !isAwaited:
 		l.finding.verdict = Faulted
 	case mayBeLocated && isAwaited:
 		l.finding.verdict = Pending
-	case hasEnded && !slices.ContainsFunc(zone, e.isRepaired):
+	case hasEnded:
 		l.finding.verdict = InZone
 	case mayBeLocated && slices.ContainsFunc(ownBoundary, isOverdue):
 		l.finding.verdict = Pending
-	case hasEnded && len(l.finding.trippers) == 0:
-		l.finding.verdict = Doubtful
-	case !hasEnded && slices.ContainsFunc(l.borders, func(b border) bool { return b.isProvedWrong() && !b.leadsInto(node) }) && !e.mayHaveLoop(l):
+	case slices.ContainsFunc(l.borders, func(b border) bool { return b.isProvedWrong() && !b.leadsInto(node) }) && !e.mayHaveLoop(l):
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:
 		l.finding.verdict = Unproved
 	}
 	return l.finding
-}
-
-// isTripRepaired reports that the nearest protection of l stayed closed, so that the trip located no fault here, and that a segment nearer to the trip has been repaired.
-func (e *Estimate) isTripRepaired(l *loss) bool {
-	paths := e.listSupplyPaths(l)
-	return len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool {
-		nearest := findNearestProtection(path)
-		return nearest < 0 || path[nearest].mayHaveCausedLoss() || !slices.ContainsFunc(path[nearest:], func(b *border) bool { return b.far != nil && e.isRepaired(b.far) })
-	})
-}
-
-// hasUnmonitoredTie reports an open switch with no controller around a zone. Nothing shows that no current left through it.
-func hasUnmonitoredTie(zone []*loss) bool {
-	return containsBorder(zone, func(b border) bool {
-		return !b.device.Remote && !b.conducts && !b.leadsInto(zone)
-	})
 }
 
 // leadsInto reports that the other side of the switch of b belongs to zone.

@@ -76,6 +76,8 @@ type cabinet struct {
 	*controller.Controller
 	// replacementCount is added to the plant's cabinet id and loss counts.
 	replacementCount uint32
+	// lastSequence is that of the latest event, and firstSequence that of the first which the present cabinet retains.
+	firstSequence, lastSequence uint64
 }
 
 type emptyStore struct{}
@@ -131,10 +133,11 @@ func (f *fixture) startController(sw grid.SwitchIndex) {
 	f.plant.Attach(f.now, sw)
 }
 
-// replaceCabinets gives each switch a new cabinet id and unrelated loss counts, so that the leader can use none of its earlier events.
+// replaceCabinets gives each switch a new cabinet id and unrelated loss counts, and drops its retained events, so that the leader can use none of its earlier events.
 func (f *fixture) replaceCabinets(ids ...string) {
 	for _, id := range ids {
-		f.cabinets[f.model.SwitchByID[id]].replacementCount += 7
+		c := &f.cabinets[f.model.SwitchByID[id]]
+		c.replacementCount, c.firstSequence = c.replacementCount+7, c.lastSequence
 		f.startController(f.model.SwitchByID[id])
 	}
 }
@@ -144,7 +147,8 @@ func (f *fixture) runTick() {
 	sensed := f.plant.Flush(f.now)
 	f.records = append(f.records, sensed.Records...)
 	for _, change := range sensed.Readings {
-		if c, reading := f.cabinets[change.Switch], change.Reading; c.Controller != nil {
+		if c, reading := &f.cabinets[change.Switch], change.Reading; c.Controller != nil && reading.Event.Sequence >= c.firstSequence {
+			c.lastSequence = reading.Event.Sequence
 			reading.Cabinet += c.replacementCount
 			reading.Event.LossCounts[grid.From] += c.replacementCount
 			reading.Event.LossCounts[grid.To] += c.replacementCount

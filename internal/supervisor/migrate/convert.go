@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,10 +25,16 @@ type conversion struct {
 	index      uint64
 	// hasNewController is set by convertSwitches.
 	hasNewController bool
+	// findings and tests replace those of current, by segment of base and by id.
+	findings map[grid.SegmentIndex]*statepb.Finding
+	tests    map[uint64]*statepb.FailedTest
 }
 
+// FindingCarrier returns what the events around seeds, which are segments of Base, show.
+type FindingCarrier func(seeds []grid.SegmentIndex) state.Findings
+
 // Convert translates current, whose model must be Base, for the log entry at index.
-func (change *Change) Convert(current *state.State, index uint64) Outcome {
+func (change *Change) Convert(current *state.State, index uint64, carryFindings FindingCarrier) Outcome {
 	snapshot := current.Snapshot()
 	c := &conversion{Change: change, base: change.Base.Model, next: change.Next.Model, current: current, index: index}
 	c.Entry = &statepb.Entry{
@@ -35,6 +42,7 @@ func (change *Change) Convert(current *state.State, index uint64) Outcome {
 		PrunedVersion: snapshot.PrunedVersion, SecuredVersion: snapshot.SecuredVersion, Receipts: slices.Clone(snapshot.Receipts), TimeAnchor: snapshot.TimeAnchor,
 		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest,
 	}
+	c.collectFindings(carryFindings)
 	c.convertSwitches()
 	if c.findObstacles(); len(c.Obstacles) > 0 {
 		return Outcome{Obstacles: c.Obstacles}
@@ -59,42 +67,84 @@ func (c *conversion) addNote(format string, arguments ...any) {
 	c.Notes = append(c.Notes, fmt.Sprintf(format, arguments...))
 }
 
+// collectFindings takes the verdicts on the changed feeders, since their events may mean something else in the next model.
+func (c *conversion) collectFindings(carryFindings FindingCarrier) {
+	findings := carryFindings(slices.DeleteFunc(c.current.DeadSegments(), func(segment grid.SegmentIndex) bool { return !c.isAffected[segment] }))
+	c.findings, c.tests = map[grid.SegmentIndex]*statepb.Finding{}, map[uint64]*statepb.FailedTest{}
+	for _, f := range findings.Segments {
+		c.findings[f.Segment] = f.Finding
+	}
+	for _, test := range findings.Tests {
+		c.tests[test.Id] = test
+	}
+}
+
 func (c *conversion) convertSwitches() {
 	for i := range c.next.Switches {
 		device, record := &c.next.Switches[i], &statepb.Switch{}
 		earlier, exists := c.base.SwitchByID[device.ID]
-		switch {
-		case !device.Remote && exists && !c.base.Switches[earlier].Remote && c.base.Switches[earlier].NormallyOpen == device.NormallyOpen:
-			record = c.current.Switch(earlier).CloneVT() // It may have tripped, or been moved by hand.
-		case !device.Remote:
-			record.Closed = !device.NormallyOpen
-		case exists && c.base.Switches[earlier].Remote:
+		if exists {
 			record = c.current.Switch(earlier).CloneVT()
+		}
+		switch wasRemote := exists && c.base.Switches[earlier].Remote; {
+		case device.Remote && wasRemote:
 			if record.Pending != nil {
 				record.Pending.Energizes = c.listSuccessors(record.Pending.Energizes)
 			}
 			c.convertEvents(earlier, grid.SwitchIndex(i), record)
-		default:
+		case device.Remote:
 			// If it turns out to be open against its normal position, a crew left it so.
-			record.Unverified, record.Held, c.hasNewController = true, !device.NormallyOpen, true
+			record.Closed, record.Inferred, record.Unverified, c.hasNewController = false, nil, true, true
+			record.Held = record.Held || !device.NormallyOpen
 			c.addNote("switch %q is in doubt until its controller reports; run `fenmark admin provision` for its key", device.ID)
+		case !exists:
+			record.Closed = !device.NormallyOpen
+		case wasRemote:
+			c.removeController(device, record)
+		case record.Closed == device.NormallyOpen && c.base.Switches[earlier].NormallyOpen != device.NormallyOpen:
+			c.addNote("switch %q keeps its recorded position, which is no longer its normal one; mark it once a crew has moved it", device.ID)
 		}
 		record.Index = int32(i)
 		c.Entry.Switches = append(c.Entry.Switches, record)
 	}
 }
 
-// convertEvents keeps the events of a switch unless a segment beside it is reshaped, whose outages are then numbered anew.
+// removeController clears what only a controller reports. A switch that has never reported takes its normal position.
+func (c *conversion) removeController(device *grid.Switch, record *statepb.Switch) {
+	if record.Unverified {
+		record.Closed = !device.NormallyOpen
+		record.Held = record.Held && !record.Closed
+		c.addNote("the position of switch %q is in doubt, and now counts as its normal one; mark it if that is wrong", device.ID)
+	}
+	record.Cabinet, record.Sequence, record.Boot, record.FromLossOffset, record.ToLossOffset = 0, 0, 0, 0, 0
+	record.Unverified, record.UnverifiedUntilMs, record.WitnessInDoubt, record.Local, record.Stuck = false, 0, false, false, false
+}
+
+// convertEvents keeps the events of a switch unless a segment beside it is reshaped. It then keeps the last, with that segment's new outage
+// number, so that the record goes on. If that event is out of date, or the switch has moved to another segment, its record starts anew.
 func (c *conversion) convertEvents(earlier, sw grid.SwitchIndex, record *statepb.Switch) {
 	before, after := c.base.Switches[earlier].Segments, c.next.Switches[sw].Segments
+	observation, offsets := *c.current.Observation(earlier), [2]*uint32{&record.FromLossOffset, &record.ToLossOffset}
 	for side, segment := range after {
-		if c.isReshaped[segment] || !slices.Contains(c.predecessors[segment], before[side]) {
-			record.Cabinet, record.Sequence = 0, 0
+		switch {
+		case len(observation.Events) == 0:
+		case !slices.Contains(c.predecessors[segment], before[side]):
+			observation.Events = nil
+		case c.isReshaped[segment]:
+			last, logged := observation.Events[len(observation.Events)-1], c.current.Segment(before[side])
+			if observation.Events = nil; last.Live[side] != logged.Dead && last.LossCounts[side] == getLatestOutage(logged) {
+				shift := getLatestOutage(c.current.Segment(c.predecessors[segment][0])) - last.LossCounts[side]
+				last.LossCounts[side] += shift
+				*offsets[side] += shift
+				observation.Events = append(observation.Events, last)
+			}
 		}
 	}
-	if record.Cabinet != 0 {
-		c.Entry.Observations = append(c.Entry.Observations, state.EncodeObservation(sw, c.current.Observation(earlier), true))
+	if len(observation.Events) == 0 {
+		record.Cabinet = 0
+		return
 	}
+	c.Entry.Observations = append(c.Entry.Observations, state.EncodeObservation(sw, &observation, true))
 }
 
 func (c *conversion) convertModes() {
@@ -154,6 +204,10 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 		return
 	}
 	tag.Bus = int32(c.buses[earlier.Bus])
+	if tag.Confirmed && c.gainsSwitch(c.base.Buses[earlier.Bus].Segment, c.next.Buses[tag.Bus].Segment) {
+		tag.Version, tag.Confirmed = c.index, false
+		c.addNote("tag %d of %q must be confirmed again, since its segment gains a switch; keep its crew clear until then", tag.Id, tag.Holder)
+	}
 	for _, successor := range c.successors[c.base.Buses[earlier.Bus].Segment] {
 		if successor == c.next.Buses[tag.Bus].Segment {
 			continue
@@ -167,20 +221,43 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 	}
 }
 
-// convertFailedTest keeps a test on the successors of its segments. If the events that would
-// narrow it are lost, or its switch is, it counts as having reached them all.
-func (c *conversion) convertFailedTest(test *statepb.FailedTest) {
-	test = test.CloneVT()
-	test.Segments, test.Certain = c.listSuccessors(test.Segments), c.listSuccessors(test.Certain)
-	if test.Switch = int32(c.switches[test.Switch]); slices.ContainsFunc(state.ConvertIndexes[grid.SegmentIndex](test.Segments), c.losesEvents) {
-		test.Certain, test.CabinetMs = test.Segments, 0
-	}
-	c.Entry.FailedTests = append(c.Entry.FailedTests, test)
+// gainsSwitch reports that later has a boundary switch, or a controller, which earlier lacked. That has witnessed no tag.
+func (c *conversion) gainsSwitch(earlier, later grid.SegmentIndex) bool {
+	return slices.ContainsFunc(c.next.Segments[later].Switches, func(sw grid.SwitchIndex) bool {
+		return !slices.ContainsFunc(c.base.Segments[earlier].Switches, func(kept grid.SwitchIndex) bool {
+			return c.switches[kept] == sw && (c.base.Switches[kept].Remote || !c.next.Switches[sw].Remote)
+		})
+	})
 }
 
-// losesEvents reports that segment, or one beside it, is reshaped.
-func (c *conversion) losesEvents(segment grid.SegmentIndex) bool {
-	return c.isReshaped[segment] || slices.ContainsFunc(c.next.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return c.isReshaped[c.next.Switches[sw].Across(segment)]
+// convertFailedTest keeps a test on the successors of its segments.
+func (c *conversion) convertFailedTest(logged *statepb.FailedTest) {
+	earlier := cmp.Or(c.tests[logged.Id], logged)
+	test := earlier.CloneVT()
+	test.Segments, test.Certain = c.listSuccessors(test.Segments), c.listSuccessors(test.Certain)
+	test.Passed = slices.DeleteFunc(c.listSuccessors(test.Passed), func(segment int32) bool {
+		return slices.ContainsFunc(c.predecessors[segment], func(part grid.SegmentIndex) bool {
+			return slices.Contains(earlier.Segments, int32(part)) && !slices.Contains(earlier.Passed, int32(part))
+		})
 	})
+	if len(test.Segments) == 0 {
+		return
+	}
+	if test.Switch != grid.None {
+		test.Switch = int32(c.switches[test.Switch])
+	}
+	if test.Switch != grid.None { // The adjacent segment comes first.
+		first := slices.IndexFunc(test.Segments, func(segment int32) bool {
+			return slices.Contains(c.successors[earlier.Segments[0]], grid.SegmentIndex(segment)) && slices.Contains(c.next.Segments[segment].Switches, grid.SwitchIndex(test.Switch))
+		})
+		if first > 0 {
+			test.Segments[0], test.Segments[first] = test.Segments[first], test.Segments[0]
+		} else if first < 0 && slices.ContainsFunc(test.Segments, func(segment int32) bool { return c.isReshaped[segment] }) {
+			test.Switch = grid.None
+		}
+	}
+	if test.Switch == grid.None || c.Entry.Switches[test.Switch].Cabinet == 0 {
+		test.CabinetMs = 0
+	}
+	c.Entry.FailedTests = append(c.Entry.FailedTests, test)
 }

@@ -62,7 +62,7 @@ func convert(t *testing.T, current *state.State, edits ...func(*grid.Network)) (
 	check(t, err)
 	change, err := migrate.Prepare(migrate.Version{Model: current.Model, Record: current.ModelRecord()}, next, nil, 0)
 	check(t, err)
-	outcome := change.Convert(current, entryIndex)
+	outcome := change.Convert(current, entryIndex, func([]grid.SegmentIndex) state.Findings { return state.Findings{} })
 	if outcome.Entry == nil {
 		return nil, outcome
 	}
@@ -158,20 +158,20 @@ func TestSplitCarriesRestrictionsToEverySuccessor(t *testing.T) {
 		n.Switches = append(n.Switches, grid.SwitchRecord{ID: "sx", From: "b2", To: "x1"}, grid.SwitchRecord{ID: "sy", From: "x1", To: "y1", Remote: new(false)})
 	}
 	next, _ := convert(t, buildState(t, &statepb.Entry{
-		Segments:    []*statepb.Segment{{Index: segmentB, Dead: true, Held: true, Condition: statepb.Condition_CONDITION_SUSPECT}},
+		Segments:    []*statepb.Segment{{Index: segmentB, Dead: true, Held: true, Condition: statepb.Condition_CONDITION_SUSPECT, Finding: &statepb.Finding{Verdict: statepb.Finding_VERDICT_FAULTED}}},
 		Tags:        []*statepb.Tag{{Id: 4, Bus: busB1, Switch: grid.None, Holder: "ana", Confirmed: true}},
 		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}}},
 	}), splitSegmentB, addLateral, reverseOrder)
 	for _, busID := range []string{"b1", "b2", "x1", "y1"} {
 		segment := getSegment(next, busID)
 		record := next.Segment(segment)
-		if !record.Dead || !record.Held || record.Carried != statepb.Condition_CONDITION_SUSPECT || !next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
+		if !record.Dead || !record.Held || record.Finding.GetVerdict() != statepb.Finding_VERDICT_FAULTED || !next.IsSegmentTagged(segment) || len(next.FailedTestsOf(segment)) != 1 {
 			t.Errorf("the segment of %s has %+v, expected it dead, held, faulted, tagged and in the failed test", busID, record)
 		}
 	}
 	expectEqual(t, "the neighbour is tagged", next.IsSegmentTagged(getSegment(next, "a1")), false)
 	for _, tag := range next.Tags() {
-		expectEqual(t, fmt.Sprint("the holder and confirmation of tag ", tag.Id), []any{tag.Holder, tag.Confirmed}, []any{"ana", tag.Id == 4})
+		expectEqual(t, fmt.Sprint("the holder and confirmation of tag ", tag.Id), []any{tag.Holder, tag.Confirmed}, []any{"ana", false})
 	}
 	added, manual := next.Model.SwitchByID["new"], next.Model.SwitchByID["sy"]
 	expectEqual(t, "the new switch is in doubt and has no events", next.IsInDoubt(added) && len(next.Observation(added).Events) == 0, true)
@@ -190,9 +190,10 @@ func TestRenamedSegmentKeepsItsFault(t *testing.T) {
 func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	next, _ := convert(t, buildState(t, &statepb.Entry{
 		Segments: []*statepb.Segment{
-			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8, Incident: 2,
+			{Index: segmentB, Dead: true, Condition: statepb.Condition_CONDITION_REPAIRED, RepairedMs: 9, DeadSinceWallMs: 8, Incident: 2, Finding: &statepb.Finding{LogTimeMs: 4},
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.2, UntilMs: 50}, {Factor: 1.1, UntilMs: 90}}},
 			{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, MeasuredFactor: 1.3,
+				Finding:   &statepb.Finding{Verdict: statepb.Finding_VERDICT_DOUBTFUL, SupplyCount: 2, CanClear: true, LogTimeMs: 6},
 				ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}}},
 		},
 		Tags:  []*statepb.Tag{{Id: 4, Bus: busC1, Switch: grid.None}},
@@ -200,7 +201,8 @@ func TestMergeTakesTheMostRestrictiveValues(t *testing.T) {
 	}), replaceWithLine("s2"))
 	merged := getSegment(next, "b1")
 	expectEqual(t, "the merged segment", next.Segment(merged), &statepb.Segment{
-		Index: int32(merged), Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1, Carried: statepb.Condition_CONDITION_DOUBTFUL,
+		Index: int32(merged), Dead: true, Condition: statepb.Condition_CONDITION_DOUBTFUL, Held: true, DeadSinceWallMs: 3, Incident: 1,
+		Finding:        &statepb.Finding{Verdict: statepb.Finding_VERDICT_DOUBTFUL, FirstOutage: 1, LastOutage: 1, SupplyCount: 2, LogTimeMs: 6},
 		MeasuredFactor: 1.3, ColdLoads: []*statepb.ColdLoad{{Factor: 1.5, UntilMs: 60}, {Factor: 1.1, UntilMs: 90}},
 	})
 	expectEqual(t, "it is tagged", next.IsSegmentTagged(merged), true)

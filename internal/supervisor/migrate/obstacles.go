@@ -60,12 +60,18 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 
 func (c *conversion) checkDeadSegment(segment grid.SegmentIndex) {
 	record, tests := c.current.Segment(segment), c.current.FailedTestsOf(segment)
-	if len(c.successors[segment]) == 0 && (getSeverity(record.Condition) > getSeverity(statepb.Condition_CONDITION_NONE) || len(tests) > 0) {
+	isSuspect := getSeverity(record.Condition) > getSeverity(statepb.Condition_CONDITION_NONE) || c.getFinding(segment).GetVerdict() >= statepb.Finding_VERDICT_DOUBTFUL
+	if len(c.successors[segment]) == 0 && (isSuspect || len(tests) > 0 && record.Condition != statepb.Condition_CONDITION_REPAIRED) {
 		c.addObstacle("segment %q may hold a fault, and would be removed; report its repair first", c.base.SegmentID(segment))
 	}
 	for _, test := range tests {
-		if test.Assumed && grid.SegmentIndex(test.Segments[0]) == segment && c.switches[test.Switch] == grid.None {
+		if test.Assumed && grid.SegmentIndex(test.Segments[0]) == segment && test.Switch != grid.None && c.switches[test.Switch] == grid.None {
 			c.addObstacle("switch %q has not reported the outcome of its line test, and would be removed", c.base.Switches[test.Switch].ID)
+		}
+		// The estimate follows the switches of the next model to such a segment, and may no longer reach it.
+		if carried := c.tests[test.Id]; carried != nil && slices.Contains(carried.Segments, int32(segment)) && !slices.Contains(carried.Certain, int32(segment)) &&
+			record.Condition != statepb.Condition_CONDITION_REPAIRED && slices.ContainsFunc(c.listSuccessors(carried.Segments), func(later int32) bool { return c.isReshaped[later] }) {
+			c.addObstacle("a failed line test may have reached segment %q, and its segments would be reshaped; report its repair first", c.base.SegmentID(segment))
 		}
 	}
 	// Voltage on the live part would clear all that is known about the dead part.

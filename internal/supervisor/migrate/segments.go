@@ -24,7 +24,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		return &statepb.Segment{Index: int32(segment)}
 	}
 	merged := c.current.Segment(predecessors[0]).CloneVT()
-	merged.Index = int32(segment)
+	merged.Index, merged.Finding = int32(segment), c.getFinding(predecessors[0])
 	for _, predecessor := range predecessors[1:] {
 		other := c.current.Segment(predecessor)
 		if getSeverity(other.Condition) > getSeverity(merged.Condition) {
@@ -39,11 +39,43 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 	}
-	if !c.losesEvents(segment) {
+	if !c.isReshaped[segment] {
 		return merged
 	}
-	if merged.Carried = merged.Condition; getSeverity(merged.Carried) >= getSeverity(statepb.Condition_CONDITION_SUSPECT) && c.isReshaped[segment] {
+	if merged.Finding = c.mergeFindings(predecessors, merged); getSeverity(merged.Condition) >= getSeverity(statepb.Condition_CONDITION_SUSPECT) {
 		c.addNote("segment %q counts as faulted until its repair is reported", c.next.SegmentID(segment))
+	}
+	return merged
+}
+
+func (c *conversion) getFinding(earlier grid.SegmentIndex) *statepb.Finding {
+	if finding, isCarried := c.findings[earlier]; isCarried {
+		return finding
+	}
+	return c.current.Segment(earlier).Finding
+}
+
+// getLatestOutage returns the number of a segment's present outage or, if it is live, of its last.
+func getLatestOutage(record *statepb.Segment) uint32 {
+	if record.Dead {
+		return record.OutageCount + 1
+	}
+	return record.OutageCount
+}
+
+// mergeFindings returns the finding of a reshaped segment. No event reaches back to its outage, so none can clear it.
+func (c *conversion) mergeFindings(predecessors []grid.SegmentIndex, record *statepb.Segment) *statepb.Finding {
+	if !record.Dead {
+		return nil
+	}
+	merged := &statepb.Finding{FirstOutage: getLatestOutage(record), LastOutage: getLatestOutage(record)}
+	for _, predecessor := range predecessors {
+		finding := c.getFinding(predecessor)
+		if finding == nil { // No loss of voltage explains its outage.
+			finding = &statepb.Finding{Verdict: statepb.Finding_VERDICT_UNPROVED, CanRise: true, LogTimeMs: c.Entry.LogTimeMs + 1}
+		}
+		merged.Verdict, merged.SupplyCount = max(merged.Verdict, finding.Verdict), max(merged.SupplyCount, finding.SupplyCount)
+		merged.CanRise, merged.LogTimeMs = merged.CanRise || finding.CanRise, max(merged.LogTimeMs, finding.LogTimeMs)
 	}
 	return merged
 }

@@ -31,9 +31,22 @@ func upgradeEntry(entry *statepb.Entry) {
 	}
 }
 
+var carriedVerdicts = map[statepb.Condition]statepb.Finding_Verdict{
+	statepb.Condition_CONDITION_REPAIRED: statepb.Finding_VERDICT_CLEAR,
+	statepb.Condition_CONDITION_DOUBTFUL: statepb.Finding_VERDICT_DOUBTFUL,
+	statepb.Condition_CONDITION_SUSPECT:  statepb.Finding_VERDICT_FAULTED,
+	statepb.Condition_CONDITION_FAULTED:  statepb.Finding_VERDICT_FAULTED,
+}
+
 // upgradeFormat2Entry converts an entry or a snapshot of format 2.
 func upgradeFormat2Entry(entry *statepb.Entry) {
 	entry.Format = Format
+	for _, record := range entry.Segments {
+		if record.Carried != statepb.Condition_CONDITION_NONE { // Any later repair report ends the finding.
+			record.Finding = &statepb.Finding{Verdict: carriedVerdicts[record.Carried], LogTimeMs: record.RepairedMs + 1}
+			record.Carried = statepb.Condition_CONDITION_NONE
+		}
+	}
 	for _, plan := range entry.Plans {
 		if plan.State == statepb.PlanState_PLAN_STATE_APPLIED { // Answers have already shown it as applied.
 			entry.SecuredVersion = max(entry.SecuredVersion, plan.Version)

@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 const (
@@ -15,13 +16,22 @@ const (
 	compactionDelay = 20 * time.Second
 	// maxCompactionsPerStep bounds the work of one step.
 	maxCompactionsPerStep = 16
-	// A switch beside a lasting outage keeps maxEventCount events before it drops those of its other side.
-	maxEventCount = 64
+	// The cost of an estimate grows faster than its events. So a switch with more than maxEventCount keeps only
+	// its latest recentEventCount, at a moment when no verdict awaits reports, or at once beyond twice that many.
+	maxEventCount    = 48
+	recentEventCount = 16
+	// The events from lossLead before the start of a present outage to lossTail after it are kept too.
+	lossLead, lossTail = 4, 8
 )
 
-// compactEvents drops the events of sw that no estimate needs any more. What they showed is unknown afterwards.
+// compactEvents drops the events of sw that no estimate needs any more.
 func (o *Observer) compactEvents(sw grid.SwitchIndex) {
-	sides, e := o.Model.Switches[sw].Segments, o.NewEstimate()
+	sides, e, eventCount := o.Model.Switches[sw].Segments, o.NewEstimate(), len(o.Draft.Observation(sw).Events)
+	if eventCount > maxEventCount {
+		o.dropEvents(sw, recentEventCount, eventCount > 2*maxEventCount)
+		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		return
+	}
 	if o.IsDeadSwitch(sw) {
 		return
 	}
@@ -32,25 +42,49 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 		o.compactions.Schedule(sw, o.Now+compactionDelay)
 		return
 	}
-	observation, dead := *o.Draft.Observation(sw), slices.IndexFunc(sides[:], o.Draft.IsDead)
-	events := observation.Events
+	hasDeadSide := slices.ContainsFunc(sides[:], o.Draft.IsDead)
 	switch {
-	case !o.Model.Switches[sw].Remote && dead < 0 && o.Draft.Switch(sw).Inferred != nil:
+	case !o.Model.Switches[sw].Remote && !hasDeadSide && o.Draft.Switch(sw).Inferred != nil:
+		o.putFindings(o.carryFindingsAt(sw))
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
 	case !o.IsLogged(sw) || o.Contacts.IsSilent(sw):
 	case e.IsMisaligned(sw):
 		o.startRecord(sw)
-	case dead < 0 && len(events) > 1:
-		o.putObservation(sw, estimate.Observation{Events: events[len(events)-1:], CompleteUntil: o.Links.Link(sw).Status.Time}, true)
-	case len(events) > maxEventCount:
-		// The dead side's loss, and the moves since, are all before the switch's last move.
-		last := len(events) - 1
-		for last > 0 && events[last].Closed == events[last-1].Closed && events[last].Live[dead] == events[last-1].Live[dead] {
-			last--
-		}
-		if keptCount := last + maxEventCount/8; keptCount < len(events)-1 {
-			observation.Events = append(slices.Clip(events[:keptCount]), events[len(events)-1])
-			o.Draft.PutObservation(sw, observation, true)
+	case !hasDeadSide && eventCount > 1 || eventCount > lossLead+lossTail+recentEventCount/2:
+		o.dropEvents(sw, 1, false)
+	}
+}
+
+// dropEvents keeps the latest keptCount events of sw, and those around the start of a present outage.
+// Unless isForced is set, it postpones that while a verdict that rests on them awaits reports.
+func (o *Observer) dropEvents(sw grid.SwitchIndex, keptCount int, isForced bool) {
+	findings := o.carryFindingsAt(sw)
+	if !isForced && slices.ContainsFunc(findings.Segments, isPending) {
+		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		return
+	}
+	o.putFindings(findings)
+	logged := o.Draft.Observation(sw)
+	kept := estimate.Observation{CompleteUntil: logged.CompleteUntil}
+	losses := [2]int{findPresentLoss(logged.Events, grid.From), findPresentLoss(logged.Events, grid.To)}
+	for index, event := range logged.Events {
+		if index >= len(logged.Events)-keptCount || slices.ContainsFunc(losses[:], func(loss int) bool { return loss >= 0 && index >= loss-lossLead && index < loss+lossTail }) {
+			kept.Events = append(kept.Events, event)
 		}
 	}
+	if len(kept.Events) == 1 {
+		kept.CompleteUntil = o.Links.Link(sw).Status.Time
+		o.putObservation(sw, kept, true)
+		return
+	}
+	kept.Anchors = slices.DeleteFunc(slices.Clone(logged.Anchors), func(anchor estimate.Anchor) bool { return anchor.CabinetTime < kept.Events[0].Time-compactionDelay })
+	o.Draft.PutObservation(sw, kept, true)
+}
+
+// findPresentLoss returns the index of the first event of the outage in which events end on a side, or -1.
+func findPresentLoss(events []switchio.Event, side grid.Side) int {
+	last := &events[len(events)-1]
+	return slices.IndexFunc(events, func(event switchio.Event) bool {
+		return !last.Live[side] && !event.Live[side] && event.LossCounts[side] == last.LossCounts[side]
+	})
 }

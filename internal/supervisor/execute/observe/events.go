@@ -8,7 +8,6 @@ import (
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/switchio"
@@ -22,14 +21,15 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 		return
 	}
 	var added []switchio.Event
-	for next, index := max(record.Sequence+1, link.FirstRetained), 0; index < len(link.Events); index++ {
-		if event := link.Events[index]; event.Sequence == next {
+	for next, index := record.Sequence+1, 0; index < len(link.Events); index++ {
+		// An event that the switch can no longer send leaves a gap.
+		if event := link.Events[index]; event.Sequence >= next && event.Sequence <= max(next, link.FirstRetained) {
 			event.LossCounts[grid.From] += record.FromLossOffset
 			event.LossCounts[grid.To] += record.ToLossOffset
 			if planted.IsActive(planted.EventDropped) && index+1 < len(link.Events) && link.Events[index+1].Time == event.Time {
 				event.Passage, event.TestFailed = switchio.NoPassage, false // The next event of the same millisecond overwrites it.
 			}
-			added, next = append(added, event), next+1
+			added, next = append(added, event), event.Sequence+1
 		}
 	}
 	if len(added) == 0 {
@@ -40,7 +40,7 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 	if last.Sequence == link.Status.Sequence {
 		observation.CompleteUntil = link.Status.Time
 	}
-	if added[0].Sequence != record.Sequence+1 {
+	if last.Sequence != record.Sequence+uint64(len(added)) {
 		o.Counters["event_gap"]++
 	}
 	logged := o.Draft.Observation(sw).Events
@@ -59,6 +59,9 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 		if wasClosed = event.Closed; event.TestFailed {
 			o.recordFailedTest(sw, event)
 		}
+	}
+	if len(o.Draft.Observation(sw).Events) > maxEventCount {
+		o.compactions.Schedule(sw, o.Now)
 	}
 	o.watchForSilentTrip(sw, added)
 	o.noteChange(sw)
@@ -93,74 +96,6 @@ func (o *Observer) AnchorClocks(segment grid.SegmentIndex) {
 		} else if o.Model.Switches[sw].Remote {
 			earlier := o.unanchored[sw]
 			o.unanchored[sw] = append(earlier[:min(1, len(earlier))], moment{o.Now, o.Draft.LogTime(o.Now), o.Draft.WallMS()})
-		}
-	}
-}
-
-// startRecord makes the newest status of sw the start of its record, once its loss counts can be aligned with its neighbours'.
-func (o *Observer) startRecord(sw grid.SwitchIndex) {
-	link, sides := o.Links.Link(sw), o.Model.Switches[sw].Segments
-	status := &link.Status
-	start := switchio.Event{Sequence: status.Sequence, Time: status.Time, Closed: status.Closed, Cause: status.Cause, Live: status.Live}
-	for side, segment := range sides {
-		number, isInitial := o.getOutageNumber(segment, sw, status.Live[side])
-		if (!isInitial || o.Draft.Switch(sw).Cabinet != 0) && link.SampledAfter < o.Times[segment].ChangedBefore {
-			o.Contacts.RequestStatus(sw, 0, false)
-			return
-		}
-		start.LossCounts[side] = number
-	}
-	if o.Draft.Switch(sw).Cabinet != 0 {
-		o.Counters["record_restarted"]++
-		o.carryFindings(sw)
-	}
-	o.putObservation(sw, estimate.Observation{Events: []switchio.Event{start}, CompleteUntil: status.Time}, true)
-	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-		record.Cabinet, record.Sequence = status.Cabinet, status.Sequence
-		record.FromLossOffset = start.LossCounts[grid.From] - status.LossCounts[grid.From]
-		record.ToLossOffset = start.LossCounts[grid.To] - status.LossCounts[grid.To]
-	})
-	hasMoved := start.Closed != o.Draft.IsClosed(sw)
-	if hasMoved {
-		o.recordMove(sw, &start)
-	}
-	if hasMoved || start.Live != [2]bool{true, true} || slices.ContainsFunc(sides[:], o.Draft.IsDead) {
-		o.noteChange(sw)
-	}
-}
-
-// getOutageNumber returns the number of the latest outage of a segment that is now live or dead, by the switches
-// other than except. isInitial means that the segment has never been known to change, so that any status will do.
-func (o *Observer) getOutageNumber(segment grid.SegmentIndex, except grid.SwitchIndex, isLive bool) (number uint32, isInitial bool) {
-	if o.Model.Segments[segment].Source != grid.None {
-		return 0, true
-	}
-	number, wasLive := o.Draft.Segment(segment).OutageCount, true
-	for _, sw := range o.Model.Segments[segment].Switches {
-		if events := o.Draft.Observation(sw).Events; sw != except && len(events) > 0 {
-			last, side := &events[len(events)-1], o.Model.Switches[sw].SideOf(segment)
-			if last.LossCounts[side] > number || last.LossCounts[side] == number && last.Live[side] {
-				number, wasLive = last.LossCounts[side], last.Live[side]
-			}
-		}
-	}
-	if wasLive && !isLive {
-		number++
-	}
-	return number, number == 0
-}
-
-// carryFindings preserves the faults and the failed tests beside sw, whose record is about to be replaced.
-func (o *Observer) carryFindings(sw grid.SwitchIndex) {
-	e := o.NewEstimate()
-	for _, segment := range o.Model.Switches[sw].Segments {
-		if o.Draft.Segment(segment).Condition != statepb.Condition_CONDITION_NONE {
-			o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Carried = record.Condition })
-		}
-		for index, test := range o.Draft.FailedTestsOf(segment) {
-			carried := test.CloneVT()
-			carried.Certain, carried.CabinetMs = state.ConvertIndexes[int32](e.ListFailedSets(segment)[index].Reached), 0
-			o.Draft.PutFailedTest(carried)
 		}
 	}
 }

@@ -117,6 +117,7 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 // MarkPosition records where a crew has left a switch that has no controller.
 func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
+		o.putFindings(o.carryFindingsAt(sw)) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
 		o.setPosition(sw, isClosed, switchio.CauseManual)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 		o.ReissueGrants(sw)

@@ -146,7 +146,10 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	wasHeld := o.Draft.Segment(segment).Held
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Held, record.HeldByOpen, record.Probed, record.Incident = false, false, false, false, 0
-		record.Condition, record.Carried = statepb.Condition_CONDITION_NONE, statepb.Condition_CONDITION_NONE
+		// The supply may yet end in a trip, so the estimator decides when a numbered finding ends.
+		if record.Condition = statepb.Condition_CONDITION_NONE; e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
+			record.Finding = nil
+		}
 	})
 	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}
 	o.removeVoidTests(e, segment)

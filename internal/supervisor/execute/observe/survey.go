@@ -129,8 +129,8 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 	switch {
 	case e.HasFailedAlone(segment):
 		return statepb.Condition_CONDITION_FAULTED
-	case verdict >= estimate.InZone && record.Carried == statepb.Condition_CONDITION_FAULTED:
-		return record.Carried
+	case verdict >= estimate.InZone && record.Finding != nil && record.Condition == statepb.Condition_CONDITION_FAULTED:
+		return record.Condition
 	case verdict >= estimate.InZone:
 		return statepb.Condition_CONDITION_SUSPECT
 	case verdict == estimate.Pending:

@@ -18,8 +18,6 @@ const repairPollTimeout = 3 * time.Second
 // It keeps the time of its arrival, so a fault that begins during that wait is not cleared.
 type RepairReport struct {
 	segments []grid.SegmentIndex
-	// carried holds each segment's carried condition at the arrival.
-	carried []statepb.Condition
 	// arrivedAt is a local time, and arrivedMS the same moment in log time.
 	arrivedAt time.Duration
 	arrivedMS uint64
@@ -30,7 +28,6 @@ func (h *Handler) ReceiveRepair(segments []grid.SegmentIndex) *RepairReport {
 	report := &RepairReport{segments: segments, arrivedAt: h.Now, arrivedMS: term.RoundUpMS(h.StampLogTime())}
 	for _, segment := range segments {
 		h.observer.AnchorClocks(segment)
-		report.carried = append(report.carried, h.Draft.Segment(segment).Carried)
 	}
 	return report
 }
@@ -88,14 +85,12 @@ func (h *Handler) listSensors(segment grid.SegmentIndex) (sensors []grid.SwitchI
 // RecordRepair logs a settled report. It returns the segments that need another one,
 // since they have, or may have, an outage that does not provably precede this one.
 func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIndex) {
-	for index, segment := range report.segments {
+	for _, segment := range report.segments {
+		h.observer.RecordPassedSegments(segment)
 		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 			record.RepairedMs, record.Probed = max(record.RepairedMs, report.arrivedMS), false
 			if record.Dead {
 				record.Condition = statepb.Condition_CONDITION_REPAIRED
-			}
-			if record.Carried != statepb.Condition_CONDITION_NONE && record.Carried == report.carried[index] {
-				record.Carried = statepb.Condition_CONDITION_REPAIRED
 			}
 		})
 		for _, sw := range h.Model.Segments[segment].Switches {
@@ -105,7 +100,7 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 	e := h.NewEstimate()
 	return slices.DeleteFunc(slices.Clone(report.segments), func(segment grid.SegmentIndex) bool {
 		if h.Draft.IsDead(segment) {
-			return e.GetVerdict(segment) == estimate.Clear
+			return e.GetVerdict(segment) == estimate.Clear && !e.NeedsLineTest(segment)
 		}
 		return !h.isUnheard(segment)
 	})

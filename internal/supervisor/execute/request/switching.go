@@ -69,7 +69,7 @@ func (h *Handler) Probe(sw grid.SwitchIndex) uint64 {
 
 // MarkIndicator sets whether the fault indicator of sw is ignored.
 func (h *Handler) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
-	h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
+	h.observer.MarkIndicator(sw, isBad)
 	h.ReissueGrants(sw)
 	h.WakeSwitch(sw)
 }

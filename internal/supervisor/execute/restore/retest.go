@@ -43,11 +43,19 @@ func (r *Restorer) retestSuspects(d *decision) {
 	}
 	var unproved []grid.SegmentIndex
 	for index, segment := range d.area {
-		if d.segments[index].verdict == estimate.Unproved && !isBusy(segment) {
+		if (d.segments[index].verdict == estimate.Unproved || d.isRemainingSuspect(segment)) && !isBusy(segment) {
 			unproved = append(unproved, segment)
 		}
 	}
 	r.retestSegments(d, unproved, len(unproved))
+}
+
+// isRemainingSuspect reports a suspect that is probably healthy, since a known fault or a repair explains each of its tests, or they are unanswered.
+func (v *planView) isRemainingSuspect(segment grid.SegmentIndex) bool {
+	s := v.getSegment(segment)
+	return s.verdict == estimate.Clear && s.needsLineTest && !s.holdsFault && !slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
+		return (set.IsOpen() || len(set.Awaited) > 0) && slices.Contains(set.Suspects, segment)
+	})
 }
 
 // startRetest paces the retests for one segment as transfers are paced, once there have been maxRetestsPerOutage.
@@ -147,7 +155,7 @@ func (v *planView) canRetest(tested, interrupted []grid.SegmentIndex) bool {
 	isUnreached := func(segment grid.SegmentIndex) bool { return !slices.Contains(reached, segment) }
 	return !slices.ContainsFunc(reached, func(segment grid.SegmentIndex) bool { return !v.CanEnergize(segment) }) &&
 		!slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
-			return !slices.ContainsFunc(set.Reached, isUnreached) || set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
+			return set.IsRepeatable() && !slices.ContainsFunc(set.Reached, isUnreached) || set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
 		})
 }
 
@@ -172,6 +180,6 @@ func (v *planView) reopenJoints() {
 
 func (v *planView) wasSuspectBefore(segment grid.SegmentIndex, later *estimate.FailedSet) bool {
 	return v.getSegment(segment).verdict == estimate.Unproved || slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
-		return set.ID < later.ID && !set.IsUnanswered && slices.Contains(set.Suspects, segment)
+		return set.ID < later.ID && slices.Contains(set.Suspects, segment)
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
-	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
@@ -66,19 +65,9 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 	return command
 }
 
-var carriedVerdicts = map[statepb.Condition]estimate.Verdict{
-	statepb.Condition_CONDITION_SUSPECT:  estimate.Faulted,
-	statepb.Condition_CONDITION_FAULTED:  estimate.Faulted,
-	statepb.Condition_CONDITION_DOUBTFUL: estimate.Doubtful,
-}
-
 func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRecord {
 	logged := r.Draft.Segment(segment)
-	record := estimate.SegmentRecord{RepairedAt: FromMS(logged.RepairedMs), HasCarriedVerdict: logged.Carried != statepb.Condition_CONDITION_NONE}
-	if record.HasCarriedVerdict {
-		record.CarriedVerdict = carriedVerdicts[logged.Carried]
-	}
-	return record
+	return estimate.SegmentRecord{RepairedAt: FromMS(logged.RepairedMs), Carried: decodeFinding(logged.Finding)}
 }
 
 func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
@@ -88,6 +77,7 @@ func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
 			converted = estimate.Test{
 				ID: test.Id, Switch: grid.SwitchIndex(test.Switch), IsUnanswered: test.Assumed,
 				Segments: state.ConvertIndexes[grid.SegmentIndex](test.Segments), Certain: state.ConvertIndexes[grid.SegmentIndex](test.Certain),
+				Passed:     state.ConvertIndexes[grid.SegmentIndex](test.Passed),
 				ReleasedAt: FromMS(test.ReleasedMs), SettledAt: FromMS(test.SettledMs), CabinetTime: FromMS(test.CabinetMs),
 			}
 			r.convertedTests[test] = converted

@@ -1,0 +1,166 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// CarriedFinding is the verdict on a segment's outages at the time when some of their events were dropped. The remaining
+// events alone could both forget a fault and invent one, so the finding replaces them until the segment's own repair or lasting supply.
+type CarriedFinding struct {
+	Verdict Verdict
+	// It covers the outages up to LastOutage. Those before FirstOutage were over. If FirstOutage
+	// is 0, the numbers are unknown, and it covers the outages that precede a switch's record.
+	FirstOutage, LastOutage uint32
+	// SupplyCount is how many supplies may have energized a fault.
+	SupplyCount int
+	// CanRise and CanClear mean that reports were missing, which may yet raise the verdict, or prove the segment clear.
+	CanRise, CanClear bool
+	// LogTime follows the start of every covered outage.
+	LogTime time.Duration
+}
+
+func getOutageNumber(deadPhase int) uint32 { return uint32(deadPhase+1) / 2 }
+
+func getDeadPhase(outageNumber uint32) int { return 2*int(outageNumber) - 1 }
+
+// revise returns the verdict of the finding, given those that the remaining events yield for the covered
+// losses and for all. hasFirstLoss means that the events reach back to the start of its first outage.
+func (f *CarriedFinding) revise(covered, all Verdict, hasFirstLoss bool) Verdict {
+	verdict := f.Verdict
+	switch {
+	case f.CanClear && hasFirstLoss && all == Clear:
+		return Clear
+	case verdict == Pending && all != Pending && all != Provisional:
+		verdict = InZone // The dropped events may have been the ones that locate it.
+	}
+	if f.CanRise {
+		return max(verdict, covered)
+	}
+	return verdict
+}
+
+// findStandingFinding returns the carried finding of s, unless a repair or a lasting supply has ended it.
+func (e *Estimate) findStandingFinding(s *segmentState) *CarriedFinding {
+	record := e.records.GetSegmentRecord(s.index)
+	f := record.Carried
+	if f == nil || record.RepairedAt != 0 && record.RepairedAt >= f.LogTime {
+		return nil
+	}
+	if f.FirstOutage != 0 && s.provedPhase > getDeadPhase(max(f.FirstOutage, f.LastOutage)) {
+		return nil
+	}
+	// The report may have arrived just before the finding was logged.
+	if f.FirstOutage <= f.LastOutage && slices.ContainsFunc(s.losses, func(l *loss) bool { return l.phase == getDeadPhase(f.LastOutage) && e.isRepaired(l) }) && !s.hasInheritedLoss() {
+		return nil
+	}
+	return f
+}
+
+// isCovered reports that l was known when the finding of its segment was carried.
+func (e *Estimate) isCovered(l *loss) bool {
+	f := e.records.GetSegmentRecord(l.segment.index).Carried
+	switch {
+	case f == nil || l.origin == nil:
+		return false
+	case f.FirstOutage == 0:
+		return l.precedesRecord()
+	case l.phase != 0:
+		return getOutageNumber(l.phase) <= f.LastOutage
+	}
+	// A whole section is carried at once.
+	origin := e.records.GetSegmentRecord(l.origin.segment.index).Carried
+	return origin != nil && origin.LogTime <= f.LogTime && e.isCovered(l.origin)
+}
+
+// isDecidedByFinding reports a covered loss whose remaining events can change nothing.
+func (e *Estimate) isDecidedByFinding(l *loss) bool {
+	if !e.isCovered(l) {
+		return false
+	}
+	f := e.findStandingFinding(l.segment)
+	return f == nil || !f.CanRise && !f.CanClear || l.phase != 0 && getOutageNumber(l.phase) < f.FirstOutage
+}
+
+// isFirstLoss reports that l begins the first outage of f, and that a record reaches back to before it.
+func (e *Estimate) isFirstLoss(l *loss, f *CarriedFinding) bool {
+	phase := getDeadPhase(f.FirstOutage)
+	return l.segment.firstPhase < phase && (l.phase == phase || l.phase == 0 && e.isCovered(l))
+}
+
+// ListDependentSegments returns the segments whose verdicts may rest on the events of the switches around seeds.
+func (e *Estimate) ListDependentSegments(seeds []grid.SegmentIndex) (segments []grid.SegmentIndex) {
+	isListed, isVisited := map[grid.SegmentIndex]bool{}, map[*loss]bool{}
+	addSection := func(segment grid.SegmentIndex) {
+		for _, member := range e.getMatchedSegment(segment).section {
+			if !isListed[member.index] {
+				isListed[member.index], segments = true, append(segments, member.index)
+			}
+		}
+	}
+	for _, seed := range seeds {
+		if e.isSource(seed) {
+			continue
+		}
+		addSection(seed)
+		for _, l := range e.getMatchedSegment(seed).losses {
+			if isVisited[l] {
+				continue
+			}
+			trip, _ := e.collectTrip(l)
+			for _, member := range trip {
+				if isVisited[member] = true; !isListed[member.segment.index] {
+					addSection(member.segment.index)
+				}
+			}
+		}
+	}
+	return segments
+}
+
+// CarryFinding returns the finding that keeps the verdict of segment if any events are dropped at the log time now, or nil if it needs none.
+func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *CarriedFinding {
+	s := e.getMatchedSegment(segment)
+	standing, open := e.findStandingFinding(s), e.listOpenLosses(s)
+	if standing == nil && !slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved }) {
+		return nil
+	}
+	f := &CarriedFinding{LastOutage: getOutageNumber(s.phase), LogTime: now}
+	f.FirstOutage = f.LastOutage + 1
+	if f.Verdict, f.SupplyCount = e.judgeOutages(segment, func(*switchState) bool { return false }); f.Verdict == Provisional {
+		f.Verdict = Unproved
+	}
+	for _, l := range open {
+		if l.phase != 0 {
+			f.FirstOutage = min(f.FirstOutage, getOutageNumber(l.phase))
+		}
+		f.CanRise = f.CanRise || e.lacksReports(l)
+	}
+	if f.CanClear = f.CanRise; standing == nil {
+		return f
+	}
+	f.CanClear = f.CanClear && (standing.CanClear || standing.Verdict == Clear)
+	if standing.FirstOutage != 0 {
+		f.FirstOutage, f.LastOutage = min(f.FirstOutage, standing.FirstOutage), max(f.LastOutage, standing.LastOutage)
+	} else if isDeadPhase(s.phase) {
+		f.FirstOutage = min(f.FirstOutage, f.LastOutage)
+	} else {
+		f.FirstOutage = 0
+	}
+	if !slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !e.isCovered(l) }) {
+		f.LogTime = standing.LogTime
+	}
+	return f
+}
+
+// lacksReports reports that a switch around the zone of l may yet report on it, or that the verdict depends on the way of the next supply.
+func (e *Estimate) lacksReports(l *loss) bool {
+	zone, _ := e.collectZone(l, isUnindicated)
+	return l.phase == 0 || len(e.judgeLoss(l).trippers) > 0 || slices.ContainsFunc(zone, func(member *loss) bool {
+		return slices.ContainsFunc(member.borders, func(b border) bool {
+			return b.device.Remote && !b.isFinal && (member.phase == 0 || b.isReported || b.getLastPhase() < member.phase)
+		})
+	})
+}

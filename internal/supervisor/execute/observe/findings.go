@@ -1,0 +1,94 @@
+package observe
+
+import (
+	"reflect"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// A verdict is derived from events, so the entry that drops any first logs the verdicts that rest on them.
+
+func (o *Observer) carryFindingsAt(sw grid.SwitchIndex) state.Findings {
+	return o.CarryFindings(o.Model.Switches[sw].Segments[:])
+}
+
+func isPending(f state.SegmentFinding) bool {
+	return f.Finding.GetVerdict() == statepb.Finding_VERDICT_PENDING
+}
+
+func (o *Observer) putFindings(findings state.Findings) {
+	for _, f := range findings.Segments {
+		if !reflect.DeepEqual(f.Finding, o.Draft.Segment(f.Segment).Finding) {
+			o.StampLogTime()
+			o.Logger.Debug("finding carried", "segment", o.Model.SegmentID(f.Segment), "finding", f.Finding)
+			o.Draft.UpdateSegment(f.Segment, func(record *statepb.Segment) { record.Finding = f.Finding })
+		}
+	}
+	for _, test := range findings.Tests {
+		if !slices.ContainsFunc(o.Draft.FailedTestsOf(grid.SegmentIndex(test.Segments[0])), func(logged *statepb.FailedTest) bool {
+			return logged.Id == test.Id && logged.CabinetMs == test.CabinetMs && slices.Equal(logged.Segments, test.Segments) &&
+				slices.Equal(logged.Certain, test.Certain) && slices.Equal(logged.Passed, test.Passed)
+		}) {
+			o.Draft.PutFailedTest(test)
+		}
+	}
+}
+
+// carryPastRecord precedes the replacement of the whole record of sw, and of its clock.
+func (o *Observer) carryPastRecord(sw grid.SwitchIndex) {
+	findings := o.carryFindingsAt(sw)
+	// A fault that awaited reports may yet locate needs no finding, unless this record shows its current.
+	if !slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool {
+		return event.Passage != switchio.NoPassage || event.Cause == switchio.CauseProtection
+	}) {
+		findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
+	}
+	for _, test := range findings.Tests {
+		if grid.SwitchIndex(test.Switch) == sw {
+			test.CabinetMs = 0
+		}
+	}
+	o.putFindings(findings)
+}
+
+// MarkIndicator sets whether the fault indicator of sw is ignored. The mark applies to past events too, but lowers no verdict.
+func (o *Observer) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
+	if o.Draft.Switch(sw).IndicatorBad == isBad {
+		return
+	}
+	findings, sides := o.carryFindingsAt(sw), o.Model.Switches[sw].Segments
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
+	e := o.NewEstimate()
+	var kept state.Findings
+	for _, f := range findings.Segments {
+		switch {
+		case f.Finding == nil || isPending(f):
+			continue
+		case e.GetVerdict(f.Segment) < estimate.Verdict(f.Finding.Verdict):
+			f.Finding.CanRise, f.Finding.CanClear = true, false
+		case isBad && slices.Contains(sides[:], f.Segment) && o.Draft.Segment(f.Segment).Finding != nil:
+			f.Finding.CanRise = true
+		default:
+			continue
+		}
+		kept.Segments = append(kept.Segments, f)
+	}
+	o.putFindings(kept)
+}
+
+// RecordPassedSegments logs, before a repair of segment, in which failed tests it has since had a lasting supply. Its repair does not explain those.
+func (o *Observer) RecordPassedSegments(segment grid.SegmentIndex) {
+	tests := o.Draft.FailedTestsOf(segment)
+	for index, set := range o.NewEstimate().ListFailedSets(segment) {
+		if slices.Contains(set.Exonerated, segment) && !slices.Contains(set.Passed, segment) {
+			test := tests[index].CloneVT()
+			test.Passed = append(test.Passed, int32(segment))
+			o.Draft.PutFailedTest(test)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// startRecord replaces the record of sw with the events that its cabinet retains and the log
+// has never held, once its loss counts can be aligned with its neighbours'.
+func (o *Observer) startRecord(sw grid.SwitchIndex) {
+	link, sides, record := o.Links.Link(sw), o.Model.Switches[sw].Segments, o.Draft.Switch(sw)
+	status, events := &link.Status, o.listUnloggedEvents(sw)
+	var offsets [2]uint32
+	for side, segment := range sides {
+		number, isInitial := o.getOutageNumber(segment, sw, status.Live[side])
+		if (!isInitial || record.Cabinet != 0) && link.SampledAfter < o.Times[segment].ChangedBefore {
+			o.Contacts.RequestStatus(sw, 0, false)
+			return
+		}
+		// The neighbours may not have reported the outages among these events yet, and all of them follow the replaced record.
+		if logged := o.Draft.Observation(sw).Events; len(logged) > 0 && record.Cabinet != status.Cabinet && o.Model.Segments[segment].Source == grid.None {
+			last := &logged[len(logged)-1]
+			first := last.LossCounts[side]
+			if last.Live[side] && !events[0].Live[side] {
+				first++
+			}
+			number = max(number, first+status.LossCounts[side]-events[0].LossCounts[side])
+		}
+		// Outage 0 does not exist, so the events before the first numbered one are left out.
+		for len(events) > 1 && (status.LossCounts[side]-events[0].LossCounts[side] > number ||
+			status.LossCounts[side]-events[0].LossCounts[side] == number && !events[0].Live[side]) {
+			events = events[1:]
+		}
+		offsets[side] = number - status.LossCounts[side]
+	}
+	if record.Cabinet != 0 {
+		o.Counters["record_restarted"]++
+		o.carryPastRecord(sw)
+	}
+	start, observation := events[0], estimate.Observation{CompleteUntil: status.Time}
+	start.LossCounts[grid.From] += offsets[grid.From]
+	start.LossCounts[grid.To] += offsets[grid.To]
+	if observation.Events = []switchio.Event{start}; len(events) > 1 {
+		observation.CompleteUntil = start.Time
+	}
+	o.putObservation(sw, observation, true)
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Cabinet, record.Sequence, record.FromLossOffset, record.ToLossOffset = status.Cabinet, start.Sequence, offsets[grid.From], offsets[grid.To]
+	})
+	hasMoved := start.Closed != o.Draft.IsClosed(sw)
+	if hasMoved {
+		o.recordMove(sw, &start)
+	}
+	if hasMoved || start.Live != [2]bool{true, true} || slices.ContainsFunc(sides[:], o.Draft.IsDead) {
+		o.noteChange(sw)
+	}
+	o.recordEvents(sw, link)
+}
+
+// listUnloggedEvents returns the gap-free events that end with the newest status of sw. The first only gives a state.
+func (o *Observer) listUnloggedEvents(sw grid.SwitchIndex) []switchio.Event {
+	link, record := o.Links.Link(sw), o.Draft.Switch(sw)
+	events, status := link.BuildReport().Events, &link.Status
+	// A change of the model leaves the sequence number of a record that it drops.
+	for len(events) > 0 && (record.Cabinet == status.Cabinet || record.Cabinet == 0 && events[0].Sequence < record.Sequence) {
+		events = events[1:]
+	}
+	if len(events) > 1 {
+		return events
+	}
+	return []switchio.Event{{Sequence: status.Sequence, Time: status.Time, Closed: status.Closed, Cause: status.Cause, Live: status.Live, LossCounts: status.LossCounts}}
+}
+
+// getOutageNumber returns the number of the latest outage of a segment that is now live or dead, by the switches
+// other than except. isInitial means that the segment has never been known to change, so that any status will do.
+func (o *Observer) getOutageNumber(segment grid.SegmentIndex, except grid.SwitchIndex, isLive bool) (number uint32, isInitial bool) {
+	if o.Model.Segments[segment].Source != grid.None {
+		return 0, true
+	}
+	number, wasLive := o.Draft.Segment(segment).OutageCount, true
+	for _, sw := range o.Model.Segments[segment].Switches {
+		if events := o.Draft.Observation(sw).Events; sw != except && len(events) > 0 {
+			last, side := &events[len(events)-1], o.Model.Switches[sw].SideOf(segment)
+			if last.LossCounts[side] > number || last.LossCounts[side] == number && last.Live[side] {
+				number, wasLive = last.LossCounts[side], last.Live[side]
+			}
+		}
+	}
+	if wasLive && !isLive {
+		number++
+	}
+	return number, number == 0
+}
