@@ -96,8 +96,8 @@ func (c *addKeyCommand) Run(ctx context.Context, console *Console) error {
 	})
 }
 
-// groupByGeneration returns switch ids by the newest key generation in which any
-// replica has heard their controllers. Generation 0 holds those not heard.
+// groupByGeneration returns switch ids by the oldest key generation in which any
+// replica last heard their controllers. Generation 0 holds those not heard.
 func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]string, error) {
 	model, err := s.LoadModel()
 	if err != nil {
@@ -107,19 +107,21 @@ func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]stri
 	if err != nil {
 		return nil, err
 	}
-	newest := map[int]uint32{}
+	oldest := map[int]uint32{}
 	for replica, result := range results {
 		if result.err != nil {
 			fmt.Fprintf(s.console.Err, "replica %d: %v\n", replica, result.err)
 		}
 		for index, generation := range result.response.GetKeyGenerations() {
-			newest[index] = max(newest[index], generation)
+			if generation != 0 && (oldest[index] == 0 || generation < oldest[index]) {
+				oldest[index] = generation
+			}
 		}
 	}
 	groups := map[uint32][]string{}
 	for index := range model.Switches {
 		if model.Switches[index].Remote {
-			generation := newest[model.GetAddress(grid.SwitchIndex(index))]
+			generation := oldest[model.GetAddress(grid.SwitchIndex(index))]
 			groups[generation] = append(groups[generation], model.Switches[index].ID)
 		}
 	}

@@ -131,8 +131,8 @@ func TestStateRecordIsChecked(t *testing.T) {
 	future := slices.Clone(intact[:len(intact)-crc32.Size])
 	future[len(stateMagic)]++
 	f.store.record = binary.BigEndian.AppendUint32(future, crc32.ChecksumIEEE(future))
-	if _, err := f.createController(); err == nil || !strings.Contains(err.Error(), "format version 3") {
-		t.Errorf("a record of version 3 gave the error %v", err)
+	if _, err := f.createController(); err == nil || !strings.Contains(err.Error(), "format version 4") {
+		t.Errorf("a record of version 4 gave the error %v", err)
 	}
 	f.store.record, f.address = intact, f.address+1
 	if _, err := f.createController(); err == nil || !strings.Contains(err.Error(), "belongs to controller 0") {
@@ -221,8 +221,8 @@ func TestStateRecordOfVersion1Opens(t *testing.T) {
 		t.Fatal(err)
 	}
 	f.rebootController()
-	if status := f.pollStatus(); status.Epoch != 10 || status.GrantVersion != 7 || status.WitnessIndex != 40 || len(f.isolation.sides[toSide].peers) != 1 {
-		t.Errorf("the status is %+v, expected epoch 10, witness index 40, and grant 7 with one peer", status)
+	if status := f.pollStatus(); status.Epoch != 10 || status.GrantVersion != 0 || status.WitnessIndex != 40 || len(f.isolation.sides[toSide].peers) != 1 {
+		t.Errorf("the status is %+v, expected epoch 10, witness index 40, and a grant with one peer that any leader replaces", status)
 	}
 }
 

@@ -36,7 +36,7 @@ type Config struct {
 	Store Store
 	// WitnessSaveDelay bounds how long a witness stays unsaved. It is at least 30 s.
 	WitnessSaveDelay time.Duration
-	// SenseTime is the longest delay with which a switch senses a change.
+	// SenseTime is the longest delay with which a switch senses a change. A longer one in the grant replaces it.
 	SenseTime time.Duration
 	// Pacing defaults to DefaultPacing.
 	Pacing Pacing
@@ -96,7 +96,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		bootTime:     now,
 		replicaCount: config.ReplicaCount,
 		endpoint:     *endpoint,
-		sensor:       sensor{senseTime: config.SenseTime},
+		sensor:       sensor{ownSenseTime: config.SenseTime},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
 		pacing:       &defaultPacing,
@@ -112,7 +112,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
 	c.random.Seed(config.Seed, uint64(config.Address))
-	if err := c.loadState(); err != nil {
+	if err := c.loadState(now, config.Key); err != nil {
 		return nil, fmt.Errorf("%v: %w", config.Address, err)
 	}
 	c.startUplink(now)

@@ -19,6 +19,7 @@ const (
 	peerReportsSent
 	peerReportsStale
 	corruptRecords
+	foreignRecords
 	failedWrites
 	counterCount
 )
@@ -38,6 +39,7 @@ var counterNames = [counterCount]string{
 	peerReportsSent:     "peer_reports_sent",
 	peerReportsStale:    "peer_reports_stale",
 	corruptRecords:      "corrupt_records",
+	foreignRecords:      "foreign_records",
 	failedWrites:        "failed_writes",
 }
 

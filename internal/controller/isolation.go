@@ -89,6 +89,7 @@ func (c *Controller) acceptGrant(now time.Duration, grant *fieldpb.Grant) bool {
 
 // resetIsolation builds both views from the stored grant.
 func (c *Controller) resetIsolation(now time.Duration) {
+	c.adoptSenseTime()
 	for side, granted := range []*fieldpb.GrantSide{c.durable.grant.GetFrom(), c.durable.grant.GetTo()} {
 		view := segmentView{segment: granted.GetSegment(), mayIsolate: granted.GetIsolate()}
 		for _, p := range granted.GetPeers() {

@@ -65,7 +65,7 @@ func (c *Controller) sampleReport(now time.Duration, echo receivedStamp) fieldli
 		Cabinet: s.Cabinet, Boot: c.boot, BootNumber: s.bootNumber, Time: now.Truncate(time.Millisecond),
 		Sequence: s.Event.Sequence, LossCounts: s.Event.LossCounts, Closed: s.Event.Closed, Cause: s.Event.Cause, Live: s.Event.Live,
 		Moving: s.Moving || c.actuator.isBusy(), Local: s.Local, HasLineTest: s.LineTest, CurrentA: uint32(max(s.CurrentA, 0) + 0.5),
-		Epoch: c.durable.epoch, Result: c.actuator.result, GrantVersion: c.inhibit.effectiveVersion,
+		Epoch: c.durable.epoch, Result: c.actuator.result, GrantVersion: c.inhibit.effectiveVersion, GrantConflict: c.getGrantConflict(),
 		Clock: echo.clock, Stamp: echo.stamp, ContactTime: echo.receivedAt.Truncate(time.Millisecond) + time.Millisecond,
 		WitnessTerm: c.durable.witnessTerm, WitnessIndex: c.durable.witnessIndex,
 	}

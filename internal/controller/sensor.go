@@ -18,7 +18,8 @@ type sensor struct {
 	isAttached bool
 	// bootNumber is the number of the first reading of this boot.
 	bootNumber uint64
-	senseTime  time.Duration
+	// senseTime is the longer of ownSenseTime, which is configured, and the grant's.
+	senseTime, ownSenseTime time.Duration
 	// events is gap-free, and ends with Reading.Event.
 	events []switchio.Event
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -20,12 +21,15 @@ type Store interface {
 }
 
 // The record is stateMagic, a version byte, five big-endian 64-bit fields (the cabinet and the address,
-// then the others of durableState), the encoded grant, and a CRC-32 of all that.
-// Version 1 has the same layout with cabinet 0, so its third field matches no event.
+// then the others of durableState), a count byte and that many 64-bit fingerprints of the
+// controller's key, the encoded grant, and a CRC-32 of all that.
+// Versions 1 and 2 have no count and no fingerprints. Version 1 has cabinet 0, so its third field matches no event.
 const (
 	stateMagic       = "FMCS"
-	stateVersion     = 2
+	stateVersion     = 3
 	stateHeaderBytes = len(stateMagic) + 1 + 5*8
+	// maxFingerprintCount bounds the size of a record. The newest key generations are kept.
+	maxFingerprintCount = 32
 
 	// lazySaveDelay bounds how long a witness or a failed write stays unsaved.
 	lazySaveDelay = 30 * time.Second
@@ -43,6 +47,8 @@ type durableState struct {
 	witnessTerm     uint64
 	witnessIndex    uint64
 	grant           *fieldpb.Grant
+	// keyFingerprints names the cluster that issued the other fields. It is empty in a record of version 1 or 2.
+	keyFingerprints []uint64
 }
 
 type storage struct {
@@ -58,10 +64,14 @@ func encodeState(address fieldlink.Address, state *durableState) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	record := append(make([]byte, 0, stateHeaderBytes+len(grant)+crc32.Size), stateMagic...)
+	record := append(make([]byte, 0, stateHeaderBytes+1+8*len(state.keyFingerprints)+len(grant)+crc32.Size), stateMagic...)
 	record = append(record, stateVersion)
 	for _, field := range []uint64{uint64(state.commandCabinet)<<32 | uint64(address), state.epoch, state.commandSequence, state.witnessTerm, state.witnessIndex} {
 		record = binary.BigEndian.AppendUint64(record, field)
+	}
+	record = append(record, byte(len(state.keyFingerprints)))
+	for _, fingerprint := range state.keyFingerprints {
+		record = binary.BigEndian.AppendUint64(record, fingerprint)
 	}
 	record = append(record, grant...)
 	return binary.BigEndian.AppendUint32(record, crc32.ChecksumIEEE(record)), nil
@@ -73,7 +83,8 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 		crc32.ChecksumIEEE(record[:end]) != binary.BigEndian.Uint32(record[end:]) {
 		return durableState{}, errCorruptState
 	}
-	if version := record[len(stateMagic)]; version < 1 || version > stateVersion {
+	version := record[len(stateMagic)]
+	if version < 1 || version > stateVersion {
 		return durableState{}, fmt.Errorf("state record has format version %d; this build reads versions 1 to %d", version, stateVersion)
 	}
 	if end < stateHeaderBytes {
@@ -83,21 +94,33 @@ func decodeState(address fieldlink.Address, record []byte) (durableState, error)
 	if owner := fieldlink.Address(getField(0)); owner != address {
 		return durableState{}, fmt.Errorf("state record belongs to %v", owner)
 	}
-	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4), &fieldpb.Grant{}}
-	if err := state.grant.UnmarshalVT(record[stateHeaderBytes:end]); err != nil {
+	state := durableState{getField(1), uint32(getField(0) >> 32), getField(2), getField(3), getField(4), &fieldpb.Grant{}, nil}
+	rest := record[stateHeaderBytes:end]
+	if version >= 3 {
+		if len(rest) == 0 || len(rest) < 1+8*int(rest[0]) {
+			return durableState{}, errCorruptState
+		}
+		for index := range int(rest[0]) {
+			state.keyFingerprints = append(state.keyFingerprints, binary.BigEndian.Uint64(rest[1+8*index:]))
+		}
+		rest = rest[1+8*int(rest[0]):]
+	}
+	if err := state.grant.UnmarshalVT(rest); err != nil {
 		return durableState{}, errCorruptState
 	}
 	return state, nil
 }
 
-// loadState treats a corrupt record as an empty disk, and refuses an unreadable
-// one, one of another format version and one of another controller.
-func (c *Controller) loadState() error {
+// loadState treats a corrupt record, and one of another cluster, as an empty disk. It refuses
+// an unreadable one, one of another format version and one of another controller.
+func (c *Controller) loadState(now time.Duration, key fieldlink.ControllerKey) error {
+	fingerprints := key[max(0, len(key)-maxFingerprintCount):].ListFingerprints()
+	c.durable.keyFingerprints = fingerprints
 	record, err := c.storage.store.Load()
 	if err != nil || record == nil {
 		return err
 	}
-	c.durable, err = decodeState(c.storage.address, record)
+	stored, err := decodeState(c.storage.address, record)
 	if errors.Is(err, errCorruptState) {
 		c.counters.add(corruptRecords)
 		c.logger.Warn("starting with empty state", "error", err)
@@ -106,6 +129,17 @@ func (c *Controller) loadState() error {
 	if err != nil {
 		return err
 	}
+	if len(stored.keyFingerprints) == 0 {
+		stored.grant.Version = 0 // The record names no cluster, so its grant applies only until any leader's replaces it.
+	} else if !slices.ContainsFunc(stored.keyFingerprints, func(fingerprint uint64) bool { return slices.Contains(fingerprints, fingerprint) }) {
+		c.counters.add(foreignRecords)
+		c.logger.Warn("starting with empty state, since the stored one was written under keys that the key file lacks, as in another cluster")
+		return nil
+	}
+	if !slices.Equal(stored.keyFingerprints, fingerprints) {
+		stored.keyFingerprints, c.storage.saveAt = fingerprints, now
+	}
+	c.durable = stored
 	if err := c.endpoint.SetPeers(c.durable.grant); err != nil {
 		c.logger.Warn("stored grant discarded", "error", err)
 		c.durable.grant = nil

@@ -48,10 +48,11 @@ func (e *ReplicaEndpoint) OpenReport(data []byte) (BatchedReport, error) {
 	return BatchedReport{uint32(generation), uint32(from.Index()), payload}, nil
 }
 
-// ObserveReport has Seal use the key generation of a report that another endpoint has opened, if it is newer.
+// ObserveReport has Seal use the key generation of report, which must hold the controller's newest status.
+// That generation may be lower than before, since a controller can return to an earlier key file.
 func (e *ReplicaEndpoint) ObserveReport(report BatchedReport) {
 	from := ControllerAddress(int(report.SenderIndex))
-	if len(e.keys.Secrets) > 1 && report.Generation > e.getLinkKey(from).generation && e.keys.isValid(from, report.Generation) {
+	if len(e.keys.Secrets) > 1 && report.Generation != e.getLinkKey(from).generation && e.keys.isValid(from, report.Generation) {
 		e.setLinkKey(from, e.deriveLinkKey(from, report.Generation))
 	}
 }

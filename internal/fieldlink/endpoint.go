@@ -11,8 +11,8 @@ import (
 type ReplicaEndpoint struct {
 	self Address
 	keys *Keyring
-	// links holds, by address, each controller's key in the newest generation that
-	// it has used. Unauthenticated datagrams add no entry.
+	// links holds, by address, each controller's key in the generation that Seal uses. Open
+	// only raises that, and ObserveReport sets it. Unauthenticated datagrams add no entry.
 	links []linkKey
 }
 

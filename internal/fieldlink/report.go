@@ -14,20 +14,21 @@ type Flags uint16
 
 // The flags. The first seven fit in one byte on the wire.
 const (
-	FlagReply        Flags = 1 << iota // the report answers a poll or a command
-	FlagNeedsAnswer                    // the controller expects an acknowledgement
-	FlagUrgent                         // a restoration may be waiting for the report
-	GroupWitness                       // WitnessIndex
-	GroupState                         // Sequence, the switch's state, and the events
-	GroupCommand                       // Epoch and Result
-	GroupCurrent                       // CurrentA
-	GroupIdentity                      // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
-	GroupLeader                        // Clock, WitnessTerm, and all bits of Stamp
-	GroupGrant                         // GrantVersion
-	FlagWitnessSaved                   // the witness is on disk
-	FlagSag                            // the voltage has sagged since the previous report
-	FlagProbeGap                       // the report carries ProbeGap
-	FlagDetour                         // this copy goes through a peer
+	FlagReply         Flags = 1 << iota // the report answers a poll or a command
+	FlagNeedsAnswer                     // the controller expects an acknowledgement
+	FlagUrgent                          // a restoration may be waiting for the report
+	GroupWitness                        // WitnessIndex
+	GroupState                          // Sequence, the switch's state, and the events
+	GroupCommand                        // Epoch and Result
+	GroupCurrent                        // CurrentA
+	GroupIdentity                       // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
+	GroupLeader                         // Clock, WitnessTerm, and all bits of Stamp
+	GroupGrant                          // GrantVersion and GrantConflict
+	FlagWitnessSaved                    // the witness is on disk
+	FlagSag                             // the voltage has sagged since the previous report
+	FlagProbeGap                        // the report carries ProbeGap
+	FlagDetour                          // this copy goes through a peer
+	flagGrantConflict                   // on the wire only: GroupGrant carries a nonzero GrantConflict
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -70,7 +71,8 @@ const (
 // Append appends the encoded report to data.
 func (r *Report) Append(data []byte) []byte {
 	timeMS := ToMilliseconds(r.Time)
-	data = appendUint32s(appendUvarints(data, uint64(r.Flags)), uint32(timeMS), r.computeDigest())
+	hasConflict := r.Flags.Has(GroupGrant) && r.GrantConflict != GrantConflict{}
+	data = appendUint32s(appendUvarints(data, uint64(r.Flags|flagGrantConflict.If(hasConflict))), uint32(timeMS), r.computeDigest())
 	if r.Flags.Has(GroupIdentity) {
 		data = appendUint32s(data, r.Cabinet, r.Boot, r.LossCounts[0], r.LossCounts[1])
 		data = appendUvarints(data, r.BootNumber, timeMS>>32<<1|packBits(r.HasLineTest))
@@ -89,6 +91,9 @@ func (r *Report) Append(data []byte) []byte {
 	}
 	if r.Flags.Has(GroupGrant) {
 		data = appendUvarints(data, r.GrantVersion)
+	}
+	if hasConflict {
+		data = appendUvarints(data, r.GrantConflict.InhibitVersion, uint64(r.GrantConflict.SenseUS))
 	}
 	if r.Flags.Has(GroupCurrent) {
 		data = appendUvarints(data, uint64(r.CurrentA))
@@ -136,7 +141,10 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 		r.WitnessIndex = d.readUvarint()
 	}
 	if r.Flags.Has(GroupGrant) {
-		r.GrantVersion = d.readUvarint()
+		r.GrantVersion, r.GrantConflict = d.readUvarint(), GrantConflict{}
+	}
+	if r.Flags.Has(flagGrantConflict) {
+		r.Flags, r.GrantConflict = r.Flags&^flagGrantConflict, GrantConflict{d.readUvarint(), uint32(d.readUvarint())}
 	}
 	if r.Flags.Has(GroupCurrent) {
 		r.CurrentA = uint32(d.readUvarint())

@@ -61,7 +61,9 @@ type Status struct {
 	Result       Result
 	Epoch        uint64
 	GrantVersion uint64
-	CurrentA     uint32
+	// GrantConflict is zero unless the controller cannot follow that grant.
+	GrantConflict GrantConflict
+	CurrentA      uint32
 
 	// Stamp is the newest reading that the controller has received of the replica clock
 	// with the id Clock, which is 0 before the first. It had arrived by cabinet time ContactTime.
@@ -69,6 +71,14 @@ type Status struct {
 	Stamp, ContactTime time.Duration
 	// WitnessTerm and WitnessIndex are the newest committed log position that a leader has announced.
 	WitnessTerm, WitnessIndex uint64
+}
+
+// GrantConflict holds what keeps a controller from following its grant.
+type GrantConflict struct {
+	// InhibitVersion is the switch's inhibit register, if that exceeds the grant's version.
+	InhibitVersion uint64
+	// SenseUS is the controller's sensing delay in microseconds, if that exceeds the grant's.
+	SenseUS uint32
 }
 
 // IsAfter reports whether s was sampled after other, a status of the same cabinet.
@@ -84,7 +94,7 @@ func (s *Status) FindChanges(other *Status) Flags {
 		GroupCurrent.If(s.CurrentA != other.CurrentA) |
 		GroupIdentity.If(s.Cabinet != other.Cabinet || s.Boot != other.Boot || s.HasLineTest != other.HasLineTest) |
 		GroupLeader.If(s.Clock != other.Clock || s.WitnessTerm != other.WitnessTerm) |
-		GroupGrant.If(s.GrantVersion != other.GrantVersion)
+		GroupGrant.If(s.GrantVersion != other.GrantVersion || s.GrantConflict != other.GrantConflict)
 }
 
 const (
@@ -103,10 +113,14 @@ func (s *Status) computeDigest() uint32 {
 		join(s.Cabinet, s.Boot), s.BootNumber, ToMilliseconds(s.Time), s.Sequence, join(s.LossCounts[0], s.LossCounts[1]),
 		packBits(s.HasLineTest)<<16 | uint64(s.Result)<<8 | s.packState(), s.Epoch, s.GrantVersion, join(s.CurrentA, s.Clock),
 		ToMilliseconds(s.Stamp), ToMilliseconds(s.ContactTime), s.WitnessTerm, s.WitnessIndex,
+		s.GrantConflict.InhibitVersion, uint64(s.GrantConflict.SenseUS),
 	}
 	var data [8 * len(words)]byte
 	for i, word := range words {
 		binary.LittleEndian.PutUint64(data[8*i:], word)
+	}
+	if s.GrantConflict == (GrantConflict{}) { // The digest then equals that of a build without this field.
+		return uint32(xxhash.Sum64(data[:len(data)-16]))
 	}
 	return uint32(xxhash.Sum64(data[:]))
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -122,11 +123,12 @@ func (r *Replica) takeShard(shard *intakeShard) {
 func (r *Replica) takeReport(shard *intakeShard, report *queuedReport) {
 	err := fieldlink.ErrMisaddressed
 	if r.Model().Switches[report.sw].Remote {
-		r.gateway.endpoint.ObserveReport(report.BatchedReport)
 		err = r.supervisor.Links.Record(r.now, report.sw, report.Payload)
 	}
 	switch {
 	case err == nil:
+		link := r.supervisor.Links.Link(report.sw)
+		link.KeyGeneration = cmp.Or(report.Generation, link.KeyGeneration)
 		r.observeStatus(shard, report.sw)
 	case errors.Is(err, telemetry.ErrStale):
 		shard.replayedCount++
@@ -137,6 +139,7 @@ func (r *Replica) takeReport(shard *intakeShard, report *queuedReport) {
 		shard.invalidCount++
 		return
 	}
+	r.gateway.endpoint.ObserveReport(report.BatchedReport)
 	if leader := r.supervisor.Leader; leader != nil {
 		leader.HandleStatus(report.sw)
 	}

@@ -50,6 +50,16 @@ func RefuseAsStale(index int) *fenmarkv1.Refusal {
 	return supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "replica %d cannot prove that its view is fresh", index)
 }
 
+// ListKeyGenerations returns, by controller address, the key generation of the newest status, or 0.
+func (r *Replica) ListKeyGenerations() []uint32 {
+	model := r.Model()
+	generations := make([]uint32, model.GetAddressCount())
+	for sw := range grid.SwitchIndex(len(model.Switches)) {
+		generations[model.GetAddress(sw)] = r.supervisor.Links.Link(sw).KeyGeneration
+	}
+	return generations
+}
+
 // LinkSample is the condition of one controller's radio link.
 type LinkSample struct {
 	// UplinkAge and DownlinkAge are the results of supervisor.GetLinkAges.

@@ -16,7 +16,11 @@ import (
 	"fenmark.example/fenmark/internal/replication"
 )
 
-const backupChunkBytes = 1 << 20
+const (
+	backupChunkBytes = 1 << 20
+	// keyGenerationsTimeout bounds the wait for the event loop, whose stall must not block a change of credentials.
+	keyGenerationsTimeout = time.Second
+)
 
 // adminService implements fenmarkv1connect.AdminServiceHandler.
 type adminService struct{ *Server }
@@ -26,7 +30,7 @@ func (s *Server) mountAdminService() {
 	s.mountHandler(path, fenmarkv1.Role_ROLE_ADMINISTRATOR, handler)
 }
 
-func (s adminService) GetCredentials(_ context.Context, request *fenmarkv1.GetCredentialsRequest) (*fenmarkv1.GetCredentialsResponse, error) {
+func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.GetCredentialsRequest) (*fenmarkv1.GetCredentialsResponse, error) {
 	certificate, manifest := s.directory.Identity().Leaf, s.directory.Manifest()
 	var manifestData []byte
 	if len(request.AuthorityProof) > 0 {
@@ -42,8 +46,19 @@ func (s adminService) GetCredentials(_ context.Context, request *fenmarkv1.GetCr
 		ManifestVersion:         manifest.Version,
 		CertificateSerial:       cluster.FormatSerial(certificate),
 		CertificateExpiryUnixMs: certificate.NotAfter.UnixMilli(),
-		KeyGenerations:          s.field.ListKeyGenerations(),
+		KeyGenerations:          s.listKeyGenerations(ctx),
 	}, nil
+}
+
+// listKeyGenerations returns nil, which counts no controller as heard, if the event loop does not answer.
+func (s adminService) listKeyGenerations(ctx context.Context) []uint32 {
+	ctx, cancel := context.WithTimeout(ctx, keyGenerationsTimeout)
+	defer cancel()
+	result := make(chan []uint32, 1)
+	if s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) { result <- core.ListKeyGenerations() }) != nil {
+		return nil
+	}
+	return <-result
 }
 
 func (s adminService) InstallManifest(ctx context.Context, request *fenmarkv1.InstallManifestRequest) (*fenmarkv1.InstallManifestResponse, error) {

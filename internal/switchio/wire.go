@@ -14,7 +14,7 @@ const wireVersion = 5
 type ControllerFrame struct {
 	Switch uint32
 	// Attachment identifies one boot of the controller. The switch ignores
-	// requests of any attachment but the latest.
+	// requests of any attachment but the latest, and sends the one that it replaces a detachment.
 	Attachment uint32
 	// Attach begins the attachment; otherwise the frame holds a Request.
 	Attach  bool
@@ -27,6 +27,10 @@ type SwitchFrame struct {
 	Attachment uint32
 	Reading    Reading
 }
+
+// IsDetachment reports that another attachment has replaced this one, which gets no further reading.
+// Such a frame has the zero Reading, and precedes every change that the attachment misses.
+func (f *SwitchFrame) IsDetachment() bool { return f.Reading == Reading{} }
 
 // Frame is either kind of frame. On the wire it is a version byte, then every
 // field in order of declaration, little-endian and without padding.

@@ -71,8 +71,8 @@ type GetCredentialsResponse struct {
 	ManifestVersion         uint64                 `protobuf:"varint,1,opt,name=manifest_version,json=manifestVersion,proto3" json:"manifest_version,omitempty"`
 	CertificateSerial       string                 `protobuf:"bytes,2,opt,name=certificate_serial,json=certificateSerial,proto3" json:"certificate_serial,omitempty"`
 	CertificateExpiryUnixMs int64                  `protobuf:"varint,3,opt,name=certificate_expiry_unix_ms,json=certificateExpiryUnixMs,proto3" json:"certificate_expiry_unix_ms,omitempty"`
-	// By controller address: the newest key generation in which the controller has sent
-	// to this replica since the replica started, or 0.
+	// By controller address: the key generation of the controller's newest status
+	// that this replica has received since it started, or 0.
 	KeyGenerations []uint32 `protobuf:"varint,4,rep,packed,name=key_generations,json=keyGenerations,proto3" json:"key_generations,omitempty"`
 	// The contents of manifest.json, if the request has a valid authority_proof.
 	Manifest      []byte `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`

@@ -123,7 +123,9 @@ func (h *Host) findInstance(switchIndex int) *instance {
 
 func (h *Host) deliverFrame(frame switchio.SwitchFrame) {
 	if i := h.findInstance(int(frame.Switch)); i != nil && i.boot == frame.Attachment {
-		i.updateInput(func() { i.readings = append(i.readings, frame.Reading) })
+		i.updateInput(func() {
+			i.readings, i.isDetached = append(i.readings, frame.Reading), i.isDetached || frame.IsDetachment()
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -20,6 +21,8 @@ const maxQueuedDatagrams = 256
 // second, since its controllers share one disk where real ones have one each.
 const witnessSaveSpacing = 50 * time.Millisecond
 
+var errDetached = errors.New("another controller process has attached to the switch; run only one for each switch")
+
 // instance is one boot of one controller. It has its own goroutine, so that a
 // disk write delays no other controller.
 type instance struct {
@@ -33,6 +36,7 @@ type instance struct {
 	readings        []switchio.Reading
 	datagrams       [][]byte
 	paused, stopped bool
+	isDetached      bool
 }
 
 func newInstance(host *Host, identity Identity) *instance {
@@ -137,9 +141,12 @@ func (i *instance) catchUpWithSwitch(machine *controller.Controller) (time.Durat
 			return 0, err
 		}
 		i.mutex.Lock()
-		readings := i.readings
+		readings, isDetached := i.readings, i.isDetached
 		i.readings = nil
 		i.mutex.Unlock()
+		if isDetached {
+			return 0, errDetached
+		}
 		if len(readings) == 0 {
 			return now, nil
 		}

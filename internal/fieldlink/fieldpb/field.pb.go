@@ -85,6 +85,8 @@ type Grant struct {
 	Version       uint64     `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	From          *GrantSide `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            *GrantSide `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	// The cluster's longest sensing delay, in microseconds. A leader that sets it can decode a status's GrantConflict.
+	SenseUs *uint32 `protobuf:"varint,5,opt,name=sense_us,json=senseUs,proto3,oneof" json:"senseUs,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -112,6 +114,13 @@ func (x *Grant) GetTo() *GrantSide {
 		return x.To
 	}
 	return nil
+}
+
+func (x *Grant) GetSenseUs() uint32 {
+	if x != nil && x.SenseUs != nil {
+		return *x.SenseUs
+	}
+	return 0
 }
 
 func (m *Peer) CloneVT() *Peer {
@@ -157,6 +166,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.Version = m.Version
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
+	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -292,6 +302,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.SenseUs != nil {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.SenseUs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.To != nil {
 		size, err := m.To.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -363,6 +378,7 @@ func (m *Grant) SizeVT() (n int) {
 		l = m.To.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeVarintPtr(1, m.SenseUs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -559,6 +575,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenseUs", wireType)
+			}
+			var v uint32
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SenseUs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -97,17 +97,6 @@ func (s *Socket) Send(datagram fieldlink.Datagram) {
 	}
 }
 
-// ListKeyGenerations returns, by controller address, the newest key generation in which
-// the controller has sent, or 0.
-func (s *Socket) ListKeyGenerations() []uint32 {
-	senders := *s.filter.senders.Load()
-	generations := make([]uint32, s.filter.senderCount.Load())
-	for index := range senders {
-		generations[index] = senders[index].generation.Load()
-	}
-	return generations
-}
-
 // sendDatagrams fills each batch from the urgent queue first. After it has emptied the
 // queues, it lets routine datagrams gather for routineGatherTime, or until an urgent one comes.
 func (s *Socket) sendDatagrams(ctx context.Context) {

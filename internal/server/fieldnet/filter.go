@@ -33,8 +33,6 @@ func (b *bucket) takeToken(now time.Duration) bool {
 type senderState struct {
 	timeMS          uint32
 	newer, repeated bucket
-	// generation is the newest key generation used. Other goroutines read it.
-	generation atomic.Uint32
 }
 
 // filter decides what happens to each incoming datagram. It authenticates
@@ -80,9 +78,6 @@ func (f *filter) classifyDatagram(now time.Duration, data []byte) (report fieldl
 		return report, false, fieldlink.NameError(fieldlink.ErrMalformed)
 	}
 	sender := &senders[report.SenderIndex]
-	if report.Generation > sender.generation.Load() {
-		sender.generation.Store(report.Generation)
-	}
 	tokens := &sender.repeated
 	if sender.newer == 0 || int32(timeMS-sender.timeMS) > 0 {
 		sender.timeMS, tokens = timeMS, &sender.newer

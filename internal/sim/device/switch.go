@@ -69,6 +69,10 @@ func (p *switchProcess) handleFrame(now time.Duration, frame switchio.Controller
 	case !p.machine.HasSwitch(index):
 	case frame.Attach:
 		p.flushMachine(now) // earlier readings belong to the earlier attachment
+		if earlier, exists := p.attachments[index]; exists && earlier != sender {
+			// A write fails only if that controller's link has broken, which ends it too.
+			_ = switchio.WriteFrame(earlier.writer, switchio.SwitchFrame{Switch: frame.Switch, Attachment: earlier.id})
+		}
 		p.attachments[index] = sender
 		p.machine.Attach(index)
 	case p.attachments[index] == sender:

@@ -37,6 +37,8 @@ type Link struct {
 	clockBound time.Duration
 	// ChangeCount counts the statuses that brought events, or changed more than the times, the witness and the current of a switch that is no breaker.
 	ChangeCount uint32
+	// KeyGeneration authenticated the newest status whose generation is known, or is 0. The caller of Record sets it.
+	KeyGeneration uint32
 	// Flags are those of the report that brought Status.
 	Flags fieldlink.Flags
 	// NeedsFull means that a later report could not be completed from Status, or came unproved from another cabinet.

@@ -1,0 +1,44 @@
+package host
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+func TestDetachedControllerFails(t *testing.T) {
+	directory := t.TempDir()
+	listener, err := net.Listen("unix", filepath.Join(directory, "io"))
+	check(t, err)
+	defer listener.Close()
+	h, err := Start(Config{
+		Controllers:  []Identity{{Key: fieldlink.NewKeyring([]byte("secret")).ControllerKey(fieldlink.ControllerAddress(0))}},
+		ReplicaCount: 1, SwitchSocket: listener.Addr().String(), StateDirectory: directory, Logger: slog.New(slog.DiscardHandler),
+	})
+	check(t, err)
+	connection, err := listener.Accept()
+	check(t, err)
+	defer connection.Close()
+	data := make([]byte, switchio.GetFrameSize[switchio.ControllerFrame]())
+	_, err = io.ReadFull(connection, data)
+	check(t, err)
+	attach, err := switchio.DecodeFrame[switchio.ControllerFrame](data)
+	check(t, err)
+	check(t, switchio.WriteFrame(connection, switchio.SwitchFrame{Attachment: attach.Attachment, Reading: switchio.Reading{Number: 1, Cabinet: 1}}))
+	check(t, switchio.WriteFrame(connection, switchio.SwitchFrame{Attachment: attach.Attachment}))
+	select {
+	case err := <-h.Failed():
+		if !errors.Is(err, errDetached) {
+			t.Errorf("the host failed with %v, expected %v", err, errDetached)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the controller still runs after its detachment")
+	}
+}

@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"os"
+	"testing"
+
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
+)
+
+// loadWithKey boots a controller with key on the fixture's record.
+func (f *fixture) loadWithKey(key fieldlink.ControllerKey) *Controller {
+	f.t.Helper()
+	c, err := New(Config{Address: f.address, Key: key, ReplicaCount: testReplicaCount, Boot: 1, Store: &f.store}, f.now)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return c
+}
+
+func TestStateOfAnotherClusterIsDiscarded(t *testing.T) {
+	f := createFixture(t, 0, true)
+	grantSegment(f)
+	f.sendCommand(f.buildCommand(10, false))
+	c := f.loadWithKey(fieldlink.NewKeyring([]byte("other secret")).ControllerKey(f.address))
+	if d := c.durable; d.grant != nil || d.epoch != 0 || d.witnessTerm != 0 || c.Counters()["foreign_records"] != 1 {
+		t.Errorf("the state is %+v, expected an empty one and a count of 1 in foreign_records", d)
+	}
+}
+
+func TestStateSurvivesKeyRotation(t *testing.T) {
+	f := createFixture(t, 0, true)
+	f.sendCommand(f.buildCommand(10, false))
+	keys := fieldlink.NewKeyring(testKeys.Secrets[1])
+	keys.AddGeneration([]byte("second secret"))
+	rotated := keys.ControllerKey(f.address)
+	for _, key := range []fieldlink.ControllerKey{rotated, rotated[:1], rotated, rotated[1:]} {
+		c := f.loadWithKey(key)
+		c.HandleReading(f.now, f.reading)
+		if c.Flush(f.now); c.durable.epoch != 10 {
+			t.Fatalf("with %d generations from %d, the epoch is %d, expected 10", len(key), key[0].Generation, c.durable.epoch)
+		}
+	}
+}
+
+func TestStateRecordOfVersion2Opens(t *testing.T) {
+	f := createFixture(t, 0, true)
+	var err error
+	if f.store.record, err = os.ReadFile("testdata/version2.state"); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 { // The second boot reads the converted record.
+		f.rebootController()
+		d, side := &f.durable, &f.isolation.sides[toSide]
+		if d.epoch != 10 || d.witnessTerm != 2 || d.witnessIndex != 40 || !side.mayIsolate || len(side.peers) != 1 || f.store.record[len(stateMagic)] != 3 {
+			t.Fatalf("the state is %+v, expected epoch 10, the witness (2, 40), and a grant to isolate with one peer, saved as version 3", d)
+		}
+	}
+	// The stored grant had version 1 too, perhaps in another cluster.
+	if f.sendDownlink(&fieldlink.Downlink{Grant: &fieldpb.Grant{Version: 1}}); f.isolation.sides[toSide].mayIsolate {
+		t.Error("the leader's grant of version 1 did not replace the converted one")
+	}
+}
