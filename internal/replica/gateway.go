@@ -1,31 +1,19 @@
 package replica
 
 import (
-	"time"
-
 	"golang.org/x/sys/cpu"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/contact"
-	"fenmark.example/fenmark/internal/workers"
-)
-
-// A recovering replica polls one controller of every substation at each interval,
-// in rotation, which takes under half of a collector.
-const (
-	witnessPollInterval  = 8 * time.Millisecond
-	minWitnessPollPeriod = 100 * time.Millisecond
 )
 
 // gateway authenticates the field datagrams of a Replica.
 type gateway struct {
 	*Replica
-	endpoint      *fieldlink.ReplicaEndpoint
-	witnessPollAt time.Duration
-	witnessRound  int
-	outboxes      []outbox // by telemetry shard
+	endpoint *fieldlink.ReplicaEndpoint
+	outboxes []outbox // by telemetry shard
 }
 
 // outbox holds the datagrams of one shard until the end of a Flush.
@@ -53,18 +41,6 @@ func (g *gateway) collectDatagrams() {
 			g.fieldCheck.observeRequest()
 		}
 	}
-}
-
-// checkStoredWitnesses compares the statuses that arrived before this replica led with its log.
-func (r *Replica) checkStoredWitnesses() {
-	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
-		status := &r.supervisor.Links.Link(sw).Status
-		return r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex)
-	}) {
-		status := &r.supervisor.Links.Link(sw).Status
-		r.node.CheckWitness(status.WitnessTerm, status.WitnessIndex)
-	}
-	r.status = r.node.Status()
 }
 
 // Send implements contact.Field.
@@ -109,25 +85,4 @@ func (g *gateway) getAddress(sw grid.SwitchIndex) fieldlink.Address {
 // sendLeaderlessPoll asks for a reply to this replica, and changes nothing at the controller.
 func (g *gateway) sendLeaderlessPoll(sw grid.SwitchIndex) {
 	g.Send(sw, &fieldlink.Downlink{Poll: true})
-}
-
-// pollWitnesses asks the controllers for the log positions that they have seen, while recovery needs them.
-func (g *gateway) pollWitnesses() {
-	if !g.needsWitnesses() || g.now < g.witnessPollAt {
-		return
-	}
-	g.witnessPollAt = g.now + witnessPollInterval
-	g.witnessRound++
-	model := g.Model()
-	for i := range model.Substations {
-		switches := model.Substations[i].Switches
-		if len(switches) == 0 {
-			continue
-		}
-		// A small substation is not polled faster than its controllers can answer.
-		index := g.witnessRound % max(len(switches), int(minWitnessPollPeriod/witnessPollInterval))
-		if index < len(switches) && model.Switches[switches[index]].Remote {
-			g.sendLeaderlessPoll(switches[index])
-		}
-	}
 }

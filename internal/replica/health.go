@@ -36,9 +36,10 @@ func (h *healthExchange) sendHealth() {
 	h.sendAt = h.now + healthInterval
 	own := &relaypb.Health{
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
-		NeedsWitnesses: h.status.NeedsWitnesses && h.fieldCheck.isUnansweredFor(2*healthInterval),
-		FieldSilent:    h.fieldCheck.isUnansweredFor(fieldSilenceTime),
-		Reachable:      h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
+		NeedsWitnesses:   h.status.NeedsWitnesses && h.fieldCheck.isUnansweredFor(2*healthInterval),
+		RecoveryObstacle: h.describeRecoveryObstacle(),
+		FieldSilent:      h.fieldCheck.isUnansweredFor(fieldSilenceTime),
+		Reachable:        h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
 	}
 	for index := range h.delays {
 		own.EchoesMs = append(own.EchoesMs, h.delays[index].getEchoMS(h.now))
@@ -100,6 +101,9 @@ func describeHealth(peer *relaypb.Health, isImpaired bool) *fenmarkv1.ReplicaHea
 	health := &fenmarkv1.ReplicaHealth{
 		Reachable: true, FieldImpaired: isImpaired || peer.GetFieldSilent(), SyncMs: int32(peer.GetSyncMs()),
 		DiskSlow: peer.GetSyncMs() >= slowSyncMS, DiskFull: peer.GetDiskFull(),
+	}
+	if obstacle := peer.GetRecoveryObstacle(); obstacle != "" {
+		health.Problems = append(health.Problems, obstacle)
 	}
 	switch {
 	case peer.GetFieldSilent():

@@ -14,7 +14,7 @@ func TestEveryReplicaNamesThePeersLinkAndDisk(t *testing.T) {
 	g := startModelGroup(t, 0)
 	full := (g.findLeader() + 1) % groupSize
 	g.stores[full].SetFull(true)
-	g.commitWrite(alice, &fenmarkv1.PlaceTagRequest{Bus: "b2"})
+	g.submitTag("b2")
 	g.advanceTime(5 * time.Second)
 	expected := []string{"field link down: no controller answers this replica", "disk full"}
 	for index := range groupSize {

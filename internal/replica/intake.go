@@ -9,6 +9,7 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
@@ -39,7 +40,7 @@ type queuedReport struct {
 }
 
 type witness struct {
-	term, index uint64
+	replication.Witness
 	// isFresh means that the status was provably sampled after this boot. Only then can it vouch for what was committed before.
 	isFresh bool
 }
@@ -161,16 +162,16 @@ func (r *Replica) observeStatus(shard *intakeShard, sw grid.SwitchIndex) {
 		r.supervisor.Links.DiscardEvents(sw, record.Sequence)
 	}
 	if r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex) {
-		shard.witnesses = append(shard.witnesses, witness{status.WitnessTerm, status.WitnessIndex, link.SampledAfter >= r.bootedAt})
+		shard.witnesses = append(shard.witnesses, witness{r.getWitness(sw), link.SampledAfter >= r.bootedAt})
 	}
 }
 
 func (r *Replica) finishShard(shard *intakeShard) {
 	for _, w := range shard.witnesses {
 		if w.isFresh {
-			r.node.ObserveWitness(r.now, w.term, w.index)
+			r.node.ObserveWitness(r.now, w.Witness)
 		} else {
-			r.node.CheckWitness(w.term, w.index)
+			r.node.CheckWitness(w.Witness)
 		}
 	}
 	r.relay.addReports(shard.urgent, shard.routine)

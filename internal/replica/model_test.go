@@ -20,7 +20,7 @@ const groupSize = 3
 
 var administrator = replica.Caller{Name: "admin", Role: fenmarkv1.Role_ROLE_ADMINISTRATOR}
 
-// modelGroup is a group of replicas with no field, in virtual time.
+// modelGroup is a group of replicas in virtual time. It has no field until startField.
 type modelGroup struct {
 	t               *testing.T
 	now             time.Duration
@@ -32,6 +32,7 @@ type modelGroup struct {
 	clockLags [groupSize]time.Duration
 	suspended int
 	isolated  int
+	field     map[int]*fieldController
 	lastID    uint64
 	responses map[uint64]replica.Response
 }
@@ -69,6 +70,7 @@ func (g *modelGroup) startReplica(index int, model *grid.Model) (err error) {
 
 func (g *modelGroup) advanceTime(duration time.Duration) {
 	for end := g.now + duration; g.now < end; g.now += time.Millisecond {
+		g.flushField()
 		for from, r := range g.replicas {
 			if from == g.suspended {
 				g.clockLags[from] += time.Millisecond
@@ -81,6 +83,7 @@ func (g *modelGroup) advanceTime(duration time.Duration) {
 					g.replicas[message.To].HandlePeer(g.readClock(message.To), from, message.Data)
 				}
 			}
+			g.deliverToField(output.Datagrams)
 			for _, response := range output.Responses {
 				g.responses[response.ID] = response
 			}

@@ -61,7 +61,9 @@ func (r *Replica) getReadDeadline() time.Duration {
 	}
 }
 
-// isServing reports that the committed state is provably recent.
+// isServing reports that the committed state is provably recent. After a skip of terms, it waits until the skip is
+// secured: a later recovery could otherwise choose a lower term, and so give lower versions.
 func (r *Replica) isServing() bool {
-	return !r.status.Recovering && r.status.ProvedAt >= r.reads.unprovedStamp && r.now-r.status.ProvedAt < maxViewAge || planted.IsActive(planted.StaleRead)
+	return !r.status.Recovering && r.status.ProvedAt >= r.reads.unprovedStamp && r.now-r.status.ProvedAt < maxViewAge &&
+		r.status.SecuredIndex >= r.status.SkipIndex || planted.IsActive(planted.StaleRead)
 }

@@ -58,20 +58,21 @@ type Output struct {
 
 // Replica is one member of the supervisor group. It is not safe for concurrent use.
 type Replica struct {
-	config     Config
-	now        time.Duration
-	random     *rand.Rand
-	bootedAt   time.Duration
-	node       *replication.Node
-	status     replication.Status
-	supervisor *supervisor.Supervisor
-	gateway    *gateway
-	relay      *relay
-	fieldCheck *fieldCheck
-	health     *healthExchange
-	intake     intake
-	requests   requests
-	reads      reads
+	config       Config
+	now          time.Duration
+	random       *rand.Rand
+	bootedAt     time.Duration
+	node         *replication.Node
+	status       replication.Status
+	supervisor   *supervisor.Supervisor
+	gateway      *gateway
+	relay        *relay
+	fieldCheck   *fieldCheck
+	health       *healthExchange
+	intake       intake
+	requests     requests
+	reads        reads
+	witnessPolls witnessPolls
 	// forwardedReads is ascending by deadline.
 	forwardedReads []forwardedRead
 	// clockLag sums the corrections of the clock since the stored statuses were last discarded.
@@ -102,7 +103,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
-		PrepareSnapshot: machine{r}.prepareSnapshot,
+		PrepareSnapshot: machine{r}.prepareSnapshot, ListWitnesses: r.supervisor.ListWitnesses, IsConflictLogged: r.supervisor.IsLossLogged,
 	}
 	if config.AdvanceClock != nil {
 		nodeConfig.AdvanceClock = r.advanceClock
@@ -135,7 +136,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 	if leader := r.GetActiveLeader(); leader != nil {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
-			HistoryConflict: r.status.HistoryConflict, CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay,
+			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay,
 		})
 		if r.keysChanged {
 			leader.ReissueAllGrants()
@@ -149,9 +150,10 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 		if err := leader.Step(r.requests.needsEntry(r.node.NextIndex()), r.propose); err != nil {
 			r.supervisor.Counters["proposal_refused"]++
 		}
+		r.node.ObserveWitnessedIndex(leader.GetWitnessedVersion())
 	}
 	r.serveModelRequests()
-	r.gateway.pollWitnesses()
+	r.pollWitnesses()
 	r.fieldCheck.runChecks()
 	r.gateway.collectDatagrams()
 	r.health.sendHealth()
@@ -208,10 +210,11 @@ func (r *Replica) flushNode() error {
 		r.output.Messages = append(r.output.Messages, message)
 	}
 	r.status = r.node.Status()
-	r.supervisor.ClockCheckedSince = r.status.ClockCheckedSince
+	r.supervisor.ClockCheckedSince, r.supervisor.SecuredVersion = r.status.ClockCheckedSince, r.status.SecuredIndex
 	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {
 		r.stepDown()
 	}
+	r.answerSecured()
 	if r.status.Leading && r.supervisor.Leader == nil {
 		r.checkStoredWitnesses() // It can end the term.
 	}
@@ -235,7 +238,7 @@ func (r *Replica) NextDeadline() time.Duration {
 	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,
 		r.requests.getDeadline())
 	if r.needsWitnesses() {
-		deadline = min(deadline, r.gateway.witnessPollAt)
+		deadline = min(deadline, r.witnessPolls.dueAt)
 	}
 	if leader := r.GetActiveLeader(); leader != nil {
 		deadline = min(deadline, leader.NextDeadline())

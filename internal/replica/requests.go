@@ -47,15 +47,23 @@ const (
 )
 
 type requests struct {
-	queued   []request
-	models   []modelRequest
-	waiting  []waitingWrite
-	retryAt  time.Duration
-	deferred []deferredResponse // ascending by index
-	stalls   stallDetector
+	queued    []request
+	models    []modelRequest
+	waiting   []waitingWrite
+	retryAt   time.Duration
+	deferred  []deferredResponse  // ascending by index
+	unsecured []unsecuredResponse // ascending by deadline
+	stalls    stallDetector
 }
 
 func (q *requests) getDeadline() time.Duration {
+	if len(q.unsecured) > 0 {
+		return min(q.getRetryDeadline(), q.unsecured[0].deadline)
+	}
+	return q.getRetryDeadline()
+}
+
+func (q *requests) getRetryDeadline() time.Duration {
 	if len(q.waiting) == 0 {
 		return math.MaxInt64
 	}
@@ -73,7 +81,7 @@ func (r *Replica) HandleRequest(now time.Duration, id uint64, caller Caller, mes
 }
 
 func (r *Replica) serveRequests() {
-	if r.now >= r.requests.getDeadline() {
+	if r.now >= r.requests.getRetryDeadline() {
 		r.retryWrites()
 	}
 	for _, queued := range r.requests.queued {
@@ -152,6 +160,9 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 	case *fenmarkv1.GetSwitchStatesRequest:
 		return r.supervisor.GetSwitchStates(r.now, r.status.AppliedTerm, read)
 	case *fenmarkv1.ListPlansRequest:
+		if r.supervisor.HasUnsecuredPlanThrough(r.status.TermStartIndex) { // An earlier leader may have shown it as applied, or a rollback may still remove it.
+			return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "the state of a plan is unknown until every replica, or a quorum of the witness controllers, answers")
+		}
 		return r.supervisor.ListPlans(r.now, read), nil
 	case *fenmarkv1.GetSettingsRequest:
 		return r.supervisor.GetSettings(r.now), nil
@@ -198,7 +209,7 @@ func (r *Replica) deferResponse(id uint64, build func() Response) {
 
 func (r *Replica) answerCommitted(index uint64) {
 	for len(r.requests.deferred) > 0 && r.requests.deferred[0].index <= index {
-		r.output.Responses = append(r.output.Responses, r.requests.deferred[0].build())
+		r.queueCommittedResponse(r.requests.deferred[0].build())
 		r.requests.deferred = r.requests.deferred[1:]
 	}
 }
@@ -208,5 +219,8 @@ func (r *Replica) abandonRequests() {
 		r.respond(deferred.id, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
 			"replica %d stopped leading before the request committed", r.config.Index))
 	}
-	r.requests.deferred = nil
+	for _, held := range r.requests.unsecured {
+		r.refuseUnsecured(held)
+	}
+	r.requests.deferred, r.requests.unsecured = nil, nil
 }

@@ -9,13 +9,13 @@ import (
 
 // suspendReplica stops a replica and its clock for 20 s, and returns the version of a write that it missed.
 func (g *modelGroup) suspendReplica(index int) uint64 {
+	g.startField()
 	g.suspended = index
 	g.advanceTime(time.Second)
-	leader := g.replicas[(index+1)%groupSize].Status().Leader
-	response := g.callReplica(leader, alice, &fenmarkv1.PlaceTagRequest{Bus: "b2"}, accepted)
+	version := g.acknowledgeWrite(&fenmarkv1.PlaceTagRequest{Bus: "b2"}).Version
 	g.advanceTime(19 * time.Second)
 	g.suspended = -1
-	return response.Message.(*fenmarkv1.WriteResponse).Version
+	return version
 }
 
 func TestResumedReplicaAnswersOnlyFromANewProof(t *testing.T) {

@@ -207,6 +207,7 @@ func TestIdempotencyKeyWithOtherArgumentsIsRefused(t *testing.T) {
 
 func TestIsolatedLeaderConfirmsNothingAndStopsAnswering(t *testing.T) {
 	g := startModelGroup(t, 0)
+	g.startField()
 	g.isolated = g.findLeader()
 	request := &fenmarkv1.PlaceTagRequest{Options: &fenmarkv1.WriteOptions{IdempotencyKey: "key"}, Bus: "b2"}
 	ids := []uint64{
@@ -220,7 +221,7 @@ func TestIsolatedLeaderConfirmsNothingAndStopsAnswering(t *testing.T) {
 	if _, ok := g.replicas[g.isolated].Backup(g.now); ok {
 		t.Error("the isolated replica gives a backup")
 	}
-	g.commitWrite(alice, request)
+	g.acknowledgeWrite(request)
 	g.isolated = -1
 	g.advanceTime(2 * time.Second)
 	if tags := g.listTags(); len(tags) != 1 {

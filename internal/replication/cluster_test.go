@@ -154,6 +154,7 @@ func (c *cluster) startReplica(index int) {
 	r.node, err = replication.NewNode(replication.Config{
 		Index: index, Count: len(c.replicas), Store: r.store, Machine: r.machine, Seed: c.random.Uint64(), SnapshotEntries: c.snapshotEntries,
 		StartSave:     func(update replication.Update) { r.update, r.savedAt = &update, c.now+r.saveTime },
+		ListWitnesses: func() []uint32 { return []uint32{0} },
 		IsReplaceable: func([]byte) bool { return c.isReplaceable },
 	}, 0)
 	if err != nil {
@@ -202,7 +203,7 @@ func (c *cluster) enqueuePacket(p packet) {
 func (c *cluster) flushReplica(index int) {
 	r := c.replicas[index]
 	if !c.areControllersDown && r.node.Status().NeedsWitnesses {
-		r.node.ObserveWitness(c.now-r.bootedAt, c.witness[0], c.witness[1])
+		r.node.ObserveWitness(c.now-r.bootedAt, replication.Witness{Term: c.witness[0], Index: c.witness[1]})
 	}
 	if update := r.update; update != nil && r.savedAt <= c.now {
 		r.update = nil

@@ -102,7 +102,8 @@ func (n *Node) buildUpdate() Update {
 		State: State{
 			Term: n.log.term, Vote: n.log.vote, Commit: n.log.commit,
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
-			DiscardedIndex: n.status.DiscardedIndex,
+			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips,
+			DiscardedWriteTerm: n.discardedWrite.term, DiscardedWriteIndex: n.discardedWrite.index,
 		},
 		Snapshot:  n.disk.snapshot,
 		Entries:   n.log.listEntriesFrom(n.disk.firstUnsaved),

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -9,15 +10,14 @@ import (
 	"fenmark.example/fenmark/internal/replication/replicationpb"
 )
 
-// After a rollback that nobody could see, the group continues without some committed
-// entries, and a replica that returns with them has diverged. It names its last
-// irreplaceable entry. If the leader's log holds that entry, a snapshot replaces the
-// diverged log. Otherwise the log stays as it is, for an operator to restore from.
+// A rollback can remove committed entries that were not yet secured, and a replica that returns
+// with them has diverged. It names its last irreplaceable entry. If the leader's log holds that entry,
+// a snapshot replaces the diverged log. Otherwise the log stays as it is, for an operator to restore from.
 
-// checkLeaderHistory reports whether a leader's message agrees with the entries
-// committed here. Raft assumes so, and would otherwise diverge silently or panic.
-func (n *Node) checkLeaderHistory(from int, message *raftpb.Message) bool {
-	if message.GetType() != raftpb.MsgApp {
+// checkLeaderHistory reports whether a leader's message agrees with the entries committed here.
+// Raft assumes so, and would otherwise diverge silently or panic. skips are those of the leader's log.
+func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipList) bool {
+	if message.GetType() == raftpb.MsgHeartbeat {
 		return true
 	}
 	end := position{message.GetLogTerm(), message.GetIndex()}
@@ -27,41 +27,64 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message) bool {
 		}
 		end = position{entry.GetTerm(), entry.GetIndex()}
 	}
-	if !n.log.contradictsCommitted(end) {
+	isContradicted := message.GetType() == raftpb.MsgApp && n.log.contradictsCommitted(end)
+	if !isContradicted && !skips.excludes(n.log.getLast()) {
 		return true
 	}
-	if n.divergence.GetCommit() != n.log.commit {
-		last := n.findIrreplaceable()
+	n.noteDiscardedWrite(skips)
+	if !isContradicted && !skips.excludes(n.log.getPosition(n.log.commit)) {
+		return true
+	}
+	if n.divergence == nil || n.divergence.Commit != n.log.commit {
+		// Compacted entries count as irreplaceable.
+		last := cmp.Or(n.findIrreplaceable(n.log.base.index, n.log.commit), n.log.base)
 		n.divergence = &replicationpb.Divergence{Term: last.term, Index: last.index, Commit: n.log.commit}
 		n.counters["log_diverged"]++
-		n.logger.Warn("the leader lacks committed entries", "index", end.index, "irreplaceable_index", last.index)
+		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)
 	}
-	if end.index <= n.divergence.Index {
-		n.reportHistoryConflict("leader", end)
+	if last := (position{n.divergence.Term, n.divergence.Index}); skips.excludes(last) || isContradicted && end.index <= last.index {
+		n.reportHistoryConflict("leader", last)
+	} else if message.GetType() == raftpb.MsgSnap {
+		return true
 	}
 	n.peers[from].isDivergenceDue = true
 	return false
 }
 
-// findIrreplaceable returns the last committed entry that must not be lost. Compacted entries count as such.
-func (n *Node) findIrreplaceable() position {
-	for _, entry := range slices.Backward(n.log.entries[:n.log.commit-n.log.base.index]) {
+// findIrreplaceable returns the last entry after afterIndex and up to lastIndex that must not be lost, or zeros.
+func (n *Node) findIrreplaceable(afterIndex, lastIndex uint64) position {
+	for _, entry := range slices.Backward(n.log.entries[afterIndex-n.log.base.index : lastIndex-n.log.base.index]) {
 		if data := entry.GetData(); len(data) > 0 && (n.config.IsReplaceable == nil || !n.config.IsReplaceable(data)) {
 			return position{entry.GetTerm(), entry.GetIndex()}
 		}
 	}
-	return n.log.base
+	return position{}
+}
+
+// noteDiscardedWrite records an irreplaceable entry beyond the commit index that the leader's skips exclude. The commit index lags on a
+// disk and at a follower, so the entry may have been committed, unless this boot led its term. Keeping it would cost an intact
+// majority its quorum, so it is replaced, and this replica repeats its position to every leader until the conflict is logged.
+func (n *Node) noteDiscardedWrite(skips skipList) {
+	if last := n.findIrreplaceable(n.log.commit, n.log.getLast().index); skips.excludes(last) && last.term != n.election.ledTerm && last != n.discardedWrite {
+		n.discardedWrite, n.disk.isDirty = last, true
+		n.reportHistoryConflict("leader", last)
+	}
+}
+
+// forgetLoggedWrite ends the repetition of discardedWrite.
+func (n *Node) forgetLoggedWrite() {
+	if w := n.discardedWrite; w != (position{}) && n.config.IsConflictLogged != nil && n.config.IsConflictLogged(w.term, w.index) {
+		n.discardedWrite = position{}
+	}
 }
 
 // handleDivergence is the leader's side of the exchange.
 func (n *Node) handleDivergence(from int, divergence *replicationpb.Divergence) {
-	// Raft installs only a snapshot beyond the follower's commit index.
-	if !n.status.Leading || n.log.applied.index <= divergence.Commit {
-		return
-	}
-	if last := (position{divergence.Term, divergence.Index}); n.log.contradictsCommitted(last) {
+	switch last, follower := (position{divergence.Term, divergence.Index}), &n.peers[from].follower; {
+	case !n.status.Leading:
+	case n.contradictsLog(last):
 		n.reportHistoryConflict("follower", last)
-	} else if follower := &n.peers[from].follower; follower.snapshotDeadline == never {
+	case n.log.applied.index > divergence.Commit && follower.snapshotDeadline == never: // Raft installs only a snapshot beyond the follower's commit index.
 		follower.isSnapshotDue = true
 	}
 }

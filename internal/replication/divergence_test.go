@@ -30,7 +30,7 @@ func TestUncoveredRollbackIsReported(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		lost := c.loseEntries(order)
 		leader := c.replicas[c.findLeader()]
-		leader.node.ObserveWitness(c.now-leader.bootedAt, lost.AppliedTerm, lost.Applied)
+		leader.node.ObserveWitness(c.now-leader.bootedAt, replication.Witness{Term: lost.AppliedTerm, Index: lost.Applied})
 		c.healLinks()
 		c.runFor(time.Second)
 		if status := leader.node.Status(); !status.UnprovedElection || !status.HistoryConflict {
@@ -91,7 +91,7 @@ func TestLeadersOwnUncommittedEntriesDoNotCountAsDiscarded(t *testing.T) {
 func TestLeaderPassesForgottenTermOfWitness(t *testing.T) {
 	runStory(t, 3, func(c *cluster, order []int) {
 		status := c.getStatus(order[0])
-		c.replicas[order[0]].node.CheckWitness(status.Term+100, status.Applied)
+		c.replicas[order[0]].node.CheckWitness(replication.Witness{Term: status.Term + 100, Index: status.Applied})
 		c.commitEntries(1, time.Second)
 		if term := c.getStatus(c.findLeader()).Term; term <= status.Term+100 {
 			failf("leader has term %d, expected more than %d", term, status.Term+100)
@@ -109,7 +109,7 @@ func TestWitnessInOldStatusBlocksRollback(t *testing.T) {
 		c.crashReplica(order[0])
 		c.restartOnStore(order[1], old)
 		c.startReplica(order[2])
-		c.replicas[order[1]].node.CheckWitness(lost.AppliedTerm, lost.Applied)
+		c.replicas[order[1]].node.CheckWitness(replication.Witness{Term: lost.AppliedTerm, Index: lost.Applied})
 		c.runFor(5 * time.Second)
 		if leader := c.findLeader(); leader >= 0 {
 			failf("replica %d leads, expected no leader", leader)

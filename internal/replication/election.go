@@ -171,7 +171,7 @@ func (n *Node) runElectionTimer() {
 	default:
 		n.status.Leader = -1
 		n.resetElectionTimer()
-		if n.mayVoteFor(n.log.getLast()) {
+		if n.mayCampaign() {
 			n.counters["campaign"]++
 			_ = n.raft.Campaign() // MsgHup never returns an error.
 		} else {

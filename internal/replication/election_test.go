@@ -293,7 +293,7 @@ func TestPartitionedFollowerDoesNotDisruptLeader(t *testing.T) {
 func TestMalformedMessagesAreCounted(t *testing.T) {
 	c, order := newSettledCluster(1, 3)
 	node := c.replicas[order[0]].node
-	for _, data := range [][]byte{nil, {1}, {1, 0xff, 0xff}, {2, 0}} {
+	for _, data := range [][]byte{nil, {2}, {2, 0xff, 0xff}, {1, 0}} {
 		node.HandleMessage(c.now, order[1], data)
 	}
 	if counters := node.Counters(); counters["malformed_message"] != 3 || counters["unknown_version"] != 1 {

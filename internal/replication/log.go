@@ -36,7 +36,10 @@ type memoryLog struct {
 	commit     uint64
 	base       position // precedes entries[0]
 	entries    []*raftpb.Entry
+	skips      skipList
 	applied    position
+	// termStartIndex is an upper bound on the index of the first entry of applied.term.
+	termStartIndex uint64
 	// snapshotIndex is that of the latest snapshot, and bytesSinceSnapshot the
 	// size of the entries applied after it.
 	snapshotIndex      uint64
@@ -54,12 +57,12 @@ func newLog(contents Contents, machine Machine, replicaCount int) (*memoryLog, e
 		l.voters = append(l.voters, toRaftID(replica))
 	}
 	if contents.Snapshot.Index > 0 {
-		if err := l.installSnapshot(contents.Snapshot); err != nil {
+		if err := l.installSnapshot(contents.Snapshot, contents.State.Skips); err != nil {
 			return nil, err
 		}
 	}
 	for _, entry := range contents.Entries {
-		l.entries = append(l.entries, &raftpb.Entry{Index: new(entry.Index), Term: new(entry.Term), Data: entry.Data})
+		l.appendEntries([]*raftpb.Entry{{Index: new(entry.Index), Term: new(entry.Term), Data: entry.Data}})
 	}
 	return l, nil
 }
@@ -76,11 +79,10 @@ func (l *memoryLog) getPosition(index uint64) position {
 	return position{l.entries[index-l.base.index-1].GetTerm(), index}
 }
 
-// contradictsCommitted reports whether p differs from a committed entry. For a
-// compacted index, it detects only a term that is too high.
+// contradictsCommitted reports whether p differs from a committed entry.
 func (l *memoryLog) contradictsCommitted(p position) bool {
 	if p.index < l.base.index {
-		return p.term > l.base.term
+		return p.term > l.base.term || l.skips.excludes(p)
 	}
 	return p.index <= l.commit && l.getPosition(p.index) != p
 }
@@ -93,7 +95,11 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 		// Clipping forces a copy, since raft may still refer to the old entries.
 		l.entries = slices.Clip(l.entries[:keptCount])
 	}
-	l.entries = append(l.entries, entries...)
+	l.skips = l.skips.selectThrough(l.getLast().index)
+	for _, entry := range entries {
+		l.skips = l.skips.appendEntry(l.getLast(), entry.GetTerm())
+		l.entries = append(l.entries, entry)
+	}
 }
 
 // listEntriesFrom returns the entries from index first on that the snapshot does not cover.
@@ -106,18 +112,22 @@ func (l *memoryLog) listEntriesFrom(first uint64) (entries []Entry) {
 }
 
 func (l *memoryLog) applyEntry(entry *raftpb.Entry) {
+	if entry.GetTerm() != l.applied.term {
+		l.termStartIndex = entry.GetIndex()
+	}
 	l.applied = position{entry.GetTerm(), entry.GetIndex()}
 	l.commit = max(l.commit, l.applied.index)
 	l.bytesSinceSnapshot += len(entry.GetData())
 	l.machine.Apply(l.applied.index, l.applied.term, entry.GetData())
 }
 
-func (l *memoryLog) installSnapshot(snapshot Snapshot) error {
+// installSnapshot replaces the log. skips are those of the log from which snapshot was taken.
+func (l *memoryLog) installSnapshot(snapshot Snapshot, skips skipList) error {
 	if err := l.machine.Restore(snapshot.Index, snapshot.Data); err != nil {
 		return fmt.Errorf("restore snapshot at index %d: %w", snapshot.Index, err)
 	}
-	l.base = position{snapshot.Term, snapshot.Index}
-	l.entries, l.applied, l.commit = nil, l.base, max(l.commit, snapshot.Index)
+	l.base, l.skips = position{snapshot.Term, snapshot.Index}, skips.selectThrough(snapshot.Index)
+	l.entries, l.applied, l.termStartIndex, l.commit = nil, l.base, snapshot.Index, max(l.commit, snapshot.Index)
 	l.snapshotIndex, l.bytesSinceSnapshot, l.snapshotBytes = snapshot.Index, 0, len(snapshot.Data)
 	return nil
 }

@@ -74,6 +74,10 @@ type Config struct {
 	// IsReplaceable reports that the Machine can do without a committed entry that the
 	// group has lost, because it can derive the content again. nil means that no entry is.
 	IsReplaceable func(data []byte) bool
+	// IsConflictLogged reports that the Machine's state records the loss of the entry with term and index. nil means that it records none.
+	IsConflictLogged func(term, index uint64) bool
+	// ListWitnesses returns the addresses of the controllers that secure entries, as of the Machine's state. nil means none.
+	ListWitnesses func() []uint32
 }
 
 // Message is addressed to the replica with index To. The receiver of a Message owns Data.
@@ -119,6 +123,13 @@ type Status struct {
 	// DiscardedIndex is the highest index at which a replica is known to have discarded an
 	// entry that may have been committed. It includes what replicas discarded to reach MinMatch.
 	DiscardedIndex uint64
+	// SecuredIndex is the highest index that no loss of a minority of disks can remove from the log, as far as this boot knows.
+	SecuredIndex uint64
+	// TermStartIndex is an upper bound on the index of the first applied entry of AppliedTerm.
+	TermStartIndex uint64
+	// SkipIndex is the index of the first applied entry after the latest skip of terms, or 0.
+	// Until that entry is secured, a later recovery may choose a lower term.
+	SkipIndex uint64
 	// NeedsWitnesses asks the caller to poll the controllers and call ObserveWitness.
 	NeedsWitnesses bool
 	// CommitLatency is, while Leading, the longest recent time from a proposal to its commit.
@@ -127,7 +138,7 @@ type Status struct {
 	DiskFull bool
 	// HistoryConflict means that a witness or another replica showed a committed entry
 	// that contradicts this replica's log: committed entries were lost, and may not
-	// be replaceable. It stays set until a restart.
+	// be replaceable. It stays set until a restart. ListConflicts has the positions.
 	HistoryConflict bool
 	// Diverged means that a leader contradicted this replica's committed entries, and that none has committed here since.
 	Diverged bool
@@ -148,13 +159,20 @@ type Node struct {
 	latency  latencyTracker
 	proofs   proofState
 	clockGap clockGap
+	securing securingState
 	// divergence caches the result of findIrreplaceable while the leader contradicts the log.
 	divergence *replicationpb.Divergence
-	nextIndex  uint64
-	hasInput   bool // the next Flush has work
-	status     Status
-	outbox     []Message
-	counters   map[string]uint64
+	// conflicts has, for each term, the highest position that contradicted the log.
+	conflicts []position
+	// discardedWrite is set by noteDiscardedWrite.
+	discardedWrite position
+	// snapshotSkips accompanied the last snapshot that Raft accepted.
+	snapshotSkips skipList
+	nextIndex     uint64
+	hasInput      bool // the next Flush has work
+	status        Status
+	outbox        []Message
+	counters      map[string]uint64
 	// sent holds the vectors that every outgoing message reuses.
 	sent replicationpb.Envelope
 }
@@ -197,6 +215,9 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	n.log.prepareSnapshot = config.PrepareSnapshot
 	for replica, writeCount := range contents.State.WriteCounts {
 		n.peers[replica].writeCount = writeCount
+	}
+	if n.discardedWrite = (position{contents.State.DiscardedWriteTerm, contents.State.DiscardedWriteIndex}); n.discardedWrite.index > 0 {
+		n.conflicts = []position{n.discardedWrite}
 	}
 	n.chooseIncarnation(0)
 	n.election = election{lastLeader: config.Count - 1, leaderHeardAt: longAgo, termStartedAt: longAgo}
@@ -300,6 +321,7 @@ func (n *Node) advance() error {
 	}
 	n.acceptProof()
 	n.checkCaughtUp()
+	n.forgetLoggedWrite()
 	n.compactIfDue()
 	return nil
 }
@@ -330,15 +352,22 @@ func (n *Node) updateStatus() {
 	s := &n.status
 	wasLeading := s.Leading
 	s.Term, s.Applied, s.AppliedTerm = n.log.term, n.log.applied.index, n.log.applied.term
+	s.TermStartIndex = n.log.termStartIndex
 	s.Leading = n.election.role == raft.StateLeader && s.AppliedTerm == s.Term
 	s.Recovering = !n.recovery.hasJoined || n.recovery.isLost
 	s.Diverged = n.divergence != nil && n.divergence.Commit == n.log.commit
-	s.NeedsWitnesses = n.recovery.witnessPhase == witnessesCollecting
+	s.NeedsWitnesses = n.recovery.witnessPhase == witnessesCollecting || n.now < n.recovery.pollUntil
+	if skips := n.log.skips.selectThrough(s.Applied); len(skips) > 0 {
+		s.SkipIndex = skips[len(skips)-1].LastIndex + 1
+	} else {
+		s.SkipIndex = 0
+	}
 	if !s.Leading {
-		s.UnprovedElection, s.MinMatch, s.CommitLatency = false, 0, 0
+		s.UnprovedElection, s.MinMatch, s.CommitLatency, n.securing.witnessedIndex = false, 0, 0, 0
 		return
 	}
 	s.MinMatch = n.getMinMatch()
+	n.updateSecuredIndex()
 	if !wasLeading {
 		n.beginLeading()
 	}

@@ -45,6 +45,8 @@ type followerState struct {
 	proof            *proof
 	// awaitedStamp is the stamp of the follower's last request for a proof.
 	awaitedStamp time.Duration
+	// round is the last round of securing that the follower has echoed.
+	round uint64
 	// isSnapshotDue means that the follower's log has diverged, and may be replaced.
 	isSnapshotDue bool
 	// isReset holds from a reset of the follower's progress until its next response.

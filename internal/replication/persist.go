@@ -62,7 +62,7 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		snapshot := Snapshot{Index: metadata.GetIndex(), Term: metadata.GetTerm(), Data: ready.Snapshot.GetData()}
 		n.counters["snapshot_installed"]++
 		n.logger.Info("installing snapshot", "index", snapshot.Index, "bytes", len(snapshot.Data))
-		if err := n.log.installSnapshot(snapshot); err != nil {
+		if err := n.log.installSnapshot(snapshot, n.snapshotSkips); err != nil {
 			return err
 		}
 		n.disk.snapshot, n.disk.isDirty = &snapshot, true

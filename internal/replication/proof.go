@@ -98,7 +98,7 @@ func (n *Node) distributeProofs(state raft.ReadState) {
 		}
 		follower := &n.peers[replica].follower
 		isAwaited := int64(follower.awaitedStamp) > follower.proof.GetStamp()
-		if follower.proof = (&proof{Stamp: stamp, Index: state.Index, Term: term}); isAwaited {
+		if follower.proof = (&proof{Stamp: stamp, Index: state.Index, Term: term, SecuredIndex: n.status.SecuredIndex}); isAwaited {
 			n.sendEnvelope(replica, &replicationpb.Envelope{Proof: follower.proof})
 		}
 	}
@@ -116,6 +116,7 @@ func (n *Node) acceptProof() {
 	for _, p := range []*proof{n.proofs.earliest, n.proofs.latest} {
 		if p != nil && time.Duration(p.Stamp) > n.status.ProvedAt && p.Index <= n.log.applied.index && p.Term <= n.log.applied.term {
 			n.status.ProvedAt, n.proofs.earliest = time.Duration(p.Stamp), nil
+			n.status.SecuredIndex = max(n.status.SecuredIndex, p.SecuredIndex)
 			n.status.ClockCheckedSince = n.getClockCheckedSince(n.status.ProvedAt)
 		}
 	}

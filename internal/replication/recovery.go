@@ -41,6 +41,12 @@ type recovery struct {
 	isTrusted bool
 	// isVoteNeeded lets a lost replica vote, since no majority can form without it.
 	isVoteNeeded bool
+	// isBoundByPeers means that floor covers everything that the replica ever acknowledged. Otherwise its vote needs a quorum of witnesses.
+	isBoundByPeers bool
+	// reportedCommits holds the commit position of each report at the join.
+	reportedCommits []position
+	// hasSkippedTerms means that this recovery has skipped terms.
+	hasSkippedTerms bool
 	// floor is the longest log reported. It may end in uncommitted entries.
 	floor position
 	// committed is the highest position that a peer or a witness knew as committed.
@@ -56,8 +62,12 @@ type recovery struct {
 
 	witnessPhase    witnessPhase
 	witnessDeadline time.Duration
-	hasWitness      bool
-	firstWitnessAt  time.Duration
+	// witnesses holds, by address, the last position of each controller that has answered since this boot. The first came at firstWitnessAt.
+	witnesses      map[uint32]position
+	firstWitnessAt time.Duration
+	highestWitness Witness
+	// pollUntil extends the polling, for a candidate whose witnesses are unheard.
+	pollUntil time.Duration
 }
 
 func (n *Node) startRecovery(contents Contents) {
@@ -124,14 +134,18 @@ func (n *Node) advanceRecovery() {
 	if r.hasJoined {
 		return
 	}
-	if !r.isFirstStart && n.now-r.phaseStartedAt >= witnessDelay && (!r.isLost || n.countReports().all == len(n.peers)-1) {
+	if n.now-r.phaseStartedAt >= witnessDelay && (!r.isLost || n.countReports().all == len(n.peers)-1) {
 		n.openWitnessWindow()
 	}
-	if n.now >= r.probeAt {
+	n.sendProbes()
+	r.deadline = r.probeAt
+}
+
+func (n *Node) sendProbes() {
+	if r := &n.recovery; n.now >= r.probeAt {
 		r.probeAt = n.now + probeInterval
 		n.broadcastEnvelope(&replicationpb.Envelope{Probe: true})
 	}
-	r.deadline = r.probeAt
 }
 
 // reportCounts counts the peers that have reported.
@@ -155,6 +169,13 @@ func (n *Node) countReports() (counts reportCounts) {
 	return counts
 }
 
+// hasEveryReport reports that every peer has reported, and that a majority with this replica knows of no loss.
+// If at most a minority of disks is lost or old, the longest log then holds every committed entry.
+func (n *Node) hasEveryReport() bool {
+	counts := n.countReports()
+	return !n.recovery.isLost && counts.all+1 == n.config.Count && counts.intact+1 >= n.getQuorum()
+}
+
 func (n *Node) evaluateReports() {
 	r, counts := &n.recovery, n.countReports()
 	hasWitnesses := r.witnessPhase == witnessesCollected
@@ -162,14 +183,15 @@ func (n *Node) evaluateReports() {
 		// The group has run before, and this store may be an early copy of one that took part.
 		r.isFirstStart = false
 	}
-	// If every replica has reported, and at most a minority of disks is lost or old, the longest log holds every committed entry.
-	isGroupComplete := !r.isLost && counts.all+1 == n.config.Count && counts.all >= n.getQuorum() && counts.intact+1 >= n.getQuorum()
+	isProved := counts.trusted > n.config.Count-n.getQuorum()
+	isGroupComplete := n.hasEveryReport() && counts.all >= n.getQuorum()
+	r.isBoundByPeers = isProved || n.hasEveryReport()
 	switch {
-	case counts.trusted > n.config.Count-n.getQuorum():
+	case isProved:
 		// Every quorum that included this replica also includes a trusted reporter.
 		n.joinGroup("recovery_proved", n.now)
 		return
-	case r.isFirstStart && counts.intact+1 >= n.getQuorum():
+	case r.isFirstStart && n.hasEveryReport():
 		n.joinGroup("first_start", n.now)
 	case isGroupComplete && counts.intact == counts.all && n.areWitnessesCovered():
 		n.joinGroup("recovery_of_all", n.now)
@@ -204,7 +226,7 @@ func (n *Node) countVotingPeers() (count int) {
 
 // areWitnessesCovered reports that the first witnesses have come, and that the longest log reaches them.
 func (n *Node) areWitnessesCovered() bool {
-	if r := &n.recovery; !r.hasWitness || n.now < r.firstWitnessAt+shortWitnessWindow {
+	if r := &n.recovery; r.witnesses == nil || n.now < r.firstWitnessAt+shortWitnessWindow {
 		return false
 	}
 	_, longest, committed := n.summarizeReports()
@@ -235,13 +257,24 @@ const (
 	maxUnprovedTermGap = 1 << 20
 )
 
+// drawTermAfter returns the term to which an unproved replica skips, having heard of heardTerm.
+func (n *Node) drawTermAfter(heardTerm uint64) uint64 {
+	return max(heardTerm, n.log.term) + minUnprovedTermGap + n.random.Uint64N(maxUnprovedTermGap-minUnprovedTermGap)
+}
+
 // joinGroup adopts the bounds that the reports and witnesses give.
 func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	r := &n.recovery
 	var term uint64
 	term, r.floor, r.committed = n.summarizeReports()
-	if provedFrom == never {
-		term = max(term, n.log.term) + minUnprovedTermGap + n.random.Uint64N(maxUnprovedTermGap-minUnprovedTermGap)
+	r.reportedCommits = nil
+	for replica := range n.peers {
+		if report := n.peers[replica].report; report != nil {
+			r.reportedCommits = append(r.reportedCommits, position{report.CommitTerm, report.CommitIndex})
+		}
+	}
+	if r.hasSkippedTerms = provedFrom == never; r.hasSkippedTerms {
+		term = n.drawTermAfter(term)
 	}
 	// The replica may have voted in any term up to this one. Recording a vote for
 	// itself prevents a second vote, and the term fences earlier leaders.
@@ -270,9 +303,16 @@ func (n *Node) handleUnreachableFloor() {
 		return
 	}
 	n.openWitnessWindow()
-	if r.witnessPhase == witnessesCollected {
-		n.counters["floor_lowered"]++
-		r.floor, r.provedFrom = position{}, never
+	n.sendProbes() // A replica that is merely cut off must not skip terms, which would depose the leader.
+	if r.witnessPhase != witnessesCollected || n.countVotingPeers()+1 < n.getQuorum() {
+		return
+	}
+	n.counters["floor_lowered"]++
+	r.floor, r.provedFrom, r.isBoundByPeers = position{}, never, false
+	if !r.hasSkippedTerms {
+		r.hasSkippedTerms = true
+		n.log.term, n.log.vote, n.disk.isDirty = n.drawTermAfter(r.committed.term), toRaftID(n.config.Index), true
+		n.restartRaft()
 	}
 }
 
@@ -295,14 +335,6 @@ func (n *Node) checkCaughtUp() {
 		n.disk.isDirty = true
 	}
 	*r = recovery{hasJoined: true, isTrusted: true, provedFrom: r.provedFrom, deadline: never}
-}
-
-// mayVoteFor reports whether a candidate whose log ends at last may get this replica's vote.
-func (n *Node) mayVoteFor(last position) bool {
-	r := &n.recovery
-	// A higher last term implies the committed entries only if none was ever lost. The
-	// index keeps a short, forgotten branch from displacing the history that followed it.
-	return (!r.isLost || r.isVoteNeeded) && !last.isBehind(r.floor) && !last.isBehind(r.committed) && last.index >= n.log.commit
 }
 
 func (n *Node) isProved() bool { return n.now >= n.recovery.provedFrom }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// wireVersion is the first byte of every message.
-	wireVersion = 1
+	wireVersion = 2
 	// snapshotTimeout is how long after a snapshot the leader probes whether it has arrived.
 	snapshotTimeout = time.Second
 	// snapshotTimeoutPerByte allows for installing a snapshot at 10 MB/s.
@@ -74,15 +74,24 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	switch kind := message.GetType(); kind {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() >= n.log.term {
-			if !n.checkLeaderHistory(from, message) {
+			if !n.checkLeaderHistory(from, message, decodeSkips(envelope.Skips)) {
 				return
 			}
 			n.observeLeaderMessage(from)
 			n.offerProof(envelope.Proof)
+			if kind == raftpb.MsgHeartbeat {
+				n.securing.heardTerm, n.securing.heardRound = message.GetTerm(), envelope.SecuringRound
+			}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		sender.follower.missedHeartbeats, sender.follower.isReset = 0, false
 		sender.follower.stamp = max(sender.follower.stamp, time.Duration(envelope.Stamp))
+		if message.GetTerm() == n.log.term {
+			sender.follower.round = max(sender.follower.round, envelope.SecuringRound)
+		}
+		if discarded := (position{envelope.DiscardedWriteTerm, envelope.DiscardedWriteIndex}); discarded.index > 0 {
+			n.reportHistoryConflict("follower", discarded)
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if kind == raftpb.MsgPreVote && (n.hasLiveLeader() || n.now < n.getVotesDeadline()) {
 			return
@@ -90,7 +99,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 		if kind == raftpb.MsgVote {
 			n.observeCandidate(from, message.GetTerm())
 		}
-		if !n.mayVoteFor(position{message.GetLogTerm(), message.GetIndex()}) {
+		if !n.mayVoteFor(candidate{position{message.GetLogTerm(), message.GetIndex()}, decodeSkips(envelope.Skips), envelope.Witnesses}) {
 			n.counters["vote_withheld"]++
 			return
 		}
@@ -103,7 +112,7 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 			n.awaitSuccessor()
 			return
 		}
-		if !n.mayVoteFor(n.log.getLast()) {
+		if !n.mayCampaign() {
 			return
 		}
 	case raftpb.MsgPreVoteResp:
@@ -113,6 +122,9 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	}
 	if err := n.raft.Step(message); err != nil {
 		n.counters["malformed_message"]++
+	}
+	if snapshot := message.GetSnapshot(); snapshot != nil && snapshot.GetMetadata().GetIndex() == n.raft.BasicStatus().GetCommit() {
+		n.snapshotSkips = decodeSkips(envelope.Skips)
 	}
 }
 
@@ -136,19 +148,28 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 	channel := ChannelControl
 	switch message.GetType() {
 	case raftpb.MsgApp:
+		envelope.Skips = n.log.skips.encodeSkips()
 		channel = ChannelLog
 	case raftpb.MsgHeartbeat:
-		envelope.Proof = follower.proof
+		envelope.Proof, envelope.SecuringRound = follower.proof, n.securing.round
 		if follower.isReset {
 			message.Commit = nil
 		}
 	case raftpb.MsgHeartbeatResp:
-		envelope.Stamp = int64(n.takeStamp())
+		if envelope.Stamp = int64(n.takeStamp()); message.GetTerm() == n.securing.heardTerm {
+			envelope.SecuringRound = n.securing.heardRound
+		}
 	case raftpb.MsgVoteResp:
 		envelope.Unproved = !n.isProved()
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		envelope.Skips, envelope.Witnesses = n.log.skips.encodeSkips(), n.listWitnesses()
 	case raftpb.MsgSnap:
+		envelope.Skips = n.log.skips.encodeSkips()
 		n.counters["snapshot_sent"]++
 		channel, follower.snapshotDeadline = ChannelLog, n.now+snapshotTimeout
+	}
+	if kind := message.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp {
+		envelope.DiscardedWriteTerm, envelope.DiscardedWriteIndex = n.discardedWrite.term, n.discardedWrite.index
 	}
 	envelope.Raft = marshalRaftMessage(message)
 	encoded := n.encodeEnvelope(to, &envelope)

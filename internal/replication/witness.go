@@ -1,8 +1,11 @@
 package replication
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// WitnessWindow is how long a replica that peers cannot prove listens to controllers.
+// WitnessWindow is the least time for which a replica that peers cannot prove listens to controllers.
 const WitnessWindow = time.Second
 
 // shortWitnessWindow is how long after the first witness a replica listens if all of its peers have their data.
@@ -19,42 +22,61 @@ const (
 	witnessesCollected
 )
 
-// ObserveWitness takes the last committed position that a controller has heard from any
-// leader, or zeros if it has heard none. Call it for every status sampled since this boot.
-func (n *Node) ObserveWitness(now time.Duration, term, index uint64) {
-	n.now = now
-	if r := &n.recovery; !r.isTrusted && r.provedFrom == never && !r.hasWitness {
-		r.hasWitness, r.firstWitnessAt = true, now
-	}
-	n.CheckWitness(term, index)
+// Witness is the last committed position that the controller with Address has heard from any leader, or zeros if it has heard none.
+type Witness struct {
+	Address     uint32
+	Term, Index uint64
 }
 
-// CheckWitness takes the position in a status of any age. It proves that
-// the entry was committed, but does not count as a controller's answer.
-func (n *Node) CheckWitness(term, index uint64) {
-	witness := position{term, index}
-	if r := &n.recovery; !r.isTrusted && r.provedFrom == never {
-		r.committed.advanceTo(witness)
+// GetWriteQuorum returns how many of memberCount witnesses must save a position to secure it.
+func GetWriteQuorum(memberCount int) int { return memberCount/2 + 1 }
+
+// GetRecoveryQuorum returns how many of memberCount witnesses an unproved voter must hear.
+// They include two of every write quorum, so one witness may have lost its disk.
+func GetRecoveryQuorum(memberCount int) int {
+	return min(memberCount, memberCount+2-GetWriteQuorum(memberCount))
+}
+
+// ObserveWitness takes the witness in a status that was sampled since this boot.
+func (n *Node) ObserveWitness(now time.Duration, witness Witness) {
+	n.now = now
+	if r := &n.recovery; r.acceptsWitnesses() {
+		if r.witnesses == nil {
+			r.witnesses, r.firstWitnessAt = map[uint32]position{}, now
+		}
+		r.witnesses[witness.Address] = position{witness.Term, witness.Index}
 	}
-	if !n.contradictsLog(witness) {
+	n.CheckWitness(witness)
+}
+
+// CheckWitness takes the witness in a status of any age. It proves that
+// the entry was committed, but does not count as a controller's answer.
+func (n *Node) CheckWitness(witness Witness) {
+	witnessed := position{witness.Term, witness.Index}
+	if r := &n.recovery; r.acceptsWitnesses() && r.committed.isBehind(witnessed) {
+		r.committed, r.highestWitness = witnessed, witness
+	}
+	if !n.contradictsLog(witnessed) {
 		return
 	}
-	n.reportHistoryConflict("controller", witness)
-	if n.status.Leading && term > n.log.term && term < maxWitnessedTerm {
+	n.reportHistoryConflict("controller", witnessed)
+	if n.status.Leading && witness.Term > n.log.term && witness.Term < maxWitnessedTerm {
 		// The controller ignores leaders below the forgotten term, so the next election must pass it.
-		n.log.term, n.log.vote, n.disk.isDirty = term, toRaftID(n.config.Index), true
+		n.log.term, n.log.vote, n.disk.isDirty = witness.Term, toRaftID(n.config.Index), true
 		n.restartRaft()
 	}
 }
 
 // IsWitnessRelevant reports whether ObserveWitness or CheckWitness would change anything. Concurrent calls of it are safe.
 func (n *Node) IsWitnessRelevant(term, index uint64) bool {
-	return !n.recovery.isTrusted && n.recovery.provedFrom == never || n.contradictsLog(position{term, index})
+	return n.recovery.acceptsWitnesses() || n.contradictsLog(position{term, index})
 }
+
+func (r *recovery) acceptsWitnesses() bool { return !r.isTrusted && r.provedFrom == never }
 
 func (n *Node) contradictsLog(witness position) bool {
 	// A leader's log holds every entry committed in its own or an earlier term.
-	isMissing := n.status.Leading && witness.term < n.log.term && witness.index > n.log.commit
+	isMissing := n.status.Leading && witness.term <= n.log.term && witness.index > n.log.commit
 	return isMissing || n.log.contradictsCommitted(witness)
 }
 
@@ -64,18 +86,62 @@ func (n *Node) openWitnessWindow() {
 	}
 }
 
-// closeWitnessWindow ends the collection, but not before a first controller has answered.
+// closeWitnessWindow ends the collection, but not before a recovery quorum has answered. With a report from every replica, one controller is enough.
 func (n *Node) closeWitnessWindow() {
-	if r := &n.recovery; r.witnessPhase == witnessesCollecting && r.hasWitness && n.now >= r.witnessDeadline {
+	r := &n.recovery
+	if r.witnessPhase != witnessesCollecting || r.witnesses == nil || n.now < r.witnessDeadline {
+		return
+	}
+	if members := n.listWitnesses(); !r.hasJoined && n.hasEveryReport() || r.countAnswers(members) >= GetRecoveryQuorum(len(members)) {
 		r.witnessPhase = witnessesCollected
 	}
 }
 
+func (n *Node) listWitnesses() []uint32 {
+	if n.config.ListWitnesses == nil {
+		return nil
+	}
+	return n.config.ListWitnesses()
+}
+
+// countAnswers returns how many of members have answered since this boot.
+func (r *recovery) countAnswers(members []uint32) int {
+	return r.countWitnesses(members, func(position) bool { return true })
+}
+
+func (r *recovery) countWitnesses(members []uint32, isCounted func(position) bool) (count int) {
+	for _, address := range members {
+		if witnessed, isHeard := r.witnesses[address]; isHeard && isCounted(witnessed) {
+			count++
+		}
+	}
+	return count
+}
+
+// Conflict is the last known entry of one term that the log lacks, although it may have been committed.
+type Conflict struct {
+	Term, Index uint64
+	// FirstIndex is a lower bound on the index of every entry that was lost with it.
+	FirstIndex uint64
+}
+
+// ListConflicts returns the positions, shown by witnesses or other replicas since this boot, that contradict the present log.
+func (n *Node) ListConflicts() (conflicts []Conflict) {
+	for _, lost := range n.conflicts {
+		if n.contradictsLog(lost) {
+			skip, _ := n.log.skips.findExcluding(lost)
+			conflicts = append(conflicts, Conflict{lost.term, lost.index, skip.LastIndex + 1})
+		}
+	}
+	return conflicts
+}
+
 func (n *Node) reportHistoryConflict(source string, conflict position) {
-	if n.status.HistoryConflict {
+	if index := slices.IndexFunc(n.conflicts, func(known position) bool { return known.term == conflict.term }); index >= 0 {
+		n.conflicts[index].advanceTo(conflict)
 		return
 	}
-	n.status.HistoryConflict = true
+	n.conflicts, n.status.HistoryConflict = append(n.conflicts, conflict), true
 	n.counters["history_conflict"]++
 	n.logger.Error("committed entries were lost; restore the cluster from its most complete replica",
 		"source", source, "term", conflict.term, "index", conflict.index)

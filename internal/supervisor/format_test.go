@@ -53,11 +53,6 @@ func addUpgradedFields(t *testing.T, actual, expected *statepb.Entry) {
 	for i, record := range expected.Switches {
 		record.Pending.SettledMs = max(1, actual.Switches[i].Pending.GetSettledMs())
 	}
-	for _, plan := range expected.Plans {
-		if plan.State == statepb.PlanState_PLAN_STATE_APPLIED {
-			expected.SecuredVersion = max(expected.SecuredVersion, plan.Version)
-		}
-	}
 	for i, test := range expected.FailedTests {
 		test.ReleasedMs, test.SettledMs = max(1, actual.FailedTests[i].ReleasedMs), max(1, actual.FailedTests[i].SettledMs)
 	}

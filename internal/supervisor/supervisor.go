@@ -16,6 +16,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/witnessset"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -51,6 +52,8 @@ type Supervisor struct {
 	config Config
 	tools  []*term.Tools
 	grants grantCount
+	// initialWitnesses is the set of witnesses of config.Model.
+	initialWitnesses []uint32
 	// startedAt is the local time of this boot.
 	startedAt time.Duration
 	// proposedModel saves the leader from parsing the model that it has just proposed.
@@ -66,6 +69,8 @@ type Supervisor struct {
 	Leader *execute.Leader
 	// ClockCheckedSince is the local time before which the age of a status is not proved, since the clock may have stopped.
 	ClockCheckedSince time.Duration
+	// SecuredVersion is the highest index that no loss of a minority of the replicas' disks can remove from the log.
+	SecuredVersion uint64
 	// Counters counts rare events by name.
 	Counters map[string]uint64
 }
@@ -75,8 +80,8 @@ func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
 		config: config, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
-		confirmedAt: map[grid.SegmentIndex]time.Duration{},
-		Committed:   state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
+		confirmedAt: map[grid.SegmentIndex]time.Duration{}, initialWitnesses: witnessset.ChooseInitial(config.Model),
+		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
 }
 
@@ -115,6 +120,14 @@ func IsReplaceable(data []byte) bool {
 	return err == nil && len(entry.Receipts) == 0 && !entry.Policy.GetEntriesLost()
 }
 
+// ListWitnesses returns the addresses of the committed set of witnesses.
+func (s *Supervisor) ListWitnesses() []uint32 { return s.Committed.ListWitnesses(s.initialWitnesses) }
+
+// IsLossLogged reports that the committed state records the loss of the entry with term and index.
+func (s *Supervisor) IsLossLogged(term, index uint64) bool {
+	return s.Committed.IsLossLogged(term, index)
+}
+
 // Snapshot encodes the committed state.
 func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.EncodeSnapshot() }
 
@@ -137,7 +150,7 @@ func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool)
 	s.Leader = execute.NewLeader(execute.Config{
 		Settings: s.config.Settings, Committed: s.Committed, Links: s.Links, Workers: s.config.Workers, WorkerTools: s.tools, Field: s.config.Field,
 		Counters: s.Counters, Logger: s.config.Logger, Number: term, UnprovedElection: unprovedElection,
-		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime,
+		LastChangeIndex: s.lastChangeIndex, MinRecoveryTime: s.config.MinRecoveryTime, InitialWitnesses: s.initialWitnesses,
 	}, now)
 }
 

@@ -29,6 +29,8 @@ type Health struct {
 	QuorumRoundTripMs int64 `protobuf:"varint,8,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorumRoundTripMs,omitempty"`
 	// Bit i is set if the sender hears replica i.
 	Reachable uint32 `protobuf:"varint,9,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// What its recovery waits for, and the way out.
+	RecoveryObstacle string `protobuf:"bytes,20,opt,name=recovery_obstacle,json=recoveryObstacle,proto3" json:"recoveryObstacle,omitempty"`
 }
 
 func (x *Health) Reset() {
@@ -100,6 +102,13 @@ func (x *Health) GetReachable() uint32 {
 	return 0
 }
 
+func (x *Health) GetRecoveryObstacle() string {
+	if x != nil {
+		return x.RecoveryObstacle
+	}
+	return ""
+}
+
 // Probes carries the leader's requests to probe the field, or a follower's results.
 type Probes struct {
 	unknownFields []byte
@@ -165,6 +174,13 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.RecoveryObstacle) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.RecoveryObstacle)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Reachable != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Reachable))
@@ -276,6 +292,7 @@ func (m *Health) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintPacked(1, m.EchoesMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.QuorumRoundTripMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reachable)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.RecoveryObstacle)
 	n += len(m.unknownFields)
 	return n
 }
@@ -418,6 +435,16 @@ func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryObstacle", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeStringUnsafe(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.RecoveryObstacle = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -48,6 +48,15 @@ type Envelope struct {
 	Saving bool `protobuf:"varint,15,opt,name=saving,proto3" json:"saving,omitempty"`
 	// Rises when a replica rejoins without the bounds of a recovered majority. No bound reveals a stop of a clock before that.
 	ClockGap uint64 `protobuf:"varint,16,opt,name=clock_gap,json=clockGap,proto3" json:"clockGap,omitempty"`
+	// With entries, a snapshot or a request for a vote: where the sender's log skips terms.
+	Skips []*Skip `protobuf:"bytes,30,rep,name=skips,proto3" json:"skips,omitempty"`
+	// With a request for a vote: the addresses of the witnesses in the sender's applied state.
+	Witnesses []uint32 `protobuf:"varint,31,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// With a follower's response: an irreplaceable entry that it has discarded, although it may have been committed.
+	DiscardedWriteTerm  uint64 `protobuf:"varint,32,opt,name=discarded_write_term,json=discardedWriteTerm,proto3" json:"discardedWriteTerm,omitempty"`
+	DiscardedWriteIndex uint64 `protobuf:"varint,33,opt,name=discarded_write_index,json=discardedWriteIndex,proto3" json:"discardedWriteIndex,omitempty"`
+	// With a heartbeat: it rises after witnesses have saved an entry. A heartbeat response echoes it.
+	SecuringRound uint64 `protobuf:"varint,34,opt,name=securing_round,json=securingRound,proto3" json:"securingRound,omitempty"`
 }
 
 func (x *Envelope) Reset() {
@@ -168,6 +177,76 @@ func (x *Envelope) GetClockGap() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetSkips() []*Skip {
+	if x != nil {
+		return x.Skips
+	}
+	return nil
+}
+
+func (x *Envelope) GetWitnesses() []uint32 {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+func (x *Envelope) GetDiscardedWriteTerm() uint64 {
+	if x != nil {
+		return x.DiscardedWriteTerm
+	}
+	return 0
+}
+
+func (x *Envelope) GetDiscardedWriteIndex() uint64 {
+	if x != nil {
+		return x.DiscardedWriteIndex
+	}
+	return 0
+}
+
+func (x *Envelope) GetSecuringRound() uint64 {
+	if x != nil {
+		return x.SecuringRound
+	}
+	return 0
+}
+
+// Skip states that the entry with last_term and last_index is followed by one of next_term.
+type Skip struct {
+	unknownFields []byte
+	LastTerm      uint64 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"lastTerm,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"lastIndex,omitempty"`
+	NextTerm      uint64 `protobuf:"varint,3,opt,name=next_term,json=nextTerm,proto3" json:"nextTerm,omitempty"`
+}
+
+func (x *Skip) Reset() {
+	*x = Skip{}
+}
+
+func (*Skip) ProtoMessage() {}
+
+func (x *Skip) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Skip) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Skip) GetNextTerm() uint64 {
+	if x != nil {
+		return x.NextTerm
+	}
+	return 0
+}
+
 // Divergence names the last entry of the sender's log that must not be lost.
 type Divergence struct {
 	unknownFields []byte
@@ -211,6 +290,8 @@ type Proof struct {
 	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The term of the entry at `index`, which is the leader's.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The leader's secured index.
+	SecuredIndex uint64 `protobuf:"varint,4,opt,name=secured_index,json=securedIndex,proto3" json:"securedIndex,omitempty"`
 }
 
 func (x *Proof) Reset() {
@@ -236,6 +317,13 @@ func (x *Proof) GetIndex() uint64 {
 func (x *Proof) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Proof) GetSecuredIndex() uint64 {
+	if x != nil {
+		return x.SecuredIndex
 	}
 	return 0
 }
@@ -322,6 +410,9 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Voting = m.Voting
 	r.Saving = m.Saving
 	r.ClockGap = m.ClockGap
+	r.DiscardedWriteTerm = m.DiscardedWriteTerm
+	r.DiscardedWriteIndex = m.DiscardedWriteIndex
+	r.SecuringRound = m.SecuringRound
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
 	r.Raft = protobuf_go_lite.CloneBytes(m.Raft)
@@ -330,6 +421,8 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Divergence = protobuf_go_lite.CloneVTValue(m.Divergence)
 	r.Clocks = protobuf_go_lite.CloneSlice(m.Clocks)
 	r.ClocksSince = protobuf_go_lite.CloneSlice(m.ClocksSince)
+	r.Skips = protobuf_go_lite.CloneVTSlice(m.Skips)
+	r.Witnesses = protobuf_go_lite.CloneSlice(m.Witnesses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -337,6 +430,24 @@ func (m *Envelope) CloneVT() *Envelope {
 }
 
 func (m *Envelope) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Skip) CloneVT() *Skip {
+	if m == nil {
+		return (*Skip)(nil)
+	}
+	r := new(Skip)
+	r.LastTerm = m.LastTerm
+	r.LastIndex = m.LastIndex
+	r.NextTerm = m.NextTerm
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Skip) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -366,6 +477,7 @@ func (m *Proof) CloneVT() *Proof {
 	r.Stamp = m.Stamp
 	r.Index = m.Index
 	r.Term = m.Term
+	r.SecuredIndex = m.SecuredIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -426,6 +538,48 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SecuringRound != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SecuringRound))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.DiscardedWriteIndex != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DiscardedWriteIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.DiscardedWriteTerm != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DiscardedWriteTerm))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.Witnesses) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Witnesses)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	if len(m.Skips) > 0 {
+		for iNdEx := len(m.Skips) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Skips[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.ClockGap != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClockGap))
@@ -530,6 +684,53 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Skip) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Skip) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Skip) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.NextTerm != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.NextTerm))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.LastIndex != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastIndex))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.LastTerm != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastTerm))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Divergence) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -605,6 +806,11 @@ func (m *Proof) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SecuredIndex != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SecuredIndex))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Term != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Term))
@@ -722,6 +928,27 @@ func (m *Envelope) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Voting)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Saving)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClockGap)
+	for _, e := range m.Skips {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += protobuf_go_lite.SizeVarintPacked(2, m.Witnesses)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.DiscardedWriteTerm)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.DiscardedWriteIndex)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuringRound)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Skip) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastTerm)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LastIndex)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.NextTerm)
 	n += len(m.unknownFields)
 	return n
 }
@@ -748,6 +975,7 @@ func (m *Proof) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Stamp)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Index)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SecuredIndex)
 	n += len(m.unknownFields)
 	return n
 }
@@ -1042,6 +1270,145 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skips", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Skips = append(m.Skips, &Skip{})
+			if err := m.Skips[len(m.Skips)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Witnesses = append(m.Witnesses, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Witnesses) == 0 {
+					m.Witnesses = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Witnesses = append(m.Witnesses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedWriteTerm", wireType)
+			}
+			m.DiscardedWriteTerm = 0
+			m.DiscardedWriteTerm, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedWriteIndex", wireType)
+			}
+			m.DiscardedWriteIndex = 0
+			m.DiscardedWriteIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecuringRound", wireType)
+			}
+			m.SecuringRound = 0
+			m.SecuringRound, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Skip) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Skip: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Skip: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTerm", wireType)
+			}
+			m.LastTerm = 0
+			m.LastTerm, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
+			}
+			m.LastIndex = 0
+			m.LastIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextTerm", wireType)
+			}
+			m.NextTerm = 0
+			m.NextTerm, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -1177,6 +1544,15 @@ func (m *Proof) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Term = 0
 			m.Term, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecuredIndex", wireType)
+			}
+			m.SecuredIndex = 0
+			m.SecuredIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -10,10 +10,26 @@ import (
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
-// In each scenario a tag on b3 is confirmed while replica 2 is down. Replica 0 then
-// dies, replica 1 returns on an old disk, and the controllers that witnessed the tag
-// are cut off or lose their disks, so the tag is lost. A later fault on b1 leaves the tie as the only supply of b3.
+// In each scenario a tag on b3 is confirmed while replica 2 is down. Replica 0 then dies, and replica 1 returns on an old disk.
+// Of the four witnesses of the tag, s2 and s3 are cut off or restart, and cb1 and s1 lose their disks, which is beyond
+// the assumptions, so the tag is lost. A later fault on b1 leaves the tie as the only supply of b3.
 func TestTagLostInUnseenRollbackIsNotEnergized(t *testing.T) {
+	playRollbacks(t, func(*scenario.Scenario) {}, true)
+}
+
+// As above, but only one witness loses its disk.
+func TestConfirmedTagSurvivesRollback(t *testing.T) {
+	playRollbacks(t, func(played *scenario.Scenario) {
+		isWitnessLoss := func(e scenario.Event) bool { return e.Type == scenario.ControllerKill }
+		if last := len(played.Events) - 1; slices.IndexFunc(played.Events, isWitnessLoss) == last {
+			played.Events[last].Switches = []string{"cb1"}
+		} else {
+			played.Events = played.Events[:last]
+		}
+	}, false)
+}
+
+func playRollbacks(t *testing.T, changeScenario func(*scenario.Scenario), isLossExpected bool) {
 	const directory, seedCount = "testdata/rollback", 6
 	model, err := grid.Load(filepath.Join(directory, "network.json"))
 	if err != nil {
@@ -28,13 +44,17 @@ func TestTagLostInUnseenRollbackIsNotEnergized(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			changeScenario(played)
 			for seed := uint64(1); seed <= seedCount; seed++ {
 				result, err := Run(t.Context(), model, played, Options{Seed: seed})
 				if err != nil {
 					t.Fatal(err)
 				}
-				if !slices.ContainsFunc(result.Records, func(r trace.Record) bool { return r.Type == trace.TypeTagLost }) {
-					t.Errorf("seed %d: no confirmed tag was lost, so the scenario does not reach the rollback", seed)
+				hasRecord := func(kind trace.Type) bool {
+					return slices.ContainsFunc(result.Records, func(r trace.Record) bool { return r.Type == kind })
+				}
+				if isLost := hasRecord(trace.TypeTagLost); !hasRecord(trace.TypeTagConfirmed) || isLost != isLossExpected {
+					t.Errorf("seed %d: the tag is confirmed: %t, and lost: %t; expected true and %t", seed, hasRecord(trace.TypeTagConfirmed), isLost, isLossExpected)
 				}
 				for _, record := range result.Records {
 					if record.Type == trace.TypeSwitch && record.Position == trace.Closed {

@@ -35,7 +35,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	}
 	c.wasRequested = c.isRequested
 	m.observeUplink(sw, flags)
-	if link.Flags.Has(fieldlink.FlagWitnessSaved) {
+	if link.Flags.Has(fieldlink.FlagWitnessSaved) && link.Status.WitnessTerm == m.Term {
 		c.savedWitness = link.Status.WitnessIndex
 	}
 	if flags.Has(fieldlink.FlagUrgent) && hasChanged {

@@ -1,8 +1,12 @@
 package contact
 
 import (
+	"slices"
+	"time"
+
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 // IsWitnessRenewed reports that a leader has replaced the controller's witness since the last
@@ -26,21 +30,50 @@ func (m *Manager) IsWitnessed(switches []grid.SwitchIndex, version uint64) bool 
 	for _, sw := range switches {
 		switch {
 		case !m.Model.Switches[sw].Remote:
-		case m.contacts[sw].savedWitness >= version:
+		case m.requestWitness(sw, version, false) >= version:
 			witnessCount++
 		default:
 			missingCount++
-			m.contacts[sw].needsWitness = true
-			m.RequestStatus(sw, 0, false)
 		}
 	}
 	return witnessCount > 0 && missingCount == 0
 }
 
+// PollWitnesses returns the highest index that a write quorum of the controllers at addresses has saved, and polls those that lack version.
+func (m *Manager) PollWitnesses(addresses []uint32, version uint64) uint64 {
+	var saved []uint64
+	for _, address := range addresses {
+		if sw := m.Model.FindSwitchAt(int(address)); sw != grid.None && m.Model.Switches[sw].Remote {
+			saved = append(saved, m.requestWitness(sw, version, true))
+		}
+	}
+	quorum := replication.GetWriteQuorum(len(addresses))
+	if len(saved) < quorum {
+		return 0
+	}
+	slices.Sort(saved)
+	return saved[len(saved)-quorum]
+}
+
+// requestWitness returns the index that the controller of sw has saved, and polls it if that is below version.
+func (m *Manager) requestWitness(sw grid.SwitchIndex, version uint64, isUrgent bool) uint64 {
+	c := &m.contacts[sw]
+	if c.savedWitness < version {
+		c.needsWitness = true
+		m.RequestStatus(sw, 0, isUrgent)
+	}
+	return c.savedWitness
+}
+
+// IsSilentFor reports that the controller of sw has been silent for at least duration of this term.
+func (m *Manager) IsSilentFor(sw grid.SwitchIndex, duration time.Duration) bool {
+	return m.contacts[sw].isSilent && m.now-max(m.contacts[sw].silentSince, m.since) >= duration
+}
+
 // addWitness puts the committed position into message. That would overwrite the controller's proof of lost
 // entries, so until that proof is read, and any stop that it causes is committed, message becomes a leaderless poll.
 func (m *Manager) addWitness(sw grid.SwitchIndex, message *fieldlink.Downlink) {
-	if !m.IsWitnessChecked(sw) || m.Draft.Policy().EntriesLost && !m.Committed.Policy().EntriesLost {
+	if !m.IsWitnessChecked(sw) || m.Committed.Version < m.Draft.Policy().ConflictVersion {
 		*message = fieldlink.Downlink{Poll: true}
 		return
 	}

@@ -45,9 +45,10 @@ type Leader struct {
 	restorer *restore.Restorer
 	reviewer *feeders.Reviewer
 	releaser *release.Releaser
+	securer  *securer
 
-	hasResumed, hasReportedConflict bool
-	proposedAt                      time.Duration
+	hasResumed bool
+	proposedAt time.Duration
 }
 
 // NewLeader starts a term. config.Committed must include an entry of that term.
@@ -57,6 +58,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 	return &Leader{
 		Handler: request.New(t, observer, releaser), Term: config.Number, shared: t, proposedAt: now,
 		observer: observer, restorer: restore.New(t, observer, releaser), reviewer: feeders.New(t, releaser), releaser: releaser,
+		securer: &securer{Term: t, reviewAt: now + firstReviewDelay},
 	}
 }
 
@@ -91,11 +93,8 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 			l.DuePlans.Schedule(active.Id, now)
 		}
 	}
-	if progress.HistoryConflict && !l.hasReportedConflict {
-		l.hasReportedConflict = true
-		l.SetClosingStopped(true, "committed log entries were lost; check the tags before resuming")
-		l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.EntriesLost = true })
-		l.Logger.Error("committed log entries were lost; all closing is stopped")
+	for _, conflict := range progress.Conflicts {
+		l.recordConflict(conflict)
 	}
 	for _, sw := range updates {
 		l.observer.RecordStatus(sw)
@@ -122,6 +121,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 	l.finishCommands()
 	l.reviewer.Step()
 	l.releaser.Step()
+	l.securer.secureEntries()
 	l.ConfirmTags()
 	l.Contacts.Flush()
 	if !force && !l.shared.Draft.HasChanges() && l.Now < l.proposedAt+logTimeInterval {
@@ -134,7 +134,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 // NextDeadline returns when Step is next due.
 func (l *Leader) NextDeadline() time.Duration {
 	return min(l.Contacts.NextDeadline(), l.observer.NextDeadline(), l.restorer.NextDeadline(), l.DueFeeders.GetDeadline(),
-		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.proposedAt+logTimeInterval)
+		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.proposedAt+logTimeInterval)
 }
 
 // Explain returns why a dead segment is dead.

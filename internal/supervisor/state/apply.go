@@ -37,7 +37,6 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	s.wallMS, s.lastID = entry.WallMs, entry.LastId
 	s.timeAnchor = cmp.Or(entry.TimeAnchor, s.timeAnchor)
 	s.prunedVersion = max(s.prunedVersion, entry.PrunedVersion)
-	s.securedVersion = max(s.securedVersion, entry.SecuredVersion)
 	if s.partial != nil {
 		s.partial.noteChanges(entry)
 	}

@@ -1,15 +1,24 @@
 package state
 
-// An entry is secured once no loss of a minority of the replicas' disks can remove it from the log.
-// A commit is not enough: one old disk can hide an entry that only a majority holds.
+import (
+	"slices"
 
-// GetSecuredVersion returns the highest index that the log records as secured. In a Draft, that holds only after the commit.
-func (s *State) GetSecuredVersion() uint64 { return s.securedVersion }
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
 
 // GetReliedVersion returns the index of the last entry on which an answer relies: one with a receipt, a tag or an applied plan.
+// Such an answer waits until the entry is secured, which means that no loss of a minority of the replicas' disks can remove it.
 func (s *State) GetReliedVersion() uint64 { return s.reliedVersion }
 
-// PutSecuredVersion logs that every replica holds the entries up to version, or that a quorum of witnesses has saved it.
-func (d *Draft) PutSecuredVersion(version uint64) {
-	d.securedVersion, d.entry.SecuredVersion = version, version
+// ListWitnesses returns the addresses of the witness controllers. initial is the set of the model with which the log began.
+func (s *State) ListWitnesses(initial []uint32) []uint32 {
+	if set := s.policy.Witnesses; set != nil {
+		return set.Addresses
+	}
+	return initial
+}
+
+// IsLossLogged reports that the loss of the entry with term and index has already stopped closing.
+func (s *State) IsLossLogged(term, index uint64) bool {
+	return slices.ContainsFunc(s.policy.LostPositions, func(lost *statepb.LogPosition) bool { return lost.Term == term && lost.Index >= index })
 }

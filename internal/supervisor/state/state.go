@@ -44,8 +44,8 @@ type State struct {
 	timeAnchor *statepb.TimeAnchor
 	wallMS     int64
 	lastID     uint64
-	// securedVersion is Entry.secured_version. reliedVersion is the last entry with a receipt, a tag or an applied plan.
-	securedVersion, reliedVersion uint64
+	// reliedVersion is the last entry with a receipt, a tag or an applied plan.
+	reliedVersion uint64
 
 	switches     []statepb.Switch
 	observations []*estimate.Observation

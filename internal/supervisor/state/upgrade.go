@@ -47,9 +47,4 @@ func upgradeFormat2Entry(entry *statepb.Entry) {
 			record.Carried = statepb.Condition_CONDITION_NONE
 		}
 	}
-	for _, plan := range entry.Plans {
-		if plan.State == statepb.PlanState_PLAN_STATE_APPLIED { // Answers have already shown it as applied.
-			entry.SecuredVersion = max(entry.SecuredVersion, plan.Version)
-		}
-	}
 }

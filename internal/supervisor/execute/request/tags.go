@@ -48,7 +48,7 @@ func (h *Handler) confirmTag(id uint64) {
 	if tag == nil || tag.Confirmed {
 		return
 	}
-	if h.Committed.Version < tag.Version || !h.isTagEffective(tag) {
+	if h.Progress.SecuredIndex < tag.Version || !h.isTagEffective(tag) {
 		h.tagTimers.Schedule(id, h.Now+term.StepInterval)
 		return
 	}

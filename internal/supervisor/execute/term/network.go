@@ -90,5 +90,5 @@ func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.
 // had to discard it to match this log.
 func (t *Term) IsLogProvedComplete() bool {
 	policy, progress := t.Draft.Policy(), &t.Progress
-	return progress.MinMatch >= policy.UnprovedVersion && progress.DiscardedIndex < policy.UnprovedFrom && !progress.HistoryConflict
+	return progress.MinMatch >= policy.UnprovedVersion && progress.DiscardedIndex < policy.UnprovedFrom && len(progress.Conflicts) == 0
 }

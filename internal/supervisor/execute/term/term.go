@@ -10,6 +10,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/admit"
 	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -38,6 +39,8 @@ type Config struct {
 	Number uint64
 	// UnprovedElection means that committed entries may be missing from the log.
 	UnprovedElection bool
+	// InitialWitnesses is the set of witnesses of the model with which the log began.
+	InitialWitnesses []uint32
 	// MinRecoveryTime is the least time from a replica's restart to an unproved vote of it.
 	MinRecoveryTime time.Duration
 	// LastChangeIndex is a lower bound on the index of the last inherited entry that holds records.
@@ -52,8 +55,12 @@ type Progress struct {
 	MinMatch uint64
 	// DiscardedIndex is the highest index at which a replica discarded an entry that may have been committed.
 	DiscardedIndex uint64
-	// HistoryConflict reports proof that committed entries were lost.
-	HistoryConflict bool
+	// SecuredIndex is the highest index that no loss of a minority of the replicas' disks can remove from the log.
+	SecuredIndex uint64
+	// SkipIndex is the first entry after the latest skip of terms, or 0.
+	SkipIndex uint64
+	// Conflicts holds the signs that committed entries were lost.
+	Conflicts []replication.Conflict
 	// CommitLatency is the longest recent time from a proposal to its commit.
 	CommitLatency time.Duration
 	// InputDelay is how long urgent statuses have lately waited in the replica's own queues.

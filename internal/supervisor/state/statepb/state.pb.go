@@ -327,8 +327,6 @@ type Entry struct {
 	// The network in force, unless it is still the initial one. A log entry that has
 	// it is a snapshot: it replaces the whole state, and its last receipt is its own.
 	Model *Model `protobuf:"bytes,21,opt,name=model,proto3" json:"model,omitempty"`
-	// Every replica held the entries up to this index, or a quorum of witnesses had saved it, before this entry was proposed.
-	SecuredVersion uint64 `protobuf:"varint,40,opt,name=secured_version,json=securedVersion,proto3" json:"securedVersion,omitempty"`
 }
 
 func (x *Entry) Reset() {
@@ -468,13 +466,6 @@ func (x *Entry) GetModel() *Model {
 		return x.Model
 	}
 	return nil
-}
-
-func (x *Entry) GetSecuredVersion() uint64 {
-	if x != nil {
-		return x.SecuredVersion
-	}
-	return 0
 }
 
 type Model struct {
@@ -2319,7 +2310,6 @@ func (m *Entry) CloneVT() *Entry {
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
 	r.ModelDigest = m.ModelDigest
-	r.SecuredVersion = m.SecuredVersion
 	r.TimeAnchor = protobuf_go_lite.CloneVTValue(m.TimeAnchor)
 	r.Switches = protobuf_go_lite.CloneVTSlice(m.Switches)
 	r.Observations = protobuf_go_lite.CloneVTSlice(m.Observations)
@@ -2921,13 +2911,6 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
-	}
-	if m.SecuredVersion != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SecuredVersion))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
 	}
 	if len(m.Observations) > 0 {
 		for iNdEx := len(m.Observations) - 1; iNdEx >= 0; iNdEx-- {
@@ -5018,7 +5001,6 @@ func (m *Entry) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuredVersion)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
 	n += len(m.unknownFields)
 	return n
@@ -5752,15 +5734,6 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SecuredVersion", wireType)
-			}
-			m.SecuredVersion = 0
-			m.SecuredVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredKeys", wireType)

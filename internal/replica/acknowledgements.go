@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+// securingTimeout is how long a committed write waits to be secured. It is shorter than a client's attempt, so that the refusal arrives.
+const securingTimeout = 1500 * time.Millisecond
+
+// unsecuredResponse acknowledges the committed write at version, which one old disk could still remove.
+type unsecuredResponse struct {
+	Response
+	version  uint64
+	deadline time.Duration
+}
+
+// queueCommittedResponse sends response, or holds it until the write that it acknowledges is secured.
+func (r *Replica) queueCommittedResponse(response Response) {
+	var version uint64
+	switch message := response.Message.(type) {
+	case *fenmarkv1.WriteResponse:
+		version = message.Version
+	case *fenmarkv1.ChangeModelResponse:
+		version = message.Version
+	}
+	if version <= r.status.SecuredIndex {
+		r.output.Responses = append(r.output.Responses, response)
+		return
+	}
+	r.requests.unsecured = append(r.requests.unsecured, unsecuredResponse{response, version, r.now + securingTimeout})
+}
+
+// answerSecured acknowledges the writes that are secured, and refuses those that have timed out.
+func (r *Replica) answerSecured() {
+	r.requests.unsecured = slices.DeleteFunc(r.requests.unsecured, func(held unsecuredResponse) bool {
+		switch {
+		case held.version <= r.status.SecuredIndex:
+			r.output.Responses = append(r.output.Responses, held.Response)
+		case r.now >= held.deadline:
+			r.refuseUnsecured(held)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+func (r *Replica) refuseUnsecured(held unsecuredResponse) {
+	r.supervisor.Counters["write_unsecured"]++
+	r.respond(held.ID, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
+		"the write is in effect at version %d, but the loss of one disk could still undo it: a replica lacks it, and too few witness controllers "+
+			"have saved it; repeat it with the same idempotency key", held.version))
+}

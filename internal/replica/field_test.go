@@ -1,0 +1,77 @@
+package replica_test
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/controller"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// fieldController is the controller of a switch that never moves, on a radio with no delay.
+type fieldController struct {
+	*controller.Controller
+	record   []byte
+	isCutOff bool
+}
+
+func (c *fieldController) Load() ([]byte, error) { return c.record, nil }
+
+func (c *fieldController) Save(record []byte) error {
+	c.record = record
+	return nil
+}
+
+// startField gives each remote switch of the initial model a controller.
+func (g *modelGroup) startField() {
+	g.field = map[int]*fieldController{}
+	for index, device := range g.initial.Switches {
+		if device.Remote {
+			g.field[index] = &fieldController{}
+			g.startController(index)
+		}
+	}
+	g.advanceTime(5 * time.Second)
+}
+
+func (g *modelGroup) startController(index int) {
+	g.lastID++
+	address, c := fieldlink.ControllerAddress(index), g.field[index]
+	var err error
+	c.Controller, err = controller.New(controller.Config{
+		Address: address, Key: fieldlink.NewKeyring([]byte("secret")).ControllerKey(address), ReplicaCount: groupSize, Boot: uint32(g.lastID), Seed: g.lastID, Store: c,
+	}, g.now)
+	g.check(err)
+	device := &g.initial.Switches[index]
+	c.HandleReading(g.now, switchio.Reading{
+		Number: g.lastID, Cabinet: uint32(index + 1), LineTest: device.LineTest, Event: switchio.Event{Sequence: 1, Closed: !device.NormallyOpen, Live: [2]bool{true, true}},
+	})
+}
+
+func (g *modelGroup) setFieldCutOff(isCutOff bool) {
+	for _, c := range g.field {
+		c.isCutOff = isCutOff
+	}
+}
+
+func (g *modelGroup) deliverToField(datagrams []fieldlink.Datagram) {
+	for _, datagram := range datagrams {
+		if c := g.field[datagram.To.Index()]; c != nil && !c.isCutOff {
+			c.HandleDatagram(g.now, datagram.Data)
+		}
+	}
+}
+
+func (g *modelGroup) flushField() {
+	for index := range g.initial.Switches {
+		c := g.field[index]
+		if c == nil {
+			continue
+		}
+		for _, datagram := range c.Flush(g.now).Datagrams {
+			if to := datagram.To.Index(); datagram.To.IsReplica() && !c.isCutOff && to != g.suspended {
+				g.replicas[to].HandleDatagram(g.readClock(to), datagram.Data)
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/workers"
+)
+
+// A recovering replica polls its set of witnesses once in each minWitnessPollPeriod. It also polls one controller of every substation
+// at each witnessPollInterval, in rotation, which takes under half of a collector. The rotation slows by
+// slowRotationFactor after replication.WitnessWindow, so that the set's answers pass a narrow collector.
+const (
+	witnessPollInterval  = 8 * time.Millisecond
+	minWitnessPollPeriod = 100 * time.Millisecond
+	witnessPollsInPeriod = int(minWitnessPollPeriod / witnessPollInterval)
+	slowRotationFactor   = 8
+)
+
+// witnessPolls paces the polls of a recovery.
+type witnessPolls struct {
+	dueAt time.Duration
+	// tickCount counts the intervals since the polls began, and rotationCount the rounds of the rotation since the boot.
+	tickCount, rotationCount int
+}
+
+func (r *Replica) getWitness(sw grid.SwitchIndex) replication.Witness {
+	status := &r.supervisor.Links.Link(sw).Status
+	return replication.Witness{Address: uint32(r.Model().GetAddress(sw)), Term: status.WitnessTerm, Index: status.WitnessIndex}
+}
+
+// checkStoredWitnesses compares the statuses that arrived before this replica led with its log.
+func (r *Replica) checkStoredWitnesses() {
+	for _, sw := range workers.SelectIndexes(r.config.Workers, len(r.Model().Switches), func(sw grid.SwitchIndex) bool {
+		status := &r.supervisor.Links.Link(sw).Status
+		return r.node.IsWitnessRelevant(status.WitnessTerm, status.WitnessIndex)
+	}) {
+		r.node.CheckWitness(r.getWitness(sw))
+	}
+	r.status = r.node.Status()
+}
+
+// pollWitnesses asks the controllers for the log positions that they have seen, while recovery needs them.
+func (r *Replica) pollWitnesses() {
+	p := &r.witnessPolls
+	if !r.needsWitnesses() {
+		p.tickCount = 0
+		return
+	} else if r.now < p.dueAt {
+		return
+	}
+	p.dueAt = r.now + witnessPollInterval
+	model := r.Model()
+	if members, slot := r.supervisor.ListWitnesses(), p.tickCount%witnessPollsInPeriod; slot < len(members) {
+		if sw := model.FindSwitchAt(int(members[slot])); sw != grid.None && model.Switches[sw].Remote {
+			r.gateway.sendLeaderlessPoll(sw)
+		}
+	}
+	if p.tickCount++; p.tickCount > int(replication.WitnessWindow/witnessPollInterval) && p.tickCount%slowRotationFactor != 0 {
+		return
+	}
+	p.rotationCount++
+	for i := range model.Substations {
+		// A small substation is not polled faster than its controllers can answer.
+		switches := model.Substations[i].Switches
+		if index := p.rotationCount % max(len(switches), witnessPollsInPeriod); index < len(switches) && model.Switches[switches[index]].Remote {
+			r.gateway.sendLeaderlessPoll(switches[index])
+		}
+	}
+}
+
+// describeRecoveryObstacle returns what this replica's recovery waits for and the way out, or "".
+func (r *Replica) describeRecoveryObstacle() string {
+	switch obstacle := r.node.FindObstacle(); obstacle.Kind {
+	case replication.AwaitsIntactMajority:
+		return "log lost, and no intact majority can supply it: start every other replica, or restore from an offline backup of an intact one"
+	case replication.AwaitsWitnesses:
+		return fmt.Sprintf("restarted within a bare majority, and %d of the required %d witness controllers answer: start the other replicas, or repair the radio",
+			obstacle.HeardCount, obstacle.RequiredCount)
+	case replication.AwaitsEntry:
+		name := fmt.Sprintf("at address %d", obstacle.Witness.Address)
+		if sw := r.Model().FindSwitchAt(int(obstacle.Witness.Address)); sw != grid.None {
+			name = r.Model().Switches[sw].ID
+		}
+		return fmt.Sprintf("controller %s has witnessed entry %d of term %d, which no running replica holds: start the other replicas, or restore a backup; "+
+			"if that controller served another cluster, revoke it and restart the replicas", name, obstacle.Witness.Index, obstacle.Witness.Term)
+	}
+	return ""
+}

@@ -1,0 +1,41 @@
+package replication
+
+// ObstacleKind tells what a recovering replica waits for.
+type ObstacleKind int
+
+// The obstacles.
+const (
+	NoObstacle ObstacleKind = iota
+	// AwaitsIntactMajority means that the replica has lost data, and that too few others can supply it.
+	AwaitsIntactMajority
+	// AwaitsWitnesses means that a bare majority has heard too few witnesses.
+	AwaitsWitnesses
+	// AwaitsEntry means that no replica that has reported holds a witnessed entry.
+	AwaitsEntry
+)
+
+// Obstacle is the reason for which a recovering replica takes part in no election.
+type Obstacle struct {
+	Kind ObstacleKind
+	// HeardCount and RequiredCount belong to AwaitsWitnesses, and Witness to AwaitsEntry.
+	HeardCount, RequiredCount int
+	Witness                   Witness
+}
+
+// FindObstacle returns what keeps this replica from voting, once an ordinary recovery would have ended.
+func (n *Node) FindObstacle() Obstacle {
+	r, members := &n.recovery, n.listWitnesses()
+	_, longest, _ := n.summarizeReports()
+	longest.advanceTo(n.log.getLast())
+	switch heardCount := r.countAnswers(members); {
+	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:
+	case r.isLost && !r.hasJoined && r.witnessPhase != witnessesCollecting:
+		return Obstacle{Kind: AwaitsIntactMajority}
+	case n.countReports().all+1 < n.getQuorum():
+	case longest.isBehind(position{r.highestWitness.Term, r.highestWitness.Index}):
+		return Obstacle{Kind: AwaitsEntry, Witness: r.highestWitness}
+	case r.witnessPhase == witnessesCollecting:
+		return Obstacle{Kind: AwaitsWitnesses, HeardCount: heardCount, RequiredCount: GetRecoveryQuorum(len(members))}
+	}
+	return Obstacle{}
+}

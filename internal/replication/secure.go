@@ -1,0 +1,45 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// An entry is secured once no loss of a minority of disks can remove it from the log. A commit is not enough, since two majorities
+// may share only a replica whose disk is old. Either every replica holds the entry, or a write quorum of witnesses has saved its position and
+// then a majority that holds it has answered a heartbeat. A member of that majority that loses its disk polls the witnesses after the saves.
+
+// securingState tracks the round of heartbeats that follows the witnesses' saves.
+type securingState struct {
+	// witnessedIndex, unless it is 0, awaits the answers to round.
+	witnessedIndex, round uint64
+	// heardRound is the last round of the leader of heardTerm, which a follower echoes.
+	heardTerm, heardRound uint64
+}
+
+// ObserveWitnessedIndex tells the leader that a write quorum of witnesses has saved the committed entry at index.
+// It is ignored while an earlier index awaits its confirmation, so call it after every step.
+func (n *Node) ObserveWitnessedIndex(index uint64) {
+	if s := &n.securing; n.status.Leading && s.witnessedIndex == 0 && index > n.status.SecuredIndex {
+		s.witnessedIndex, s.round, n.proofs.isRequested = index, s.round+1, true
+	}
+}
+
+// updateSecuredIndex runs at the leader, after Status.MinMatch is set.
+func (n *Node) updateSecuredIndex() {
+	s := &n.securing
+	n.status.SecuredIndex = max(n.status.SecuredIndex, min(n.status.MinMatch, n.status.Applied))
+	if s.witnessedIndex == 0 {
+		return
+	}
+	holderCount := 0
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if replica := toReplica(id); progress.Match >= s.witnessedIndex && (replica == n.config.Index || n.peers[replica].follower.round == s.round) {
+			holderCount++
+		}
+	})
+	if holderCount >= n.getQuorum() {
+		n.counters["secured_by_witnesses"]++
+		n.status.SecuredIndex, s.witnessedIndex = max(n.status.SecuredIndex, s.witnessedIndex), 0
+	}
+}

@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/replication/replicationpb"
+)
+
+// Committed entries can be lost only in an election with an unproved vote, and every such election skips
+// many terms. The skips of a log therefore tell which positions it lacks, even after a compaction.
+
+const (
+	// minSkippedTerms separates a skip from the terms that ordinary elections use up.
+	minSkippedTerms = minUnprovedTermGap / 2
+	// maxSkipCount bounds the list. Beyond it the two oldest skips merge, so the entries between them count as lost.
+	maxSkipCount = 64
+)
+
+// Skip states that the entry with LastTerm and LastIndex is followed by one of NextTerm.
+type Skip struct {
+	LastTerm  uint64 `json:"last_term"`
+	LastIndex uint64 `json:"last_index"`
+	NextTerm  uint64 `json:"next_term"`
+}
+
+// skipList is ascending. Its elements are never modified, so copies share them.
+type skipList []Skip
+
+// findExcluding returns the skip at which the log has continued without p.
+func (s skipList) findExcluding(p position) (skip Skip, isFound bool) {
+	for _, skip := range s {
+		if p.term < skip.NextTerm && (p.term > skip.LastTerm || p.index > skip.LastIndex) {
+			return skip, true
+		}
+	}
+	return Skip{}, false
+}
+
+func (s skipList) excludes(p position) bool {
+	_, isFound := s.findExcluding(p)
+	return isFound
+}
+
+// selectThrough returns the skips among the entries up to lastIndex.
+func (s skipList) selectThrough(lastIndex uint64) skipList {
+	for len(s) > 0 && s[len(s)-1].LastIndex >= lastIndex {
+		s = slices.Clip(s[:len(s)-1])
+	}
+	return s
+}
+
+// appendEntry adds a skip if there is one between the entry at previous and the next, which has nextTerm.
+func (s skipList) appendEntry(previous position, nextTerm uint64) skipList {
+	if nextTerm < previous.term+minSkippedTerms {
+		return s
+	}
+	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm}); len(s) > maxSkipCount {
+		return slices.Concat(skipList{{s[0].LastTerm, s[0].LastIndex, s[1].NextTerm}}, s[2:])
+	}
+	return s
+}
+
+func (s skipList) encodeSkips() (encoded []*replicationpb.Skip) {
+	for _, skip := range s {
+		encoded = append(encoded, &replicationpb.Skip{LastTerm: skip.LastTerm, LastIndex: skip.LastIndex, NextTerm: skip.NextTerm})
+	}
+	return encoded
+}
+
+func decodeSkips(encoded []*replicationpb.Skip) (s skipList) {
+	for _, skip := range encoded {
+		s = append(s, Skip{skip.GetLastTerm(), skip.GetLastIndex(), skip.GetNextTerm()})
+	}
+	return s
+}

@@ -1,0 +1,110 @@
+package execute
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/witnessset"
+)
+
+const (
+	// replicaLagTolerance is how long after a commit the leader waits for every replica before it also polls the witnesses.
+	replicaLagTolerance = 20 * time.Millisecond
+	// The set of witnesses is first reviewed firstReviewDelay into a term, which keeps that work out of a failover.
+	firstReviewDelay = time.Second
+	reviewInterval   = time.Minute
+	// witnessFailureTime is the silence after which a witness is replaced.
+	witnessFailureTime = 10 * time.Minute
+)
+
+// securer has the witnesses save the entries that answers rely on, while a replica lacks them. It also maintains the set of witnesses.
+type securer struct {
+	*term.Term
+	// witnessedVersion is the highest index that a write quorum has saved in this term.
+	witnessedVersion uint64
+	// awaitedVersion is the oldest index that waits to be secured, or 0. The witnesses are polled from pollAt on.
+	awaitedVersion   uint64
+	pollAt, reviewAt time.Duration
+	// retirementVersion, unless it is 0, ends the previous set once it is secured.
+	retirementVersion uint64
+}
+
+// getUnsecuredVersion returns the last committed index that must be secured and is not, or 0.
+func (s *securer) getUnsecuredVersion() uint64 {
+	required := max(s.Committed.GetReliedVersion(), s.Progress.SkipIndex)
+	if s.retirementVersion <= s.Committed.Version {
+		required = max(required, s.retirementVersion)
+	}
+	if required <= s.Progress.SecuredIndex {
+		return 0
+	}
+	return required
+}
+
+func (s *securer) secureEntries() {
+	s.retirePreviousSet()
+	s.reviewSet()
+	required := s.getUnsecuredVersion()
+	if s.awaitedVersion <= s.Progress.SecuredIndex {
+		s.awaitedVersion, s.pollAt = required, s.Now+replicaLagTolerance
+	}
+	if required <= s.witnessedVersion || s.Now < s.pollAt {
+		return
+	}
+	witnessed := s.Contacts.PollWitnesses(s.Draft.ListWitnesses(s.InitialWitnesses), required)
+	if previous := s.Draft.Policy().PreviousWitnesses; previous != nil {
+		witnessed = min(witnessed, s.Contacts.PollWitnesses(previous.Addresses, required))
+	}
+	s.witnessedVersion = max(s.witnessedVersion, witnessed)
+}
+
+// retirePreviousSet ends a change of the set. A candidate names the set of its applied state, so the previous one must first witness
+// an entry that was proposed after the change had committed: a replica that holds that entry has also stored the commit.
+func (s *securer) retirePreviousSet() {
+	switch policy := s.Draft.Policy(); {
+	case policy.PreviousWitnesses == nil || s.Committed.Version < policy.Witnesses.Version:
+	case s.retirementVersion == 0:
+		s.retirementVersion = s.Draft.Version
+	case s.Progress.SecuredIndex >= s.retirementVersion:
+		s.retirementVersion = 0
+		s.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.PreviousWitnesses = nil })
+	}
+}
+
+// reviewSet replaces the members that the model has lost, or that have long been silent, as a revoked controller is.
+func (s *securer) reviewSet() {
+	if s.Now < s.reviewAt {
+		return
+	}
+	s.reviewAt = s.Now + reviewInterval
+	members := s.Draft.ListWitnesses(s.InitialWitnesses)
+	hasFailed := func(sw grid.SwitchIndex) bool { return s.Contacts.IsSilentFor(sw, witnessFailureTime) }
+	if s.Draft.Policy().PreviousWitnesses != nil ||
+		s.Draft.ModelRecord() == nil && !slices.ContainsFunc(members, func(address uint32) bool { return hasFailed(s.Model.FindSwitchAt(int(address))) }) {
+		return
+	}
+	if next := witnessset.ChooseNext(s.Model, members, hasFailed); !slices.Equal(next, members) {
+		s.Counters["witness_set_changed"]++
+		s.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+			policy.PreviousWitnesses, policy.Witnesses = &statepb.WitnessSet{Addresses: members}, &statepb.WitnessSet{Addresses: next, Version: s.Draft.Version}
+		})
+	}
+}
+
+func (s *securer) getDeadline() time.Duration {
+	switch {
+	case s.getUnsecuredVersion() == 0:
+		return s.reviewAt
+	case s.awaitedVersion == 0:
+		return s.Now
+	case s.Now < s.pollAt:
+		return min(s.reviewAt, s.pollAt)
+	}
+	return min(s.reviewAt, s.Now+term.StepInterval)
+}
+
+// GetWitnessedVersion returns the highest index that a write quorum of witnesses has saved in this term.
+func (l *Leader) GetWitnessedVersion() uint64 { return l.securer.witnessedVersion }
