@@ -10,6 +10,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +26,8 @@ const (
 	// reserveBytes is the free space below which Save reports a full disk. Pebble
 	// cannot continue after a failed write, and its flushes and compactions need space.
 	reserveBytes = 128 << 20
+	// openReserveBytes covers the small files that Open writes.
+	openReserveBytes = 1 << 20
 )
 
 // Store is an open data directory. It is not safe for concurrent use.
@@ -39,6 +42,8 @@ type Store struct {
 	wasCorrupt bool
 	// failure is the write error that made the database unusable.
 	failure error
+	// damage is the corruption that a background task has met.
+	damage atomic.Pointer[error]
 }
 
 // Open opens the store in directory, and creates an empty one if there is none.
@@ -60,6 +65,7 @@ func OpenOnFS(fs vfs.FS, directory string, logger *slog.Logger) (*Store, error) 
 		setAsidePath := fs.PathJoin(directory, setAsideName)
 		logger.Error("store is corrupt and is set aside", "path", setAsidePath, "error", err.Error())
 		s.wasCorrupt = true
+		s.damage.Store(nil)
 		if err = errors.Join(fs.RemoveAll(setAsidePath), fs.Rename(s.path, setAsidePath)); err == nil {
 			err = s.openDatabase()
 		}
@@ -99,11 +105,23 @@ func (s *Store) openDatabase() error {
 			WALCreated: func(info pebble.WALCreateInfo) {
 				if info.Err != nil {
 					s.logger.Error("store cannot create a write-ahead log", "path", info.Path, "error", info.Err.Error())
+				} else if err := writeWALMarker(s.fs, s.path, uint64(info.FileNum)); err != nil {
+					s.logger.Error("store cannot record its write-ahead log", "path", info.Path, "error", err.Error())
 				}
 			},
+			BackgroundError: s.handleBackgroundError,
 		},
 	}
-	var err error
+	walBytes, err := checkNewestWAL(s.fs, s.path)
+	if err == nil && walBytes > 0 {
+		err = s.checkSpace(uint64(walBytes) + openReserveBytes) // pebble.Open flushes the log to a table.
+	}
+	if err == nil {
+		err = removeWALMarker(s.fs, s.path)
+	}
+	if err != nil {
+		return err
+	}
 	if s.database, err = pebble.Open(s.path, options); err != nil {
 		return err
 	}
@@ -112,6 +130,15 @@ func (s *Store) openDatabase() error {
 		return err
 	}
 	return s.rewriteHeader()
+}
+
+// handleBackgroundError takes the failure of a flush or a compaction, which Pebble would retry at once and without end.
+// It ends the process. Damage only fails the next Save, so that an Open in progress can set the store aside.
+func (s *Store) handleBackgroundError(err error) {
+	if !isCorruption(err) {
+		pebblefs.Logger{Logger: s.logger}.Fatalf("store %s cannot write a table: %v", s.path, err)
+	}
+	s.damage.Store(&err)
 }
 
 // rewriteHeader puts the header in the new write-ahead log, so that it outlives
@@ -160,11 +187,14 @@ func (s *Store) Load() (replication.Contents, error) {
 func (s *Store) Save(update replication.Update) error {
 	if s.failure != nil {
 		return s.failure
+	} else if damage := s.damage.Load(); damage != nil {
+		return *damage
 	}
 	batch := s.database.NewBatch()
 	next, sums, err := s.fillBatch(batch, update)
 	if err == nil {
-		err = s.checkSpace(batch.Len())
+		// A batch is written to the write-ahead log, and again when it is flushed.
+		err = s.checkSpace(reserveBytes + 2*uint64(batch.Len()))
 	}
 	if err != nil {
 		return errors.Join(err, batch.Close())
@@ -202,13 +232,12 @@ func (s *Store) fillBatch(batch *pebble.Batch, update replication.Update) (heade
 	return next, sums, errors.Join(err, putHeader(batch, next, sums))
 }
 
-func (s *Store) checkSpace(batchBytes int) error {
+func (s *Store) checkSpace(required uint64) error {
 	usage, err := s.fs.GetDiskUsage(s.path)
 	if err != nil {
 		return fmt.Errorf("read free space of %s: %w", s.path, err)
 	}
-	// A batch is written to the write-ahead log, and again when it is flushed.
-	if required := reserveBytes + 2*uint64(batchBytes); usage.AvailBytes < required {
+	if usage.AvailBytes < required {
 		return fmt.Errorf("%w: %s has %d bytes free, and %d are required", replication.ErrFull, s.path, usage.AvailBytes, required)
 	}
 	return nil

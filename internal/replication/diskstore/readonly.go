@@ -12,6 +12,9 @@ import (
 // OpenReadOnly opens the store of a stopped replica for Load. It changes no file:
 // a store that is absent or damaged is an error, here or from Load.
 func OpenReadOnly(directory string) (*Store, error) {
+	if _, err := checkNewestWAL(pebblefs.ReadOnly, filepath.Join(directory, databaseName)); err != nil {
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
+	}
 	database, err := pebble.Open(filepath.Join(directory, databaseName), &pebble.Options{
 		FS: pebblefs.ReadOnly, ReadOnly: true, Logger: pebblefs.DiscardLogger,
 		// The default handler is fatal. The read that found the damage fails too.
