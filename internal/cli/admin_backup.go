@@ -77,7 +77,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	if backup.Data, err = supervisor.PrepareRestore(backup.Data); err != nil {
+	if backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.Index, time.Now()); err != nil {
 		return input.Errorf(c.File, "%v", err)
 	}
 	return c.useSession(console, func(session *adminSession) error {
@@ -96,7 +96,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}
-		_, err = fmt.Fprintf(console.Out, "Closing is stopped. Tags placed after %s are LOST: place them again, then run `fenmark closing resume`.\n",
+		_, err = fmt.Fprintf(console.Out, "Closing is stopped. Tags, holds, modes and marks set after %s are LOST: set them again, then run `fenmark closing resume`.\n",
 			backup.Created.Local().Format(time.DateTime))
 		return err
 	})

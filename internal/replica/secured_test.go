@@ -220,3 +220,11 @@ func TestConflictOutlastsCompactionAndStopsClosingOnce(t *testing.T) {
 	}
 	r.requireLastingResume()
 }
+
+func TestTagWithNoControllerIsConfirmedWhileAReplicaIsDown(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.acknowledgeWrite(&fenmarkv1.PlaceTagRequest{Switch: "tie"})
+	if r.advanceTime(time.Second); !r.listTags()[0].Confirmed {
+		t.Error("the tag is not confirmed")
+	}
+}

@@ -7,12 +7,14 @@ import (
 )
 
 const (
-	// A restore advances the index and the term by at least restoreJump.
+	// restoreJump is by how much a restore advances the index and the term if the wall clock is behind the backup.
 	restoreJump = 1 << 32
-	// restoreGrowthPerSecond exceeds any real commit rate, and the term gaps of unproved
+	// restoreOffset puts the clock's floor above the logs that earlier releases restored, which could lead it by several jumps.
+	restoreOffset = 1 << 40
+	// restoreGrowthPerMillisecond exceeds any real commit rate, and the term gaps of unproved
 	// restarts, each of which takes over a second. It keeps both numbers below 2^53,
 	// the limit of a JSON number.
-	restoreGrowthPerSecond = maxUnprovedTermGap
+	restoreGrowthPerMillisecond = maxUnprovedTermGap/1000 + 1
 )
 
 // TakeSnapshot returns the Machine's state at the applied index, for a backup.
@@ -46,7 +48,14 @@ func ReadSnapshot(store Store, machine Machine) (Snapshot, error) {
 // from the same backup, so controllers accept the new epochs. Both are derived
 // from restoredAt: pass the same backup and restoredAt for every replica.
 func InitializeFromSnapshot(store Store, replicaCount int, backup Snapshot, restoredAt time.Time) error {
-	floor := uint64(max(restoredAt.Unix(), 0)) * restoreGrowthPerSecond
-	backup.Index, backup.Term = max(backup.Index+restoreJump, floor), max(backup.Term+restoreJump, floor)
+	floor := restoreOffset + uint64(max(restoredAt.UnixMilli(), 0))*restoreGrowthPerMillisecond
+	// A result ahead of the floor would exceed that of a later restore, so the jump applies only where the floor fails.
+	getRestored := func(backedUp uint64) uint64 {
+		if backedUp < floor {
+			return floor
+		}
+		return backedUp + restoreJump
+	}
+	backup.Index, backup.Term = getRestored(backup.Index), getRestored(backup.Term)
 	return initializeStore(store, replicaCount, backup)
 }

@@ -154,29 +154,6 @@ func (s *Supervisor) Lead(now time.Duration, term uint64, unprovedElection bool)
 	}, now)
 }
 
-// restoredIDGap keeps the ids given out after a restore apart from those that the backup missed.
-const restoredIDGap = 1_000_000
-
-// PrepareRestore returns a backup's snapshot as a restored cluster must start from
-// it: with closing stopped, since tags placed after the backup are missing.
-func PrepareRestore(data []byte) ([]byte, error) {
-	snapshot, err := state.Decode(data)
-	if err != nil {
-		return nil, err
-	}
-	if snapshot.Policy == nil {
-		snapshot.Policy = &statepb.Policy{}
-	}
-	snapshot.Policy.ClosingStopped, snapshot.Policy.EntriesLost = true, true
-	snapshot.Policy.StopReason = "restored from a backup; check the tags before resuming"
-	snapshot.Policy.UnprovedFrom = 0
-	snapshot.LastId += restoredIDGap
-	for _, plan := range snapshot.Plans {
-		plan.Cancelled = plan.Cancelled || plan.State < statepb.PlanState_PLAN_STATE_APPLIED
-	}
-	return snapshot.MarshalVT()
-}
-
 // GetHeartbeat returns the heartbeat period of the controller of sw.
 func (s *Supervisor) GetHeartbeat(sw grid.SwitchIndex) time.Duration {
 	return s.Links.GetHeartbeat(sw, s.config.Settings.CollectorKbitS)

@@ -23,6 +23,8 @@ func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmar
 		return &fenmarkv1.NextAction{Kind: fenmarkv1.NextAction_KIND_ABORT_PLAN, Id: active.Id, Text: fmt.Sprintf("Let plan %d finish, or abort it.", active.Id)}
 	case a.current.IsClosed(sw) == closing:
 		return Advise("Nothing needs to be done.")
+	case a.current.Policy().EntriesLost:
+		return AdviseResumption()
 	case !closing:
 		return Advise("Check the radio link of %s, then try again.", a.model.Switches[sw].ID)
 	case !slices.ContainsFunc(sides[:], a.current.IsDead):

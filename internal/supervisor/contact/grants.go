@@ -51,7 +51,7 @@ func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.G
 	}
 	grant := &fieldpb.GrantSide{
 		Segment: m.getGrantSegment(segment),
-		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw),
+		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw) && !m.Committed.Policy().EntriesLost,
 	}
 	for _, peer := range boundary {
 		device := &m.Model.Switches[peer]

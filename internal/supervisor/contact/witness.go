@@ -26,17 +26,13 @@ func (m *Manager) IsWitnessChecked(sw grid.SwitchIndex) bool {
 
 // IsWitnessed reports whether every controller of switches has saved a witness of version, and polls those that have not.
 func (m *Manager) IsWitnessed(switches []grid.SwitchIndex, version uint64) bool {
-	witnessCount, missingCount := 0, 0
+	isWitnessed := true
 	for _, sw := range switches {
-		switch {
-		case !m.Model.Switches[sw].Remote:
-		case m.requestWitness(sw, version, false) >= version:
-			witnessCount++
-		default:
-			missingCount++
+		if m.Model.Switches[sw].Remote && m.requestWitness(sw, version, false) < version {
+			isWitnessed = false
 		}
 	}
-	return witnessCount > 0 && missingCount == 0
+	return isWitnessed
 }
 
 // PollWitnesses returns the highest index that a write quorum of the controllers at addresses has saved, and polls those that lack version.

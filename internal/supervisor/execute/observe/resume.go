@@ -17,7 +17,9 @@ const (
 
 // Resume takes in what arrived before the term, and marks what the previous leader may have left unfinished.
 func (o *Observer) Resume() {
-	if o.UnprovedElection {
+	if o.Draft.Policy().Restored {
+		o.recordRestore()
+	} else if o.UnprovedElection {
 		o.recordUnprovedElection()
 	}
 	for _, sw := range workers.SelectIndexes(o.Workers, len(o.Model.Switches), o.mayBeUnfinished) {

@@ -27,6 +27,21 @@ func (o *Observer) recordUnprovedElection() {
 	})
 }
 
+// recordRestore treats a restore as an unproved election whose loss is certain. Each tag counts as placed now,
+// since a controller may have got a grant that ignores it.
+func (o *Observer) recordRestore() {
+	o.UnprovedElection = true
+	o.recordUnprovedElection()
+	o.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.Restored, policy.UnprovedFrom = false, 0 })
+	for _, tag := range o.Draft.Tags() {
+		tag = tag.CloneVT()
+		tag.Version = o.Draft.Version
+		if o.Draft.PutTag(tag); tag.Switch != grid.None {
+			o.ReissueGrants(grid.SwitchIndex(tag.Switch))
+		}
+	}
+}
+
 // markUnverified logs that a command from before the term may close sw.
 func (o *Observer) markUnverified(sw grid.SwitchIndex) { o.markUnverifiedSince(sw, o.Since) }
 

@@ -94,7 +94,7 @@ func (r *Releaser) CheckOperable(sw grid.SwitchIndex, closing bool, authority Au
 		return errors.New("an earlier command to the switch is unresolved")
 	case r.Contacts.IsSilent(sw):
 		return errors.New("the controller is silent")
-	case closing && r.Draft.Policy().EntriesLost:
+	case closing && r.Draft.Policy().EntriesLost || r.MayHaveLostTag(sw):
 		return errors.New("log entries were lost, so tags may be missing; check them, then resume closing")
 	case authority < ByOperator && closing && r.Draft.Policy().ClosingStopped:
 		return errStopped

@@ -48,7 +48,7 @@ func (r *Releaser) Step() { r.DuePlans.RunDue(r.Now, nil, r.advancePlan) }
 
 // IsOperable reports whether a command to sw can be expected to work.
 func (r *Releaser) IsOperable(sw grid.SwitchIndex) bool {
-	return !r.Contacts.IsSilent(sw) && !r.Draft.Switch(sw).Local && !r.Draft.IsSwitchTagged(sw) && r.Now >= r.GetRetryTime(sw)
+	return !r.Contacts.IsSilent(sw) && !r.Draft.Switch(sw).Local && !r.Draft.IsSwitchTagged(sw) && !r.MayHaveLostTag(sw) && r.Now >= r.GetRetryTime(sw)
 }
 
 // GetRetryTime returns when a switch that failed a command may be planned with again.

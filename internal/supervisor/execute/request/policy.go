@@ -70,6 +70,9 @@ func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationInd
 
 // SetClosingStopped stops or resumes automatic closing. Isolation continues either way.
 func (h *Handler) SetClosingStopped(stopped bool, reason string) {
+	if h.Draft.Policy().EntriesLost && !stopped {
+		h.ReissueAllGrants() // Those issued since the loss allow no isolation.
+	}
 	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.ClosingStopped, policy.StopReason, policy.EntriesLost = stopped, reason, policy.EntriesLost && stopped
 	})

@@ -85,6 +85,13 @@ func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.
 	return isEveryChecked || isAnyChecked && isEveryOtherSilent && t.IsLogProvedComplete()
 }
 
+// MayHaveLostTag reports that a do-not-operate tag on sw may be among the entries that are known to be lost. Its controller
+// took a new grant before any such tag was confirmed, so one that still holds an earlier grant rules that out.
+func (t *Term) MayHaveLostTag(sw grid.SwitchIndex) bool {
+	policy, grantVersion := t.Draft.Policy(), t.Links.Link(sw).Status.GrantVersion
+	return policy.EntriesLost && (grantVersion == 0 || grantVersion >= policy.LostFrom)
+}
+
 // IsLogProvedComplete reports that the unproved elections lost no entry. With at most a
 // minority of disks damaged, some replica held each committed entry, and would have
 // had to discard it to match this log.

@@ -1985,6 +1985,8 @@ type Policy struct {
 	ConflictVersion uint64 `protobuf:"varint,43,opt,name=conflict_version,json=conflictVersion,proto3" json:"conflictVersion,omitempty"`
 	// With entries_lost: a lower bound on the index of a lost entry.
 	LostFrom uint64 `protobuf:"varint,44,opt,name=lost_from,json=lostFrom,proto3" json:"lostFrom,omitempty"`
+	// The state comes from a backup, and no leader has taken it over yet.
+	Restored bool `protobuf:"varint,45,opt,name=restored,proto3" json:"restored,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -2096,6 +2098,13 @@ func (x *Policy) GetLostFrom() uint64 {
 		return x.LostFrom
 	}
 	return 0
+}
+
+func (x *Policy) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type WitnessSet struct {
@@ -2785,6 +2794,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.UnprovedFrom = m.UnprovedFrom
 	r.ConflictVersion = m.ConflictVersion
 	r.LostFrom = m.LostFrom
+	r.Restored = m.Restored
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
@@ -4609,6 +4619,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Restored {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Restored)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.LostFrom != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostFrom))
 		i--
@@ -5416,6 +5433,7 @@ func (m *Policy) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ConflictVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostFrom)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Restored)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8495,6 +8513,16 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Restored = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1,0 +1,46 @@
+package supervisor
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// restoredIDGap keeps the ids given out after a restore apart from those that the backup missed, even if the wall clock is behind.
+const restoredIDGap = 1_000_000
+
+// PrepareRestore returns the snapshot of a backup at index as a restored cluster must start from it. The later entries are lost,
+// so closing is stopped, and the first leader verifies every open switch and confirms every tag anew.
+func PrepareRestore(data []byte, index uint64, restoredAt time.Time) ([]byte, error) {
+	snapshot, err := state.Decode(data)
+	if err != nil {
+		return nil, err
+	}
+	if snapshot.Policy == nil {
+		snapshot.Policy = &statepb.Policy{}
+	}
+	policy := snapshot.Policy
+	if !policy.EntriesLost {
+		policy.LostFrom = index + 1
+	}
+	policy.ClosingStopped, policy.EntriesLost, policy.Restored = true, true, true
+	policy.StopReason = "restored from a backup; check the tags, holds, modes and manual switches before resuming"
+	// An earlier restore of the same backup has given out fewer ids than milliseconds have passed since.
+	snapshot.LastId = max(snapshot.LastId+restoredIDGap, uint64(max(restoredAt.UnixMilli(), 0)))
+	for _, tag := range snapshot.Tags {
+		tag.Confirmed = false
+	}
+	for _, plan := range snapshot.Plans {
+		if plan.State >= statepb.PlanState_PLAN_STATE_APPLIED {
+			continue
+		}
+		plan.Cancelled = true
+		for _, step := range plan.Steps {
+			if step.State == statepb.StepState_STEP_STATE_WAITING {
+				step.State, step.Failure = statepb.StepState_STEP_STATE_FAILED, "cancelled by a restore"
+			}
+		}
+	}
+	return snapshot.MarshalVT()
+}
