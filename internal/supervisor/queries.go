@@ -127,10 +127,7 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 	advisor := s.newAdvisor(now, s.Committed)
 	for _, plan := range slices.Concat(s.Committed.FinishedPlans(request.GetAfterVersion()), s.Committed.ActivePlans()) {
 		if plan.Version > request.GetAfterVersion() {
-			shown, isMasked := s.maskUnsecuredPlan(plan)
-			if response.Plans = append(response.Plans, s.describePlan(advisor, shown)); isMasked {
-				response.Version = min(response.Version, plan.Version-1) // The next request must list the plan again.
-			}
+			response.Plans = append(response.Plans, s.describePlan(advisor, plan))
 		}
 	}
 	slices.SortFunc(response.Plans, func(a, b *fenmarkv1.Plan) int { return cmp.Compare(a.Id, b.Id) })

@@ -1,21 +1,31 @@
 package supervisor
 
-import "fenmark.example/fenmark/internal/supervisor/state/statepb"
+import (
+	"cmp"
+	"slices"
 
-// maskUnsecuredPlan returns plan as an answer may show it. An applied plan keeps its earlier state until its entry is secured.
-func (s *Supervisor) maskUnsecuredPlan(plan *statepb.Plan) (shown *statepb.Plan, isMasked bool) {
-	if plan.State != statepb.PlanState_PLAN_STATE_APPLIED || plan.Version <= s.SecuredVersion {
-		return plan, false
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// MaskUnsecuredPlans gives each applied plan of response its earlier state, until its entry is secured.
+func (s *Supervisor) MaskUnsecuredPlans(response *fenmarkv1.ListPlansResponse) *fenmarkv1.ListPlansResponse {
+	for _, plan := range s.Committed.FinishedPlans(s.SecuredVersion) {
+		index, isListed := slices.BinarySearchFunc(response.Plans, plan.Id, func(listed *fenmarkv1.Plan, id uint64) int { return cmp.Compare(listed.Id, id) })
+		if !isListed || plan.State != statepb.PlanState_PLAN_STATE_APPLIED {
+			continue
+		}
+		switch listed := response.Plans[index]; {
+		case plan.FailedMs == 0:
+			listed.State = fenmarkv1.Plan_STATE_RUNNING
+		case plan.Cancelled:
+			listed.State = fenmarkv1.Plan_STATE_CANCELLED
+		default:
+			listed.State = fenmarkv1.Plan_STATE_FAILED
+		}
+		response.Version = min(response.Version, plan.Version-1) // The next request must list the plan again.
 	}
-	switch shown = plan.CloneVT(); {
-	case plan.FailedMs == 0:
-		shown.State = statepb.PlanState_PLAN_STATE_RUNNING
-	case plan.Cancelled:
-		shown.State = statepb.PlanState_PLAN_STATE_CANCELLED
-	default:
-		shown.State = statepb.PlanState_PLAN_STATE_FAILED
-	}
-	return shown, true
+	return response
 }
 
 // HasUnsecuredPlanThrough reports that a plan was applied at or before version, and that its entry is not known to be secured.

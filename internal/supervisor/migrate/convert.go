@@ -39,7 +39,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 	c := &conversion{Change: change, base: change.Base.Model, next: change.Next.Model, current: current, index: index}
 	c.Entry = &statepb.Entry{
 		Format: state.Format, LogTimeMs: snapshot.LogTimeMs, WallMs: snapshot.WallMs, LastId: snapshot.LastId,
-		PrunedVersion: snapshot.PrunedVersion, Receipts: slices.Clone(snapshot.Receipts), TimeAnchor: snapshot.TimeAnchor,
+		PrunedVersion: snapshot.PrunedVersion, SecuredVersion: snapshot.SecuredVersion, Receipts: slices.Clone(snapshot.Receipts), TimeAnchor: snapshot.TimeAnchor,
 		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest,
 	}
 	c.collectFindings(carryFindings)

@@ -281,7 +281,7 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 19, &statepb.Switch{}: 19, &statepb.Command{}: 14, &statepb.Segment{}: 15, &statepb.Feeder{}: 5,
+		&statepb.Entry{}: 20, &statepb.Switch{}: 19, &statepb.Command{}: 14, &statepb.Segment{}: 15, &statepb.Feeder{}: 5,
 		&statepb.Plan{}: 10, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 11, &statepb.Policy{}: 16,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.

@@ -327,6 +327,8 @@ type Entry struct {
 	// The network in force, unless it is still the initial one. A log entry that has
 	// it is a snapshot: it replaces the whole state, and its last receipt is its own.
 	Model *Model `protobuf:"bytes,21,opt,name=model,proto3" json:"model,omitempty"`
+	// Unused.
+	SecuredVersion uint64 `protobuf:"varint,40,opt,name=secured_version,json=securedVersion,proto3" json:"securedVersion,omitempty"`
 }
 
 func (x *Entry) Reset() {
@@ -466,6 +468,13 @@ func (x *Entry) GetModel() *Model {
 		return x.Model
 	}
 	return nil
+}
+
+func (x *Entry) GetSecuredVersion() uint64 {
+	if x != nil {
+		return x.SecuredVersion
+	}
+	return 0
 }
 
 type Model struct {
@@ -2319,6 +2328,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.LastId = m.LastId
 	r.PrunedVersion = m.PrunedVersion
 	r.ModelDigest = m.ModelDigest
+	r.SecuredVersion = m.SecuredVersion
 	r.TimeAnchor = protobuf_go_lite.CloneVTValue(m.TimeAnchor)
 	r.Switches = protobuf_go_lite.CloneVTSlice(m.Switches)
 	r.Observations = protobuf_go_lite.CloneVTSlice(m.Observations)
@@ -2921,6 +2931,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.SecuredVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SecuredVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Observations) > 0 {
 		for iNdEx := len(m.Observations) - 1; iNdEx >= 0; iNdEx-- {
@@ -5018,6 +5035,7 @@ func (m *Entry) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuredVersion)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
 	n += len(m.unknownFields)
 	return n
@@ -5752,6 +5770,15 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SecuredVersion", wireType)
+			}
+			m.SecuredVersion = 0
+			m.SecuredVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExpiredKeys", wireType)
