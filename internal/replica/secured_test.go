@@ -228,3 +228,19 @@ func TestTagWithNoControllerIsConfirmedWhileAReplicaIsDown(t *testing.T) {
 		t.Error("the tag is not confirmed")
 	}
 }
+
+// The lagging replica joins first, and waits for the holder of its floor, which needs longer.
+func TestEveryReplicaRecoversWithoutAQuorumOfWitnesses(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.field[r.getSwitchIndex("cb2")].isCutOff = true
+	r.acknowledgeWrite(stopRequest)
+	for range 5 { // The leader stores the follower's count of writes, which exposes the old disk.
+		r.listTags()
+	}
+	r.setFieldCutOff(true)
+	r.field[r.getSwitchIndex("cb2")].isCutOff = false
+	r.loseEntries()
+	if r.restartLeader(); !r.isClosingStopped() {
+		t.Error("the acknowledged stop is lost")
+	}
+}

@@ -41,9 +41,10 @@ type recovery struct {
 	isTrusted bool
 	// isVoteNeeded lets a lost replica vote, since no majority can form without it.
 	isVoteNeeded bool
-	// isBoundByPeers means that floor covers everything that the replica ever acknowledged. Otherwise its vote needs a quorum of witnesses.
+	// isBoundByPeers means that reportedFloor covers everything that the replica ever acknowledged. Otherwise its vote needs a quorum of witnesses.
 	isBoundByPeers bool
-	// reportedCommits holds the commit position of each report at the join.
+	// reportedFloor is floor at the join, and reportedCommits holds the commit position of each report then.
+	reportedFloor   position
 	reportedCommits []position
 	// hasSkippedTerms means that this recovery has skipped terms.
 	hasSkippedTerms bool
@@ -267,7 +268,7 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	r := &n.recovery
 	var term uint64
 	term, r.floor, r.committed = n.summarizeReports()
-	r.reportedCommits = nil
+	r.reportedFloor, r.reportedCommits = r.floor, nil
 	for replica := range n.peers {
 		if report := n.peers[replica].report; report != nil {
 			r.reportedCommits = append(r.reportedCommits, position{report.CommitTerm, report.CommitIndex})
@@ -308,7 +309,7 @@ func (n *Node) handleUnreachableFloor() {
 		return
 	}
 	n.counters["floor_lowered"]++
-	r.floor, r.provedFrom, r.isBoundByPeers = position{}, never, false
+	r.floor, r.provedFrom = position{}, never
 	if !r.hasSkippedTerms {
 		r.hasSkippedTerms = true
 		n.log.term, n.log.vote, n.disk.isDirty = n.drawTermAfter(r.committed.term), toRaftID(n.config.Index), true

@@ -26,7 +26,9 @@ func (n *Node) mayVoteFor(c candidate) bool {
 	switch {
 	case r.isLost && !r.isVoteNeeded, c.last.isBehind(r.floor), c.last.isBehind(r.committed), !c.holdsCommitted(n.log.getPosition(n.log.commit)):
 		return false
-	case r.isTrusted, r.isBoundByPeers && !slices.ContainsFunc(r.reportedCommits, func(p position) bool { return !c.holdsCommitted(p) }):
+	case r.isTrusted:
+		return true
+	case r.isBoundByPeers && !c.last.isBehind(r.reportedFloor) && !slices.ContainsFunc(r.reportedCommits, func(p position) bool { return !c.holdsCommitted(p) }):
 		return true
 	case r.countWitnesses(c.witnesses, c.holdsCommitted) >= GetRecoveryQuorum(len(c.witnesses)):
 		return true
