@@ -3,12 +3,16 @@ package deploy_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
 // killAtRename runs a fenmark command, and kills it once it has renamed renameCount files
@@ -176,4 +180,18 @@ func TestInterruptedBackupLeavesAWholeBackup(t *testing.T) {
 		d.restoreBackup(directory + "/nightly")
 		d.run("fenmark history --audit", "earlier")
 	}
+}
+
+func TestUpStartsAfterItsFirstStartWasKilled(t *testing.T) {
+	d := newDeployment(t, "up/cluster")
+	d.run("fenmark generate network --feeders 2 --switches 8 -o network.json")
+	first := d.startProcess("fenmark", "up", "--network", "network.json", "--dir", "up")
+	for deadline := time.Now().Add(clustertest.Timeout); time.Now().Before(deadline); {
+		if paths, _ := filepath.Glob(d.joinPath("up/*/manifest.json")); len(paths) > 0 {
+			break
+		}
+	}
+	killProcess(first)
+	d.startProcess("fenmark", "up", "--network", "network.json", "--dir", "up")
+	d.waitForOutput("cat up/console.url", "http")
 }

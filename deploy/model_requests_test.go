@@ -80,3 +80,9 @@ func TestUpRefusesTheClusterDirectoryOfADeployment(t *testing.T) {
 	d.expect("cp -r cluster before; timeout 20 fenmark up --network network.json --dir .", 2, "was not created by")
 	d.run("diff -r before cluster; fenmark admin credentials")
 }
+
+func TestModelChangeRefusalsHaveDetails(t *testing.T) {
+	d := startWithoutField(t)
+	d.changeRating(-1, "", "{}", "invalid_argument", "fenmark.v1.Refusal")
+	d.changeRating(9000, "", `{expected_digest: "0"}`, "failed_precondition", "nextAction")
+}

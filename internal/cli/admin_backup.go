@@ -86,9 +86,13 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 				return usageError("replica %d still runs: stop every replica before a restore", index)
 			}
 		}
-		err := session.Restore(backup, func() error {
+		model, err := session.prepareRestoredModel(backup)
+		if err != nil {
+			return err
+		}
+		err = session.Restore(backup, func() error {
 			session.restoreHistory(findHistoryPath(c.File, data), backup.Index)
-			return session.restoreModel(backup.Data)
+			return session.SaveModel(model)
 		})
 		if err != nil {
 			return err

@@ -15,7 +15,6 @@ import (
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
-	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 const modelRetryDelay = 100 * time.Millisecond
@@ -74,24 +73,6 @@ func (s *adminSession) fetchModel(ctx context.Context) (*grid.Model, error) {
 		return nil, err
 	}
 	return model, s.SaveModel(model)
-}
-
-// restoreModel stores the model of a backup's snapshot in the cluster directory.
-func (s *adminSession) restoreModel(snapshotData []byte) error {
-	snapshot, err := state.Decode(snapshotData)
-	if err != nil {
-		return err
-	}
-	var model *grid.Model
-	if snapshot.Model != nil {
-		model, err = migrate.DecodeModel(snapshot.Model)
-	} else {
-		model, err = grid.Load(s.NetworkPath())
-	}
-	if err != nil {
-		return err
-	}
-	return s.SaveModel(model)
 }
 
 type exportModelCommand struct {

@@ -23,6 +23,15 @@ type Keyring struct {
 	Secrets map[uint32][]byte `json:"secrets"`
 	// RevokedThrough maps a controller to its highest revoked generation.
 	RevokedThrough map[Address]uint32 `json:"revoked_through,omitempty"`
+	// AddressSalts is in ascending order. The last that covers a controller's address goes into all of its keys.
+	AddressSalts []AddressSalt `json:"address_salts,omitempty"`
+}
+
+// AddressSalt gives new keys to the controller addresses from FirstAddress on. After a restore, those
+// that were free in the backup may belong to controllers that the restored cluster knows nothing of.
+type AddressSalt struct {
+	FirstAddress uint32 `json:"first_address"`
+	Salt         []byte `json:"salt"`
 }
 
 // NewKeyring returns a keyring whose generation 1 is secret.
@@ -101,7 +110,18 @@ func (k *Keyring) findOldestGeneration(a, b Address) uint32 {
 }
 
 func (k *Keyring) deriveControllerSecret(controller Address, generation uint32) [sha256.Size]byte {
-	return deriveKey(k.Secrets[generation], "controller", uint32(controller), 0)
+	return deriveKey(k.getSaltedSecret(controller, generation), "controller", uint32(controller), 0)
+}
+
+// getSaltedSecret returns the secret from which the keys of controller derive.
+func (k *Keyring) getSaltedSecret(controller Address, generation uint32) []byte {
+	for _, salt := range slices.Backward(k.AddressSalts) {
+		if uint32(controller.Index()) >= salt.FirstAddress {
+			salted := deriveKey(k.Secrets[generation], "salt "+string(salt.Salt), 0, 0)
+			return salted[:]
+		}
+	}
+	return k.Secrets[generation]
 }
 
 // deriveKey is HMAC-SHA256 used as a pseudorandom function, as in HKDF-Expand.

@@ -4,11 +4,13 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // A wrapped peer key is the generation, as a varint, and the key XORed with a
 // pad that is derived from the holder's secret and the peer's address. One pad
-// only ever covers one key. The enclosing Downlink authenticates it.
+// only ever covers one key. If the holder's secret is of another generation, as
+// beside a controller that was revoked, that one follows as a varint. The enclosing Downlink authenticates it.
 const peerKeyBytes = 16
 
 var errWrappedKey = errors.New("wrapped peer key is malformed or of a generation that this controller lacks")
@@ -20,25 +22,37 @@ func (e *ReplicaEndpoint) WrapPeerKey(holder, peer Address) []byte {
 	if generation == 0 {
 		return nil
 	}
-	key := deriveKey(e.keys.Secrets[generation], "peer", uint32(min(holder, peer)), uint32(max(holder, peer)))
+	key := deriveKey(e.keys.getSaltedSecret(max(holder, peer), generation), "peer", uint32(min(holder, peer)), uint32(max(holder, peer)))
 	wrapped := binary.AppendUvarint(make([]byte, 0, 1+peerKeyBytes), uint64(generation))
-	return append(wrapped, applyPad(e.keys.deriveControllerSecret(holder, generation), peer, key[:peerKeyBytes])...)
+	own := GenerationKey{Generation: e.keys.findOldestGeneration(holder, holder)} // Every valid key file has it.
+	own.Secret = e.keys.deriveControllerSecret(holder, own.Generation)
+	wrapped = append(wrapped, own.applyPad(peer, generation, key[:peerKeyBytes])...)
+	if own.Generation != generation {
+		wrapped = binary.AppendUvarint(wrapped, uint64(own.Generation))
+	}
+	return wrapped
 }
 
-func applyPad(holderSecret [32]byte, peer Address, key []byte) []byte {
-	pad := deriveKey(holderSecret[:], "wrap", uint32(peer), 0)
+func (k GenerationKey) applyPad(peer Address, keyGeneration uint32, key []byte) []byte {
+	pad := deriveKey(k.Secret[:], "wrap", uint32(peer), keyGeneration-k.Generation)
 	subtle.XORBytes(pad[:], pad[:], key)
 	return pad[:peerKeyBytes]
 }
 
 func (k ControllerKey) unwrapPeerKey(peer Address, wrapped []byte) (linkKey, error) {
 	generation, size := binary.Uvarint(wrapped)
-	if size <= 0 || len(wrapped) != size+peerKeyBytes {
+	if size <= 0 || len(wrapped) < size+peerKeyBytes || generation > math.MaxInt32 {
 		return linkKey{}, errWrappedKey
 	}
+	key, suffix, ownGeneration := wrapped[size:size+peerKeyBytes], wrapped[size+peerKeyBytes:], generation
+	if len(suffix) > 0 {
+		if ownGeneration, size = binary.Uvarint(suffix); size != len(suffix) {
+			return linkKey{}, errWrappedKey
+		}
+	}
 	for _, own := range k {
-		if uint64(own.Generation) == generation {
-			return linkKey{own.Generation, newHMACKey(applyPad(own.Secret, peer, wrapped[size:]))}, nil
+		if uint64(own.Generation) == ownGeneration {
+			return linkKey{uint32(generation), newHMACKey(own.applyPad(peer, uint32(generation), key))}, nil
 		}
 	}
 	return linkKey{}, errWrappedKey

@@ -61,7 +61,7 @@ func (s modelService) ChangeModel(ctx context.Context, request *fenmarkv1.Change
 	}
 	change, err := s.prepareChange(base, request)
 	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+		return nil, convertRefusal(supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "%v", err))
 	}
 	caller := getCaller(ctx)
 	message, err := s.awaitResponse(ctx, s.writes, func(now time.Duration, id uint64) {

@@ -81,18 +81,32 @@ func (h *host) runAlone(ctx context.Context) (err error) {
 
 // prepareCluster creates the cluster, or moves that of an earlier start to endpoints.
 func (h *host) prepareCluster(endpoints []cluster.Endpoints) (err error) {
-	fieldPath := filepath.Join(h.stateDirectory, fieldDirectory)
 	if entries, _ := os.ReadDir(h.stateDirectory); len(entries) == 0 {
-		if h.cluster, err = h.initializeCluster(h.stateDirectory, endpoints); err != nil {
-			return err
-		}
-		return os.Mkdir(fieldPath, 0o700)
+		return h.createCluster(endpoints)
 	}
-	if _, err := os.Stat(fieldPath); err != nil {
-		return input.Errorf(h.stateDirectory, "this cluster directory was not created by a complete start of `up`, which would replace its addresses and certificates; give another --dir")
+	if _, err := os.Stat(filepath.Join(h.stateDirectory, fieldDirectory)); err != nil {
+		return input.Errorf(h.stateDirectory, "this cluster directory was not created by `up`, which would replace its addresses and certificates; give another --dir")
 	}
 	if h.cluster, err = cluster.Open(h.stateDirectory); err != nil {
 		return err
 	}
 	return h.cluster.Relocate(h.buildSpec(endpoints))
+}
+
+// createCluster initializes the cluster beside the state directory, and then renames it, so that an interrupted start can be repeated.
+func (h *host) createCluster(endpoints []cluster.Endpoints) error {
+	stagingPath, err := os.MkdirTemp(h.OutputDirectory, ".cluster-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(stagingPath)
+	if h.cluster, err = h.initializeCluster(stagingPath, endpoints); err != nil {
+		return err
+	}
+	h.cluster.Path = h.stateDirectory
+	_ = os.Remove(h.stateDirectory) // It is empty or absent, or else the rename fails.
+	if err := os.Mkdir(filepath.Join(stagingPath, fieldDirectory), 0o700); err != nil {
+		return err
+	}
+	return cluster.RenameDurably(stagingPath, h.stateDirectory)
 }

@@ -282,7 +282,7 @@ func TestDifferencesNameFields(t *testing.T) {
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
 		&statepb.Entry{}: 20, &statepb.Switch{}: 19, &statepb.Command{}: 14, &statepb.Segment{}: 15, &statepb.Feeder{}: 5,
-		&statepb.Plan{}: 10, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 11, &statepb.Policy{}: 16,
+		&statepb.Plan{}: 10, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 11, &statepb.Policy{}: 17,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)

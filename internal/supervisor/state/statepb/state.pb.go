@@ -1996,6 +1996,9 @@ type Policy struct {
 	LostFrom uint64 `protobuf:"varint,44,opt,name=lost_from,json=lostFrom,proto3" json:"lostFrom,omitempty"`
 	// The state comes from a backup, and no leader has taken it over yet.
 	Restored bool `protobuf:"varint,45,opt,name=restored,proto3" json:"restored,omitempty"`
+	// The salt that each restore gave to the controller addresses that were free in its backup, in ascending order.
+	// Only a restore reads it: the replicas use the manifest's copy.
+	AddressSalts []*AddressSalt `protobuf:"bytes,60,rep,name=address_salts,json=addressSalts,proto3" json:"addressSalts,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -2114,6 +2117,39 @@ func (x *Policy) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *Policy) GetAddressSalts() []*AddressSalt {
+	if x != nil {
+		return x.AddressSalts
+	}
+	return nil
+}
+
+type AddressSalt struct {
+	unknownFields []byte
+	FirstAddress  uint32 `protobuf:"varint,1,opt,name=first_address,json=firstAddress,proto3" json:"firstAddress,omitempty"`
+	Salt          []byte `protobuf:"bytes,2,opt,name=salt,proto3" json:"salt,omitempty"`
+}
+
+func (x *AddressSalt) Reset() {
+	*x = AddressSalt{}
+}
+
+func (*AddressSalt) ProtoMessage() {}
+
+func (x *AddressSalt) GetFirstAddress() uint32 {
+	if x != nil {
+		return x.FirstAddress
+	}
+	return 0
+}
+
+func (x *AddressSalt) GetSalt() []byte {
+	if x != nil {
+		return x.Salt
+	}
+	return nil
 }
 
 type WitnessSet struct {
@@ -2810,6 +2846,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
 	r.PreviousWitnesses = protobuf_go_lite.CloneVTValue(m.PreviousWitnesses)
 	r.LostPositions = protobuf_go_lite.CloneVTSlice(m.LostPositions)
+	r.AddressSalts = protobuf_go_lite.CloneVTSlice(m.AddressSalts)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2817,6 +2854,23 @@ func (m *Policy) CloneVT() *Policy {
 }
 
 func (m *Policy) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *AddressSalt) CloneVT() *AddressSalt {
+	if m == nil {
+		return (*AddressSalt)(nil)
+	}
+	r := new(AddressSalt)
+	r.FirstAddress = m.FirstAddress
+	r.Salt = protobuf_go_lite.CloneBytes(m.Salt)
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *AddressSalt) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -4636,6 +4690,20 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.AddressSalts) > 0 {
+		for iNdEx := len(m.AddressSalts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.AddressSalts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.Restored {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Restored)
 		i--
@@ -4751,6 +4819,48 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Mode != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Mode))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *AddressSalt) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *AddressSalt) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AddressSalt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Salt) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Salt)
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.FirstAddress != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.FirstAddress))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -5452,6 +5562,22 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ConflictVersion)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostFrom)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Restored)
+	for _, e := range m.AddressSalts {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *AddressSalt) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.FirstAddress)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Salt)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8550,6 +8676,78 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Restored = bool(v)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressSalts", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.AddressSalts = append(m.AddressSalts, &AddressSalt{})
+			if err := m.AddressSalts[len(m.AddressSalts)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *AddressSalt) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: AddressSalt: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: AddressSalt: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstAddress", wireType)
+			}
+			m.FirstAddress = 0
+			m.FirstAddress, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Salt", wireType)
+			}
+			m.Salt, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Salt, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

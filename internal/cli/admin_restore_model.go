@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"crypto/rand"
+	"slices"
+
+	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/migrate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+const addressSaltBytes = 8
+
+// prepareRestoredModel returns the model of a backup that supervisor.PrepareRestore has prepared. It gives the model's
+// controllers the keys that they had at the backup, and every other address a new one, since a controller that was added
+// after the backup would otherwise speak for the next switch to get its address. The salts go into backup and the keyring.
+func (s *adminSession) prepareRestoredModel(backup *cluster.Backup) (*grid.Model, error) {
+	snapshot, err := state.Decode(backup.Data)
+	if err != nil {
+		return nil, err
+	}
+	var model *grid.Model
+	if snapshot.Model != nil {
+		model, err = migrate.DecodeModel(snapshot.Model)
+	} else {
+		model, err = grid.Load(s.NetworkPath())
+	}
+	if err != nil {
+		return nil, err
+	}
+	added := &statepb.AddressSalt{FirstAddress: uint32(model.GetAddressCount()), Salt: make([]byte, addressSaltBytes)}
+	rand.Read(added.Salt)
+	policy, keys := snapshot.Policy, s.Keyring()
+	policy.AddressSalts = slices.DeleteFunc(policy.AddressSalts, func(salt *statepb.AddressSalt) bool { return salt.FirstAddress >= added.FirstAddress })
+	policy.AddressSalts, keys.AddressSalts = append(policy.AddressSalts, added), nil
+	for _, salt := range policy.AddressSalts {
+		keys.AddressSalts = append(keys.AddressSalts, fieldlink.AddressSalt{FirstAddress: salt.FirstAddress, Salt: salt.Salt})
+	}
+	backup.Data, err = snapshot.MarshalVT()
+	return model, err
+}
