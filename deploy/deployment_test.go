@@ -84,10 +84,14 @@ func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
 	d.run("cp machine-0/identity.pem old.pem")
 	d.killReplicas(2)
 	d.runBlock(page, "Replica certificates", 0, "4 of 4", "no answer")
-	d.run("fenmark admin rotate-certificate 1; fenmark closing stop")
+	d.run("fenmark admin rotate-certificate 1")
+	// The two new certificates must carry a commit. With no field, only the third replica can secure it.
+	const stop = "fenmark closing stop --idempotency-key stop"
+	d.waitForOutput(stop+" --timeout 3s", "unavailable: the write is committed and in effect")
+	d.run("fenmark status", "STOPPED")
 	d.expect("fenmark admin rotate-certificate 2", 3, "stays valid")
 	d.startReplica(2)
-	d.run("fenmark status --wait replicas; fenmark admin rotate-certificate 2; fenmark closing resume")
+	d.run("fenmark status --wait replicas; " + stop + "; fenmark admin rotate-certificate 2; fenmark closing resume")
 	d.killReplicas(0)
 	d.run("fenmark replica --dir machine-0 --check")
 	d.expect("cp old.pem machine-0/identity.pem; fenmark-replica --dir machine-0", 2, "does not accept")

@@ -49,6 +49,8 @@ type call struct {
 	mayCommit bool
 	// hasOwnKey means that the caller chose key, and so may have used it in a call that timed out.
 	hasOwnKey bool
+	// unacknowledged is the last answer that the write has committed and cannot be acknowledged yet, or nil.
+	unacknowledged *fenmarkv1.Refusal
 	// timeouts and failures are by replica.
 	timeouts []time.Duration
 	failures []error
@@ -115,6 +117,9 @@ func (c *call) repeatAttempts(ctx context.Context) (response connect.AnyResponse
 			return nil, true, err
 		}
 		c.mayCommit = c.mayCommit || c.key != "" && !hasNoEffect(err)
+		if refusal := GetRefusal(err); refusal.GetCommittedVersion() != 0 {
+			c.unacknowledged = refusal
+		}
 		if ctx.Err() == nil || c.failures[target] == nil {
 			c.failures[target] = err
 		}
@@ -160,6 +165,9 @@ func (c *call) settleRefusal(ctx context.Context, refusal error) (connect.AnyRes
 // buildTimeoutError leaves the refusals out of the error chain: an earlier
 // attempt at a write may still commit, so the call as a whole was not refused.
 func (c *call) buildTimeoutError(ctx context.Context, attemptCount int) error {
+	if c.unacknowledged != nil { // The followers' answers would only hide it.
+		return connect.NewError(connect.CodeUnavailable, contextError{fmt.Sprintf("%s (%q)", c.unacknowledged.Reason, c.key), ctx.Err()})
+	}
 	causes := []string{fmt.Sprintf("no answer after %d attempts (%v)", attemptCount, ctx.Err())}
 	for index, failure := range c.failures {
 		if failure != nil {

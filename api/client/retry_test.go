@@ -152,3 +152,22 @@ func TestHistoryComesFromTheReplicaThatLacksLeast(t *testing.T) {
 		t.Errorf("ListEvents returned %v, %v; expected the answer of replica 1", response, err)
 	}
 }
+
+func TestTimeoutNamesAWriteThatIsCommittedButNotAcknowledged(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var attemptCount atomic.Int32
+	handler := connect.NewUnaryHandlerSimple(fenmarkv1connect.SupervisorServicePlaceTagProcedure,
+		func(context.Context, *fenmarkv1.PlaceTagRequest) (*fenmarkv1.WriteResponse, error) {
+			if count := attemptCount.Add(1); count == 1 {
+				return nil, buildRefusal(connect.CodeUnavailable, &fenmarkv1.Refusal{Code: fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN, Reason: "in effect", CommittedVersion: 4})
+			} else if count == 5 {
+				cancel()
+			}
+			return nil, errNotLeader
+		})
+	_, err := startHandlers(t, handler, handler, handler).PlaceTag(ctx, &fenmarkv1.PlaceTagRequest{Options: &fenmarkv1.WriteOptions{IdempotencyKey: "key"}})
+	if expected := `unavailable: in effect ("key")`; err == nil || err.Error() != expected || client.GetRefusal(err) != nil {
+		t.Errorf("the error is %v, expected %s with no refusal", err, expected)
+	}
+}

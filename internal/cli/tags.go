@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/supervisor/advice"
@@ -59,7 +61,9 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 	}
 	return c.useClient(ctx, func(ctx context.Context, api *client.Client) error {
 		placed, err := sendWrite(ctx, api, request)
-		if err != nil {
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			return fmt.Errorf("the tag is NOT confirmed, so it protects nobody yet: %w", err)
+		} else if err != nil {
 			return err
 		}
 		tag, err := waitForTag(ctx, api, placed.Id, (*fenmarkv1.Tag).GetConfirmed)

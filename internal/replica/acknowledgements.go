@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -51,7 +53,26 @@ func (r *Replica) answerSecured() {
 
 func (r *Replica) refuseUnsecured(held unsecuredResponse) {
 	r.supervisor.Counters["write_unsecured"]++
-	r.respond(held.ID, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
-		"the write is in effect at version %d, but the loss of one disk could still undo it: a replica lacks it, and too few witness controllers "+
-			"have saved it; repeat it with the same idempotency key", held.version))
+	refusal := supervisor.Refuse(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
+		"the write is committed and in effect at version %d, but NOT yet acknowledged, since the loss of one disk could undo it: %s, "+
+			"then repeat the write with the same idempotency key", held.version, r.describeUnsecuredCause())
+	refusal.CommittedVersion = held.version
+	r.respond(held.ID, nil, refusal)
+}
+
+// describeUnsecuredCause returns why a committed entry is not secured, and the way out.
+func (r *Replica) describeUnsecuredCause() string {
+	cause := "a replica lags"
+	if index := bits.TrailingZeros32(^r.relay.getReachableMask()); index < r.config.Count {
+		cause = fmt.Sprintf("replica %d is unreachable", index)
+	}
+	return cause + " and too few witness controllers have answered; bring back every replica or repair the radio"
+}
+
+// describeSecuringObstacle returns why this leader has acknowledged nothing for securingTimeout, or "".
+func (r *Replica) describeSecuringObstacle() string {
+	if leader := r.GetActiveLeader(); leader == nil || !leader.HasAwaitedWitnessesFor(securingTimeout) {
+		return ""
+	}
+	return "writes take effect but are not acknowledged: " + r.describeUnsecuredCause()
 }

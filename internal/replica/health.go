@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -37,7 +38,7 @@ func (h *healthExchange) sendHealth() {
 	own := &relaypb.Health{
 		SyncMs: uint32(min(h.node.GetSyncTime(h.now).Milliseconds(), math.MaxInt32)), DiskFull: h.status.DiskFull, ImpairedLinks: h.impairedLinks,
 		NeedsWitnesses:   h.status.NeedsWitnesses && h.fieldCheck.isUnansweredFor(2*healthInterval),
-		RecoveryObstacle: h.describeRecoveryObstacle(),
+		RecoveryObstacle: cmp.Or(h.describeRecoveryObstacle(), h.describeSecuringObstacle()),
 		FieldSilent:      h.fieldCheck.isUnansweredFor(fieldSilenceTime),
 		Reachable:        h.relay.getReachableMask(), StampMs: h.now.Milliseconds(), QuorumRoundTripMs: h.getQuorumRoundTripMS(),
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -112,7 +113,8 @@ func (r rollback) requireObstacle(expected string) {
 func (r rollback) commitUnsecuredWrite(request proto.Message) {
 	r.t.Helper()
 	r.setFieldCutOff(true)
-	if refusal := r.awaitResponse(request).Refusal; refusal.GetCode() != fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN || !strings.Contains(refusal.Reason, "in effect") {
+	if refusal := r.awaitResponse(request).Refusal; refusal.GetCode() != fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN || !strings.Contains(refusal.Reason, "in effect") ||
+		refusal.CommittedVersion == 0 {
 		r.t.Fatalf("the refusal is %v, expected OUTCOME_UNKNOWN for a write that is in effect", refusal)
 	}
 }
@@ -124,8 +126,14 @@ func TestWriteTakesEffectAtOnceAndIsAcknowledgedOnceWitnessed(t *testing.T) {
 		t.Error("the committed stop is not in effect")
 	}
 	r.commitUnsecuredWrite(stopRequest)
+	if problems, expected := r.listProblems(r.leader), fmt.Sprintf("not acknowledged: replica %d is unreachable", r.lagging); !strings.Contains(problems, expected) {
+		t.Errorf("the problems are %q, expected %q", problems, expected)
+	}
 	r.setFieldCutOff(false)
 	r.acknowledgeWrite(stopRequest)
+	if r.advanceTime(time.Second); strings.Contains(r.listProblems(r.leader), "not acknowledged") {
+		t.Error("the problem outlasts the acknowledgement")
+	}
 }
 
 func TestTagIsNotConfirmedByItsBoundaryControllersAlone(t *testing.T) {

@@ -189,8 +189,8 @@ const (
 	Refusal_CODE_NOT_LEADER Refusal_Code = 1
 	// The replica cannot prove that its view is fresh.
 	Refusal_CODE_STALE Refusal_Code = 2
-	// Leadership changed before the write committed. It may still take effect;
-	// retry with the same idempotency key.
+	// Leadership changed before the write committed, so it may still take effect,
+	// or committed_version is set. Retry with the same idempotency key.
 	Refusal_CODE_OUTCOME_UNKNOWN Refusal_Code = 3
 	Refusal_CODE_INVALID         Refusal_Code = 4
 	Refusal_CODE_NOT_FOUND       Refusal_Code = 5
@@ -527,9 +527,12 @@ type Refusal struct {
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Leader int32                  `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
 	// What would let the request succeed, if that is known.
-	NextAction    *NextAction `protobuf:"bytes,4,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextAction *NextAction `protobuf:"bytes,4,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
+	// With CODE_OUTCOME_UNKNOWN, unless it is 0: the write is committed and in effect
+	// at this version, but not acknowledged, since the loss of one disk could undo it.
+	CommittedVersion uint64 `protobuf:"varint,5,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Refusal) Reset() {
@@ -588,6 +591,13 @@ func (x *Refusal) GetNextAction() *NextAction {
 		return x.NextAction
 	}
 	return nil
+}
+
+func (x *Refusal) GetCommittedVersion() uint64 {
+	if x != nil {
+		return x.CommittedVersion
+	}
+	return 0
 }
 
 // NextAction says what a person should do about a dead segment, an alarm or a refusal.
@@ -1499,13 +1509,14 @@ var File_fenmark_v1_types_proto protoreflect.FileDescriptor
 const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\n" +
 	"\x16fenmark/v1/types.proto\x12\n" +
-	"fenmark.v1\"\xc9\x02\n" +
+	"fenmark.v1\"\xf6\x02\n" +
 	"\aRefusal\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.fenmark.v1.Refusal.CodeR\x04code\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x05R\x06leader\x127\n" +
 	"\vnext_action\x18\x04 \x01(\v2\x16.fenmark.v1.NextActionR\n" +
-	"nextAction\"\xa6\x01\n" +
+	"nextAction\x12+\n" +
+	"\x11committed_version\x18\x05 \x01(\x04R\x10committedVersion\"\xa6\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x01\x12\x0e\n" +

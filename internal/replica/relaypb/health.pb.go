@@ -29,7 +29,7 @@ type Health struct {
 	QuorumRoundTripMs int64 `protobuf:"varint,8,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorumRoundTripMs,omitempty"`
 	// Bit i is set if the sender hears replica i.
 	Reachable uint32 `protobuf:"varint,9,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	// What its recovery waits for, and the way out.
+	// What its recovery or its acknowledgements wait for, and the way out.
 	RecoveryObstacle string `protobuf:"bytes,20,opt,name=recovery_obstacle,json=recoveryObstacle,proto3" json:"recoveryObstacle,omitempty"`
 }
 

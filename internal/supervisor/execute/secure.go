@@ -108,3 +108,9 @@ func (s *securer) getDeadline() time.Duration {
 
 // GetWitnessedVersion returns the highest index that a write quorum of witnesses has saved in this term.
 func (l *Leader) GetWitnessedVersion() uint64 { return l.securer.witnessedVersion }
+
+// HasAwaitedWitnessesFor reports that a committed entry has waited to be secured for at least duration, as of the last step.
+func (l *Leader) HasAwaitedWitnessesFor(duration time.Duration) bool {
+	s := l.securer
+	return s.awaitedVersion > s.Progress.SecuredIndex && s.Now-s.pollAt >= duration
+}
