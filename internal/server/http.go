@@ -99,7 +99,7 @@ func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role)
 	token, ok := s.directory.Manifest().FindToken(strings.TrimSpace(secret))
 	if !isManifestKnown && (!ok || !slices.Contains(recoveryPaths, request.URL.Path)) {
 		return replica.Caller{}, convertRefusal(&fenmarkv1.Refusal{
-			Code: fenmarkv1.Refusal_CODE_STALE, Leader: -1,
+			Code: fenmarkv1.Refusal_CODE_NOT_LEADER, Leader: -1, // Only this code promises that a write had no effect.
 			Reason: fmt.Sprintf("replica %d cannot check the token: since its start, no majority has confirmed its manifest", s.directory.Config.Index),
 		})
 	}
