@@ -165,7 +165,7 @@ func (c *conversion) convertModes() {
 		if earlier, exists := c.base.FeederByID[feeder.ID]; exists {
 			record = c.current.Feeder(earlier).CloneVT()
 		}
-		record.Index = int32(i)
+		record.Index, record.ReturnSwitches = int32(i), c.listKeptSwitches(record.ReturnSwitches)
 		mode := max(c.current.SystemMode(), state.Mode(record.Mode), state.Mode(policy.SubstationModes[c.next.Sources[feeder.Source].Substation]))
 		if inherited := c.findStrictestMode(feeder); inherited > mode {
 			record.Mode = int32(inherited)
@@ -187,7 +187,9 @@ func (c *conversion) findStrictestMode(feeder *grid.Feeder) (mode state.Mode) {
 // convertPlan drops the steps of removed switches, which only a finished plan can have.
 func (c *conversion) convertPlan(plan *statepb.Plan) {
 	plan = plan.CloneVT()
-	plan.Segments = c.listSuccessors(plan.Segments)
+	plan.Segments, plan.Pickups, plan.ApprovedPickups = c.listSuccessors(plan.Segments), c.listSuccessors(plan.Pickups), c.listSuccessors(plan.ApprovedPickups)
+	slices.Sort(plan.Pickups)
+	slices.Sort(plan.ApprovedPickups)
 	for _, step := range plan.Steps {
 		step.Switch = int32(c.switches[step.Switch])
 	}

@@ -115,11 +115,12 @@ func buildBusyRecords() *statepb.Entry {
 			{Index: segmentC, Dead: true, Held: true, Incident: 2},
 		},
 		Observations: []*statepb.Observation{{Switch: switchS1, Events: []*statepb.Event{{Sequence: 7}}}},
-		Feeders:      []*statepb.Feeder{{Index: 0, Mode: int32(state.Advisory), ReturnRequested: true}},
+		Feeders:      []*statepb.Feeder{{Index: 0, Mode: int32(state.Advisory), ReturnRequested: true, ReturnSwitches: []int32{switchS1}}},
 		Policy:       &statepb.Policy{SubstationModes: []int32{0, int32(state.Disabled)}, ClosingStopped: true},
 		Plans: []*statepb.Plan{
 			{Id: 1, State: statepb.PlanState_PLAN_STATE_APPLIED, Steps: []*statepb.Step{{Switch: switchS1}}},
-			{Id: 3, State: statepb.PlanState_PLAN_STATE_RUNNING, Segments: []int32{segmentC}, Steps: []*statepb.Step{{Switch: switchTie, Close: true}}},
+			{Id: 3, State: statepb.PlanState_PLAN_STATE_RUNNING, Segments: []int32{segmentC}, Steps: []*statepb.Step{{Switch: switchTie, Close: true}},
+				Pickups: []int32{segmentB, segmentC}, ApprovedPickups: []int32{segmentC}},
 		},
 		Tags:        []*statepb.Tag{{Id: 4, Bus: busB1, Switch: grid.None, Confirmed: true}, {Id: 5, Bus: grid.None, Switch: switchS1}},
 		FailedTests: []*statepb.FailedTest{{Id: 6, Segments: []int32{segmentB, segmentC}, Certain: []int32{segmentB}, Switch: switchS1}},
@@ -139,6 +140,9 @@ func TestReorderKeepsEveryRecordByID(t *testing.T) {
 	expectEqual(t, "the pending close's segments", reversed.Switch(tie).Pending.Energizes, []int32{int32(c)})
 	expectEqual(t, "the last event of s1", reversed.Observation(model.SwitchByID["s1"]).Events[0].Sequence, uint64(7))
 	expectEqual(t, "the plan is reserving the tie", reversed.IsReserved(tie), true)
+	expectEqual(t, "the return's switches", reversed.Feeder(model.FeederByID["f1"]).ReturnSwitches, []int32{int32(model.SwitchByID["s1"])})
+	expectEqual(t, "the plan's pickups", reversed.Snapshot().Plans[1].Pickups, []int32{int32(min(b, c)), int32(max(b, c))})
+	expectEqual(t, "the plan's approved pickups", reversed.Snapshot().Plans[1].ApprovedPickups, []int32{int32(c)})
 	expectEqual(t, "b is tagged", reversed.IsSegmentTagged(b), true)
 	expectEqual(t, "the failed test's switch", reversed.FailedTestsOf(c)[0].Switch, int32(model.SwitchByID["s1"]))
 	for id, mode := range map[string]state.Mode{"f1": state.Advisory, "f2": state.Disabled, "f3": state.Automatic} {
@@ -281,8 +285,8 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 20, &statepb.Switch{}: 19, &statepb.Command{}: 14, &statepb.Segment{}: 15, &statepb.Feeder{}: 5,
-		&statepb.Plan{}: 10, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 11, &statepb.Policy{}: 17,
+		&statepb.Entry{}: 20, &statepb.Switch{}: 20, &statepb.Command{}: 15, &statepb.Segment{}: 17, &statepb.Feeder{}: 6,
+		&statepb.Plan{}: 13, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 11, &statepb.Policy{}: 17,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.
 			t.Errorf("%T has %d fields, expected %d: handle the new ones in convert.go and segments.go, then update this count", record, count, expected)

@@ -16,7 +16,7 @@ func (c *conversion) addObstacle(format string, arguments ...any) {
 // findObstacles lists the state that the next model could not carry safely.
 func (c *conversion) findObstacles() {
 	for _, plan := range c.current.ActivePlans() {
-		if c.isAnyAffected(plan.Segments) || slices.ContainsFunc(plan.Steps, func(step *statepb.Step) bool { return c.isSwitchAffected(step.Switch) }) {
+		if c.isAnyAffected(plan.Segments) || c.isAnyAffected(plan.Pickups) || slices.ContainsFunc(plan.Steps, func(step *statepb.Step) bool { return c.isSwitchAffected(step.Switch) }) {
 			c.addObstacle("plan %d is unfinished on a changed feeder; wait for it, or abort it", plan.Id)
 		}
 	}

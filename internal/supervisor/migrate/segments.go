@@ -34,9 +34,13 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 			merged.DeadSinceWallMs, merged.Incident = other.DeadSinceWallMs, other.Incident
 		}
 		merged.HeldByOpen = merged.HeldByOpen && other.HeldByOpen
+		if merged.HeldMs = max(merged.HeldMs, other.HeldMs); other.Origin == statepb.Origin_ORIGIN_UNEXPLAINED {
+			merged.Origin = other.Origin
+		}
 		merged.Held, merged.Probed = merged.Held || other.Held, merged.Probed || other.Probed
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
+		merged.MeasuredScale = max(merged.MeasuredScale, other.MeasuredScale)
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 	}
 	if !c.isReshaped[segment] {
