@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,8 +12,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster/issuer"
 	"fenmark.example/fenmark/internal/replica"
 )
@@ -22,7 +24,8 @@ import (
 const (
 	// leaderPrefix, before an RPC's path, has any replica pass the call to the leader.
 	// A browser needs that, since it can call only the replica that served its page.
-	leaderPrefix   = "/leader"
+	leaderPrefix = "/leader"
+	// forwardTimeout applies to the dial and to the start of the response, but not to the transfer of either body.
 	forwardTimeout = 2 * time.Second
 	// forwardPingTimeout is both the idle time before an HTTP/2 ping and the time allowed
 	// for its answer. It retires a connection to a machine that lost power.
@@ -35,16 +38,7 @@ func (s *Server) buildForwarder() http.Handler {
 	errorWriter := connect.NewErrorWriter()
 	proxies := make([]*httputil.ReverseProxy, len(s.directory.Manifest().Replicas))
 	for index := range proxies {
-		proxies[index] = &httputil.ReverseProxy{
-			Rewrite: func(r *httputil.ProxyRequest) {
-				r.Out.URL.Scheme, r.Out.URL.Host = "https", s.directory.Manifest().Replicas[index].Endpoints.API
-			},
-			Transport: s.buildPeerTransport(index),
-			ErrorLog:  slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
-			ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
-				_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, fmt.Errorf("the leader, replica %d, does not answer: %w", index, err)))
-			},
-		}
+		proxies[index] = s.buildProxy(index)
 	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !strings.HasPrefix(request.URL.Path, "/fenmark.v1.") {
@@ -56,13 +50,43 @@ func (s *Server) buildForwarder() http.Handler {
 		var leader int
 		switch err := s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) { leader = core.Status().Leader }); {
 		case err != nil:
-			_ = errorWriter.Write(writer, request, connect.NewError(connect.CodeUnavailable, err))
+			_ = errorWriter.Write(writer, request, newRetryableRefusal(fenmarkv1.Refusal_CODE_STALE, "the event loop does not answer: %v", err))
 		case leader < 0 || leader == s.directory.Config.Index:
 			s.mux.ServeHTTP(writer, request)
 		default:
-			proxies[leader].ServeHTTP(writer, request.WithContext(ctx))
+			proxies[leader].ServeHTTP(writer, request)
 		}
 	})
+}
+
+// buildProxy returns a proxy to the API of the replica with that index.
+func (s *Server) buildProxy(index int) *httputil.ReverseProxy {
+	errorWriter := connect.NewErrorWriter()
+	transport := s.buildPeerTransport(index)
+	transport.ResponseHeaderTimeout = forwardTimeout
+	return &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "https", s.directory.Manifest().Replicas[index].Endpoints.API
+		},
+		Transport: transport,
+		ErrorLog:  slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		ErrorHandler: func(writer http.ResponseWriter, request *http.Request, err error) {
+			code := fenmarkv1.Refusal_CODE_NOT_LEADER
+			var operation *net.OpError
+			if isUnsent := errors.As(err, &operation) && operation.Op == "dial"; !isUnsent && isWriteProcedure(request.URL.Path) {
+				code = fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN
+			}
+			_ = errorWriter.Write(writer, request, newRetryableRefusal(code, "the leader, replica %d, does not answer: %v", index, err))
+		},
+	}
+}
+
+// isWriteProcedure reports whether the RPC at path, such as /fenmark.v1.SupervisorService/PlaceTag, takes WriteOptions.
+func isWriteProcedure(path string) bool {
+	name := strings.ReplaceAll(strings.TrimPrefix(path, "/"), "/", ".")
+	descriptor, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
+	method, isMethod := descriptor.(protoreflect.MethodDescriptor)
+	return isMethod && method.Input().Fields().ByName("options") != nil
 }
 
 // buildPeerTransport returns a transport to the API of another replica.

@@ -3,12 +3,16 @@ package server
 import (
 	"crypto/tls"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 
+	"fenmark.example/fenmark/api/client"
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
@@ -54,4 +58,30 @@ func TestForwarderLeavesAConnectionToAMachineThatLostPower(t *testing.T) {
 	clustertest.WaitUntil(t, "the leader answers", isAnswered)
 	listener.bootCount.Add(1)
 	clustertest.WaitUntil(t, "the leader answers after its reboot", isAnswered)
+}
+
+func TestFailedForwardingSaysWhetherAWriteMayCommit(t *testing.T) {
+	s := &Server{directory: clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0), logger: slog.New(slog.DiscardHandler)}
+	follower := httptest.NewServer(s.buildProxy(0))
+	defer follower.Close()
+	service := fenmarkv1connect.NewSupervisorServiceClient(follower.Client(), follower.URL)
+	expectCodes := func(writeCode, readCode fenmarkv1.Refusal_Code) {
+		t.Helper()
+		_, writeErr := service.PlaceTag(t.Context(), &fenmarkv1.PlaceTagRequest{Bus: "b"})
+		_, readErr := service.ListTags(t.Context(), &fenmarkv1.ListTagsRequest{})
+		if client.GetRefusal(writeErr).GetCode() != writeCode || client.GetRefusal(readErr).GetCode() != readCode {
+			t.Errorf("the refusals are {%v} and {%v}, expected %v and %v", client.GetRefusal(writeErr), client.GetRefusal(readErr), writeCode, readCode)
+		}
+	}
+	expectCodes(fenmarkv1.Refusal_CODE_NOT_LEADER, fenmarkv1.Refusal_CODE_NOT_LEADER)
+
+	listener, err := net.Listen("tcp", s.directory.Manifest().Replicas[0].Endpoints.API)
+	clustertest.Check(t, err)
+	leader := &httptest.Server{
+		Listener: listener, EnableHTTP2: true, TLS: &tls.Config{Certificates: []tls.Certificate{*s.directory.Identity()}},
+		Config: &http.Server{Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })},
+	}
+	leader.StartTLS()
+	defer leader.Close()
+	expectCodes(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN, fenmarkv1.Refusal_CODE_NOT_LEADER)
 }

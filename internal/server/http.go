@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/net/netutil"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -22,18 +21,31 @@ import (
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/server/httplimit"
 )
 
 const (
-	maxConnections = 4096
-	maxHeaderBytes = 16 << 10
+	// A connection is anonymous until it has carried a valid token.
+	maxConnections          = 4096
+	maxAnonymousConnections = 1024
+	maxHeaderBytes          = 16 << 10
 	// maxRequestBytes fits a manifest, or a query that names 120,000 switches.
 	maxRequestBytes = 4 << 20
 	// Responses below compressMinBytes are not worth the time to compress.
 	compressMinBytes = 64 << 10
 	headerTimeout    = 5 * time.Second
-	idleTimeout      = 2 * time.Minute
+	bodyTimeout      = 10 * time.Second
+	// writeTimeout is long, since the kernel accepts more data only once a third of its send buffer is free.
+	writeTimeout = 30 * time.Second
+	idleTimeout  = 2 * time.Minute
 )
+
+func (s *Server) createLimiter() {
+	s.limiter = httplimit.New(httplimit.Config{
+		MaxAnonymous: maxAnonymousConnections, MaxAuthenticated: maxConnections, ReadTimeout: bodyTimeout, WriteTimeout: writeTimeout,
+		OnEvict: func() { s.counters.Add("connections_evicted", 1) },
+	})
+}
 
 func (s *Server) serveAPI(ctx context.Context) error {
 	server := &http.Server{
@@ -49,7 +61,7 @@ func (s *Server) serveAPI(ctx context.Context) error {
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.ServeTLS(netutil.LimitListener(s.apiListener, maxConnections), "", ""); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.ServeTLS(s.limiter.Install(server, s.apiListener), "", ""); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -68,7 +80,7 @@ func getCaller(ctx context.Context) replica.Caller {
 // whose token has at least role. With ROLE_UNSPECIFIED it needs no token.
 func (s *Server) mountHandler(pattern string, role fenmarkv1.Role, handler http.Handler) {
 	if role == fenmarkv1.Role_ROLE_UNSPECIFIED {
-		s.mux.Handle(pattern, handler)
+		s.mux.Handle(pattern, s.limiter.LimitAnonymous(handler))
 		return
 	}
 	errorWriter := connect.NewErrorWriter()
@@ -79,6 +91,7 @@ func (s *Server) mountHandler(pattern string, role fenmarkv1.Role, handler http.
 			_ = errorWriter.Write(writer, request, err)
 			return
 		}
+		s.limiter.MarkAuthenticated(request, caller.Name)
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/singleflight"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica"
@@ -39,13 +40,15 @@ func (s *Server) getStatus(ctx context.Context) (*fenmarkv1.GetStatusResponse, e
 }
 
 func (s *Server) buildHealthCheck(needsServing bool) http.HandlerFunc {
+	// Concurrent checks share one read, so callers with no token cannot fill the queue of reads.
+	var reads singleflight.Group
 	return func(writer http.ResponseWriter, request *http.Request) {
-		status, err := s.getStatus(request.Context())
+		status, err, _ := reads.Do("", func() (any, error) { return s.getStatus(context.WithoutCancel(request.Context())) })
 		switch {
 		case err != nil:
 			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		case needsServing:
-			code, text := judgeReadiness(status)
+			code, text := judgeReadiness(status.(*fenmarkv1.GetStatusResponse))
 			http.Error(writer, text, code)
 		default:
 			fmt.Fprintln(writer, "ok")

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/url"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,7 @@ func (s *Server) enqueueTask(queue chan task, work task) error {
 		return nil
 	default:
 		s.counters.Add("requests_dropped_queue_full", 1)
-		return connect.NewError(connect.CodeUnavailable, errors.New("the replica's request queue is full"))
+		return newRetryableRefusal(fenmarkv1.Refusal_CODE_STALE, "the replica's request queue is full")
 	}
 }
 
@@ -136,6 +137,11 @@ var refusalCodes = map[fenmarkv1.Refusal_Code]connect.Code{
 
 // nextActionHeader repeats Refusal.next_action as percent-encoded JSON, since an error's detail is binary in every protocol.
 const nextActionHeader = "Fenmark-Next-Action"
+
+// newRetryableRefusal returns the error for a refusal that names no leader.
+func newRetryableRefusal(code fenmarkv1.Refusal_Code, format string, arguments ...any) error {
+	return convertRefusal(&fenmarkv1.Refusal{Code: code, Leader: -1, Reason: fmt.Sprintf(format, arguments...)})
+}
 
 func convertRefusal(refusal *fenmarkv1.Refusal) error {
 	detail, err := connect.NewErrorDetail(refusal)

@@ -25,6 +25,7 @@ import (
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/server/fieldnet"
+	"fenmark.example/fenmark/internal/server/httplimit"
 	"fenmark.example/fenmark/internal/server/peernet"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
@@ -59,6 +60,7 @@ type Server struct {
 
 	apiListener net.Listener
 	mux         *http.ServeMux
+	limiter     *httplimit.Limiter
 	// writes and reads hold the work that API calls queue for the event loop.
 	writes, reads chan task
 	pending       pendingRequests
@@ -74,6 +76,7 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 	}
 	s.metrics = newMetrics(s)
 	s.createRecorder()
+	s.createLimiter()
 	var err error
 	s.core, err = replica.New(replica.Config{
 		Index:        directory.Config.Index,

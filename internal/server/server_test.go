@@ -2,14 +2,18 @@ package server_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -147,4 +151,23 @@ func TestAlertsUseExportedMetrics(t *testing.T) {
 	for _, name := range regexp.MustCompile(`fenmark_\w+`).FindAllString(string(alerts), -1) {
 		expectResponse(t, viewer, "/metrics", "", http.StatusOK, "\n"+name)
 	}
+}
+
+func TestStalledAnonymousConnectionsBlockNoWrite(t *testing.T) {
+	const connectionCount = 4200 // More than any limit on connections.
+	operator := startServer(t)["operator"]
+	address := strings.TrimPrefix(operator.Replica(0).URL(), "https://")
+	for index := range connectionCount {
+		connection, err := tls.DialWithDialer(&net.Dialer{Timeout: 30 * time.Second}, "tcp", address,
+			&tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
+		if err != nil {
+			t.Fatalf("connection %d: %v", index, err)
+		}
+		defer connection.Close()
+		fmt.Fprint(connection, "POST "+servicePath+"GetStatus HTTP/1.1\r\nHost: replica\r\nContent-Length: 2\r\n\r\n{")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := operator.SetClosingStopped(ctx, &fenmarkv1.SetClosingStoppedRequest{Stopped: true})
+	check(t, err)
 }
