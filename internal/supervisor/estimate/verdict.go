@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // Verdict is what the indications allow for a segment. A higher one is more restrictive.
@@ -164,6 +165,10 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	if !e.mayBeShown(l) {
 		return l.finding
 	}
+	if slices.ContainsFunc(l.borders, func(b border) bool { return e.hasIsolatedUnreported(l, &b) }) {
+		l.finding.verdict = InZone
+		return l.finding
+	}
 	node, ownBoundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
 	own := e.countPassages(ownBoundary)
 	zone, boundary := e.collectZone(l, isUnindicated)
@@ -197,6 +202,29 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		l.finding.verdict = Unproved
 	}
 	return l.finding
+}
+
+// hasIsolatedUnreported reports that the switch of b opened under its grant in the outage of l, whose start it can no longer
+// report. The controllers had then located a fault on one of its sides, and nothing shows that it was the other one.
+func (e *Estimate) hasIsolatedUnreported(l *loss, b *border) bool {
+	if l.phase == 0 || b.isReported || e.isCovered(l) {
+		return false
+	}
+	for index, event := range b.Events {
+		if event.Closed || event.Cause != switchio.CauseGrant || b.getPhase(index) != l.phase || index > 0 && !b.Events[index-1].Closed {
+			continue
+		}
+		if e.isSource(b.getFarSegment()) {
+			return true
+		}
+		far := e.getMatchedSegment(b.getFarSegment())
+		isUnenclosed := func(s *segmentState) bool {
+			return slices.ContainsFunc(s.terminals, func(t terminal) bool { return !t.IsSilent && t.isKnownClosed() })
+		}
+		carried := e.records.GetSegmentRecord(far.index).Carried
+		return (carried == nil || carried.Verdict < InZone) && (!isUnenclosed(l.segment) || isUnenclosed(far))
+	}
+	return false
 }
 
 // leadsInto reports that the other side of the switch of b belongs to zone.

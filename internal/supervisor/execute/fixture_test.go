@@ -1,6 +1,8 @@
 package execute_test
 
 import (
+	"flag"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -23,6 +25,8 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
+
+var printsLog = flag.Bool("log", false, "print the replica's debug log")
 
 // buildNetwork returns the feeder a1 to a4, with ties from a4 to the feeders b1 and c1. Each bus draws 1,000 kW.
 func buildNetwork() *grid.Network {
@@ -114,7 +118,11 @@ func (f *fixture) checkError(err error) {
 
 func (f *fixture) restartReplica() {
 	f.lastID++
-	core, err := replica.New(replica.Config{Count: 1, Model: f.model, Keys: f.keys, Store: f.store, Seed: f.lastID, Settings: supervisor.DefaultSettings()}, f.now)
+	logger := slog.New(slog.DiscardHandler)
+	if *printsLog {
+		logger = slog.New(slog.NewTextHandler(f.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	core, err := replica.New(replica.Config{Logger: logger, Count: 1, Model: f.model, Keys: f.keys, Store: f.store, Seed: f.lastID, Settings: supervisor.DefaultSettings()}, f.now)
 	f.checkError(err)
 	f.replica = core
 }
@@ -149,6 +157,7 @@ func (f *fixture) runTick() {
 	for _, change := range sensed.Readings {
 		if c, reading := &f.cabinets[change.Switch], change.Reading; c.Controller != nil && reading.Event.Sequence >= c.firstSequence {
 			c.lastSequence = reading.Event.Sequence
+			reading.Event.Sequence -= c.firstSequence
 			reading.Cabinet += c.replacementCount
 			reading.Event.LossCounts[grid.From] += c.replacementCount
 			reading.Event.LossCounts[grid.To] += c.replacementCount

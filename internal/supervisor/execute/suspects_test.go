@@ -13,6 +13,14 @@ func removeController(id string) func(*grid.Network) {
 	return changeSwitch(id, func(record *grid.SwitchRecord) { record.Remote = new(false) })
 }
 
+// addLateral joins a new bus to parentBus through the switch "s-" + bus.
+func addLateral(parentBus, bus string) func(*grid.Network) {
+	return func(network *grid.Network) {
+		network.Buses = append(network.Buses, grid.BusRecord{ID: bus, KW: 100, Customers: 10})
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "s-" + bus, From: parentBus, To: bus})
+	}
+}
+
 func keepLineTests(ids ...string) func(*grid.Network) {
 	return func(network *grid.Network) {
 		removeLineTests(network)
@@ -87,4 +95,19 @@ func TestSuspectOfAnUnansweredTestNeedsALineTest(t *testing.T) {
 	f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a4"}, "")
 	f.advanceTime(settleTime)
 	f.expectTripsAndFailedTests(0, 1)
+}
+
+// With l1 out, a retest of l2 would reach fewer segments than the failed test, but no fewer suspects.
+func TestLaterFaultStartsNoRetestOfTheLastSuspect(t *testing.T) {
+	f := startFixture(t, addLateral("a4", "l1"), addLateral("a4", "l2"), keepLineTests("ab", "ac"))
+	f.setClosingStopped(true)
+	f.playFault("a3")
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "l2"})
+	f.setClosingStopped(false)
+	f.advanceTime(3 * settleTime)
+	f.expectDead("a3 l2")
+	failedTestCount := f.countRecords(isFailedTest)
+	f.playFault("l1")
+	f.expectDead("a3 l1 l2")
+	f.expectTripsAndFailedTests(2, failedTestCount)
 }

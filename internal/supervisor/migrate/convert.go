@@ -166,8 +166,7 @@ func (c *conversion) convertModes() {
 			record = c.current.Feeder(earlier).CloneVT()
 		}
 		record.Index, record.ReturnSwitches = int32(i), c.listKeptSwitches(record.ReturnSwitches)
-		mode := max(c.current.SystemMode(), state.Mode(record.Mode), state.Mode(policy.SubstationModes[c.next.Sources[feeder.Source].Substation]))
-		if inherited := c.findStrictestMode(feeder); inherited > mode {
+		if inherited := c.findStrictestMode(feeder); inherited > max(state.Mode(record.Mode), state.Automatic) {
 			record.Mode = int32(inherited)
 			c.addNote("feeder %q takes the more restrictive mode of segments that it gains", feeder.ID)
 		}
@@ -175,10 +174,20 @@ func (c *conversion) convertModes() {
 	}
 }
 
+// findStrictestMode returns the most restrictive own mode of the feeders, and of the other substations, to which the segments
+// of feeder belonged. The modes of the system and of its own substation still apply, and can be lifted separately.
 func (c *conversion) findStrictestMode(feeder *grid.Feeder) (mode state.Mode) {
+	substationID, substationModes := c.next.Substations[c.next.Sources[feeder.Source].Substation].ID, c.current.Policy().SubstationModes
 	for _, segment := range feeder.Segments {
 		for _, earlier := range c.predecessors[segment] {
-			mode = max(mode, c.current.SegmentMode(earlier))
+			earlierFeeder := c.base.Segments[earlier].Feeder
+			if earlierFeeder == grid.None {
+				continue
+			}
+			mode = max(mode, state.Mode(c.current.Feeder(earlierFeeder).Mode))
+			if substation := c.base.Sources[c.base.Feeders[earlierFeeder].Source].Substation; int(substation) < len(substationModes) && c.base.Substations[substation].ID != substationID {
+				mode = max(mode, state.Mode(substationModes[substation]))
+			}
 		}
 	}
 	return mode

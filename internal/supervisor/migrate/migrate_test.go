@@ -234,6 +234,16 @@ func TestRenamedFeederKeepsItsMode(t *testing.T) {
 	expectEqual(t, "the mode", next.FeederMode(next.Model.FeederByID["renamed"]), state.Disabled)
 }
 
+func TestWiderModeDoesNotHideAnInheritedOne(t *testing.T) {
+	next, _ := convert(t, buildState(t, &statepb.Entry{
+		Feeders: []*statepb.Feeder{{Index: 0, Mode: int32(state.Advisory)}},
+		Policy:  &statepb.Policy{Mode: int32(state.Disabled), SubstationModes: []int32{int32(state.Disabled), int32(state.SupplyOnly)}},
+	}), func(n *grid.Network) { n.Feeders[0].ID, n.Sources[1].Substation = "renamed", "moved" })
+	for id, mode := range map[string]state.Mode{"renamed": state.Advisory, "f2": state.SupplyOnly, "f3": 0} {
+		expectEqual(t, "the own mode of "+id, state.Mode(next.Feeder(next.Model.FeederByID[id]).Mode), mode)
+	}
+}
+
 func TestObstacles(t *testing.T) {
 	running := func(sw int32) []*statepb.Plan {
 		return []*statepb.Plan{{Id: 3, State: statepb.PlanState_PLAN_STATE_RUNNING, Steps: []*statepb.Step{{Switch: sw}}}}

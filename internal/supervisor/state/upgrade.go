@@ -15,10 +15,7 @@ func upgradeEntry(entry *statepb.Entry) {
 		}
 	}
 	for _, record := range entry.Segments {
-		// A person's open shows no fault.
-		if record.Carried = record.Condition; record.Held && record.Carried == statepb.Condition_CONDITION_NONE {
-			record.Carried = statepb.Condition_CONDITION_REPAIRED
-		}
+		record.Carried = record.Condition
 	}
 	for _, test := range entry.FailedTests {
 		test.ReleasedMs, test.SettledMs = entry.LogTimeMs+1, entry.LogTimeMs+1 // No repair so far has explained it.
@@ -42,6 +39,10 @@ var carriedVerdicts = map[statepb.Condition]statepb.Finding_Verdict{
 func upgradeFormat2Entry(entry *statepb.Entry) {
 	entry.Format = Format
 	for _, record := range entry.Segments {
+		// Format 2 took each held segment of format 1 as repaired, although a rejected plan holds faulted ones too.
+		if record.Carried == statepb.Condition_CONDITION_REPAIRED && record.Condition != statepb.Condition_CONDITION_REPAIRED {
+			record.Carried = statepb.Condition_CONDITION_NONE
+		}
 		if record.Carried != statepb.Condition_CONDITION_NONE { // Any later repair report ends the finding.
 			record.Finding = &statepb.Finding{Verdict: carriedVerdicts[record.Carried], LogTimeMs: record.RepairedMs + 1}
 			record.Carried = statepb.Condition_CONDITION_NONE

@@ -114,7 +114,7 @@ func (o *Observer) hasEventsSince(sw grid.SwitchIndex, command *statepb.Command)
 func (o *Observer) removeVoidTests(e *estimate.Estimate, segment grid.SegmentIndex) {
 	sets := e.ListFailedSets(segment)
 	for index, test := range o.Draft.FailedTestsOf(segment) {
-		if sets[index].IsVoid && o.Draft.Switch(sets[index].Switch).Pending.GetEpoch() != test.Epoch {
+		if set := sets[index]; set.IsVoid && (set.Switch == grid.None || o.Draft.Switch(set.Switch).Pending.GetEpoch() != test.Epoch) {
 			o.removeTest(test)
 		}
 	}

@@ -69,10 +69,30 @@ func (o *Observer) listUnloggedEvents(sw grid.SwitchIndex) []switchio.Event {
 	for len(events) > 0 && (record.Cabinet == status.Cabinet || record.Cabinet == 0 && events[0].Sequence < record.Sequence) {
 		events = events[1:]
 	}
+	if len(events) > 0 && events[0].Sequence == 1 && events[0].HasSag {
+		events = slices.Concat([]switchio.Event{o.deriveInitialEvent(sw, &events[0])}, events)
+	}
 	if len(events) > 1 {
 		return events
 	}
 	return []switchio.Event{{Sequence: status.Sequence, Time: status.Time, Closed: status.Closed, Cause: status.Cause, Live: status.Live, LossCounts: status.LossCounts}}
+}
+
+// deriveInitialEvent returns event 0 of a cabinet, which no report carries, from an event 1 that has a sag.
+// A sag is sensed together with any passage, and only with voltage, so the cabinet has missed nothing of that trip.
+func (o *Observer) deriveInitialEvent(sw grid.SwitchIndex, first *switchio.Event) switchio.Event {
+	initial := switchio.Event{Time: first.Time, Closed: first.Closed, Cause: first.Cause, Live: first.Live, LossCounts: first.LossCounts}
+	if !first.Closed && first.Cause == switchio.CauseProtection && o.Draft.IsClosed(sw) {
+		initial.Closed, initial.Cause = true, switchio.CauseNone
+	}
+	logged := o.Draft.Observation(sw).Events
+	for side, isLive := range first.Live {
+		if wasLive := len(logged) > 0 && logged[len(logged)-1].Live[side] || len(logged) == 0 && initial.Closed; wasLive && !isLive {
+			initial.Live[side] = true
+			initial.LossCounts[side]--
+		}
+	}
+	return initial
 }
 
 // getOutageNumber returns the number of the latest outage of a segment that is now live or dead, by the switches

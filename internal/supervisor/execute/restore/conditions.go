@@ -26,7 +26,7 @@ func (v *planView) buildConditions() *plan.Conditions {
 	}
 	for _, set := range v.failedSets {
 		// Whether a close repeats any other test depends on the side from which it comes, which planPickups checks.
-		isCountedAsPassed := set.IsUnanswered && v.IsClosed(set.Switch)
+		isCountedAsPassed := set.IsUnanswered && set.Switch != grid.None && v.IsClosed(set.Switch)
 		if test := (plan.FailedTest{Certain: set.Reached}); !set.IsExplained && !set.HasRepair() && !isCountedAsPassed {
 			if set.IsOpen() {
 				test.Possible = set.Suspects

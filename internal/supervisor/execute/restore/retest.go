@@ -155,7 +155,11 @@ func (v *planView) canRetest(tested, interrupted []grid.SegmentIndex) bool {
 	isUnreached := func(segment grid.SegmentIndex) bool { return !slices.Contains(reached, segment) }
 	return !slices.ContainsFunc(reached, func(segment grid.SegmentIndex) bool { return !v.CanEnergize(segment) }) &&
 		!slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
-			return set.IsRepeatable() && !slices.ContainsFunc(set.Reached, isUnreached) || set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
+			// Leaving out a member that has passed, and has lost its supply since, does not change the outcome.
+			changesOutcome := func(segment grid.SegmentIndex) bool {
+				return isUnreached(segment) && (!v.Draft.IsDead(segment) || !slices.Contains(set.Exonerated, segment))
+			}
+			return set.IsRepeatable() && !slices.ContainsFunc(set.Reached, changesOutcome) || set.IsOpen() && len(set.Suspects) > 1 && !slices.ContainsFunc(set.Suspects, isUnreached)
 		})
 }
 

@@ -1,0 +1,89 @@
+package execute_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+var feederASwitches = []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}
+
+func (f *fixture) cutUplinks(ids ...string) (restoreUplinks func()) {
+	return f.beginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: ids, Direction: scenario.DirectionBoth})
+}
+
+// The uplink of one switch returns later than the others.
+func TestRetainedEventsOfNewCabinetsLocateAFault(t *testing.T) {
+	for _, lateID := range feederASwitches {
+		for _, delay := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprint(lateID, "/", delay), func(t *testing.T) {
+				f := startFixture(t)
+				restoreUplinks, restoreLateUplink := f.cutUplinks(feederASwitches...), f.cutUplinks(lateID)
+				f.replaceCabinets(feederASwitches...)
+				f.advanceTime(5 * time.Second)
+				f.playFault("a2")
+				restoreUplinks()
+				f.advanceTime(delay)
+				restoreLateUplink()
+				f.advanceTime(settleTime)
+				f.expectTripsAndFailedTests(1, 0)
+				f.expectDead("a2")
+			})
+		}
+	}
+}
+
+func TestNewCabinetsKeepEveryVerdict(t *testing.T) {
+	for _, delay := range []time.Duration{0, compactionTime} {
+		f := startFixture(t, removeLineTests)
+		f.setClosingStopped(true)
+		f.playFault("a2")
+		f.advanceTime(delay)
+		f.replaceCabinets(feederASwitches...)
+		f.restartReplica()
+		f.advanceTime(settleTime)
+		f.setClosingStopped(false)
+		f.advanceTime(settleTime)
+		f.expectDead("a2")
+		f.closeSwitch("a12", "place a fault")
+	}
+}
+
+func TestIndicatorMarkKeepsALocatedFault(t *testing.T) {
+	for _, delay := range []time.Duration{0, compactionTime} {
+		f := startFixture(t)
+		f.playFault("a2")
+		f.advanceTime(delay)
+		f.sendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "a12", Mark: fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD}, "")
+		f.advanceTime(compactionTime)
+		f.closeSwitch("a12", "place a fault")
+		f.expectTripsAndFailedTests(1, 0)
+	}
+}
+
+func TestRepeatedOutagesBesideALocatedFaultKeepIt(t *testing.T) {
+	f := startFixture(t, removeController("a23"))
+	f.playFault("a3")
+	f.cycleByHand("a-cb", 150)
+	f.cycleByHand("b-cb", 60)
+	f.cycleByHand("c-cb", 60)
+	f.advanceTime(compactionTime)
+	f.closeSwitch("a12", "place a fault")
+	f.closeSwitch("a34", "place a fault")
+	f.expectTripsAndFailedTests(1, 0)
+}
+
+// The grants isolate a2, and its passage is overwritten before the uplinks return.
+func TestOverflowKeepsAFaultThatGrantsIsolated(t *testing.T) {
+	f := startFixture(t)
+	restoreUplinks := f.cutUplinks(feederASwitches...)
+	f.playFault("a2")
+	f.cycleByHand("a-cb", 20)
+	restoreUplinks()
+	f.advanceTime(compactionTime)
+	f.expectTripsAndFailedTests(1, 0)
+	f.expectDead("a2")
+}

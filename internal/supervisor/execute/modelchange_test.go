@@ -1,0 +1,66 @@
+package execute_test
+
+import (
+	"slices"
+	"testing"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/migrate"
+)
+
+// applyModelEdit commits an edit of the supervisor's model. The plant keeps its own, so the edit must keep the fixture's indexes valid.
+func (f *fixture) applyModelEdit(edit func(*grid.Network)) {
+	f.t.Helper()
+	base, _ := f.replica.GetModelVersion(f.now)
+	network := base.Model.Network()
+	edit(network)
+	next, err := network.Build()
+	f.checkError(err)
+	change, err := migrate.Prepare(base, next, nil, 0)
+	f.checkError(err)
+	f.lastID++
+	id := f.lastID
+	f.replica.HandleModelRequest(f.now, id, administrator, supervisor.ModelRequest{Change: change})
+	f.waitUntil(func() bool { return f.response.ID == id })
+	expectEqual(f.t, "the refusal of the model", f.response.Refusal.GetReason(), "")
+	f.advanceTime(settleTime)
+}
+
+func removeTieAC(network *grid.Network) {
+	network.Switches = slices.DeleteFunc(network.Switches, func(record grid.SwitchRecord) bool { return record.ID == "ac" })
+}
+
+func TestFailedTestOfARemovedSwitchEndsWithItsRepair(t *testing.T) {
+	f := startFixture(t)
+	f.openSwitch("a34")
+	removeFault := f.playFault("a4")
+	f.closeSwitch("ac", "")
+	f.advanceTime(settleTime)
+	f.applyModelEdit(removeTieAC)
+	f.closeSwitch("ab", "has failed")
+	f.applyModelEdit(func(network *grid.Network) { network.Feeders[0].RatingKVA = 90_000 })
+	removeFault()
+	f.reportRepair("a4")
+	f.closeSwitch("ab", "")
+	f.advanceTime(settleTime)
+	f.expectDead("")
+	f.expectTripsAndFailedTests(0, 1)
+}
+
+func TestNewLateralKeepsALocatedFaultAndAddsNoOther(t *testing.T) {
+	f := startFixture(t)
+	f.setClosingStopped(true)
+	f.playFault("a2")
+	f.applyModelEdit(func(network *grid.Network) {
+		network.Buses = append(network.Buses, grid.BusRecord{ID: "x1"})
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "ax", From: "a3", To: "x1", Remote: new(false)})
+	})
+	f.closeSwitch("a-cb", "")
+	f.advanceTime(settleTime)
+	f.closeSwitch("a12", "place a fault")
+	f.setClosingStopped(false)
+	f.advanceTime(settleTime)
+	f.expectDead("a2")
+	f.expectTripsAndFailedTests(1, 0)
+}
