@@ -151,7 +151,7 @@ func (s surveyor) addPlanAlarms() {
 	for feeder, plan := range latest {
 		s.addAlarm(feeder, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("relief/", plan.Id), Priority: medium, Kind: "relief", SinceUnixMs: plan.CreatedWallMs,
-			Text:       fmt.Sprintf("Measured load broke a limit; relief plan %d opens %s", plan.Id, s.model.Switches[plan.Steps[0].Switch].ID),
+			Text:       fmt.Sprintf("Measured or forecast load broke a limit; relief plan %d opens %s", plan.Id, s.model.Switches[plan.Steps[0].Switch].ID),
 			NextAction: advice.Advise("Compare the forecast with the measured load, and raise it if it is too low."),
 		})
 	}

@@ -122,6 +122,7 @@ func buildSurvey(current *state.State, input surveyInput, takenAt time.Time) *su
 	s.addRadioAlarms()
 	s.addLineTestAlarms()
 	s.addPlanAlarms()
+	s.addOverloadAlarms()
 	s.addSystemAlarms()
 	s.rankAlarms()
 	for _, index := range slices.Sorted(maps.Keys(s.substations)) {

@@ -88,6 +88,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		l.hasResumed = true
 		l.observer.Resume()
 		l.releaser.Resume()
+		l.reviewer.Resume()
 		l.WakeAllAreas()
 		for _, active := range l.Draft().ActivePlans() {
 			l.DuePlans.Schedule(active.Id, now)
@@ -117,6 +118,7 @@ func (l *Leader) finishCommands() {
 // Step does the work that is due, and passes any resulting log entry to propose.
 // With force it proposes an entry even if nothing changed.
 func (l *Leader) Step(force bool, propose func(data []byte) error) error {
+	l.reviewer.MeasureBackups()
 	l.restorer.Step()
 	l.finishCommands()
 	l.reviewer.Step()

@@ -5,7 +5,8 @@
 // The check covers the given state and every state with more switches open: it
 // takes no help from generation, nor from negative load or line charging that an
 // open could remove. A quantity that breaks its limit in the normal state is held
-// to its normal-state value instead, cold load aside.
+// to its normal-state value instead, cold load aside. The check covers the whole
+// range of the forecast, with any part of each segment's cold load.
 package limits
 
 import (
@@ -17,13 +18,13 @@ import (
 // State gives switch positions and load levels.
 type State interface {
 	IsClosed(grid.SwitchIndex) bool
-	// LoadScale multiplies the segment's nominal load: the forecast peak, times
-	// cold load, times any measured factor.
+	// LoadScale multiplies the segment's nominal load: the forecast peak or a
+	// higher measured scale, times cold load.
 	LoadScale(grid.SegmentIndex) float64
 	// WarmScale is LoadScale without cold load.
 	WarmScale(grid.SegmentIndex) float64
-	// ForecastScales lists the forecast scales from now on, in any order. It
-	// may omit the peak. Only the normal-state exception reads it.
+	// ForecastScales lists the distinct forecast scales from now on in ascending
+	// order, in constant time. It may be empty if the peak is the only one.
 	ForecastScales() []float64
 }
 
@@ -43,7 +44,12 @@ func (d *Demand) Add(other *Demand) {
 	d.ReverseKVAR += other.ReverseKVAR
 }
 
-// Assessment is the result of one load flow.
+// Cover raises each bound of d to at least that of other.
+func (d *Demand) Cover(other Demand) {
+	*d = Demand{max(d.KW, other.KW), max(d.KVAR, other.KVAR), max(d.ReverseKW, other.ReverseKW), max(d.ReverseKVAR, other.ReverseKVAR)}
+}
+
+// Assessment is the result of one check.
 type Assessment struct {
 	// Violation is the first broken limit. Its Kind is 0 if there is none.
 	Violation Violation
@@ -65,6 +71,7 @@ type Checker struct {
 	normalFlow   flow
 	normal       map[normalKey]*normalExcesses
 	excesses     []measurement
+	exceptions   []exception // of the current check
 }
 
 // NewChecker returns a Checker for model.
@@ -77,14 +84,42 @@ func NewChecker(model *grid.Model) *Checker {
 // source, and, if the source has an impedance, of the source's other feeders.
 // peakScale is the forecast scale at which the normal state is evaluated.
 func (c *Checker) Check(s State, feeder grid.FeederIndex, peakScale float64) *Violation {
-	in := scope{source: c.model.Feeders[feeder].Source, feeder: grid.None}
-	if !c.IsCoupled(in.source) && math.IsInf(c.model.Sources[in.source].RatingKVA, 1) {
-		in.feeder = feeder
-	}
-	if violation := c.assessScope(s, in, feeder, peakScale, false).Violation; violation.Kind != 0 {
+	if violation := c.assessScope(s, c.getScope(feeder), feeder, peakScale, false).Violation; violation.Kind != 0 {
 		return new(violation)
 	}
 	return nil
+}
+
+// getScope returns the smallest scope that has every limit that feeder's load affects.
+func (c *Checker) getScope(feeder grid.FeederIndex) scope {
+	source := c.model.Feeders[feeder].Source
+	if c.HasSharedLimits(source) {
+		return scope{source, grid.None}
+	}
+	return scope{source, feeder}
+}
+
+// HasSharedLimits reports whether one feeder's load can break a limit outside that feeder.
+func (c *Checker) HasSharedLimits(source grid.SourceIndex) bool {
+	return c.IsCoupled(source) || !math.IsInf(c.model.Sources[source].RatingKVA, 1)
+}
+
+// ListViolations returns the limits, among those that feeder's load affects, that the exact
+// solution of s breaks. It applies no normal-state exception, and ignores a switch that closes a loop.
+func (c *Checker) ListViolations(s State, feeder grid.FeederIndex) (violations []Violation) {
+	in, f := c.getScope(feeder), &c.flow
+	f.buildTree(c.model, s.IsClosed, s.LoadScale, in)
+	if !f.solve(false) || f.hasCollapsed(feeder) {
+		return []Violation{c.describeDivergence(feeder)}
+	}
+	if c.IsCoupled(in.source) {
+		feeder = grid.None
+	}
+	excesses, _ := f.findExcesses(nil, feeder)
+	for _, m := range f.findSourceExcess(excesses) {
+		violations = append(violations, c.describeExcess(m))
+	}
+	return violations
 }
 
 // AssessIsland gives the verdict of Check, with the margin. It stops iterating once the
@@ -95,8 +130,11 @@ func (c *Checker) AssessIsland(s State, feeder grid.FeederIndex, peakScale float
 
 // IsCoupled reports whether one feeder's load changes the voltage of the source's other feeders.
 func (c *Checker) IsCoupled(index grid.SourceIndex) bool {
-	source := &c.model.Sources[index]
-	return source.ROhm != 0 || source.XOhm != 0 || len(c.model.Segments[source.Segment].Buses) > 1
+	return isCoupled(c.model, &c.model.Sources[index])
+}
+
+func isCoupled(model *grid.Model, source *grid.Source) bool {
+	return source.ROhm != 0 || source.XOhm != 0 || len(model.Segments[source.Segment].Buses) > 1
 }
 
 // AssessFeeder is AssessIsland for one feeder of a source that is not coupled,
@@ -106,14 +144,21 @@ func (c *Checker) AssessFeeder(s State, feeder grid.FeederIndex, peakScale float
 	return c.assessScope(s, scope{source: c.model.Feeders[feeder].Source, feeder: feeder}, feeder, peakScale, true)
 }
 
-// ComputeSourceKVA returns the loading of a source that is not coupled, given
+// ComputeSourceKVA bounds the loading of a source that is not coupled, given
 // the sum of its feeders' demands.
 func (c *Checker) ComputeSourceKVA(s State, index grid.SourceIndex, feeders Demand) float64 {
 	source := &c.model.Sources[index]
-	bus, scale := &c.model.Buses[source.Bus], s.LoadScale(source.Segment)
-	kw, kvar := bus.KW*scale+source.NoLoadKW, bus.KVAR*scale
-	p, q := max(math.Abs(kw+feeders.KW), feeders.ReverseKW-kw), max(math.Abs(kvar+feeders.KVAR), feeders.ReverseKVAR-kvar)
-	return math.Sqrt(p*p + q*q)
+	bus, highest := &c.model.Buses[source.Bus], s.LoadScale(source.Segment)
+	lowest, power2 := highest, 0.0
+	if scales := s.ForecastScales(); len(scales) > 0 {
+		lowest = scales[0]
+	}
+	for _, scale := range [...]float64{lowest, highest} {
+		kw, kvar := bus.KW*scale+source.NoLoadKW, bus.KVAR*scale
+		p, q := max(math.Abs(kw+feeders.KW), feeders.ReverseKW-kw), max(math.Abs(kvar+feeders.KVAR), feeders.ReverseKVAR-kvar)
+		power2 = max(power2, p*p+q*q)
+	}
+	return math.Sqrt(power2)
 }
 
 // IsSourceExcepted reports whether the normal-state exception applies to the source's rating.
@@ -128,10 +173,11 @@ func (c *Checker) IsFeederExcepted(feeder grid.FeederIndex, peakScale float64) b
 	return isBroken
 }
 
-// assessScope solves the scope and checks the limits that feeder's load affects.
-func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) (result Assessment) {
+// assessLevel solves the scope at one forecast scale, and checks the limits that feeder's load affects.
+func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level loadLevel, isCoarse bool) (result Assessment) {
 	f := &c.flow
-	f.buildTree(c.model, s.IsClosed, s.LoadScale, in)
+	f.buildTree(c.model, s.IsClosed, func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.LoadScale(segment) }, in)
+	f.widenLoads(level.lowestScale)
 	c.variantCount = 0
 	defer func() {
 		result.Work = f.work
@@ -150,11 +196,11 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 		precisions = precisions[1:]
 	}
 	for _, precision := range precisions {
-		if !f.iterateSweeps(precision) {
-			return Assessment{Violation: c.describeExcess(measurement{element: element{Divergence, int32(feeder)}})}
+		if !f.iterateSweeps(precision) || f.hasCollapsed(feeder) {
+			return Assessment{Violation: c.describeDivergence(feeder)}
 		}
 		result.Margin = c.collectExcesses(in, feeder)
-		if precision == coarsePrecision && c.isDecided(result.Margin, peakScale) {
+		if precision == coarsePrecision && c.isDecided(result.Margin, level.scale) {
 			break
 		}
 	}
@@ -163,10 +209,12 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 		result.Demand = Demand{1000 * clampNegative(head.p), 1000 * clampNegative(head.q), 1000 * head.reverseP, 1000 * head.reverseQ}
 	}
 	for i := range c.excesses {
-		if m := &c.excesses[i]; !c.isExcused(s, in, m, peakScale) {
+		m := &c.excesses[i]
+		if !c.isExcused(s, in, m, level) {
 			result.Violation = c.describeExcess(*m)
 			break
 		}
+		c.exceptions = append(c.exceptions, exception{m.element, c.getNormalSource(m), c.describeExcess(*m)})
 	}
 	return result
 }
@@ -190,13 +238,13 @@ func (c *Checker) collectExcesses(in scope, feeder grid.FeederIndex) (margin flo
 
 // isDecided reports whether more sweeps cannot change the verdict on a coarse
 // solution. Above 0.85 pu each sweep divides the error by more than three.
-func (c *Checker) isDecided(margin, peakScale float64) bool {
+func (c *Checker) isDecided(margin, scale float64) bool {
 	// The voltage's margin is relative to the permitted drop.
 	if c.model.MinVoltagePU < 0.85 || math.Abs(margin)*c.flow.getPermittedDrop() < coarsePrecision/2 {
 		return false
 	}
 	for _, m := range c.excesses {
-		if _, isBroken := c.findNormalExcesses(&m, peakScale).worstCase[m.element]; isBroken {
+		if _, isBroken := c.getNormalExcesses(c.getNormalSource(&m), scale).worstCase[m.element]; isBroken {
 			return false
 		}
 	}
@@ -209,6 +257,10 @@ func (f *flow) findSourceExcess(excesses []measurement) []measurement {
 		return append(excesses, m)
 	}
 	return excesses
+}
+
+func (c *Checker) describeDivergence(feeder grid.FeederIndex) Violation {
+	return c.describeExcess(measurement{element: element{Divergence, int32(feeder)}})
 }
 
 func (c *Checker) describeExcess(m measurement) Violation {

@@ -24,7 +24,7 @@ func (s *testState) IsClosed(index grid.SwitchIndex) bool {
 	sw := &s.model.Switches[index]
 	return sw.NormallyOpen == slices.Contains(s.moved, sw.ID)
 }
-func (s *testState) ForecastScales() []float64           { return []float64{0.7 * s.warm, s.warm, 0.2 * s.warm} }
+func (s *testState) ForecastScales() []float64           { return []float64{0.2 * s.warm, 0.7 * s.warm, s.warm} }
 func (s *testState) LoadScale(grid.SegmentIndex) float64 { return s.warm * s.coldFactor }
 func (s *testState) WarmScale(grid.SegmentIndex) float64 { return s.warm }
 

@@ -4,8 +4,8 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// maxCachedScaleCount bounds the cache of normal states, for each source.
-const maxCachedScaleCount = 256
+// maxCachedScaleCount bounds the cache of normal states, for each source. It exceeds the number of scales that one check visits.
+const maxCachedScaleCount = 1024
 
 type normalKey struct {
 	source grid.SourceIndex
@@ -34,10 +34,15 @@ func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *nor
 		if !f.solve(worstCase) {
 			return nil
 		}
-		excesses, _ := f.findExcesses(f.findSourceExcess(nil), grid.None)
+		excesses, _ := f.findExcesses(nil, grid.None)
+		if len(f.collapsed) == 0 { // Otherwise the source's loading is only an upper bound.
+			excesses = f.findSourceExcess(excesses)
+		}
 		values := make(map[element]float64, len(excesses))
 		for _, m := range excesses {
-			values[m.element] = m.value
+			if !f.hasCollapsed(f.nodes[m.node].feeder) {
+				values[m.element] = m.value
+			}
 		}
 		return values
 	}
@@ -49,20 +54,18 @@ func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *nor
 	return result
 }
 
-// findNormalExcesses returns the excesses of the source that supplies m's element in the normal state.
-func (c *Checker) findNormalExcesses(m *measurement, scale float64) *normalExcesses {
+// getNormalSource returns the source that supplies m's element in the normal state.
+func (c *Checker) getNormalSource(m *measurement) grid.SourceIndex {
 	segment := &c.model.Segments[c.flow.nodes[m.node].segment]
 	if segment.Feeder == grid.None {
-		return c.getNormalExcesses(segment.Source, scale)
+		return segment.Source
 	}
-	return c.getNormalExcesses(c.model.Feeders[segment.Feeder].Source, scale)
+	return c.model.Feeders[segment.Feeder].Source
 }
 
 // conditions select another solution of the checked tree.
 type conditions struct {
 	isWarm, isWorstCase bool
-	// peakFraction multiplies every load.
-	peakFraction float64
 }
 
 // variant is a solution under conditions, computed on first use.
@@ -72,7 +75,7 @@ type variant struct {
 	hasConverged bool
 }
 
-func (c *Checker) getVariant(s State, in scope, under conditions) *variant {
+func (c *Checker) getVariant(s State, in scope, level loadLevel, under conditions) *variant {
 	for i := range c.variantCount {
 		if c.variants[i].conditions == under {
 			return &c.variants[i]
@@ -85,10 +88,13 @@ func (c *Checker) getVariant(s State, in scope, under conditions) *variant {
 	c.variantCount++
 	v.buildTree(c.model, s.IsClosed, func(segment grid.SegmentIndex) float64 {
 		if under.isWarm {
-			return under.peakFraction * s.WarmScale(segment)
+			return level.peakFraction * s.WarmScale(segment)
 		}
-		return under.peakFraction * s.LoadScale(segment)
+		return level.peakFraction * s.LoadScale(segment)
 	}, in)
+	if !under.isWarm {
+		v.widenLoads(level.lowestScale)
+	}
 	v.conditions, v.hasConverged = under, v.solve(under.isWorstCase)
 	return v
 }
@@ -100,32 +106,23 @@ func (c *Checker) getVariant(s State, in scope, under conditions) *variant {
 // The worst case is compared with the normal state's worst case, which keeps the
 // check monotone and the normal state admissible. The exact solution must
 // also keep the promise, which matters only where the two differ.
-func (c *Checker) isExcused(s State, in scope, m *measurement, peakScale float64) bool {
+func (c *Checker) isExcused(s State, in scope, m *measurement, level loadLevel) bool {
 	isWithin := func(under conditions, limit float64) bool {
-		v := c.getVariant(s, in, under)
+		v := c.getVariant(s, in, level, under)
 		return v.hasConverged && !m.isWorse(v.measure(m.node, m.kind).value, limit)
 	}
-	normal := c.findNormalExcesses(m, peakScale)
+	normal := c.getNormalExcesses(c.getNormalSource(m), level.scale)
 	worstValue, isBroken := normal.worstCase[m.element]
 	if !isBroken {
 		return false
 	}
 	exactValue, isBroken := normal.exact[m.element]
 	if !isBroken {
-		return isWithin(conditions{true, true, 1}, worstValue) && isWithin(conditions{false, false, 1}, m.limit)
+		return isWithin(conditions{true, true}, worstValue) && isWithin(conditions{false, false}, m.limit)
 	}
-	if !isWithin(conditions{true, true, 1}, worstValue) || !isWithin(conditions{true, false, 1}, exactValue) {
+	if !isWithin(conditions{true, true}, worstValue) || !isWithin(conditions{true, false}, exactValue) {
 		m.limit = exactValue
 		return false
 	}
-	// At a forecast scale at which the normal state keeps the limit, cold load counts.
-	highest := 0.0
-	for _, scale := range s.ForecastScales() {
-		if scale > highest && scale < peakScale {
-			if _, isBroken := c.findNormalExcesses(m, scale).exact[m.element]; !isBroken {
-				highest = scale
-			}
-		}
-	}
-	return highest == 0 || isWithin(conditions{false, false, highest / peakScale}, m.limit)
+	return true
 }

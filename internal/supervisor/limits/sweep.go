@@ -2,6 +2,7 @@ package limits
 
 import (
 	"math"
+	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 )
@@ -13,8 +14,12 @@ const (
 	finePrecision   = 1e-10
 	coarsePrecision = 1e-3
 	maxSweepCount   = 200
+	// risePrecision is the same for the bound of reverse flow, whose neglect of losses outweighs that error.
+	risePrecision = 1e-4
 	// collapseVoltage2 is the V², in pu, below which a flow counts as divergent.
 	collapseVoltage2 = 0.1
+	// collapseLoadFactor is the most that a line takes in for each unit that it delivers, which it does at the point of collapse.
+	collapseLoadFactor = 2
 )
 
 // solve computes the flow to full precision, and reports whether it converged.
@@ -30,13 +35,10 @@ func (f *flow) solve(worstCase bool) bool {
 func (f *flow) startSweeps(worstCase bool) {
 	sourceVoltage := f.source.VoltagePU * f.source.KV
 	f.worstCase, f.sourceVoltage2 = worstCase, sourceVoltage*sourceVoltage
-	f.hasSupport = false
 	for i := range f.nodes {
-		n := &f.nodes[i]
-		n.voltage2 = f.sourceVoltage2
-		f.hasSupport = f.hasSupport || n.ownP < 0 || n.ownQ < 0 || n.shunt != 0
+		f.nodes[i].voltage2 = f.sourceVoltage2
 	}
-	if worstCase && f.hasSupport {
+	if worstCase && f.hasSupport || f.isWidened {
 		f.boundReverseFlow()
 	}
 }
@@ -74,7 +76,7 @@ func (f *flow) iterateSweeps(precision float64) bool {
 			}
 			voltage2 -= 2*(n.r*n.p+n.x*(n.q-n.shunt*n.voltage2)) + (n.r*n.r+n.x*n.x)*n.current2
 			if !(voltage2 > collapseVoltage2*sourceVoltage2) {
-				return false
+				return f.replaceCollapsed(n.feeder) && f.iterateSweeps(precision)
 			}
 			if math.Abs(voltage2-n.voltage2) > precision*sourceVoltage2 {
 				converged = false
@@ -88,15 +90,63 @@ func (f *flow) iterateSweeps(precision float64) bool {
 	return false
 }
 
+// replaceCollapsed lets the other feeders of a source that is not coupled be solved although feeder has no
+// solution, and reports whether they can be. For the source's rating, feeder then counts with
+// collapseLoadFactor times its load, and no impedance.
+func (f *flow) replaceCollapsed(feeder grid.FeederIndex) bool {
+	if isCoupled(f.model, f.source) || f.hasCollapsed(feeder) {
+		return false
+	}
+	f.collapsed = append(f.collapsed, feeder)
+	for i := range f.nodes {
+		if n := &f.nodes[i]; n.feeder == feeder {
+			n.r, n.x, n.voltage2 = 0, 0, f.sourceVoltage2
+			n.ownP, n.ownQ = collapseLoadFactor*n.ownP, collapseLoadFactor*n.ownQ
+		}
+	}
+	return true
+}
+
+func (f *flow) hasCollapsed(feeder grid.FeederIndex) bool {
+	return slices.Contains(f.collapsed, feeder)
+}
+
 // boundReverseFlow sets reverseP and reverseQ to the largest flow toward the
-// source that any set of opens could leave. Losses only reduce it.
+// source, in the worst case with any set of opens. Losses only reduce it.
+// Reverse flow raises the voltage, and that the charging, so the passes repeat until the voltage has settled.
 func (f *flow) boundReverseFlow() {
+	for range maxSweepCount {
+		f.sumReverseFlow()
+		isSettled := true
+		for i := range f.nodes {
+			n := &f.nodes[i]
+			rise2 := 2 * (n.r*n.reverseP + n.x*clampNegative(n.reverseQ-n.shunt*f.sourceVoltage2))
+			if i > 0 {
+				rise2 += f.nodes[n.parent].rise2
+			}
+			rise2 = min(rise2, f.sourceVoltage2)
+			isSettled = isSettled && (n.shunt == 0 || rise2-n.rise2 < risePrecision*f.sourceVoltage2)
+			n.rise2 = rise2
+		}
+		if isSettled {
+			return
+		}
+	}
+}
+
+func (f *flow) sumReverseFlow() {
+	for i := range f.nodes {
+		f.nodes[i].reverseP, f.nodes[i].reverseQ = 0, 0
+	}
 	for i := len(f.nodes) - 1; i >= 0; i-- {
 		n := &f.nodes[i]
-		p, q := n.reverseP-n.ownP, n.reverseQ-n.ownQ+2*clampNegative(n.shunt)*f.sourceVoltage2
+		p, q := n.reverseP-n.lowP, n.reverseQ-n.lowQ
+		if n.shunt > 0 {
+			q += n.shunt * (2*f.sourceVoltage2 + n.rise2 + f.nodes[n.parent].rise2)
+		}
 		n.reverseP, n.reverseQ = clampNegative(p), clampNegative(q)
 		n.hasReverseFlow = p > 0 || q > 0
-		if n.branch.kind == SwitchRating {
+		if f.worstCase && n.branch.kind == SwitchRating {
 			p, q = n.reverseP, n.reverseQ
 		}
 		if i > 0 {

@@ -1,6 +1,8 @@
 package limits
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 )
 
@@ -16,13 +18,16 @@ type node struct {
 	r, x           float64
 	shunt          float64 // half of the line's charging susceptance, in S
 	rating         float64 // in A; in kVA for the root
+	scale          float64 // of the segment's load
 	ownP           float64
 	ownQ           float64
+	lowP, lowQ     float64 // replace ownP and ownQ in the bounds of reverse flow
 	p, q           float64 // upper bounds of the power that the branch delivers to the bus
 	reverseP       float64 // upper bounds of the power that flows back toward the source
 	reverseQ       float64
 	current2       float64 // upper bound of the series |S|²/V²
 	voltage2       float64 // lower bound of V²
+	rise2          float64 // upper bound of V², less the source's
 	// The values above are referred to the source's side of any ratios. The actual
 	// voltage is busRatio times as high, and the actual current branchRatio times as low.
 	busRatio, branchRatio float64
@@ -46,10 +51,14 @@ type flow struct {
 	source *grid.Source
 	nodes  []node
 	loops  []closedLoop
+	// collapsed lists the feeders that have no solution. See replaceCollapsed.
+	collapsed []grid.FeederIndex
 
 	worstCase      bool
-	hasSupport     bool       // some load is negative, or some line has charging
-	terms          []dropTerm // the buffer of boundVoltage
+	hasSupport     bool         // some load is negative, or some line has charging
+	isWidened      bool         // some segment has a range of scales
+	terms          []dropTerm   // the buffer of boundVoltage
+	spans          []complex128 // the buffer of widenLoads
 	sourceVoltage2 float64
 	work           int // see Assessment.Work
 
@@ -63,7 +72,7 @@ type flow struct {
 func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool, getScale func(grid.SegmentIndex) float64, in scope) {
 	source := &model.Sources[in.source]
 	f.model, f.source = model, source
-	f.nodes, f.loops = f.nodes[:0], f.loops[:0]
+	f.nodes, f.loops, f.collapsed, f.hasSupport, f.isWidened = f.nodes[:0], f.loops[:0], f.collapsed[:0], false, false
 	f.resizeReached(64)
 	root := f.appendNode(grid.None, source.Bus, source.Segment, grid.None, element{SourceRating, int32(in.source)}, source.RatingKVA)
 	root.r, root.x = source.ROhm, source.XOhm
@@ -76,6 +85,8 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 		bus := &model.Buses[n.bus]
 		scale, busIndex, segment, feeder, incoming := n.ownP, n.bus, n.segment, n.feeder, n.branch
 		n.ownP, n.ownQ = bus.KW*scale/1000, bus.KVAR*scale/1000
+		n.scale, n.lowP, n.lowQ = scale, n.ownP, n.ownQ
+		f.hasSupport = f.hasSupport || n.ownP < 0 || n.ownQ < 0 || n.shunt != 0
 		for _, index := range bus.Lines {
 			branch := element{LineRating, int32(index)}
 			if branch == incoming {
@@ -112,7 +123,40 @@ func (f *flow) buildTree(model *grid.Model, isClosed func(grid.SwitchIndex) bool
 		}
 	}
 	f.nodes[0].ownP += source.NoLoadKW / 1000
+	f.nodes[0].lowP = f.nodes[0].ownP
 	f.work = len(f.nodes)
+}
+
+// widenLoads makes the worst case cover every scale of each segment from lowestScale up to the one in the tree.
+// The loads of one segment move together, so a branch's flow is extreme at the end of that range which the
+// sign of the segment's load behind the branch selects. Each node's load becomes the difference of those extremes.
+func (f *flow) widenLoads(lowestScale float64) {
+	if !f.hasSupport {
+		return
+	}
+	// spans holds, by node, how much more the part of its segment behind it draws at the high end than at the low end.
+	f.spans = slices.Grow(f.spans[:0], len(f.nodes))[:len(f.nodes)]
+	clear(f.spans)
+	for i := len(f.nodes) - 1; i >= 0; i-- {
+		n := &f.nodes[i]
+		bus := &f.model.Buses[n.bus]
+		width := clampNegative(n.scale-lowestScale) / 1000
+		span := f.spans[i] + complex(bus.KW*width, bus.KVAR*width)
+		n.shiftLoads(span, -1)
+		f.isWidened = f.isWidened || span != 0
+		if n.branch.kind == LineRating {
+			f.spans[n.parent] += span
+			f.nodes[n.parent].shiftLoads(span, 1)
+		}
+	}
+}
+
+// shiftLoads adds sign times the negative components of span to the node's high load, and the positive ones to its low load.
+func (n *node) shiftLoads(span complex128, sign float64) {
+	n.ownP += sign * min(real(span), 0)
+	n.ownQ += sign * min(imag(span), 0)
+	n.lowP += sign * max(real(span), 0)
+	n.lowQ += sign * max(imag(span), 0)
 }
 
 func (f *flow) appendNode(parent int32, bus grid.BusIndex, segment grid.SegmentIndex, feeder grid.FeederIndex, branch element, rating float64) *node {

@@ -32,19 +32,26 @@ type Violation struct {
 	Segment grid.SegmentIndex
 }
 
-// String returns a sentence that names the element, its value and its limit.
+// String returns a sentence that names the element, the value that it would have, and its limit.
 func (v *Violation) String() string {
+	return v.formatSentence("would carry", "would supply", "would fall to")
+}
+
+// FormatPresent is String for a state that exists.
+func (v *Violation) FormatPresent() string { return v.formatSentence("carries", "supplies", "is at") }
+
+func (v *Violation) formatSentence(branchVerb, sourceVerb, busVerb string) string {
 	switch v.Kind {
 	case FeederRating:
-		return fmt.Sprintf("feeder %s would carry %.0f kVA, above its limit of %.0f kVA", v.ID, v.Value, v.Limit)
+		return fmt.Sprintf("feeder %s %s %.0f kVA, above its limit of %.0f kVA", v.ID, branchVerb, v.Value, v.Limit)
 	case SourceRating:
-		return fmt.Sprintf("source %s would supply %.0f kVA, above its limit of %.0f kVA", v.ID, v.Value, v.Limit)
+		return fmt.Sprintf("source %s %s %.0f kVA, above its limit of %.0f kVA", v.ID, sourceVerb, v.Value, v.Limit)
 	case LineRating:
-		return fmt.Sprintf("line %s would carry %.1f A, above its limit of %.1f A", v.ID, v.Value, v.Limit)
+		return fmt.Sprintf("line %s %s %.1f A, above its limit of %.1f A", v.ID, branchVerb, v.Value, v.Limit)
 	case SwitchRating:
-		return fmt.Sprintf("switch %s would carry %.1f A, above its limit of %.1f A", v.ID, v.Value, v.Limit)
+		return fmt.Sprintf("switch %s %s %.1f A, above its limit of %.1f A", v.ID, branchVerb, v.Value, v.Limit)
 	case LowVoltage:
-		return fmt.Sprintf("bus %s would fall to %.4f pu, below its limit of %.4f pu", v.ID, v.Value, v.Limit)
+		return fmt.Sprintf("bus %s %s %.4f pu, below its limit of %.4f pu", v.ID, busVerb, v.Value, v.Limit)
 	case Loop:
 		return fmt.Sprintf("switch %s would be part of a loop or join two sources", v.ID)
 	default:

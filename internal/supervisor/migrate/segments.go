@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -44,6 +45,11 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 	}
 	if !c.isReshaped[segment] {
+		// A measurement is of power, so a higher nominal load does not raise it.
+		earlier, later := &c.base.Segments[predecessors[0]], &c.next.Segments[segment]
+		if earlierKVA, laterKVA := math.Hypot(earlier.KW, earlier.KVAR), math.Hypot(later.KW, later.KVAR); laterKVA > earlierKVA {
+			merged.MeasuredScale *= earlierKVA / laterKVA
+		}
 		return merged
 	}
 	if merged.Finding = c.mergeFindings(predecessors, merged); getSeverity(merged.Condition) >= getSeverity(statepb.Condition_CONDITION_SUSPECT) {

@@ -64,10 +64,13 @@ func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
 		return verdict{segment: own.Violation.Segment}
 	}
 	margin := own.Margin
+	if !p.checker.HasSharedLimits(sourceIndex) {
+		return verdict{isFeasible: true, margin: margin}
+	}
 	var demand limits.Demand
 	for _, sibling := range source.Feeders {
 		a := p.assessFeeder(sibling)
-		if a.Violation.Kind == limits.Loop || a.Violation.Kind == limits.Divergence {
+		if a.Violation.Kind != 0 { // Its Demand is incomplete.
 			return p.evaluateIsland(feeder)
 		}
 		demand.Add(&a.Demand)
@@ -77,7 +80,9 @@ func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
 	switch {
 	case loading < 1-limits.CoarseError:
 		return verdict{isFeasible: true, margin: min(margin, 1-loading)}
-	case loading < 1+limits.CoarseError || p.checker.IsSourceExcepted(sourceIndex, p.options.PeakScale):
+	// Forward and reverse flow peak at different scales, so with both, loading is only an upper bound.
+	case loading < 1+limits.CoarseError || demand.ReverseKW+demand.ReverseKVAR > 0 && len(p.ForecastScales()) > 1 ||
+		p.checker.IsSourceExcepted(sourceIndex, p.options.PeakScale):
 		return p.evaluateIsland(feeder)
 	default:
 		return verdict{isSourceWide: true, segment: source.Segment}

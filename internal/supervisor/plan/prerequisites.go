@@ -126,11 +126,9 @@ func (d *dependencyFinder) addCapacity(child grid.SegmentIndex, feeder grid.Feed
 
 // getPeakDemand returns the feeder's highest demand in the steps so far.
 func (d *dependencyFinder) getPeakDemand(feeder grid.FeederIndex) limits.Demand {
-	now, peak := d.assessFeeder(feeder).Demand, d.peakDemands[feeder]
-	return limits.Demand{
-		KW: max(now.KW, peak.KW), KVAR: max(now.KVAR, peak.KVAR),
-		ReverseKW: max(now.ReverseKW, peak.ReverseKW), ReverseKVAR: max(now.ReverseKVAR, peak.ReverseKVAR),
-	}
+	peak := d.peakDemands[feeder]
+	peak.Cover(d.assessFeeder(feeder).Demand)
+	return peak
 }
 
 // hasRoomAtPeak reports whether the source keeps its limits with each feeder at its highest demand so far.

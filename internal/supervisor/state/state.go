@@ -10,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -153,10 +154,8 @@ func (s *State) Policy() *statepb.Policy { return s.policy }
 // ListForecastSteps returns the forecast step in force at logTime, and all later ones.
 func (s *State) ListForecastSteps(logTime time.Duration) []*statepb.ForecastStep {
 	steps := s.policy.Forecast
-	for len(steps) > 1 && fieldlink.FromMilliseconds(steps[1].FromMs) <= logTime {
-		steps = steps[1:]
-	}
-	return steps
+	startedCount := sort.Search(len(steps), func(i int) bool { return fieldlink.FromMilliseconds(steps[i].FromMs) > logTime })
+	return steps[max(0, startedCount-1):]
 }
 
 // IsClosed reports the last position read back.

@@ -13,38 +13,54 @@ import (
 const (
 	// maxReviewsPerStep bounds the work of one step.
 	maxReviewsPerStep = 16
-	// A new leader reviews firstResumedCount feeders at once, and then one in each resumeInterval, since each review is a load flow.
-	firstResumedCount = 256
-	resumeInterval    = 500 * time.Microsecond
+	// When every feeder is due, firstSweepCount are reviewed at once, and then one in each sweepInterval, since each review is a load flow.
+	firstSweepCount = 256
+	sweepInterval   = 500 * time.Microsecond
 )
 
 // Reviewer reviews the feeders that are due.
 type Reviewer struct {
 	*term.Term
 	releaser     *release.Releaser
-	reviewedAmps []uint32 // by feeder
-	resumedCount int
+	notedAmps    []uint32      // by switch
+	measurements []measurement // by feeder
+	reliefPlans  map[grid.FeederIndex]uint64
+
+	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.
+	sweepFeeder grid.FeederIndex
+	sweptCount  int
+	sweepSince  time.Duration
 }
 
 // New returns the Reviewer of a term.
 func New(t *term.Term, releaser *release.Releaser) *Reviewer {
-	return &Reviewer{Term: t, releaser: releaser, reviewedAmps: make([]uint32, len(t.Model.Feeders))}
+	return &Reviewer{
+		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)),
+		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
+	}
 }
 
-// resumeFeeders schedules the first review in this term of some more feeders.
-func (r *Reviewer) resumeFeeders() {
-	for allowedCount := firstResumedCount + int((r.Now-r.Since)/resumeInterval); r.resumedCount < min(allowedCount, len(r.Model.Feeders)); r.resumedCount++ {
-		if feeder := grid.FeederIndex(r.resumedCount); r.Draft.Feeder(feeder).ReturnRequested {
-			r.DueFeeders.Schedule(feeder, r.Now)
-		} else {
-			r.NoteCurrent(r.Model.Feeders[feeder].Breaker)
+// sweepFeeders schedules the review of some more feeders, after the start of the term or a change of the forecast.
+func (r *Reviewer) sweepFeeders() {
+	if r.AreAllFeedersDue {
+		r.AreAllFeedersDue, r.sweptCount, r.sweepSince = false, 0, r.Now
+	}
+	for allowedCount := firstSweepCount + int((r.Now-r.sweepSince)/sweepInterval); r.sweptCount < min(allowedCount, len(r.Model.Feeders)); r.sweptCount++ {
+		if r.Draft.Feeder(r.sweepFeeder).ReturnRequested {
+			r.DueFeeders.Schedule(r.sweepFeeder, r.Now)
 		}
+		r.invalidateFeeder(r.sweepFeeder)
+		r.sweepFeeder = (r.sweepFeeder + 1) % grid.FeederIndex(len(r.Model.Feeders))
 	}
 }
 
 // Step reviews the feeders that are due, as far as its budget allows.
 func (r *Reviewer) Step() {
-	r.resumeFeeders()
+	r.sweepFeeders()
+	for _, sw := range r.MovedSwitches {
+		r.invalidateSwitch(sw)
+	}
+	r.MovedSwitches = r.MovedSwitches[:0]
 	reviewCount := 0
 	r.DueFeeders.RunDue(r.Now, func() bool { reviewCount++; return reviewCount <= maxReviewsPerStep }, func(feeder grid.FeederIndex) {
 		r.reviewLoad(feeder)

@@ -139,6 +139,7 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 	if !isClosed {
 		o.noteFreedCapacity(sw)
 	}
+	o.MovedSwitches = append(o.MovedSwitches, sw)
 }
 
 // noteFreedCapacity follows the proof that sw is open.
@@ -161,8 +162,8 @@ func (o *Observer) discardMeasuredFactors(sw grid.SwitchIndex) {
 			continue
 		}
 		for _, segment := range slices.Concat(o.Model.Feeders[feeder].Segments, o.Walker.WalkClosed(o.Draft.IsClosed, side).Segments) {
-			if o.Draft.Segment(segment).MeasuredFactor > 0 {
-				o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredFactor = 0 })
+			if o.Draft.Segment(segment).MeasuredScale > 0 {
+				o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = 0 })
 			}
 		}
 		o.DueFeeders.Schedule(feeder, o.Now+term.TransferInterval)

@@ -1,6 +1,7 @@
 package request
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -16,9 +17,16 @@ type ForecastStep struct {
 	Scale float64
 }
 
-// SetForecast replaces the load forecast. steps is ascending by time.
+// measurementLifetime is how long into an outage a segment's measured load takes precedence over a new forecast.
+// Nothing can measure a dead segment again, so a load spike would otherwise keep it dead for good.
+const measurementLifetime = 5 * time.Minute
+
+// SetForecast replaces the load forecast. steps is ascending by time. The scale in force stays in force until the first step.
 func (h *Handler) SetForecast(steps []ForecastStep) {
 	logTime := h.StampLogTime()
+	if steps[0].After > 0 {
+		steps = slices.Concat([]ForecastStep{{Scale: h.GetScaleInForce(h.Now)}}, steps)
+	}
 	h.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 		policy.Forecast = nil
 		for _, step := range steps {
@@ -29,6 +37,12 @@ func (h *Handler) SetForecast(steps []ForecastStep) {
 			policy.Forecast = append(policy.Forecast, &statepb.ForecastStep{FromMs: uint64(from.Milliseconds()), Scale: step.Scale})
 		}
 	})
+	for _, segment := range h.Draft.DeadSegments() {
+		if record := h.Draft.Segment(segment); record.MeasuredScale > 0 && h.Draft.GetOutageAge(record) >= measurementLifetime {
+			h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = 0 })
+		}
+	}
+	h.RefreshForecast()
 	h.WakeAllAreas()
 }
 

@@ -15,6 +15,10 @@ type Agenda struct {
 	DueAreas   Timers[grid.SegmentIndex]
 	DuePlans   Timers[uint64]
 	DueFeeders Timers[grid.FeederIndex]
+	// AreAllFeedersDue asks for a review of the load of every feeder.
+	AreAllFeedersDue bool
+	// MovedSwitches lists the switches whose position has changed, so that their feeders need a review.
+	MovedSwitches []grid.SwitchIndex
 	// FreedSources lists the sources whose load may have fallen.
 	FreedSources []grid.SourceIndex
 	// FailedTransfers lists the dead segments for whose sake live customers were interrupted in vain.

@@ -1,7 +1,6 @@
 package term
 
 import (
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -14,44 +13,38 @@ import (
 // LoadView gives each segment's load multiplier at the highest forecast load.
 type LoadView struct {
 	*Term
-	// logTime decides which forecast steps and cold loads are past.
+	// logTime decides which cold loads are past.
 	logTime   time.Duration
 	PeakScale float64
 	// GetLossTime, if not nil, replaces SegmentTimes.LostAfter.
 	GetLossTime func(grid.SegmentIndex) time.Duration
 }
 
-// NewLoadView returns the view that bounds the load from a local time on.
+// NewLoadView returns the view that bounds the load from now on, with the cold loads that had not ended at the local time since.
 func (t *Term) NewLoadView(since time.Duration) LoadView {
-	view := LoadView{t, t.Draft.LogTime(since), t.Settings.PeakScale, nil}
-	if scales := view.ForecastScales(); len(scales) > 0 {
-		view.PeakScale = slices.Max(scales)
-	}
-	return view
+	return LoadView{t, t.Draft.LogTime(since), t.forecast.scales[len(t.forecast.scales)-1], nil}
 }
 
-// ForecastScales returns the scales of the forecast steps that are not yet past.
-// Log time never runs ahead, so no step is dropped early.
-func (v LoadView) ForecastScales() []float64 {
-	var scales []float64
-	for _, step := range v.Draft.ListForecastSteps(v.logTime) {
-		scales = append(scales, step.Scale)
-	}
-	return scales
-}
+// ForecastScales implements limits.State.
+func (v LoadView) ForecastScales() []float64 { return v.forecast.scales }
 
 // WarmScale is the multiplier without cold load.
 func (v LoadView) WarmScale(segment grid.SegmentIndex) float64 {
-	return v.PeakScale * max(1, v.Draft.Segment(segment).MeasuredFactor)
+	return max(v.PeakScale, v.Draft.Segment(segment).MeasuredScale)
 }
 
 // LoadScale includes cold load: for a dead segment, what a close released now could cause.
 func (v LoadView) LoadScale(segment grid.SegmentIndex) float64 {
+	return v.WarmScale(segment) * v.GetColdFactor(segment)
+}
+
+// GetColdFactor returns the part of LoadScale that is cold load.
+func (v LoadView) GetColdFactor(segment grid.SegmentIndex) float64 {
 	factor := v.getHeldColdFactor(segment)
 	if v.Draft.IsDead(segment) {
 		factor = max(factor, v.Settings.ColdLoad.GetFactor(v.GetDeadTime(segment)+v.GetCloseDelay()))
 	}
-	return v.WarmScale(segment) * factor
+	return factor
 }
 
 // InterruptedScale is LoadScale for a live segment after a transfer.

@@ -18,8 +18,19 @@ func (t *Term) FindSource(segment grid.SegmentIndex) grid.SourceIndex {
 	if source := t.Model.Segments[segment].Source; source != grid.None {
 		return source
 	}
+	if feeder := t.FindFeeder(segment); feeder != grid.None {
+		return t.Model.Feeders[feeder].Source
+	}
+	return grid.None
+}
+
+// FindFeeder returns the feeder whose breaker closed switches join to segment, or grid.None.
+func (t *Term) FindFeeder(segment grid.SegmentIndex) grid.FeederIndex {
+	if t.Model.Segments[segment].Source != grid.None {
+		return grid.None
+	}
 	if path := t.Walker.FindSupplyPath(t.Draft.IsClosed, segment); path != nil {
-		return t.Model.Feeders[t.Model.Switches[path[len(path)-1]].Heads].Source
+		return t.Model.Switches[path[len(path)-1]].Heads
 	}
 	return grid.None
 }

@@ -108,6 +108,7 @@ type Term struct {
 	// Times holds local time bounds for each segment.
 	Times []SegmentTimes
 
+	forecast forecastCache
 	// steadySince is the local time from which log time has run without a jump.
 	steadySince time.Duration
 	// maxCloseTime is the travel time of the slowest switch that has a controller.
@@ -143,6 +144,7 @@ func New(config Config, now time.Duration) *Term {
 		Settings: contact.Settings{CollectorKbitS: settings.CollectorKbitS, SenseTime: settings.SenseTime, OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime},
 		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime, Workers: config.Workers,
 	}, now)
+	t.RefreshForecast()
 	return t
 }
 
@@ -154,6 +156,7 @@ func (t *Term) SetClocks(now time.Duration, wall time.Time, progress Progress) {
 	}
 	t.Draft.Begin(now, wall, progress.NextIndex)
 	t.catchUpLogTime()
+	t.RefreshForecast()
 }
 
 // IsDebugging reports whether the logger takes debug records.

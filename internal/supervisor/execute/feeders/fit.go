@@ -1,0 +1,189 @@
+package feeders
+
+import (
+	"math"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/powerflow"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+)
+
+const (
+	// meterTolerance is the share by which a current may differ from the model unnoticed.
+	meterTolerance = 0.02
+	// fitPrecision is the relative error of a current at which a fit ends.
+	fitPrecision = 1e-3
+	// A fit multiplies scales of at least minFittedScale by at most maxFitFactor, in at most maxFitStepCount load flows.
+	minFittedScale  = 1e-3
+	maxFitFactor    = 1e6
+	maxFitStepCount = 40
+)
+
+// presentView is the load at one moment, where release.WorstCase bounds it over the forecast.
+type presentView struct {
+	release.WorstCase
+	forecastScale float64
+	// fitted replaces the LoadScale of its segments.
+	fitted map[grid.SegmentIndex]float64
+}
+
+// LoadScale implements limits.State.
+func (v presentView) LoadScale(segment grid.SegmentIndex) float64 {
+	if scale, isFitted := v.fitted[segment]; isFitted {
+		return scale
+	}
+	return max(v.forecastScale, v.Draft.Segment(segment).MeasuredScale) * v.GetColdFactor(segment)
+}
+
+// singleFeederView opens the breakers of all other feeders.
+type singleFeederView struct {
+	presentView
+	feeder grid.FeederIndex
+}
+
+func (v singleFeederView) IsClosed(sw grid.SwitchIndex) bool {
+	heads := v.Model.Switches[sw].Heads
+	return (heads == grid.None || heads == v.feeder) && v.presentView.IsClosed(sw)
+}
+
+// solveFeeder returns the load flow of feeder, or nil if it has none. The source's
+// other feeders count if they change its voltage, unless they leave it with no solution.
+func (v presentView) solveFeeder(feeder grid.FeederIndex) *powerflow.Result {
+	source := v.Model.Feeders[feeder].Source
+	if v.Limits.IsCoupled(source) {
+		if result, err := v.Solver.Solve(source, v, powerflow.Options{}); err == nil {
+			return result
+		}
+	}
+	result, _ := v.Solver.Solve(source, singleFeederView{v, feeder}, powerflow.Options{})
+	return result
+}
+
+// getAmps returns the current in sw, which is infinite if result is nil.
+func getAmps(result *powerflow.Result, sw grid.SwitchIndex) float64 {
+	if result == nil {
+		return math.Inf(1)
+	}
+	return result.SwitchAmps(sw)
+}
+
+// getTargetAmps returns modelAmps if the last report of sw agrees with it, and otherwise the nearest current that the report allows.
+func (v presentView) getTargetAmps(sw grid.SwitchIndex, modelAmps float64) float64 {
+	reported := float64(v.Links.Link(sw).Status.CurrentA) // in whole amperes
+	switch {
+	case reported-1 > max(modelAmps, 1)*(1+meterTolerance):
+		return reported - 1
+	case reported+1 < modelAmps*(1-meterTolerance):
+		return reported + 1
+	}
+	return modelAmps
+}
+
+// isExceeded reports that one of meters, which feeder supplies, has more current than the view gives it.
+func (v presentView) isExceeded(feeder grid.FeederIndex, meters []grid.SwitchIndex) bool {
+	result := v.solveFeeder(feeder)
+	return slices.ContainsFunc(meters, func(sw grid.SwitchIndex) bool {
+		amps := getAmps(result, sw)
+		return v.getTargetAmps(sw, amps) > amps
+	})
+}
+
+// fitLoads sets v.fitted for the segments of tree, so that the model has the current that each of meters reports.
+// From the ends inward, it scales the segments between one meter and the next by a common factor.
+func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, meters []grid.SwitchIndex) {
+	for _, segment := range tree.Segments {
+		v.fitted[segment] = max(v.LoadScale(segment), minFittedScale)
+	}
+	if breaker := tree.Parents[0]; slices.Contains(meters, breaker) && v.solveFeeder(feeder) == nil {
+		v.fitSegments(feeder, breaker, tree.Segments)
+	}
+	// Each zone changes the voltage of the others, so a second pass corrects the first.
+	for range 2 {
+		zones, subtrees := map[grid.SegmentIndex][]grid.SegmentIndex{}, map[grid.SegmentIndex][]grid.SegmentIndex{}
+		for i, segment := range slices.Backward(tree.Segments) {
+			sw := tree.Parents[i]
+			parent := v.Model.Switches[sw].Across(segment)
+			zone, subtree := append(zones[segment], segment), append(subtrees[segment], segment)
+			subtrees[parent] = append(subtrees[parent], subtree...)
+			switch {
+			case !slices.Contains(meters, sw):
+				zones[parent] = append(zones[parent], zone...)
+			case slices.ContainsFunc(zone, v.hasLoad):
+				v.fitSegments(feeder, sw, zone)
+			default:
+				v.fitSegments(feeder, sw, subtree)
+			}
+		}
+	}
+}
+
+func (v presentView) hasLoad(segment grid.SegmentIndex) bool {
+	return v.Model.Segments[segment].KW != 0 || v.Model.Segments[segment].KVAR != 0
+}
+
+// fitSegments multiplies the fitted scales of segments by the factor that gives sw its reported current, if there is one.
+func (v presentView) fitSegments(feeder grid.FeederIndex, sw grid.SwitchIndex, segments []grid.SegmentIndex) {
+	amps := getAmps(v.solveFeeder(feeder), sw)
+	target := v.getTargetAmps(sw, amps)
+	if target == amps {
+		return
+	}
+	initial := make([]float64, len(segments))
+	for i, segment := range segments {
+		initial[i] = max(v.fitted[segment], minFittedScale)
+	}
+	applyFactor := func(factor float64) point {
+		for i, segment := range segments {
+			v.fitted[segment] = factor * initial[i]
+		}
+		return point{factor, getAmps(v.solveFeeder(feeder), sw)/target - 1}
+	}
+	near := point{1, amps/target - 1}
+	// Where capacitors or charging dominate, less load draws more current.
+	if isFalling := applyFactor(1+meterTolerance).residual < near.residual; isFalling == (near.residual < 0) {
+		if far := applyFactor(0); far.isOpposite(near) {
+			applyFactor(findRoot(applyFactor, near, far))
+			return
+		} else if !isFalling {
+			return
+		}
+	}
+	for near.factor < maxFitFactor {
+		far := applyFactor(2 * near.factor)
+		if far.isOpposite(near) {
+			applyFactor(findRoot(applyFactor, near, far))
+			return
+		}
+		near = far
+	}
+	applyFactor(1)
+}
+
+// point is the relative error of a current at one factor.
+type point struct{ factor, residual float64 }
+
+func (p point) isOpposite(other point) bool { return (p.residual > 0) != (other.residual > 0) }
+
+// findRoot returns the factor between two opposite points at which the residual is 0, by alternate interpolation and bisection.
+func findRoot(evaluate func(float64) point, below, above point) float64 {
+	if below.residual > 0 {
+		below, above = above, below
+	}
+	for step := range maxFitStepCount {
+		share := 0.5
+		if step%2 == 0 && !math.IsInf(above.residual, 1) {
+			share = below.residual / (below.residual - above.residual)
+		}
+		switch next := evaluate(below.factor + share*(above.factor-below.factor)); {
+		case math.Abs(next.residual) < fitPrecision:
+			return next.factor
+		case next.residual > 0:
+			above = next
+		default:
+			below = next
+		}
+	}
+	return below.factor
+}

@@ -1,0 +1,255 @@
+package feeders
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/topology"
+)
+
+const (
+	// meterSettleTime separates a usable current sample from the last switching on its feeder.
+	meterSettleTime = time.Second
+	// pollTimeout is how long a measurement waits for the currents that it has requested.
+	pollTimeout = 1500 * time.Millisecond
+)
+
+// measurement is the progress of measuring one feeder in this term.
+type measurement struct {
+	// isCurrent means that no current, position or forecast has changed since the last comparison with the model.
+	isCurrent bool
+	// exceedsModel is the result of that comparison.
+	exceedsModel bool
+	isPolling    bool
+	polledAt     time.Duration
+	// fitted caches the result of estimateLoads.
+	fitted map[grid.SegmentIndex]float64
+}
+
+// liveFeeder is what one breaker may supply. Parents[0] is the breaker.
+type liveFeeder struct {
+	topology.Component
+	feeder grid.FeederIndex
+	// settledAt is the local time from which current samples show this configuration.
+	settledAt time.Duration
+}
+
+// NoteCurrent has the feeder that supplies sw reviewed if sw reports a new current.
+func (r *Reviewer) NoteCurrent(sw grid.SwitchIndex) {
+	amps, noted := r.Links.Link(sw).Status.CurrentA, float64(r.notedAmps[sw])
+	if math.Abs(float64(amps)-noted) > meterTolerance/4*noted {
+		r.notedAmps[sw] = amps
+		r.invalidateSwitch(sw)
+	}
+}
+
+// invalidateSwitch calls invalidateFeeder for the feeder that sw heads, or else those that supply its sides.
+func (r *Reviewer) invalidateSwitch(sw grid.SwitchIndex) {
+	if feeder := r.Model.Switches[sw].Heads; feeder != grid.None {
+		r.invalidateFeeder(feeder)
+		return
+	}
+	for _, segment := range r.Model.Switches[sw].Segments {
+		if feeder := r.FindFeeder(segment); feeder != grid.None {
+			r.invalidateFeeder(feeder)
+		}
+	}
+}
+
+// invalidateFeeder has feeder measured and checked again.
+func (r *Reviewer) invalidateFeeder(feeder grid.FeederIndex) {
+	m := &r.measurements[feeder]
+	m.isCurrent, m.fitted = false, nil
+	r.DueFeeders.Schedule(feeder, r.Now+meterSettleTime)
+}
+
+// findLiveFeeder returns the segments that feeder may supply now. It has none if its breaker is open.
+func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
+	live, breaker := liveFeeder{feeder: feeder, settledAt: r.Since}, r.Model.Feeders[feeder].Breaker
+	if !r.Draft.IsClosed(breaker) {
+		return live
+	}
+	live.Component = r.Walker.WalkClosed(r.Draft.MayBeClosed, r.Model.Switches[breaker].Segments[:]...)
+	live.Parents[0] = breaker
+	for _, segment := range live.Segments {
+		live.settledAt = max(live.settledAt, r.Times[segment].ChangedBefore+meterSettleTime)
+		if slices.ContainsFunc(r.Model.Segments[segment].Switches, r.IsUnderWay) {
+			live.settledAt = r.Now + meterSettleTime
+		}
+	}
+	return live
+}
+
+// isRadial reports that no loop or second supply keeps the currents from measuring the segments' load.
+func (f *liveFeeder) isRadial() bool { return !f.HasLoop && len(f.Breakers) == 1 }
+
+// isSteady reports that switching on the feeder has ended, and that its breaker has reported since, unless it cannot.
+func (r *Reviewer) isSteady(live liveFeeder) bool {
+	breaker := live.Parents[0]
+	return r.Now >= live.settledAt && (r.Contacts.IsSilent(breaker) || r.hasSample(breaker, live.settledAt))
+}
+
+func (r *Reviewer) hasSample(sw grid.SwitchIndex, since time.Duration) bool {
+	return !r.Contacts.IsSilent(sw) && r.Draft.IsClosed(sw) && r.IsLogged(sw) && r.Links.Link(sw).SampledAfter >= since
+}
+
+// listMeters returns the switches of live that have sampled their current since a local time, and the breaker if
+// it has since the last switching. The view has the highest load that was expected at any of those samples.
+func (r *Reviewer) listMeters(live liveFeeder, since time.Duration) (meters []grid.SwitchIndex, view presentView) {
+	oldest := r.Now
+	for i, sw := range live.Parents {
+		if r.hasSample(sw, live.settledAt) && (i == 0 || r.hasSample(sw, since)) {
+			meters, oldest = append(meters, sw), min(oldest, r.Links.Link(sw).SampledAfter)
+		}
+	}
+	return meters, r.newPresentView(oldest)
+}
+
+func (r *Reviewer) newPresentView(since time.Duration) presentView {
+	return presentView{release.WorstCase{LoadView: r.NewLoadView(since), Opened: grid.None}, r.GetScaleInForce(since), map[grid.SegmentIndex]float64{}}
+}
+
+// measureLoad keeps the model of a steady feeder from being below its measured currents, and reports whether it is up to date.
+// The scales stay with the segments, so a later outage is planned from pre-fault load. Heartbeats
+// are seconds apart, so only the answers to one poll divide the load among the segments.
+func (r *Reviewer) measureLoad(live liveFeeder) bool {
+	m := &r.measurements[live.feeder]
+	if !m.isPolling && !m.isCurrent {
+		meters, view := r.listMeters(live, live.settledAt)
+		m.exceedsModel = view.isExceeded(live.feeder, meters)
+		m.isCurrent = !r.scheduleModelChange(live, view)
+		if m.exceedsModel || slices.ContainsFunc(live.Segments, func(segment grid.SegmentIndex) bool { return r.Draft.Segment(segment).MeasuredScale > 0 }) {
+			m.isPolling, m.polledAt = true, r.Now
+		}
+	}
+	if !m.isPolling {
+		return true
+	}
+	m.isPolling = false
+	for _, sw := range live.Parents {
+		if r.Now < m.polledAt+pollTimeout && !r.Contacts.IsSilent(sw) && !r.hasSample(sw, m.polledAt) {
+			r.Contacts.RequestStatus(sw, 0, false)
+			m.isPolling = true
+		}
+	}
+	if m.isPolling {
+		r.DueFeeders.Schedule(live.feeder, r.Now+term.StepInterval)
+		return false
+	}
+	r.logMeasuredScales(live, m.polledAt, true)
+	if !m.isCurrent {
+		r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)
+	}
+	return true
+}
+
+// MeasureBackups precedes planning. After a change of the forecast, it compares the feeders beside dead segments
+// with their breakers' last currents, so that a forecast below the measured load frees no capacity there.
+func (r *Reviewer) MeasureBackups() {
+	if !r.AreAllFeedersDue {
+		return
+	}
+	var backups []grid.FeederIndex
+	for _, segment := range r.Draft.DeadSegments() {
+		for _, sw := range r.Model.Segments[segment].Switches {
+			if across := r.Model.Switches[sw].Across(segment); !r.Draft.IsDead(across) {
+				if feeder := r.FindFeeder(across); feeder != grid.None {
+					backups = append(backups, r.listSharingFeeders(feeder)...)
+				}
+			}
+		}
+	}
+	slices.Sort(backups)
+	for _, feeder := range slices.Compact(backups) {
+		if live := r.findLiveFeeder(feeder); live.isRadial() && r.isSteady(live) {
+			if meters, view := r.listMeters(live, r.Now); view.isExceeded(feeder, meters) {
+				r.logMeasuredScales(live, r.Now, false)
+			}
+		}
+	}
+}
+
+// scheduleModelChange reports whether the currents need another comparison even if they stay as they are, and schedules it.
+// That is so if the breaker is silent, or if the load that view expects is going to fall, or has.
+func (r *Reviewer) scheduleModelChange(live liveFeeder, view presentView) bool {
+	isCold := func(segment grid.SegmentIndex) bool { return view.GetColdFactor(segment) > 1+meterTolerance/4 }
+	breaker := live.Parents[0]
+	if view.forecastScale == r.GetScaleInForce(r.Now) && !slices.ContainsFunc(live.Segments, isCold) &&
+		(!r.Model.Switches[breaker].Remote || !r.Contacts.IsSilent(breaker)) {
+		return false
+	}
+	r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)
+	return true
+}
+
+// logMeasuredScales logs the scale of each segment whose load, by the samples since a local time, is above the forecast.
+// It lowers a logged scale only with canLower.
+func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLower bool) {
+	meters, view := r.listMeters(live, since)
+	// The fit starts from the forecast, so no earlier measurement can keep it from finding a solution.
+	isMetered := map[grid.SegmentIndex]bool{}
+	for i, segment := range live.Segments {
+		if sw := live.Parents[i]; slices.Contains(meters, sw) || isMetered[r.Model.Switches[sw].Across(segment)] {
+			isMetered[segment], view.fitted[segment] = true, view.forecastScale*view.GetColdFactor(segment)
+		}
+	}
+	view.fitLoads(live.feeder, live.Component, meters)
+	r.measurements[live.feeder].fitted = nil
+	for _, segment := range live.Segments {
+		scale, logged := view.fitted[segment]/view.GetColdFactor(segment), r.Draft.Segment(segment).MeasuredScale
+		if scale <= max(view.forecastScale, minFittedScale)*(1+fitPrecision) {
+			scale = 0
+		}
+		if !isMetered[segment] || math.Abs(scale-logged) <= fitPrecision*logged || scale < logged && (!canLower || r.Draft.IsDead(segment)) {
+			continue
+		}
+		r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = scale })
+		if scale < logged {
+			r.FreedSources = append(r.FreedSources, r.Model.Feeders[live.feeder].Source)
+		}
+	}
+}
+
+// estimateLoads adds to scales the best estimate of the present load of live. Where no current shows the load, that is the
+// forecast without cold load, whose logged factor is only a bound. It is 0 while the feeder is being switched.
+func (r *Reviewer) estimateLoads(live liveFeeder, scales map[grid.SegmentIndex]float64) {
+	if !live.isRadial() || !r.isSteady(live) {
+		for _, segment := range live.Segments {
+			scales[segment] = 0
+		}
+		return
+	}
+	m := &r.measurements[live.feeder]
+	if m.fitted == nil {
+		meters, view := r.listMeters(live, live.settledAt)
+		for _, segment := range live.Segments {
+			if r.Draft.IsDead(segment) {
+				view.fitted[segment] = 0
+			} else if !slices.Contains(meters, live.Parents[0]) {
+				view.fitted[segment] = view.LoadScale(segment) / view.GetColdFactor(segment)
+			}
+		}
+		view.fitLoads(live.feeder, live.Component, meters)
+		m.fitted = view.fitted
+	}
+	maps.Copy(scales, m.fitted)
+}
+
+// Resume makes the measured factors of formats 1 and 2 absolute, and has every feeder reviewed.
+func (r *Reviewer) Resume() {
+	r.AreAllFeedersDue = true
+	peakScale := r.NewLoadView(r.Now).PeakScale
+	for i := range r.Model.Segments {
+		if segment := grid.SegmentIndex(i); r.Draft.Segment(segment).MeasuredFactor > 0 {
+			r.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+				record.MeasuredScale, record.MeasuredFactor = peakScale*record.MeasuredFactor, 0
+			})
+		}
+	}
+}

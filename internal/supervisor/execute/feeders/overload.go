@@ -1,0 +1,83 @@
+package feeders
+
+import (
+	"fmt"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/limits"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// reviewLoad measures a feeder, logs the limit that its present or forecast load breaks, and relieves it.
+func (r *Reviewer) reviewLoad(feeder grid.FeederIndex) {
+	switch live := r.findLiveFeeder(feeder); {
+	case len(live.Segments) == 0:
+		r.logOverload(feeder, nil, false)
+	case !live.isRadial():
+		r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
+	case !r.isSteady(live):
+		r.invalidateFeeder(feeder)
+	case r.measureLoad(live):
+		r.checkLimits(live)
+	}
+}
+
+func (r *Reviewer) checkLimits(live liveFeeder) {
+	feeder, view := live.feeder, r.newPresentView(r.Now)
+	predicted := r.Limits.Check(view.WorstCase, feeder, view.PeakScale)
+	if predicted == nil && !r.measurements[feeder].exceedsModel && len(r.Limits.ListViolations(view, feeder)) == 0 {
+		r.logOverload(feeder, nil, false)
+		return
+	}
+	r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
+	for _, other := range r.listSharingFeeders(feeder) {
+		r.estimateLoads(r.findLiveFeeder(other), view.fitted)
+	}
+	present := r.Limits.ListViolations(view, feeder)
+	if len(present) > 0 {
+		r.logOverload(feeder, &present[0], r.Contacts.IsSilent(live.Parents[0]))
+	} else {
+		r.logOverload(feeder, predicted, true)
+	}
+	// Restoration would undo the relief of a state that admission accepts.
+	if predicted != nil {
+		r.relieveFeeder(live, view, present)
+	}
+}
+
+// listSharingFeeders returns the feeders, feeder included, whose load counts toward one of its limits.
+func (r *Reviewer) listSharingFeeders(feeder grid.FeederIndex) []grid.FeederIndex {
+	if source := r.Model.Feeders[feeder].Source; r.Limits.HasSharedLimits(source) {
+		return r.Model.Sources[source].Feeders
+	}
+	return []grid.FeederIndex{feeder}
+}
+
+// logOverload records violation, which may be nil, as the overload of feeder. If that
+// begins or ends one, the feeders that may share the limit are checked too.
+func (r *Reviewer) logOverload(feeder grid.FeederIndex, violation *limits.Violation, isForecastOnly bool) {
+	var overload *statepb.Overload
+	if violation != nil {
+		overload = &statepb.Overload{Element: fmt.Sprint(violation.Kind, "/", violation.ID), Text: violation.String(), ForecastOnly: isForecastOnly, SinceWallMs: r.Draft.WallMS()}
+		if !isForecastOnly {
+			overload.Text = violation.FormatPresent()
+		}
+	}
+	previous := r.Draft.Feeder(feeder).Overload
+	if previous.GetElement() == overload.GetElement() && previous.GetForecastOnly() == overload.GetForecastOnly() {
+		if previous.GetText() == overload.GetText() {
+			return
+		}
+		overload.SinceWallMs = previous.SinceWallMs
+	} else {
+		for _, other := range r.listSharingFeeders(feeder) {
+			r.DueFeeders.Schedule(other, r.Now+term.StepInterval)
+		}
+		if overload != nil && !isForecastOnly {
+			r.Counters["overload_measured"]++
+			r.Logger.Warn("measured load breaks a limit", "feeder", r.Model.Feeders[feeder].ID, "limit", overload.Text)
+		}
+	}
+	r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.Overload = overload })
+}

@@ -1,0 +1,109 @@
+package limits
+
+import (
+	"slices"
+	"sort"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// Loadings and voltage drops are convex in the load, so the two ends of the forecast's range bound them. A limit
+// under the normal-state exception moves with the scale, and is tightest where the exception begins.
+
+const (
+	// sampleCount is the number of evenly spaced scales at which a state that needs the exception is checked.
+	sampleCount = 9
+	// maxLevelCount bounds the scales of one check. A state that needs more gets no exception.
+	maxLevelCount = 64
+)
+
+// loadLevel is one forecast scale.
+type loadLevel struct {
+	// scale is that of the normal state.
+	scale float64
+	// peakFraction multiplies the State's scales.
+	peakFraction float64
+	// lowestScale is that of a segment with neither cold load nor measured load.
+	lowestScale float64
+}
+
+// exception is an excess that the normal-state exception excuses at some scale.
+type exception struct {
+	element
+	normalSource grid.SourceIndex
+	violation    Violation
+}
+
+// assessScope checks the limits that feeder's load affects over the range of the forecast.
+func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) Assessment {
+	scales, peak := s.ForecastScales(), loadLevel{peakScale, 1, peakScale}
+	if len(scales) > 0 {
+		peak.lowestScale = scales[len(scales)-1]
+	}
+	c.exceptions = c.exceptions[:0]
+	result := c.assessLevel(s, in, feeder, peak, isCoarse)
+	if result.Violation.Kind != 0 || len(scales) < 2 || scales[0] >= peakScale || !c.flow.hasSupport && len(c.exceptions) == 0 {
+		return result
+	}
+	isWithinLimits := func(scale float64) bool {
+		lower := c.assessLevel(s, in, feeder, loadLevel{scale, scale / peakScale, scale}, isCoarse)
+		result.Violation, result.Margin, result.Work = lower.Violation, min(result.Margin, lower.Margin), result.Work+lower.Work
+		result.Demand.Cover(lower.Demand)
+		return lower.Violation.Kind == 0
+	}
+	if !isWithinLimits(scales[0]) || len(c.exceptions) == 0 {
+		return result
+	}
+	indexes := c.selectLevels(scales)
+	if len(indexes) > maxLevelCount {
+		result.Violation = c.exceptions[0].violation
+		return result
+	}
+	for _, index := range indexes[1 : len(indexes)-1] {
+		if !isWithinLimits(scales[index]) {
+			break
+		}
+	}
+	return result
+}
+
+// selectLevels returns ascending indexes of scales: the samples, and both neighbours of each point
+// at which one of c.exceptions begins or ends. It stops once it has more than maxLevelCount.
+func (c *Checker) selectLevels(scales []float64) []int {
+	samples := sampleScales(scales)
+	indexes := slices.Clone(samples)
+	for _, e := range c.exceptions {
+		isExcepted := func(index int) bool {
+			_, isBroken := c.getNormalExcesses(e.normalSource, scales[index]).exact[e.element]
+			return isBroken
+		}
+		for i, high := range samples[1:] {
+			low, isHighExcepted := samples[i], isExcepted(high)
+			if isExcepted(low) == isHighExcepted {
+				continue
+			}
+			first := low + sort.Search(high-low, func(offset int) bool { return isExcepted(low+offset) == isHighExcepted })
+			indexes = append(indexes, first-1, first)
+			slices.Sort(indexes)
+			if indexes = slices.Compact(indexes); len(indexes) > maxLevelCount {
+				return indexes
+			}
+		}
+	}
+	return indexes
+}
+
+// sampleScales returns ascending indexes of scales, which has at least two: all, or
+// those on both sides of sampleCount evenly spaced values, with the first and the last.
+func sampleScales(scales []float64) []int {
+	indexes, last := []int{0}, len(scales)-1
+	for i := 1; i < min(last, sampleCount-1); i++ {
+		index := i
+		if last >= sampleCount {
+			index, _ = slices.BinarySearch(scales, scales[0]+(scales[last]-scales[0])*float64(i)/(sampleCount-1))
+		}
+		indexes = append(indexes, max(0, index-1), index)
+	}
+	slices.Sort(indexes)
+	return slices.Compact(append(indexes, last))
+}

@@ -1,0 +1,18 @@
+package migrate_test
+
+import (
+	"testing"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+func TestHigherNominalLoadKeepsTheMeasuredPower(t *testing.T) {
+	setLoad := func(kw float64) func(*grid.Network) { return func(n *grid.Network) { n.Buses[busC1].KW = kw } }
+	current, _ := convert(t, buildState(t, &statepb.Entry{}), setLoad(100))
+	current.Apply(0, &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentC, MeasuredScale: 3}}})
+	for kw, expected := range map[float64]float64{200: 1.5, 50: 3} {
+		next, _ := convert(t, current, setLoad(kw))
+		expectEqual(t, "measured_scale", next.Segment(getSegment(next, "c1")).MeasuredScale, expected)
+	}
+}
