@@ -56,7 +56,7 @@ func (s *Supervisor) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.Ge
 	}
 	advisor, feeders := s.newAdvisor(now, committed), []grid.FeederIndex{index}
 	if s.Leader != nil {
-		advisor.CheckClose = s.Leader.CheckManualClose
+		advisor.Admission = s.Leader.Handler
 	}
 	for _, segment := range segments {
 		supplier := s.findSupplier(segment)

@@ -17,7 +17,7 @@ func (s *Supervisor) newAdvisor(now time.Duration, current *state.State) *advice
 // newLeaderAdvisor returns the Advisor of the leader's whole log.
 func (s *Supervisor) newLeaderAdvisor(now time.Duration) *advice.Advisor {
 	advisor := s.newAdvisor(now, s.Leader.Draft())
-	advisor.CheckClose = s.Leader.CheckManualClose
+	advisor.Admission = s.Leader.Handler
 	return advisor
 }
 

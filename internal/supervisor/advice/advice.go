@@ -31,14 +31,15 @@ type Advisor struct {
 	model    *grid.Model
 	walker   *topology.Walker
 	isSilent func(grid.SwitchIndex) bool
-	// CheckClose is the admission check for a close by hand. It is nil except at the leader.
-	CheckClose func(grid.SwitchIndex) error
+	// Admission is nil except at the leader.
+	Admission Admission
 
 	// These caches keep the cost of explaining every dead segment linear.
 	restoringPlans map[grid.SegmentIndex]*statepb.Plan
 	faults         map[grid.SegmentIndex][]grid.SegmentIndex
 	joinReasons    map[grid.SegmentIndex]*Reason
 	regionReasons  map[grid.SegmentIndex]*Reason
+	closeConflicts map[grid.SourceIndex]map[grid.SwitchIndex]error
 	segmentTags    map[grid.SegmentIndex][]*statepb.Tag
 	switchTags     map[grid.SwitchIndex][]*statepb.Tag
 }
@@ -48,6 +49,7 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 	return &Advisor{
 		current: current, model: current.Model, walker: walker, isSilent: isSilent, faults: map[grid.SegmentIndex][]grid.SegmentIndex{},
 		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{}, regionReasons: map[grid.SegmentIndex]*Reason{},
+		closeConflicts: map[grid.SourceIndex]map[grid.SwitchIndex]error{},
 	}
 }
 

@@ -72,6 +72,9 @@ func (a *Advisor) ListUnobservedTagged() (dangers []Danger) {
 func (a *Advisor) adviseOpen(switches []grid.SwitchIndex) *fenmarkv1.NextAction {
 	for _, sw := range switches {
 		if a.findCommandObstacle(sw, false) == nil && !a.current.Switch(sw).Stuck {
+			if planned := a.explainPlannedOpen(sw); planned != nil {
+				return planned.NextAction
+			}
 			return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_OPEN_SWITCH, sw, "Open %s.")
 		}
 	}

@@ -102,16 +102,26 @@ func (a *Advisor) ExplainIsolation(fault []grid.SegmentIndex) *Reason {
 	return nil
 }
 
+// explainPlannedOpen names the unfinished plan that opens sw, or returns nil.
+func (a *Advisor) explainPlannedOpen(sw grid.SwitchIndex) *Reason {
+	switch opening, step := a.current.FindStep(sw); {
+	case step == nil || step.Close:
+		return nil
+	case opening.GetState() == statepb.PlanState_PLAN_STATE_PROPOSED:
+		return &Reason{Cause: CauseApproval, Detail: fmt.Sprintf("plan %d opens it once approved", opening.Id), NextAction: AdviseApproval(opening)}
+	default:
+		return &Reason{Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is opening it", opening.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring])}
+	}
+}
+
 func (a *Advisor) explainClosedSwitch(sw grid.SwitchIndex, faulted grid.SegmentIndex) *Reason {
 	if obstacle := a.findPlanObstacle(sw, false); obstacle != nil {
 		return obstacle
 	}
-	switch opening, _ := a.current.FindStep(sw); {
-	case opening.GetState() == statepb.PlanState_PLAN_STATE_PROPOSED:
-		return &Reason{Cause: CauseApproval, Detail: fmt.Sprintf("plan %d opens it once approved", opening.Id), NextAction: AdviseApproval(opening)}
-	case opening != nil:
-		return &Reason{Cause: CauseRestoring, Detail: fmt.Sprintf("plan %d is opening it", opening.Id), NextAction: Advise("%s", leaderAdvice[CauseRestoring])}
-	case a.current.SegmentMode(faulted) > state.Advisory:
+	if planned := a.explainPlannedOpen(sw); planned != nil {
+		return planned
+	}
+	if a.current.SegmentMode(faulted) > state.Advisory {
 		return a.explainMode(faulted)
 	}
 	return &Reason{Detail: "no plan opens it", NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_OPEN_SWITCH, sw, "Open %s before a crew starts work.")}

@@ -34,37 +34,48 @@ func (a *Advisor) listRequiredOpens(start grid.SegmentIndex) (opens []grid.Switc
 	return opens, barriers
 }
 
-// adviseManualClose returns the next step toward closing sw by hand onto the dead segment start. That is the close itself only
-// if it passes the admission check. needsAdmission means that the log allows it, and that this Advisor cannot run that check.
-func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex) (action *fenmarkv1.NextAction, needsAdmission bool) {
+// adviseBeforeManualClose returns what the log requires before sw may be closed by hand onto the dead segment start, or nil.
+func (a *Advisor) adviseBeforeManualClose(sw grid.SwitchIndex, start grid.SegmentIndex) *fenmarkv1.NextAction {
 	id := a.model.Switches[sw].ID
 	switch opens, barriers := a.listRequiredOpens(start); {
 	case a.current.Policy().EntriesLost:
-		return AdviseResumption(), false
+		return AdviseResumption()
 	case a.holdsFault(start):
-		return a.AdviseRepair(a.FindFault(start)...), false
+		return a.AdviseRepair(a.FindFault(start)...)
 	case a.forbidsSupply(start):
-		return a.findOwnObstacle(start).NextAction, false
+		return a.findOwnObstacle(start).NextAction
 	case a.current.Switch(sw).Held:
-		return a.AdviseOnHeldSwitch(sw), false
+		return a.AdviseOnHeldSwitch(sw)
 	case len(opens) > 0:
 		var openIDs, barrierNames []string
 		for i, open := range opens {
 			openIDs, barrierNames = append(openIDs, a.model.Switches[open].ID), append(barrierNames, a.nameBarrier(barriers[i]))
 		}
-		action = a.adviseOpen(opens)
+		action := a.adviseOpen(opens)
 		action.Text = fmt.Sprintf("Do NOT close %s yet: it would energize %s. First %s must be open. %s", id, wording.JoinNames(barrierNames), wording.JoinNames(openIDs), action.Text)
-		return action, false
-	case a.CheckClose == nil:
-		return Advise("Do not close %s by hand until the leader has checked that close: see `fenmark outages`.", id), true
+		return action
 	}
-	if err := a.CheckClose(sw); err != nil {
-		return Advise("Do NOT close %s by hand: %v. Repair the fault, or use another supply.", id, err), false
-	}
-	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_CLOSED, sw, "Closing %s passes the check for faults, tags, holds and limits. If everyone is clear, have a crew close it by hand, then record that."), false
+	return nil
 }
 
-// PredictMark returns the effects of recording that a crew has moved sw, which has no controller.
+// adviseManualClose returns the next step toward closing sw by hand onto the dead segment start. That is the close itself only
+// if it passes the admission check. needsAdmission means that the log allows it, and that this Advisor cannot run that check.
+func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex) (action *fenmarkv1.NextAction, needsAdmission bool) {
+	id := a.model.Switches[sw].ID
+	if action := a.adviseBeforeManualClose(sw, start); action != nil {
+		return action, false
+	}
+	if a.Admission == nil {
+		return Advise("Do not close %s by hand until the leader has checked that close: see `fenmark outages`.", id), true
+	}
+	if err := a.admitManualClose(sw, start); err != nil {
+		return Advise("Do NOT close %s by hand: %v. Repair the fault, or use another supply.", id, err), false
+	}
+	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_CLOSED, sw, "Closing %s passes the check for faults, tags, holds and limits, which reserves nothing. "+
+		"Check again when the crew is at the switch. If it still passes and everyone is clear, have them close it by hand, then record that."), false
+}
+
+// PredictMark returns the effects of recording that a crew has moved sw, which has no controller. The state may already show what the move did.
 func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 	id := a.model.Switches[sw].ID
 	switch {
@@ -74,21 +85,33 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 		return a.PredictMove(sw, false)
 	}
 	sides := a.model.Switches[sw].Segments
-	segments, effects := a.findUnsuppliedSide(sw), buildNote("Closing %s joins dead segments, and energizes none.", id)
+	segments := a.findUnsuppliedSide(sw)
+	var names []string
+	for _, segment := range segments {
+		if a.forbidsSupply(segment) {
+			names = append(names, a.nameBarrier(segment))
+		}
+	}
+	var effects Effects
 	switch {
 	case len(segments) == 0:
 		effects = buildWarning("Closing %s joins two supplies, or makes a loop.", id)
-	case !slices.Contains(segments, sides[grid.From]) || !slices.Contains(segments, sides[grid.To]):
-		effects = a.PredictMove(sw, true)
-		var names []string
-		for _, segment := range segments {
-			if a.forbidsSupply(segment) {
-				names = append(names, a.nameBarrier(segment))
-			}
-		}
+	case slices.Contains(segments, sides[grid.From]) && slices.Contains(segments, sides[grid.To]):
+		effects = buildNote("By the recorded positions, neither side of %s has a supply now.", id)
 		if len(names) > 0 {
-			effects = append(effects, buildWarning("DANGER: that includes %s.", wording.JoinNames(names))...)
-		} else if err := a.CheckClose(sw); err != nil {
+			effects = append(effects, buildWarning("DANGER: any supply that either side had since the close, or gets later, reaches %s.", wording.JoinNames(names))...)
+		}
+	case len(names) > 0:
+		effects = append(a.PredictMove(sw, true), buildWarning("DANGER: that includes %s.", wording.JoinNames(names))...)
+	default:
+		effects = a.PredictMove(sw, true)
+		var err error
+		if slices.ContainsFunc(sides[:], a.current.IsDead) {
+			err = a.Admission.CheckManualClose(sw, nil)
+		} else {
+			err = a.Admission.CheckCompletedClose(sw)
+		}
+		if err != nil {
 			effects = append(effects, buildWarning("A command to close it would be refused: %v.", err)...)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/wording"
@@ -79,13 +80,24 @@ func (a *Advisor) findDeadSide(sw grid.SwitchIndex) grid.SegmentIndex {
 	return sides[slices.IndexFunc(sides[:], a.current.IsDead)]
 }
 
+// selectSupply prefers a switch with a controller, which can usually be freed from the control room, and then one that a crew may close.
+func (a *Advisor) selectSupply(blocked []grid.SwitchIndex) grid.SwitchIndex {
+	index := slices.IndexFunc(blocked, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote })
+	if index < 0 && len(blocked) > 1 {
+		index = slices.IndexFunc(blocked, func(sw grid.SwitchIndex) bool {
+			action, needsAdmission := a.adviseManualClose(sw, a.findDeadSide(sw))
+			return a.isClosedByHand(sw) && (needsAdmission || action.Kind == fenmarkv1.NextAction_KIND_MARK_CLOSED)
+		})
+	}
+	return blocked[max(0, index)]
+}
+
 func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true}
 	switch {
 	case boundary.hasSupply:
 	case len(boundary.blockedSupplies) > 0:
-		// A switch with a controller can usually be freed from the control room.
-		sw := boundary.blockedSupplies[max(0, slices.IndexFunc(boundary.blockedSupplies, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote }))]
+		sw := a.selectSupply(boundary.blockedSupplies)
 		obstacle := a.findCloseObstacle(sw)
 		reason.Cause, reason.NextAction = cmp.Or(obstacle.Cause, plan.CauseNoPath), obstacle.NextAction
 		if a.isClosedByHand(sw) {

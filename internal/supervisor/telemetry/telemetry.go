@@ -239,9 +239,9 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 	link.Status, link.Flags, link.NeedsFull, link.ReceivedAt = report.Status, report.Flags, false, now
 }
 
-// HasLineTest reports that the model gives sw a line test, and that the switch does not deny it.
+// HasLineTest reports that the model gives sw a line test, and that the switch does not deny it. A move by hand tests nothing.
 func (t *Table) HasLineTest(sw grid.SwitchIndex) bool {
-	return t.model.Switches[sw].LineTest && !t.HasLineTestMismatch(sw)
+	return t.model.Switches[sw].Remote && t.model.Switches[sw].LineTest && !t.HasLineTestMismatch(sw)
 }
 
 // HasLineTestMismatch reports that sw and the model disagree about its line test.

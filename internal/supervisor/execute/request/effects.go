@@ -2,7 +2,6 @@ package request
 
 import (
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -13,7 +12,12 @@ func (h *Handler) ListHeldByAbort(active *statepb.Plan) []grid.SegmentIndex {
 	return h.listWaitingSegments(active)
 }
 
-// CheckManualClose returns why an operator's close of sw would not be admitted if sw had a controller, or nil.
-func (h *Handler) CheckManualClose(sw grid.SwitchIndex) error {
-	return h.releaser.CheckClose(sw, release.ByOperator)
+// CheckManualClose implements advice.Admission.
+func (h *Handler) CheckManualClose(sw grid.SwitchIndex, assumedClosed []grid.SwitchIndex) error {
+	return h.releaser.CheckManualClose(sw, assumedClosed)
+}
+
+// CheckCompletedClose implements advice.Admission.
+func (h *Handler) CheckCompletedClose(sw grid.SwitchIndex) error {
+	return h.releaser.CheckCompletedClose(sw)
 }

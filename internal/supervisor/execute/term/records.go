@@ -94,7 +94,7 @@ func (t *Term) MayLackLineTest(sw grid.SwitchIndex) bool {
 
 // MayTestLine reports that sw says it has a line test or, before it is heard, that the model does.
 func (t *Term) MayTestLine(sw grid.SwitchIndex) bool {
-	return t.Model.Switches[sw].LineTest != t.Links.HasLineTestMismatch(sw)
+	return t.Model.Switches[sw].Remote && t.Model.Switches[sw].LineTest != t.Links.HasLineTestMismatch(sw)
 }
 
 // IsLogged reports that the draft holds exactly the events up to the newest status of sw.

@@ -1,0 +1,107 @@
+package execute_test
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// getNextAction asks about the one dead segment of bus, as the console does.
+func (f *fixture) getNextAction(bus string) *fenmarkv1.NextAction {
+	f.t.Helper()
+	f.sendWrite(&fenmarkv1.ListOutagesRequest{Buses: []string{bus}}, "")
+	return f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments[0].NextAction
+}
+
+func (f *fixture) expectMatch(text, pattern string) {
+	f.t.Helper()
+	if !regexp.MustCompile(pattern).MatchString(text) {
+		f.t.Errorf("the text is %q, expected a match of %s", text, pattern)
+	}
+}
+
+// expectEffects matches pattern against the effects of a write, each as "(IS_WARNING) TEXT".
+func (f *fixture) expectEffects(request proto.Message, pattern string) {
+	f.t.Helper()
+	f.sendWrite(request, "")
+	var texts []string
+	for _, effect := range f.response.Message.(*fenmarkv1.WriteResponse).Effects {
+		texts = append(texts, fmt.Sprintf("(%v) %s", effect.Warning, effect.Text))
+	}
+	f.expectMatch(strings.Join(texts, " "), pattern)
+}
+
+func newClosedMark(id string) *fenmarkv1.MarkSwitchRequest {
+	return &fenmarkv1.MarkSwitchRequest{Switch: id, Mark: fenmarkv1.MarkSwitchRequest_MARK_CLOSED}
+}
+
+func TestAdvisedCloseByHandReliesOnNoLineTest(t *testing.T) {
+	f := startFixture(t, removeController("ab"), removeController("ac"), changeSwitch("a34", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
+	f.cutRadio("a34")
+	f.advanceTime(500 * time.Millisecond)
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a4"})
+	f.advanceTime(300 * time.Millisecond)
+	f.playFault("a2")
+	f.expectMatch(f.getNextAction("a4").Text, "^Do NOT close ab by hand: segment a.: .* cannot rule out a fault")
+}
+
+// startWithSharedBackup faults a3 and c1. The manual ties ab and cb then lead from a4 and c2 to source b, which has headroom for pickupCount of them.
+func startWithSharedBackup(t *testing.T, pickupCount float64) *fixture {
+	f := startFixture(t, removeController("ab"), func(network *grid.Network) {
+		network.Sources[1].RatingKVA = 1200 + 2000*pickupCount - 300
+		network.Buses = append(network.Buses, grid.BusRecord{ID: "c2", KW: 1000})
+		network.Switches = append(slices.DeleteFunc(network.Switches, func(record grid.SwitchRecord) bool { return record.ID == "ac" }),
+			grid.SwitchRecord{ID: "c12", From: "c1", To: "c2"}, grid.SwitchRecord{ID: "cb", From: "c2", To: "b1", NormallyOpen: true, Remote: new(false)})
+	})
+	f.playFault("c1")
+	f.playFault("a3")
+	return f
+}
+
+func TestAdvisedClosesByHandShareNoHeadroom(t *testing.T) {
+	f := startWithSharedBackup(t, 1)
+	f.expectMatch(f.getNextAction("a4").Text, "^Do NOT close ab by hand: with cb closed by hand too, source b")
+	f.expectMatch(f.getNextAction("c2").Text, "^Closing cb passes")
+	f.moveByHand("cb", "closed")
+	f.expectMatch(f.getNextAction("a4").Text, "^Do NOT close ab by hand")
+
+	f = startWithSharedBackup(t, 2)
+	f.expectMatch(f.getNextAction("a4").Text, "^Closing ab passes")
+	f.expectMatch(f.getNextAction("c2").Text, "^Closing cb passes")
+}
+
+func TestAdviceFindsTheManualTieThatPasses(t *testing.T) {
+	f := startFixture(t, removeController("ab"), removeController("ac"), func(network *grid.Network) { network.Sources[1].RatingKVA = 1500 })
+	f.playFault("a3")
+	f.expectMatch(f.getNextAction("a4").Text, "^Closing ac passes")
+}
+
+func TestAdvisedOpenIsTheApprovalOfThePlanThatHoldsIt(t *testing.T) {
+	f := startFixture(t, removeController("ab"), removeController("ac"))
+	f.sendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_ADVISORY}, "")
+	f.advanceTime(settleTime)
+	f.playFault("a1")
+	expectEqual(t, "the kind of the next action", f.getNextAction("a4").Kind, fenmarkv1.NextAction_KIND_APPROVE_PLAN)
+}
+
+func TestMarkAfterACloseByHandHasItsTrueEffects(t *testing.T) {
+	f := startWithSharedBackup(t, 1)
+	f.moveByHand("cb", "closed")
+	f.expectEffects(newClosedMark("cb"), `^\(false\) Closing cb energizes [^.]*\(c2\)\.$`)
+	f.moveByHand("ab", "closed")
+	f.expectEffects(newClosedMark("ab"), `\(true\) .*source b`)
+
+	f = startFixture(t, removeController("ab"))
+	f.playFault("a4")
+	f.moveByHand("ab", "closed")
+	f.expectEffects(newClosedMark("ab"), `\(true\) DANGER: .*the fault in a4`)
+}
