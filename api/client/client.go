@@ -32,6 +32,8 @@ const (
 	// and doubles, up to maxAttemptTimeout, each time that one replica exceeds it in one call.
 	attemptTimeout    = 2 * time.Second
 	maxAttemptTimeout = 16 * time.Second
+	// modelAttemptTimeout replaces both for the ModelService, whose requests take long to send and to check.
+	modelAttemptTimeout = time.Hour
 	// retryDelay separates rounds in which every replica was tried.
 	retryDelay = 50 * time.Millisecond
 )
@@ -43,6 +45,7 @@ type Client struct {
 	fenmarkv1connect.SupervisorServiceClient
 	// A stream of the ConsoleService goes to the replica that answered last, and is not retried.
 	fenmarkv1connect.ConsoleServiceClient
+	fenmarkv1connect.ModelServiceClient
 
 	replicas []*Replica
 	// preferred is the index of the replica that answered last.
@@ -79,6 +82,8 @@ func New(profile *Profile) (*Client, error) {
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)))
 	c.ConsoleServiceClient = fenmarkv1connect.NewConsoleServiceClient(c, c.replicas[0].URL(),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)))
+	c.ModelServiceClient = fenmarkv1connect.NewModelServiceClient(c, c.replicas[0].URL(),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(c.addRetries)), connect.WithSendGzip())
 	return c, nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 )
 
 // attemptKey is the context key of an *attempt.
@@ -89,6 +90,9 @@ func (c *call) sendAttempt(ctx context.Context, target int) (connect.AnyResponse
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := cmp.Or(c.timeouts[target], attemptTimeout)
+	if strings.HasPrefix(c.request.Spec().Procedure, "/"+fenmarkv1connect.ModelServiceName) {
+		timeout = modelAttemptTimeout
+	}
 	current := &attempt{target: target, timeout: timeout, watchdog: time.AfterFunc(timeout, cancel)}
 	response, err := c.send(context.WithValue(ctx, attemptKey{}, current), c.request)
 	if hasExpired := !current.watchdog.Stop(); hasExpired && err != nil && !connect.IsWireError(err) {

@@ -2,22 +2,16 @@ package cli
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"time"
 
-	"connectrpc.com/connect"
-
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 )
-
-const modelRetryDelay = 100 * time.Millisecond
 
 type modelCommand struct {
 	Export exportModelCommand `cmd:"" help:"Write the network that is in force."`
@@ -37,31 +31,18 @@ func (f *modelFlags) useModelSession(ctx context.Context, console *Console, use 
 	return f.useSession(console, func(session *adminSession) error { return classifyAPIError(use(ctx, session)) })
 }
 
-// callModelService retries at whichever replica leads. Each attempt may take
-// longer than the client allows its own calls.
-func (s *adminSession) callModelService(ctx context.Context, call func(fenmarkv1connect.ModelServiceClient) error) error {
-	for {
-		// A linearizable read finds the leader.
-		if _, err := s.api.ListTags(ctx, &fenmarkv1.ListTagsRequest{}); err != nil {
-			return err
-		}
-		leader := s.api.Replica(s.api.LastReplica())
-		err := call(fenmarkv1connect.NewModelServiceClient(leader, leader.URL(), connect.WithSendGzip()))
-		if code := connect.CodeOf(err); err == nil || ctx.Err() != nil ||
-			connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
-			return err
-		}
-		time.Sleep(modelRetryDelay)
-	}
+// selectLeader directs the next call to the leader, with a linearizable read. A follower may lack the last change, and would refuse one only after its upload.
+func (s *adminSession) selectLeader(ctx context.Context) error {
+	_, err := s.api.ListTags(ctx, &fenmarkv1.ListTagsRequest{})
+	return err
 }
 
 // fetchModel returns the model in force, and stores it in the cluster directory.
 func (s *adminSession) fetchModel(ctx context.Context) (*grid.Model, error) {
-	var response *fenmarkv1.GetModelResponse
-	err := s.callModelService(ctx, func(service fenmarkv1connect.ModelServiceClient) (err error) {
-		response, err = service.GetModel(ctx, &fenmarkv1.GetModelRequest{})
-		return err
-	})
+	if err := s.selectLeader(ctx); err != nil {
+		return nil, err
+	}
+	response, err := s.api.GetModel(ctx, &fenmarkv1.GetModelRequest{})
 	if err != nil {
 		return nil, err
 	}
@@ -110,11 +91,10 @@ func (f *modelChangeFlags) sendChange(ctx context.Context, session *adminSession
 		return nil, err
 	}
 	request.Network, request.Gateways, request.FirstFreeAddress = next.Network().Marshal(), f.Substation, uint32(stored.GetAddressCount())
-	err = session.callModelService(ctx, func(service fenmarkv1connect.ModelServiceClient) (err error) {
-		response, err = service.ChangeModel(ctx, request)
-		return err
-	})
-	if err != nil {
+	if err := session.selectLeader(ctx); err != nil {
+		return nil, err
+	}
+	if response, err = session.api.ChangeModel(ctx, request); err != nil {
 		return nil, err
 	}
 	return response, (&remoteFlags{JSON: f.JSON}).printResponse(session.console, response, func(table io.Writer) { printModelChange(table, response) })
@@ -162,7 +142,7 @@ type applyModelCommand struct {
 func (c *applyModelCommand) Run(ctx context.Context, console *Console) error {
 	return c.useModelSession(ctx, console, func(ctx context.Context, session *adminSession) error {
 		_, err := c.sendChange(ctx, session, &fenmarkv1.ChangeModelRequest{
-			Options: &fenmarkv1.WriteOptions{Reason: c.Reason, IdempotencyKey: rand.Text()}, ExpectedDigest: c.Expect,
+			Options: &fenmarkv1.WriteOptions{Reason: c.Reason}, ExpectedDigest: c.Expect,
 		})
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package console_test
 import (
 	"bytes"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -175,11 +176,9 @@ func (p delayingProxy) copyRequests(front, back net.Conn) {
 	}
 }
 
-func TestRefusedCloseDoesNotRunWhenItsFirstAttemptArrives(t *testing.T) {
-	u := startLine(t, "")
-	u.runCommand("switches", "open", "sa3")
-	u.waitForOutput(`a3 .* held`, "outages")
-	tag := u.placeTag("a3", "crew 7")
+// sendDelayedWrite delays the first attempt of send, requires a refusal of the retry, releases tag, and then delivers that first attempt.
+func (u *utility) sendDelayedWrite(tag string, send func(*client.Client) error) {
+	t := u.T
 	profile, err := client.LoadProfile(u.profile)
 	check(t, err)
 	proxy := delayingProxy{new(atomic.Bool), make(chan struct{}), make(chan struct{})}
@@ -197,7 +196,7 @@ func TestRefusedCloseDoesNotRunWhenItsFirstAttemptArrives(t *testing.T) {
 	check(t, err)
 
 	proxy.isDelaying.Store(true)
-	_, err = delayed.OperateSwitch(t.Context(), &fenmarkv1.OperateSwitchRequest{Switch: "sa3", Position: fenmarkv1.Position_POSITION_CLOSED})
+	err = send(delayed)
 	if client.GetRefusal(err).GetCode() != fenmarkv1.Refusal_CODE_UNSAFE {
 		t.Fatalf("the error is %v, expected a refusal as unsafe", err)
 	}
@@ -209,5 +208,32 @@ func TestRefusedCloseDoesNotRunWhenItsFirstAttemptArrives(t *testing.T) {
 		t.Fatal("the proxy has delayed no request")
 	}
 	time.Sleep(time.Second)
+}
+
+func TestRefusedModelChangeDoesNotCommitWhenItsFirstAttemptArrives(t *testing.T) {
+	u := startLine(t, "")
+	tag := u.waitForOutput(`tag (\d+)`, "tags", "place", "--switch", "tab")[1]
+	exported, err := u.client.GetModel(t.Context(), &fenmarkv1.GetModelRequest{})
+	check(t, err)
+	model, err := grid.Parse("line", exported.Network)
+	check(t, err)
+	network := model.Network()
+	network.Switches = slices.DeleteFunc(network.Switches, func(record grid.SwitchRecord) bool { return record.ID == "tab" })
+	u.sendDelayedWrite(tag, func(delayed *client.Client) error {
+		_, err := delayed.ChangeModel(t.Context(), &fenmarkv1.ChangeModelRequest{Network: network.Marshal()})
+		return err
+	})
+	expectMatch(t, u.runCommand("switches"), `(?m)^tab `)
+}
+
+func TestRefusedCloseDoesNotRunWhenItsFirstAttemptArrives(t *testing.T) {
+	u := startLine(t, "")
+	u.runCommand("switches", "open", "sa3")
+	u.waitForOutput(`a3 .* held`, "outages")
+	tag := u.placeTag("a3", "crew 7")
+	u.sendDelayedWrite(tag, func(delayed *client.Client) error {
+		_, err := delayed.OperateSwitch(t.Context(), &fenmarkv1.OperateSwitchRequest{Switch: "sa3", Position: fenmarkv1.Position_POSITION_CLOSED})
+		return err
+	})
 	expectMatch(t, u.runCommand("plans"), `^PLAN[^\n]*\n[^\n]*sa3 open[^\n]*\n$`)
 }
