@@ -30,3 +30,13 @@ func (r *Replica) discardMisdatedState() {
 	r.supervisor.Links = telemetry.NewTable(r.Model(), max(1, r.random.Uint32()))
 	r.relay = newRelay(r)
 }
+
+// checkClock tells the supervisor from when on the peers, the cabinets and the wall clock all show that the local clock has run.
+func (r *Replica) checkClock() {
+	links := r.supervisor.Links
+	if links.DetectSuspend(r.now) {
+		r.supervisor.Counters["suspend_shown_by_field"]++
+	}
+	links.Clocks.CheckedSince, links.Clocks.AllCheckedSince = r.status.ClockCheckedSince, max(links.Clocks.AllCheckedSince, r.status.ClockGapAt)
+	r.supervisor.ClockCheckedSince = max(r.status.ClockCheckedSince, r.requests.stalls.wallJumpedAt)
+}

@@ -16,6 +16,8 @@ import (
 const (
 	// relayInterval batches heartbeats. Events and replies are relayed at once.
 	relayInterval = 200 * time.Millisecond
+	// firstEchoDelay puts the first echo, which is rounded down, after the reading from which the peer's clock counts as checked.
+	firstEchoDelay = 5 * time.Millisecond
 	// A batch is sent early once it has relayBatchBytes, and a control message once it has maxIncompleteCount addresses.
 	relayBatchBytes    = 32 << 10
 	maxIncompleteCount = 1024
@@ -147,11 +149,13 @@ func (r *relay) handleMessage(from int, data []byte) {
 	}
 	stamp, echo := fieldlink.FromMilliseconds(message.StampMs), fieldlink.FromMilliseconds(message.EchoMs)
 	if message.Clock != r.peers[from].clock {
-		r.flushAt = r.now // The restarted replica can prove nothing until it has an echo.
+		r.flushAt = min(r.flushAt, r.now+firstEchoDelay) // The restarted replica can prove nothing until it has an echo.
 	}
 	r.peers[from] = peerClock{message.Clock, stamp, r.now}
 	if clocks := &r.supervisor.Links.Clocks; message.EchoClock == clocks.Local && echo <= r.now {
-		clocks.Relate(message.Clock, stamp, echo)
+		// A peer that has just resumed may not have corrected its clock yet.
+		reading, checkedSince := r.node.GetPeerClock(from, echo)
+		clocks.Relate(message.Clock, max(stamp, reading), echo, checkedSince)
 	}
 	var statuses fieldlink.ReportBatch
 	for _, address := range message.Incomplete {

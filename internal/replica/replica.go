@@ -210,7 +210,8 @@ func (r *Replica) flushNode() error {
 		r.output.Messages = append(r.output.Messages, message)
 	}
 	r.status = r.node.Status()
-	r.supervisor.ClockCheckedSince, r.supervisor.SecuredVersion = r.status.ClockCheckedSince, r.status.SecuredIndex
+	r.supervisor.SecuredVersion = r.status.SecuredIndex
+	r.checkClock()
 	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {
 		r.stepDown()
 	}

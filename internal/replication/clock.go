@@ -93,3 +93,9 @@ func (n *Node) advanceClock(lag time.Duration) {
 	}
 	n.config.AdvanceClock(lag)
 }
+
+// GetPeerClock returns what the clock of replica has shown at least at the local time at, unless it has stood still since it showed checkedSince.
+func (n *Node) GetPeerClock(replica int, at time.Duration) (reading, checkedSince time.Duration) {
+	bound := n.peers[replica].clock
+	return bound.getReading(at), cmp.Or(bound.since, never)
+}

@@ -115,6 +115,8 @@ type Status struct {
 	ProvedAt time.Duration
 	// Any stop of the local clock between ClockCheckedSince and ProvedAt has been corrected. Earlier times may be older than they seem.
 	ClockCheckedSince time.Duration
+	// ClockGapAt is the local time before which the replicas that checked each other's clocks may have been suspended together, or 0.
+	ClockGapAt time.Duration
 	// UnprovedElection means that this leader's election needed a replica that may
 	// have lost data without knowing it. It is valid while Leading.
 	UnprovedElection bool

@@ -103,7 +103,8 @@ func (s *Supervisor) findSupplier(segment grid.SegmentIndex) grid.FeederIndex {
 }
 
 func (s *Supervisor) isProved(now time.Duration, sw grid.SwitchIndex) bool {
-	return s.isFresh(now, s.Links.Link(sw).SampledAfter)
+	link := s.Links.Link(sw)
+	return s.isFresh(now, link.SampledAfter, link.DatedFrom)
 }
 
 func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor, index grid.SegmentIndex) *fenmarkv1.SegmentDetail {

@@ -35,8 +35,8 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 		Id: device.ID, LastKnownPosition: toPosition(record.Closed), NormalPosition: toPosition(!device.NormallyOpen),
 		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
-	sampledAfter := s.dateLoggedPosition(now, record, link)
-	if s.isFresh(now, sampledAfter) || planted.IsActive(planted.StaleRead) {
+	sampledAfter, datedFrom := s.dateLoggedPosition(now, record, link)
+	if s.isFresh(now, sampledAfter, datedFrom) || planted.IsActive(planted.StaleRead) {
 		described.Position = described.LastKnownPosition
 	}
 	if record.Pending != nil {
@@ -46,26 +46,26 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 }
 
 // isFresh reports that what a switch sensed after the local time sampledAfter was true within the last 5 s.
-func (s *Supervisor) isFresh(now, sampledAfter time.Duration) bool {
-	return now-sampledAfter < maxPositionAge-s.config.Settings.SenseTime && sampledAfter >= s.ClockCheckedSince
+func (s *Supervisor) isFresh(now, sampledAfter, datedFrom time.Duration) bool {
+	return now-sampledAfter < maxPositionAge-s.config.Settings.SenseTime && sampledAfter >= s.ClockCheckedSince && s.Links.Clocks.IsChecked(datedFrom)
 }
 
-// dateLoggedPosition returns a time after which the switch sensed the position in record, or state.Never.
-func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switch, link *telemetry.Link) time.Duration {
+// dateLoggedPosition returns a time after which the switch sensed the position in record, or state.Never, and its Link.DatedFrom.
+func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switch, link *telemetry.Link) (sampledAfter, datedFrom time.Duration) {
 	switch status, before := &link.Status, link.BeforeMove; {
 	case status.Closed != record.Closed:
 		// The log lacks only the last move, as while a slow disk saves it.
 		if before.MovedSequence <= record.Sequence && record.Sequence < link.MovedSequence && before.Epoch <= s.Committed.Version {
-			return before.SampledAfter
+			return before.SampledAfter, before.DatedFrom
 		}
 	case link.MovedSequence > record.Sequence && now-link.MovedAt <= maxPositionAge:
 		// A switch that has moved and moved back agrees with a lagging log by chance, under a version that predates both moves.
 	case status.Epoch > s.Committed.Version || status.Epoch == record.Pending.GetEpoch() && status.Result == fieldlink.ResultDone:
 		// If this replica has missed the first move, the command of the second shows it.
 	default:
-		return link.SampledAfter
+		return link.SampledAfter, link.DatedFrom
 	}
-	return state.Never
+	return state.Never, state.Never
 }
 
 // GetSwitchStates answers a switch-state query. appliedTerm is the term of the last committed entry. A group

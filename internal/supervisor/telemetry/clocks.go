@@ -1,9 +1,11 @@
 package telemetry
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // maxRemoteClocks bounds how many boots of other replicas are remembered.
@@ -16,9 +18,10 @@ func Shorten(elapsed time.Duration) time.Duration { return elapsed - fieldlink.G
 func Lengthen(elapsed time.Duration) time.Duration { return elapsed + fieldlink.GetMaxDrift(elapsed) }
 
 // anchor states that the local clock read at least local when a remote clock read remote.
+// Before it read checkedSince, that clock may have stood still unnoticed.
 type anchor struct {
-	clock         uint32
-	remote, local time.Duration
+	clock                       uint32
+	remote, local, checkedSince time.Duration
 }
 
 func (a anchor) translate(remote time.Duration) time.Duration {
@@ -30,16 +33,19 @@ func (a anchor) translate(remote time.Duration) time.Duration {
 // fresh at the new leader, with no further round trip to the controller.
 type Clocks struct {
 	// Local identifies this replica's clock.
-	Local   uint32
-	anchors []anchor
+	Local uint32
+	// The local clock may have stood still before the local time CheckedSince, and every replica's before AllCheckedSince.
+	CheckedSince, AllCheckedSince time.Duration
+	anchors                       []anchor
 }
 
-// Relate records that the local clock read at least local when clock read remote.
-func (c *Clocks) Relate(clock uint32, remote, local time.Duration) {
+// Relate records that the local clock read at least local when clock read remote, and that clock had then run since it read checkedSince.
+func (c *Clocks) Relate(clock uint32, remote, local, checkedSince time.Duration) {
+	related := anchor{clock, remote, local, checkedSince}
 	for i, known := range c.anchors {
 		if known.clock == clock {
-			if local >= known.translate(remote) {
-				c.anchors[i] = anchor{clock, remote, local}
+			if local >= known.translate(remote) || checkedSince != known.checkedSince || !c.IsChecked(known.local) {
+				c.anchors[i] = related
 			}
 			return
 		}
@@ -47,18 +53,28 @@ func (c *Clocks) Relate(clock uint32, remote, local time.Duration) {
 	if len(c.anchors) == maxRemoteClocks {
 		c.anchors = c.anchors[1:]
 	}
-	c.anchors = append(c.anchors, anchor{clock, remote, local})
+	c.anchors = append(c.anchors, related)
 }
 
-// Translate returns a lower bound on the local time at which clock read stamp.
-func (c *Clocks) Translate(clock uint32, stamp time.Duration) (local time.Duration, ok bool) {
+// Translate returns a lower bound on the local time at which clock read stamp, or state.Never for an unknown clock. The bound
+// holds if the local clock has run since datedFrom, which is state.Never if the remote clock may have stood still since stamp.
+func (c *Clocks) Translate(clock uint32, stamp time.Duration) (local, datedFrom time.Duration) {
 	if clock == c.Local {
-		return stamp, true
+		return stamp, stamp
 	}
-	for i := len(c.anchors) - 1; i >= 0; i-- {
-		if c.anchors[i].clock == clock {
-			return c.anchors[i].translate(stamp), true
+	for _, known := range slices.Backward(c.anchors) {
+		if known.clock != clock {
+			continue
 		}
+		if local = known.translate(stamp); stamp < known.checkedSince || c.AllCheckedSince > 0 && local < c.AllCheckedSince {
+			return local, state.Never
+		}
+		return local, known.local
 	}
-	return 0, false
+	return state.Never, state.Never
+}
+
+// IsChecked reports that nothing suggests a stop of the local clock since the local time datedFrom, and that a peer would have noticed one.
+func (c *Clocks) IsChecked(datedFrom time.Duration) bool {
+	return datedFrom >= max(c.CheckedSince, c.AllCheckedSince)
 }

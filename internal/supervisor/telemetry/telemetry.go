@@ -31,6 +31,8 @@ type Link struct {
 	// The status was sampled between SampledAfter and ReceivedAt, on the local
 	// clock. Each is state.Never without a status or without a proof.
 	SampledAfter, ReceivedAt time.Duration
+	// DatedFrom is the result of Clocks.Translate for the stamp from which SampledAfter derives.
+	DatedFrom time.Duration
 	// A message sent at or after local time ContactAt had reached the controller by cabinet time ContactTime.
 	ContactAt, ContactTime time.Duration
 	// clockBound is a lower bound on the cabinet clock at ReceivedAt.
@@ -56,11 +58,11 @@ type Link struct {
 
 // PositionSample holds what dates the position in a status. The fields are those of Link and its Status.
 type PositionSample struct {
-	SampledAfter         time.Duration
-	MovedSequence, Epoch uint64
+	SampledAfter, DatedFrom time.Duration
+	MovedSequence, Epoch    uint64
 }
 
-var unheardLink = Link{SampledAfter: state.Never, ReceivedAt: state.Never, ContactAt: state.Never}
+var unheardLink = Link{SampledAfter: state.Never, DatedFrom: state.Never, ReceivedAt: state.Never, ContactAt: state.Never}
 
 // IsHeard reports whether any status has arrived.
 func (l *Link) IsHeard() bool { return l.ReceivedAt != state.Never }
@@ -106,7 +108,8 @@ type Table struct {
 
 type paddedReport struct {
 	fieldlink.Report
-	_ cpu.CacheLinePad
+	suspends suspendDetector
+	_        cpu.CacheLinePad
 }
 
 // NewTable returns an empty table for a replica whose clock has the id localClock.
@@ -168,7 +171,7 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		link.NeedsFull = true
 		return err
 	}
-	contactAt, sampledAfter := t.dateStatus(now, &report.Status)
+	contactAt, sampledAfter, datedFrom := t.dateStatus(now, &report.Status)
 	advanced := state.Never
 	switch {
 	case report.Cabinet == link.Status.Cabinet:
@@ -178,6 +181,9 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		// The earlier bound, advanced on the cabinet clock, keeps the benefit of the fastest stamp.
 		if link.SampledAfter != state.Never {
 			advanced = link.SampledAfter + Shorten(report.Time-link.Status.Time)
+			if t.Clocks.IsChecked(link.DatedFrom) {
+				t.reports[t.shards[sw]].suspends.observeClock(sw, advanced-now)
+			}
 		}
 		link.clockBound = max(link.GetClockBound(now), report.Time)
 	case link.IsHeard() && sampledAfter <= link.ReceivedAt: // It may be a replay from replaced electronics.
@@ -193,7 +199,12 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 		link.ContactAt, link.ContactTime = contactAt, report.ContactTime
 	}
 	sampledBy := report.Time + time.Millisecond // The field link truncates it.
-	link.SampledAfter = max(link.checkDate(sampledAfter, sampledBy), link.checkDate(advanced, sampledBy))
+	sampledAfter, advanced = link.checkDate(sampledAfter, sampledBy), link.checkDate(advanced, sampledBy)
+	// A bound that rests on a clock that may have stood still gives way to one that does not, even if that is lower.
+	isChecked, wasChecked := sampledAfter != state.Never && t.Clocks.IsChecked(datedFrom), advanced != state.Never && t.Clocks.IsChecked(link.DatedFrom)
+	if link.SampledAfter = advanced; isChecked && !wasChecked || isChecked == wasChecked && sampledAfter >= advanced {
+		link.SampledAfter, link.DatedFrom = sampledAfter, datedFrom
+	}
 	if contactAt != state.Never {
 		t.roundTrips[t.model.Switches[sw].Substation].addSample(now - contactAt - (report.Time - report.ContactTime))
 	}
@@ -213,13 +224,13 @@ func (l *Link) checkDate(local, cabinetTime time.Duration) time.Duration {
 }
 
 // dateStatus returns lower bounds on the local times at which the echoed stamp was sent, and at which the
-// cabinet clock read status.Time. Both are state.Never for a stamp of an unknown clock or from the future.
-func (t *Table) dateStatus(now time.Duration, status *fieldlink.Status) (contactAt, sampledAfter time.Duration) {
-	contactAt, isKnown := t.Clocks.Translate(status.Clock, status.Stamp)
-	if sampledAfter = contactAt + Shorten(status.Time-status.ContactTime); !isKnown || sampledAfter > now {
-		return state.Never, state.Never
+// cabinet clock read status.Time. All results are state.Never for a stamp of an unknown clock or from the future.
+func (t *Table) dateStatus(now time.Duration, status *fieldlink.Status) (contactAt, sampledAfter, datedFrom time.Duration) {
+	contactAt, datedFrom = t.Clocks.Translate(status.Clock, status.Stamp)
+	if sampledAfter = contactAt + Shorten(status.Time-status.ContactTime); contactAt == state.Never || sampledAfter > now {
+		return state.Never, state.Never, state.Never
 	}
-	return contactAt, sampledAfter
+	return contactAt, sampledAfter, datedFrom
 }
 
 func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fieldlink.Report) {
@@ -232,7 +243,7 @@ func (t *Table) storeReport(now time.Duration, sw grid.SwitchIndex, report *fiel
 		link.ChangeCount++
 		link.FirstRetained = max(report.Sequence, switchio.RetainedEventCount) - switchio.RetainedEventCount + 1
 		if link.IsHeard() && report.Closed != link.Status.Closed {
-			link.BeforeMove = PositionSample{link.SampledAfter, link.MovedSequence, link.Status.Epoch}
+			link.BeforeMove = PositionSample{link.SampledAfter, link.DatedFrom, link.MovedSequence, link.Status.Epoch}
 			link.MovedSequence, link.MovedAt = report.Sequence, now
 		}
 	}

@@ -46,9 +46,10 @@ func TestTranslateIsALowerBoundUnderDrift(t *testing.T) {
 		for range 50 {
 			related := random.IntN(lengthMS)
 			delay := max(0, time.Duration(random.Int64N(int64(2*maxDelay)))-maxDelay)
-			clocks.Relate(remoteClock, fieldlink.FromMilliseconds(uint64(related)), truth[related]-delay)
+			clocks.Relate(remoteClock, fieldlink.FromMilliseconds(uint64(related)), truth[related]-delay, 0)
 			for _, stamp := range []int{0, related, random.IntN(lengthMS), lengthMS - 1} {
-				bound, ok := clocks.Translate(remoteClock, fieldlink.FromMilliseconds(uint64(stamp)))
+				bound, datedFrom := clocks.Translate(remoteClock, fieldlink.FromMilliseconds(uint64(stamp)))
+				ok := datedFrom != state.Never
 				maxSlack := maxDelay + 2*fieldlink.MaxDriftPPM*lengthMS*2
 				if slack := truth[stamp] - bound; !ok || slack < 0 || slack > maxSlack {
 					t.Fatalf("seed %d: the bound for %d ms is %v (ok %t), expected at most %v below %v", seed, stamp, bound, ok, maxSlack, truth[stamp])
@@ -60,15 +61,15 @@ func TestTranslateIsALowerBoundUnderDrift(t *testing.T) {
 
 func TestRelateKeepsTheBetterAnchorAndForgetsTheOldestClock(t *testing.T) {
 	clocks := Clocks{Local: localClock}
-	clocks.Relate(remoteClock, time.Second, 10*time.Second)
-	clocks.Relate(remoteClock, 2*time.Second, 5*time.Second)
+	clocks.Relate(remoteClock, time.Second, 10*time.Second, 0)
+	clocks.Relate(remoteClock, 2*time.Second, 5*time.Second, 0)
 	if bound, _ := clocks.Translate(remoteClock, time.Second); bound != 10*time.Second {
 		t.Errorf("after a delayed echo the bound is %v, expected 10s", bound)
 	}
 	for boot := range uint32(maxRemoteClocks) {
-		clocks.Relate(100+boot, 0, 0)
+		clocks.Relate(100+boot, 0, 0, 0)
 	}
-	if _, ok := clocks.Translate(remoteClock, 0); ok {
+	if bound, _ := clocks.Translate(remoteClock, 0); bound != state.Never {
 		t.Errorf("the clock is still known after %d later ones", maxRemoteClocks)
 	}
 }
@@ -133,7 +134,7 @@ func TestOnlyAValidEchoProvesFreshness(t *testing.T) {
 		"from the future": {localClock, 10_001 * time.Millisecond, state.Never},
 	} {
 		table := newTestTable(t)
-		table.Clocks.Relate(remoteClock, 500*time.Millisecond, 4*time.Second)
+		table.Clocks.Relate(remoteClock, 500*time.Millisecond, 4*time.Second, 0)
 		err := recordFull(table, 10*time.Second, fieldlink.Status{Cabinet: 1, Boot: 7, Clock: c.clock, Stamp: c.stamp})
 		if actual := table.Link(0).SampledAfter; err != nil || actual != c.expected {
 			t.Errorf("%s: SampledAfter is %v with error %v, expected %v", name, actual, err, c.expected)
@@ -208,5 +209,17 @@ func TestRoundTripFollowsTheMedianOfItsSubstation(t *testing.T) {
 	}
 	if actual := table.RoundTrip(table.model.SwitchByID["cb2"]); actual != initialRoundTrip {
 		t.Errorf("the round trip of the other substation is %v, expected %v", actual, initialRoundTrip)
+	}
+}
+
+func TestOneCabinetClockAloneShowsNoSuspend(t *testing.T) {
+	var detector suspendDetector
+	for _, sw := range []grid.SwitchIndex{1, 1, 2, 1} {
+		if detector.observeClock(sw, time.Duration(2-sw)*time.Second); detector.isDetected {
+			t.Fatal("the gains of one clock count as a suspend")
+		}
+	}
+	if detector.observeClock(3, time.Second); !detector.isDetected {
+		t.Error("the gains of two clocks in a row do not count as a suspend")
 	}
 }
