@@ -6,6 +6,7 @@ import (
 	"io"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 )
 
 func init() {
@@ -26,12 +27,15 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 	return runQuery(ctx, console, &c.remoteFlags, &fenmarkv1.ListOutagesRequest{}, func(table io.Writer, response *fenmarkv1.ListOutagesResponse) {
 		printRow(table, "SEGMENT", "FEEDER", "KW", "CUSTOMERS", "SINCE", "CAUSE", "DETAIL")
 		for _, segment := range response.Segments {
-			printRow(table, segment.Id, segment.Feeder, fmt.Sprintf("%.0f", segment.Kw), segment.Customers,
-				formatTime(segment.DeadSinceUnixMs), segment.Cause, segment.Detail)
+			since := "unknown"
+			if segment.DeadSinceUnixMs != 0 {
+				since = formatTime(segment.DeadSinceUnixMs)
+			}
+			printRow(table, segment.Id, segment.Feeder, fmt.Sprintf("%.0f", segment.Kw), segment.Customers, since, segment.Cause, segment.Detail)
 			for _, tie := range segment.RejectedTies {
 				printRow(table, "", "", "", "", "", "", tie)
 			}
-			if segment.Unknown {
+			if segment.Unknown && segment.Cause != advice.CausePossibleTrip {
 				printRow(table, "", "", "", "", "", "", "warning: no controller reports its voltage, so it is only last known to be dead")
 			}
 			if segment.Held && segment.Cause != "held" {

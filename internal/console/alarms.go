@@ -81,6 +81,14 @@ func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
 			Text: "Switch " + device.ID + " did not move when commanded", NextAction: s.advisor.AdviseOnStuckSwitch(sw),
 		})
 	}
+	if record.MayHaveTripped {
+		behind, reason := s.advisor.ExplainPossibleTrip(sw)
+		text := "Possible outage: " + reason.Detail
+		if len(behind) > 0 {
+			text += ", which supplies " + s.advisor.NameSegments(behind)
+		}
+		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{Id: "trip/" + device.ID, Priority: high, Kind: reason.Cause, Switch: device.ID, Text: text, NextAction: reason.NextAction})
+	}
 	// Automation never closes a switch with no controller, so its hold changes nothing.
 	if record.Held && device.Remote {
 		s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.HeldSwitchCount++ })

@@ -52,7 +52,30 @@ func (s *Supervisor) ListOutages(now time.Duration, request *fenmarkv1.ListOutag
 			Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction,
 		})
 	}
+	if len(request.GetBuses()) == 0 {
+		response.Segments = append(response.Segments, listPossibleOutages(draft, advisor)...)
+	}
 	return response, nil
+}
+
+// listPossibleOutages returns the segments that count as live behind a switch that may have tripped.
+func listPossibleOutages(current *state.State, advisor *advice.Advisor) (outages []*fenmarkv1.DeadSegment) {
+	isListed := map[grid.SegmentIndex]bool{}
+	for sw := range grid.SwitchIndex(len(current.Model.Switches)) {
+		if !current.Switch(sw).MayHaveTripped {
+			continue
+		}
+		behind, reason := advisor.ExplainPossibleTrip(sw)
+		for _, index := range behind {
+			if segment := &current.Model.Segments[index]; !isListed[index] {
+				isListed[index], outages = true, append(outages, &fenmarkv1.DeadSegment{
+					Id: current.Model.SegmentID(index), Feeder: GetFeederID(current.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
+					Unknown: true, Cause: reason.Cause, Detail: "it may be dead or live: " + reason.Detail, NextAction: reason.NextAction,
+				})
+			}
+		}
+	}
+	return outages
 }
 
 // selectDeadSegments returns the dead ones among the segments of buses, or with no buses, all of them.

@@ -239,7 +239,7 @@ func (e *Estimate) findOnlyTrip(entry terminal, sensedAt time.Duration) (only *s
 		return nil
 	}
 	cutOff, _ := e.walk(behind, func(t terminal) bool { return t.switchState != only && t.mayBeClosed() })
-	if slices.ContainsFunc(cutOff, func(s *segmentState) bool { return isLivePhase(s.phase) && e.isKnownBeyond(s, latest) }) {
+	if e.containsLiveBeyond(cutOff, latest) {
 		return nil
 	}
 	return only

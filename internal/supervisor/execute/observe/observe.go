@@ -38,6 +38,8 @@ type Observer struct {
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration
 	compactions term.Timers[grid.SwitchIndex]
+	// passages holds the switches that fault current has passed and left live.
+	passages term.Timers[grid.SwitchIndex]
 	// unconfirmed holds the segments that count as live although their own switches have not shown that.
 	unconfirmed term.Timers[grid.SegmentIndex]
 	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
@@ -69,6 +71,7 @@ func (o *Observer) Step() []Outcome {
 	o.unconfirmed.RunDue(o.Now, nil, func(segment grid.SegmentIndex) { o.changed = append(o.changed, segment) })
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
+	o.passages.RunDue(o.Now, nil, o.recordPossibleTrips)
 	compactionCount := 0
 	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep }, o.compactEvents)
 	o.deriveSupply()
@@ -82,7 +85,7 @@ func (o *Observer) NextDeadline() time.Duration {
 	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 {
 		return o.Now
 	}
-	return min(o.inferences.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline())
+	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline())
 }
 
 // noteChange follows new observations of sw.

@@ -26,6 +26,7 @@ func (o *Observer) watchForSilentTrip(sw grid.SwitchIndex, events []switchio.Eve
 	if !slices.ContainsFunc(events, func(event switchio.Event) bool { return event.Passage != switchio.NoPassage }) || events[len(events)-1].Live != [2]bool{true, true} {
 		return
 	}
+	o.passages.Schedule(sw, o.Now+o.getPassageReportTime(sw))
 	for _, other := range o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[sw].Segments[:]...).Parents {
 		if other != grid.None && o.Model.Switches[other].IsProtective() && o.Links.Link(other).SampledAfter < o.Links.Link(sw).SampledAfter {
 			o.inferUntil[other] = o.Now + 2*o.Contacts.GetHeartbeatTimeout(sw)
@@ -75,6 +76,7 @@ func (o *Observer) pollSensors(sensors []grid.SwitchIndex) {
 func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Inference) {
 	isClosed, previous := inference.Position == estimate.Closed, *o.Draft.Switch(sw)
 	o.Logger.Debug("position inferred", "switch", o.Model.Switches[sw].ID, "closed", isClosed)
+	o.setMayHaveTripped(sw, false)
 	cause := switchio.CauseNone
 	switch {
 	case isClosed && !o.Draft.IsInDoubt(sw):
@@ -116,6 +118,7 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 
 // MarkPosition records where a crew has left a switch that has no controller.
 func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
+	o.resolvePossibleTrip(sw, isClosed)
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
 		o.putFindings(o.carryFindingsAt(sw)) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
 		o.setPosition(sw, isClosed, switchio.CauseManual)

@@ -1,0 +1,31 @@
+package advice
+
+import (
+	"fmt"
+	"slices"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// CausePossibleTrip is that of a segment which counts as live, behind a switch that may have tripped unreported.
+const CausePossibleTrip = "possible_trip"
+
+// ExplainPossibleTrip returns, for a switch that may have tripped, the segments behind it that count as live, and their Reason.
+func (a *Advisor) ExplainPossibleTrip(sw grid.SwitchIndex) (behind []grid.SegmentIndex, reason Reason) {
+	for _, side := range a.model.Switches[sw].Segments {
+		if island := a.walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && a.current.IsClosed(other) }, side); !island.IsSupplied() {
+			behind = append(behind, slices.DeleteFunc(island.Segments, a.current.IsDead)...)
+		}
+	}
+	reason = Reason{
+		Cause:  CausePossibleTrip,
+		Detail: fmt.Sprintf("fault current that no reported trip explains may have opened %s", a.model.Switches[sw].ID),
+		NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_OPEN, sw,
+			"Have a crew inspect %s. Record it as open if it has tripped, and otherwise as closed."),
+	}
+	if a.model.Switches[sw].Remote {
+		reason.NextAction = Advise("Restore the radio of %s.", a.model.Switches[sw].ID)
+	}
+	return behind, reason
+}

@@ -1,0 +1,93 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Fault current that left a switch live was cleared further out. If several switches that cannot report may have done that,
+// no position is proved: one missed indicator would make the wrong fuse count as open. They are only listed for the operators.
+
+// livePassage is fault current into the segment of entry, between two moments.
+type livePassage struct {
+	entry            terminal
+	earliest, latest eventorder.Stamp
+}
+
+// ListPossibleTrips returns the switches that cannot report, and may have cleared fault current that passed sw and that no known
+// trip explains. It skips each passage of the last reportTime, and then sets isIncomplete.
+func (e *Estimate) ListPossibleTrips(sw grid.SwitchIndex, reportTime time.Duration) (candidates []grid.SwitchIndex, isIncomplete bool) {
+	s := e.getSwitch(sw)
+	for index := 1; index < len(s.Events); index++ {
+		for _, entry := range []terminal{{s, grid.From}, {s, grid.To}} {
+			switch sensedAt := s.Events[index].Time; {
+			case !e.isLivePassage(entry, index):
+			case s.HasAge && s.CompleteUntil+s.Age-sensedAt < reportTime:
+				isIncomplete = true
+			default:
+				candidates = append(candidates, e.listTripCandidates(livePassage{entry, e.getEarliestCause(s, sensedAt), e.getLatestCause(s, sensedAt)}, reportTime)...)
+			}
+		}
+	}
+	return candidates, isIncomplete
+}
+
+// listTripCandidates searches up to the next indicators that flagged nothing or, if that yields no candidate, beyond them.
+func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (candidates []grid.SwitchIndex) {
+	for _, trustsIndicators := range []bool{true, false} {
+		region, _ := e.findIsland(p.entry.device.Segments[p.entry.side], func(t terminal) bool {
+			return t.index != p.entry.index && t.mayBeClosed() && (!trustsIndicators || t.HasBadIndicator || !e.isCompleteBeyond(t.switchState, p.latest))
+		})
+		for position, member := range region {
+			for _, t := range member.terminals {
+				switch {
+				case t.index == p.entry.index || containsSegment(region[:position], t.getFarSegment()):
+				case e.explainsPassage(t, p):
+					return nil
+				case e.mayHaveCleared(t, p, reportTime):
+					candidates = append(candidates, t.index)
+				}
+			}
+		}
+		if len(candidates) > 0 {
+			break
+		}
+	}
+	return candidates
+}
+
+// explainsPassage reports that the switch of t passed the current on, or is known to have tripped on it.
+func (e *Estimate) explainsPassage(t terminal, p livePassage) bool {
+	if t.Sighting != nil && t.Sighting.HasTripped && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest) {
+		return true
+	}
+	for index := 1; index < len(t.Events); index++ {
+		event := &t.Events[index]
+		hasTripped := !event.Closed && t.Events[index-1].Closed && event.Cause == switchio.CauseProtection
+		if (hasTripped || event.Passage != switchio.NoPassage && event.HasSag && !t.isEntry(event)) &&
+			!e.isBefore(e.getLatestCause(t.switchState, event.Time), p.earliest) && !e.isBefore(p.latest, e.getEarliestCause(t.switchState, event.Time)) {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveCleared reports whether the switch of t may have tripped unreported. A fuse that counts as open may have been
+// replaced. A person's report of its position counts only from reportTime after the passage, when the alarm had been raised.
+func (e *Estimate) mayHaveCleared(t terminal, p livePassage, reportTime time.Duration) bool {
+	if !t.device.IsProtective() || t.device.Remote && !t.mayBeClosed() || e.isCompleteBeyond(t.switchState, p.latest) ||
+		t.Sighting != nil && e.isBeforeBy(p.latest, getLogStamp(t.Sighting.LogTime), reportTime) {
+		return false
+	}
+	cutOff, isSupplied := e.walk(t.getFarSegment(), func(other terminal) bool { return other.index != t.index && other.mayBeClosed() })
+	return !isSupplied && !e.containsLiveBeyond(cutOff, p.latest)
+}
+
+// containsLiveBeyond reports that the records of one of segments end live, after a moment.
+func (e *Estimate) containsLiveBeyond(segments []*segmentState, moment eventorder.Stamp) bool {
+	return slices.ContainsFunc(segments, func(s *segmentState) bool { return isLivePhase(s.phase) && e.isKnownBeyond(s, moment) })
+}
