@@ -89,24 +89,27 @@ const (
 	Event_KIND_PLAN      Event_Kind = 6
 	Event_KIND_TAG       Event_Kind = 7
 	Event_KIND_POLICY    Event_Kind = 8
-	// A change of the model removed a dead segment, or changed its customers or its load. The fields
-	// are those of a restoration, and describe the interruption up to the change.
+	// A change of the model altered the customers served, or some dead segment. Every dead segment then has
+	// this event. Its fields are those of a restoration, and describe the interruption up to the change.
 	Event_KIND_OUTAGE_REVISED Event_Kind = 9
+	// The segment's own controllers have shown that its last KIND_SUPPLY_LOST, which was inferred, did not happen.
+	Event_KIND_OUTAGE_REFUTED Event_Kind = 10
 )
 
 // Enum value maps for Event_Kind.
 var (
 	Event_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_WRITE",
-		2: "KIND_SWITCH",
-		3: "KIND_SUPPLY_LOST",
-		4: "KIND_SUPPLY_RESTORED",
-		5: "KIND_CONDITION",
-		6: "KIND_PLAN",
-		7: "KIND_TAG",
-		8: "KIND_POLICY",
-		9: "KIND_OUTAGE_REVISED",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_WRITE",
+		2:  "KIND_SWITCH",
+		3:  "KIND_SUPPLY_LOST",
+		4:  "KIND_SUPPLY_RESTORED",
+		5:  "KIND_CONDITION",
+		6:  "KIND_PLAN",
+		7:  "KIND_TAG",
+		8:  "KIND_POLICY",
+		9:  "KIND_OUTAGE_REVISED",
+		10: "KIND_OUTAGE_REFUTED",
 	}
 	Event_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":     0,
@@ -119,6 +122,7 @@ var (
 		"KIND_TAG":             7,
 		"KIND_POLICY":          8,
 		"KIND_OUTAGE_REVISED":  9,
+		"KIND_OUTAGE_REFUTED":  10,
 	}
 )
 
@@ -2353,8 +2357,14 @@ type Event struct {
 	// For a restoration: when supply was lost, and whether the segment was found to hold a fault.
 	DeadSinceUnixMs int64 `protobuf:"varint,15,opt,name=dead_since_unix_ms,json=deadSinceUnixMs,proto3" json:"dead_since_unix_ms,omitempty"`
 	HeldFault       bool  `protobuf:"varint,16,opt,name=held_fault,json=heldFault,proto3" json:"held_fault,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a restoration with no earlier KIND_SUPPLY_LOST, since the outage ended before any controller reported it: when it ended.
+	RestoredUnixMs int64 `protobuf:"varint,17,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	// For KIND_OUTAGE_REVISED: the segment of the new model in which the interruption continues, if any.
+	Successor string `protobuf:"bytes,18,opt,name=successor,proto3" json:"successor,omitempty"`
+	// For a write that changed the model: the number of customers served before it.
+	EarlierCustomersServed *int64 `protobuf:"varint,19,opt,name=earlier_customers_served,json=earlierCustomersServed,proto3,oneof" json:"earlier_customers_served,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -2497,6 +2507,27 @@ func (x *Event) GetHeldFault() bool {
 		return x.HeldFault
 	}
 	return false
+}
+
+func (x *Event) GetRestoredUnixMs() int64 {
+	if x != nil {
+		return x.RestoredUnixMs
+	}
+	return 0
+}
+
+func (x *Event) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
+}
+
+func (x *Event) GetEarlierCustomersServed() int64 {
+	if x != nil && x.EarlierCustomersServed != nil {
+		return *x.EarlierCustomersServed
+	}
+	return 0
 }
 
 // Set at most one of incident, feeder and writes_only.
@@ -3277,7 +3308,7 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"substation\x18\x03 \x01(\tR\n" +
 	"substation\x12\x16\n" +
 	"\x06feeder\x18\x04 \x01(\tR\x06feeder\x12\x18\n" +
-	"\asegment\x18\x05 \x01(\tR\asegment\"\x8b\x05\n" +
+	"\asegment\x18\x05 \x01(\tR\asegment\"\xc8\x06\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\rR\bsequence\x12\x17\n" +
@@ -3296,7 +3327,10 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x02kw\x18\x0e \x01(\x01R\x02kw\x12+\n" +
 	"\x12dead_since_unix_ms\x18\x0f \x01(\x03R\x0fdeadSinceUnixMs\x12\x1d\n" +
 	"\n" +
-	"held_fault\x18\x10 \x01(\bR\theldFault\"\xc8\x01\n" +
+	"held_fault\x18\x10 \x01(\bR\theldFault\x12(\n" +
+	"\x10restored_unix_ms\x18\x11 \x01(\x03R\x0erestoredUnixMs\x12\x1c\n" +
+	"\tsuccessor\x18\x12 \x01(\tR\tsuccessor\x12=\n" +
+	"\x18earlier_customers_served\x18\x13 \x01(\x03H\x00R\x16earlierCustomersServed\x88\x01\x01\"\xe1\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -3308,7 +3342,10 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\tKIND_PLAN\x10\x06\x12\f\n" +
 	"\bKIND_TAG\x10\a\x12\x0f\n" +
 	"\vKIND_POLICY\x10\b\x12\x17\n" +
-	"\x13KIND_OUTAGE_REVISED\x10\t\"\xcf\x01\n" +
+	"\x13KIND_OUTAGE_REVISED\x10\t\x12\x17\n" +
+	"\x13KIND_OUTAGE_REFUTED\x10\n" +
+	"B\x1b\n" +
+	"\x19_earlier_customers_served\"\xcf\x01\n" +
 	"\x11ListEventsRequest\x12\x1a\n" +
 	"\bincident\x18\x01 \x01(\x04R\bincident\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x1f\n" +
@@ -3504,6 +3541,7 @@ func file_fenmark_v1_console_proto_init() {
 		return
 	}
 	file_fenmark_v1_types_proto_init()
+	file_fenmark_v1_console_proto_msgTypes[24].OneofWrappers = []any{}
 	file_fenmark_v1_console_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

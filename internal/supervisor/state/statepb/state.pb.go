@@ -322,6 +322,8 @@ type Entry struct {
 	PrunedVersion uint64 `protobuf:"varint,14,opt,name=pruned_version,json=prunedVersion,proto3" json:"prunedVersion,omitempty"`
 	// In a snapshot: a Bloom filter of the callers and keys of the receipts that are no longer kept.
 	ExpiredKeys []byte `protobuf:"bytes,50,opt,name=expired_keys,json=expiredKeys,proto3" json:"expiredKeys,omitempty"`
+	// Only for the history. They change no state, so no snapshot has them.
+	MissedOutages []*MissedOutage `protobuf:"bytes,51,rep,name=missed_outages,json=missedOutages,proto3" json:"missedOutages,omitempty"`
 	// The digest of the network that the records' indexes refer to.
 	ModelDigest uint64 `protobuf:"fixed64,20,opt,name=model_digest,json=modelDigest,proto3" json:"modelDigest,omitempty"`
 	// The network in force, unless it is still the initial one. A log entry that has
@@ -452,6 +454,13 @@ func (x *Entry) GetPrunedVersion() uint64 {
 func (x *Entry) GetExpiredKeys() []byte {
 	if x != nil {
 		return x.ExpiredKeys
+	}
+	return nil
+}
+
+func (x *Entry) GetMissedOutages() []*MissedOutage {
+	if x != nil {
+		return x.MissedOutages
 	}
 	return nil
 }
@@ -1301,8 +1310,10 @@ type Segment struct {
 	// The wall time at which the segment was last found dead.
 	DeadSinceWallMs int64 `protobuf:"varint,6,opt,name=dead_since_wall_ms,json=deadSinceWallMs,proto3" json:"deadSinceWallMs,omitempty"`
 	// The number of the last outage whose cold load has been logged.
-	OutageCount uint32      `protobuf:"varint,24,opt,name=outage_count,json=outageCount,proto3" json:"outageCount,omitempty"`
-	ColdLoads   []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
+	OutageCount uint32 `protobuf:"varint,24,opt,name=outage_count,json=outageCount,proto3" json:"outageCount,omitempty"`
+	// While dead: the number of the outage that began that. Otherwise that of the last outage in which `dead` was set.
+	LoggedOutage uint32      `protobuf:"varint,90,opt,name=logged_outage,json=loggedOutage,proto3" json:"loggedOutage,omitempty"`
+	ColdLoads    []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over nominal load, if that was above the forecast; otherwise 0.
 	MeasuredScale float64 `protobuf:"fixed64,50,opt,name=measured_scale,json=measuredScale,proto3" json:"measuredScale,omitempty"`
 	// Formats 1 and 2 logged measured load over the forecast's peak instead. It holds until the next measurement.
@@ -1399,6 +1410,13 @@ func (x *Segment) GetDeadSinceWallMs() int64 {
 func (x *Segment) GetOutageCount() uint32 {
 	if x != nil {
 		return x.OutageCount
+	}
+	return 0
+}
+
+func (x *Segment) GetLoggedOutage() uint32 {
+	if x != nil {
+		return x.LoggedOutage
 	}
 	return 0
 }
@@ -1646,6 +1664,9 @@ type Plan struct {
 	Steps         []*Step   `protobuf:"bytes,4,rep,name=steps,proto3" json:"steps,omitempty"`
 	Version       uint64    `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	CreatedWallMs int64     `protobuf:"varint,6,opt,name=created_wall_ms,json=createdWallMs,proto3" json:"createdWallMs,omitempty"`
+	// The history files the plan's events under these. Neither changes once it is set.
+	FeederId string `protobuf:"bytes,90,opt,name=feeder_id,json=feederId,proto3" json:"feederId,omitempty"`
+	Incident uint64 `protobuf:"varint,91,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The dead segments that the plan serves. For an operator's open: the live ones that it is to de-energize.
 	Segments []int32 `protobuf:"varint,7,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// An operator rejected or aborted it, or it could not proceed.
@@ -1705,6 +1726,20 @@ func (x *Plan) GetVersion() uint64 {
 func (x *Plan) GetCreatedWallMs() int64 {
 	if x != nil {
 		return x.CreatedWallMs
+	}
+	return 0
+}
+
+func (x *Plan) GetFeederId() string {
+	if x != nil {
+		return x.FeederId
+	}
+	return ""
+}
+
+func (x *Plan) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
 	}
 	return 0
 }
@@ -2300,6 +2335,49 @@ func (x *Receipt) GetLongRequest() string {
 	return ""
 }
 
+// MissedOutage is an outage that ended before the leader heard of it.
+type MissedOutage struct {
+	unknownFields []byte
+	Segment       int32  `protobuf:"varint,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	Incident      uint64 `protobuf:"varint,2,opt,name=incident,proto3" json:"incident,omitempty"`
+	StartWallMs   int64  `protobuf:"varint,3,opt,name=start_wall_ms,json=startWallMs,proto3" json:"startWallMs,omitempty"`
+	EndWallMs     int64  `protobuf:"varint,4,opt,name=end_wall_ms,json=endWallMs,proto3" json:"endWallMs,omitempty"`
+}
+
+func (x *MissedOutage) Reset() {
+	*x = MissedOutage{}
+}
+
+func (*MissedOutage) ProtoMessage() {}
+
+func (x *MissedOutage) GetSegment() int32 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *MissedOutage) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *MissedOutage) GetStartWallMs() int64 {
+	if x != nil {
+		return x.StartWallMs
+	}
+	return 0
+}
+
+func (x *MissedOutage) GetEndWallMs() int64 {
+	if x != nil {
+		return x.EndWallMs
+	}
+	return 0
+}
+
 // Effect is the API's message of the same name.
 type Effect struct {
 	unknownFields []byte
@@ -2377,6 +2455,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Receipts = protobuf_go_lite.CloneVTSlice(m.Receipts)
 	r.RemovedIds = protobuf_go_lite.CloneSlice(m.RemovedIds)
 	r.ExpiredKeys = protobuf_go_lite.CloneBytes(m.ExpiredKeys)
+	r.MissedOutages = protobuf_go_lite.CloneVTSlice(m.MissedOutages)
 	r.Model = protobuf_go_lite.CloneVTValue(m.Model)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2650,6 +2729,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
 	r.OutageCount = m.OutageCount
+	r.LoggedOutage = m.LoggedOutage
 	r.MeasuredScale = m.MeasuredScale
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
@@ -2741,6 +2821,8 @@ func (m *Plan) CloneVT() *Plan {
 	r.Purpose = m.Purpose
 	r.Version = m.Version
 	r.CreatedWallMs = m.CreatedWallMs
+	r.FeederId = m.FeederId
+	r.Incident = m.Incident
 	r.Cancelled = m.Cancelled
 	r.NeedsApproval = m.NeedsApproval
 	r.FailedMs = m.FailedMs
@@ -2933,6 +3015,25 @@ func (m *Receipt) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *MissedOutage) CloneVT() *MissedOutage {
+	if m == nil {
+		return (*MissedOutage)(nil)
+	}
+	r := new(MissedOutage)
+	r.Segment = m.Segment
+	r.Incident = m.Incident
+	r.StartWallMs = m.StartWallMs
+	r.EndWallMs = m.EndWallMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *MissedOutage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *Effect) CloneVT() *Effect {
 	if m == nil {
 		return (*Effect)(nil)
@@ -2978,6 +3079,20 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.MissedOutages) > 0 {
+		for iNdEx := len(m.MissedOutages) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MissedOutages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x9a
+		}
 	}
 	if len(m.ExpiredKeys) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.ExpiredKeys)
@@ -4026,6 +4141,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LoggedOutage != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LoggedOutage))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Origin != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Origin))
 		i--
@@ -4371,6 +4493,20 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Incident != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Incident))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if len(m.FeederId) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.FeederId)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if len(m.ApprovedPickups) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ApprovedPickups)
@@ -5046,6 +5182,58 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *MissedOutage) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MissedOutage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MissedOutage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.EndWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndWallMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.StartWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.StartWallMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Incident != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Incident))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Segment != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Segment))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Effect) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5147,6 +5335,10 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuredVersion)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
+	for _, e := range m.MissedOutages {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5391,6 +5583,7 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.HeldMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Origin)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LoggedOutage)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5470,6 +5663,8 @@ func (m *Plan) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Aborted)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Pickups)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.ApprovedPickups)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.FeederId)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.Incident)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5625,6 +5820,20 @@ func (m *Receipt) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.LongRequest)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *MissedOutage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Segment)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartWallMs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndWallMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5913,6 +6122,19 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 51:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedOutages", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.MissedOutages = append(m.MissedOutages, &MissedOutage{})
+			if err := m.MissedOutages[len(m.MissedOutages)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7476,6 +7698,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedOutage", wireType)
+			}
+			m.LoggedOutage = 0
+			m.LoggedOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8053,6 +8284,25 @@ func (m *Plan) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedPickups", wireType)
+			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeederId", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.FeederId = v
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incident", wireType)
+			}
+			m.Incident = 0
+			m.Incident, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
 			}
 		default:
 			iNdEx = preIndex
@@ -9032,6 +9282,84 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.LongRequest = v
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MissedOutage) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MissedOutage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MissedOutage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Segment", wireType)
+			}
+			m.Segment = 0
+			m.Segment, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incident", wireType)
+			}
+			m.Incident = 0
+			m.Incident, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartWallMs", wireType)
+			}
+			m.StartWallMs = 0
+			m.StartWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndWallMs", wireType)
+			}
+			m.EndWallMs = 0
+			m.EndWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
