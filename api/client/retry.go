@@ -63,6 +63,9 @@ func (c *Client) addRetries(next connect.UnaryFunc) connect.UnaryFunc {
 		if _, err := proto.Marshal(request.Any().(proto.Message)); err != nil {
 			return nil, connect.NewError(connect.CodeInvalidArgument, err)
 		}
+		if err := c.dateRepairReport(ctx, request); err != nil {
+			return nil, err
+		}
 		current := &call{client: c, send: next, request: request, timeouts: make([]time.Duration, len(c.replicas)), failures: make([]error, len(c.replicas))}
 		_, isCancel := request.Any().(*fenmarkv1.CancelWriteRequest)
 		write, isWrite := request.Any().(interface {

@@ -88,11 +88,15 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 		return nil, refusal
 	}
 	if options.GetDryRun() {
-		return &fenmarkv1.WriteResponse{Effects: w.predictEffects(request)}, nil
+		response := &fenmarkv1.WriteResponse{Effects: w.predictEffects(request)}
+		if _, isRepair := request.(*fenmarkv1.ReportRepairRequest); isRepair {
+			response.LogTimeMs = s.Leader.StampRepairTime()
+		}
+		return response, nil
 	}
 	if report, isRepair := request.(*fenmarkv1.ReportRepairRequest); isRepair && write.repair == nil {
 		segments, _ := w.findRepaired(report)
-		write.repair, write.leader = s.Leader.ReceiveRepair(segments), s.Leader
+		write.repair, write.leader = s.Leader.ReceiveRepair(segments, options.GetCheckedLogTimeMs()), s.Leader
 		return s.TryWrite(now, write)
 	}
 	for _, effect := range w.predictEffects(request) {

@@ -7,6 +7,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 func (f *fixture) reportRepair(bus string, moreBuses ...string) {
@@ -149,4 +150,61 @@ func TestRepairReportBehindSilentSwitchesWaitsForTheirNeighbours(t *testing.T) {
 	awaitUncleared := f.submitRepair("a2", "")
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "a2"})
 	expectEqual(t, "the list of uncleared buses", awaitUncleared(), "a2")
+}
+
+func TestDelayedRepairReportClearsNoFaultThatFollowsItsDryRun(t *testing.T) {
+	for _, restartsReplica := range []bool{false, true} {
+		f := startFixture(t, removeLineTests)
+		f.playFault("a2")()
+		f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2", Options: &fenmarkv1.WriteOptions{DryRun: true}}, "")
+		report := &fenmarkv1.ReportRepairRequest{Bus: "a2", Options: &fenmarkv1.WriteOptions{CheckedLogTimeMs: f.response.Message.(*fenmarkv1.WriteResponse).LogTimeMs}}
+		if restartsReplica {
+			f.restartReplica()
+		}
+		f.advanceTime(compactionTime)
+		f.sendWrite(report, "")
+		f.advanceTime(settleTime)
+		f.expectDead("")
+		f.playFault("a2")
+		f.sendWrite(report, "")
+		expectEqual(t, "the list of uncleared buses", strings.Join(f.response.Message.(*fenmarkv1.WriteResponse).UnclearedBuses, " "), "a2")
+		f.advanceTime(settleTime)
+		f.expectOutages("a2:faulted")
+		f.expectTripsAndFailedTests(2, 0)
+	}
+}
+
+// No status relates the trip of the fuse to the report, and the next leader may be unable to order them.
+func TestRepairReportNamesASegmentWhoseSupplyNoStatusConfirms(t *testing.T) {
+	f := startFixture(t, addFusedLateral("a2", "x"))
+	f.cutRadio(feederASwitches...)
+	f.restartReplica()
+	f.advanceTime(settleTime)
+	expectEqual(t, "the list of uncleared buses", f.submitRepair("x", "")(), "x")
+}
+
+func TestRestoredRepairDoesNotClearALaterFault(t *testing.T) {
+	for name, replacedIDs := range map[string][]string{"same cabinets": nil, "new cabinets": feederASwitches} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, removeLineTests)
+			f.playFault("a2")()
+			f.setClosingStopped(true)
+			f.reportRepair("a2")
+			backup := f.takeBackup()
+			f.setClosingStopped(false)
+			f.advanceTime(settleTime)
+			removeFault := f.playFault("a2")
+			f.replaceCabinets(replacedIDs...)
+			f.restoreBackup(backup)
+			f.setClosingStopped(false)
+			f.advanceTime(settleTime)
+			f.expectTripsAndFailedTests(2, 0)
+			expectEqual(t, "whether a2 is shown as repaired", f.getSegment("a2").Condition == statepb.Condition_CONDITION_REPAIRED, false)
+			removeFault()
+			f.reportRepair("a2")
+			f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a2"}, "")
+			f.advanceTime(settleTime)
+			f.expectDead("")
+		})
+	}
 }

@@ -18,6 +18,7 @@ const retryTimeoutMs = 5000, retryDelayMs = 200;
  * @property {string} message
  * @property {Effect[]} effects
  * @property {NextAction} [nextAction] From a refusal.
+ * @property {string} [checkedLogTimeMs] From the last dry run of a repair report.
  * @property {boolean} isInDoubt The write has been sent, and may have taken effect or may yet.
  * @property {AbortController} controller Ends the selection's requests.
  */
@@ -50,11 +51,12 @@ export async function selectAction(action) {
 
 /** @param {Selection} selected @returns {Promise<Effect[]>} */
 async function checkWrite(selected) {
-  const { effects } = await sendWrite(selected, { dryRun: true, reason: "dry run" });
+  const { effects, logTimeMs } = await sendWrite(selected, { dryRun: true, reason: "dry run" });
+  selected.checkedLogTimeMs = logTimeMs;
   return selected.action.numberField ? [] : effects; // They would describe the number before it is typed.
 }
 
-/** Retries through a change of leader, until the selection ends. @param {Selection} selected @param {{dryRun?: boolean, idempotencyKey?: string, reason: string}} options */
+/** Retries through a change of leader, until the selection ends. @param {Selection} selected @param {{dryRun?: boolean, idempotencyKey?: string, checkedLogTimeMs?: string, reason: string}} options */
 async function sendWrite(selected, options) {
   const { action, controller: { signal } } = selected;
   const request = { ...action.request, ...action.numberField?.buildRequest(Number(getValue("action-number"))), options };
@@ -97,7 +99,7 @@ async function confirmAction(selected) {
   try {
     const effects = selected.isInDoubt ? selected.effects : await checkWrite(selected);
     if (JSON.stringify(effects) === JSON.stringify(selected.effects)) {
-      const { unclearedBuses = [] } = await sendWrite(selected, { idempotencyKey: selected.key, reason });
+      const { unclearedBuses = [] } = await sendWrite(selected, { idempotencyKey: selected.key, checkedLogTimeMs: selected.checkedLogTimeMs, reason });
       if (unclearedBuses.length > 0) {
         showNotice(selected.key, "warning", `The report may not clear ${unclearedBuses.join(", ")}, where a fault could be newer than the report. Have the crew check it, and report again.`);
       }

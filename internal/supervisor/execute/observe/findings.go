@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -48,12 +49,30 @@ func (o *Observer) carryPastRecord(sw grid.SwitchIndex) {
 	}) {
 		findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
 	}
+	if policy := o.Draft.Policy(); policy.EntriesLost || o.Draft.Switch(sw).Unverified && policy.UnprovedFrom == 0 {
+		o.raiseToUnproved(findings, o.Model.Switches[sw].Segments[:])
+	}
 	for _, test := range findings.Tests {
 		if grid.SwitchIndex(test.Switch) == sw {
 			test.CabinetMs = 0
 		}
 	}
 	o.putFindings(findings)
+}
+
+// raiseToUnproved changes the findings of the dead ones among segments: a lost entry may have supplied them, and the events of a later trip are gone.
+func (o *Observer) raiseToUnproved(findings state.Findings, segments []grid.SegmentIndex) {
+	for _, f := range findings.Segments {
+		if f.Finding == nil || f.Finding.Verdict != statepb.Finding_VERDICT_CLEAR || !slices.Contains(segments, f.Segment) || !o.Draft.IsDead(f.Segment) {
+			continue
+		}
+		// Its outage number follows every recorded one, so no earlier repair report ends it.
+		f.Finding.Verdict, f.Finding.CanClear, f.Finding.FirstOutage = statepb.Finding_VERDICT_UNPROVED, false, f.Finding.LastOutage+1
+		f.Finding.LogTimeMs = term.RoundUpMS(o.StampLogTime())
+		if o.Draft.Segment(f.Segment).Condition == statepb.Condition_CONDITION_REPAIRED {
+			o.Draft.UpdateSegment(f.Segment, func(record *statepb.Segment) { record.Condition = statepb.Condition_CONDITION_NONE })
+		}
+	}
 }
 
 // MarkIndicator sets whether the fault indicator of sw is ignored. The mark applies to past events too, but lowers no verdict.

@@ -1,6 +1,7 @@
 package request
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -18,14 +19,18 @@ const repairPollTimeout = 3 * time.Second
 // It keeps the time of its arrival, so a fault that begins during that wait is not cleared.
 type RepairReport struct {
 	segments []grid.SegmentIndex
-	// arrivedAt is a local time, and arrivedMS the same moment in log time.
+	// arrivedAt is a local time, and arrivedMS the same moment, or that of an earlier dry run, in log time.
 	arrivedAt time.Duration
 	arrivedMS uint64
 }
 
-// ReceiveRepair dates a report for segments. It changes none of their records.
-func (h *Handler) ReceiveRepair(segments []grid.SegmentIndex) *RepairReport {
-	report := &RepairReport{segments: segments, arrivedAt: h.Now, arrivedMS: term.RoundUpMS(h.StampLogTime())}
+// StampRepairTime returns the log time for a report that is true now. It is logged, so that no later leader's log time is lower.
+func (h *Handler) StampRepairTime() uint64 { return term.RoundUpMS(h.StampLogTime()) }
+
+// ReceiveRepair dates a report for segments: at checkedMS, a result of StampRepairTime, or if that is 0, now. It changes none of their records.
+func (h *Handler) ReceiveRepair(segments []grid.SegmentIndex, checkedMS uint64) *RepairReport {
+	nowMS := h.StampRepairTime()
+	report := &RepairReport{segments: segments, arrivedAt: h.Now, arrivedMS: min(cmp.Or(checkedMS, nowMS), nowMS)}
 	for _, segment := range segments {
 		h.observer.AnchorClocks(segment)
 	}
@@ -56,25 +61,38 @@ func (h *Handler) hasEarlierClose(report *RepairReport) bool {
 // pollLiveSegment polls the switches that sense the supply of a segment that is logged as live, until one has answered
 // late enough to show the trip of any fault that began before arrivedAt. It reports whether it still waits.
 func (h *Handler) pollLiveSegment(segment grid.SegmentIndex, arrivedAt time.Duration) (isWaiting bool) {
-	if h.Draft.IsDead(segment) || h.Now >= arrivedAt+repairPollTimeout {
+	if h.Draft.IsDead(segment) || h.Now >= arrivedAt+repairPollTimeout || h.isSampledAfterTrip(h.listSensors(segment), arrivedAt) {
 		return false
 	}
-	sensedBy, sensors := arrivedAt+h.Settings.TripTime+h.Settings.SenseTime, h.listSensors(segment)
-	if slices.ContainsFunc(sensors, func(sw grid.SwitchIndex) bool { return h.IsLogged(sw) && h.Links.Link(sw).SampledAfter >= sensedBy }) {
-		return false
-	}
+	sensors := h.listSensors(segment)
 	for _, sw := range sensors {
-		h.Contacts.RequestStatus(sw, max(0, sensedBy-h.Now), false)
+		h.Contacts.RequestStatus(sw, max(0, h.getTripSensedTime(arrivedAt)-h.Now), false)
 	}
 	return len(sensors) > 0
 }
 
-// listSensors returns the switches in contact around segment, and around what silent closed switches join to it.
-func (h *Handler) listSensors(segment grid.SegmentIndex) (sensors []grid.SwitchIndex) {
+func (h *Handler) getTripSensedTime(faultStart time.Duration) time.Duration {
+	return faultStart + h.Settings.TripTime + h.Settings.SenseTime
+}
+
+// isSampledAfterTrip reports that the record of one of sensors would show the trip of a fault that began before arrivedAt.
+func (h *Handler) isSampledAfterTrip(sensors []grid.SwitchIndex, arrivedAt time.Duration) bool {
+	return slices.ContainsFunc(sensors, func(sw grid.SwitchIndex) bool {
+		return h.IsLogged(sw) && h.Links.Link(sw).SampledAfter >= h.getTripSensedTime(arrivedAt)
+	})
+}
+
+// listSensors returns the switches of listNearestControllers that are in contact.
+func (h *Handler) listSensors(segment grid.SegmentIndex) []grid.SwitchIndex {
+	return slices.DeleteFunc(h.listNearestControllers(segment), h.Contacts.IsSilent)
+}
+
+// listNearestControllers returns the switches with a record around segment, and around what silent closed switches join to it.
+func (h *Handler) listNearestControllers(segment grid.SegmentIndex) (sensors []grid.SwitchIndex) {
 	isInner := func(sw grid.SwitchIndex) bool { return h.Contacts.IsSilent(sw) && h.Draft.IsClosed(sw) }
 	for _, member := range h.Walker.WalkClosed(isInner, segment).Segments {
 		for _, sw := range h.Model.Segments[member].Switches {
-			if h.hasRecord(sw) && !h.Contacts.IsSilent(sw) {
+			if h.hasRecord(sw) {
 				sensors = append(sensors, sw)
 			}
 		}
@@ -102,14 +120,14 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 		if h.Draft.IsDead(segment) {
 			return e.GetVerdict(segment) == estimate.Clear && !e.NeedsLineTest(segment)
 		}
-		return !h.isUnheard(segment)
+		return h.isSampledAfterTrip(h.Model.Segments[segment].Switches, report.arrivedAt) || !h.isUnheard(segment)
 	})
 }
 
-// isUnheard reports that this replica has heard none of the controllers of segment, so that nothing relates their clocks to log time.
+// isUnheard reports that this replica has not heard a controller that may yet report an earlier trip of segment.
+// The log then does not relate its clock to the report.
 func (h *Handler) isUnheard(segment grid.SegmentIndex) bool {
-	boundary := h.Model.Segments[segment].Switches
-	return slices.ContainsFunc(boundary, h.hasRecord) && !slices.ContainsFunc(boundary, func(sw grid.SwitchIndex) bool { return h.Links.Link(sw).IsHeard() })
+	return slices.ContainsFunc(h.listNearestControllers(segment), func(sw grid.SwitchIndex) bool { return !h.Links.Link(sw).IsHeard() })
 }
 
 // hasRecord reports that the log holds events of sw. Otherwise it has no controller, or has never been in service.
