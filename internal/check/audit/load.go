@@ -28,14 +28,14 @@ func (r *replay) computePickupMultiplier(o *outage) float64 {
 	return 1 + (settings.Factor-1)*progress
 }
 
-// getColdMultiplier returns the segment's multiplier in the state v, or what it would be if the segment were energized now.
-func (r *replay) getColdMultiplier(segment grid.SegmentIndex, v *variant) float64 {
+// getColdMultiplier returns the segment's multiplier in the case c, or what it would be if the segment were energized now.
+func (r *replay) getColdMultiplier(segment grid.SegmentIndex, c *loadCase) float64 {
 	state, multiplier := &r.segments[segment], 1.0
 	if state.outage != nil {
 		multiplier = r.computePickupMultiplier(state.outage)
 	}
 	for _, earlier := range state.coldLoads {
-		if r.now < earlier.end && !v.undoesAny(earlier.manualMoves) {
+		if r.now < earlier.end+c.coldLoadLag && !c.undoesAny(earlier.manualMoves) {
 			multiplier = max(multiplier, earlier.multiplier)
 		}
 	}
@@ -47,7 +47,10 @@ func (r *replay) beginColdLoad(segment grid.SegmentIndex, o *outage) {
 	next := coldLoad{r.computePickupMultiplier(o), r.now + scenario.Seconds(r.scenario.Load.ColdLoad.HoldS), state.supplyingMoves}
 	state.coldLoads = slices.DeleteFunc(state.coldLoads, func(earlier coldLoad) bool { return earlier.end <= r.now })
 	state.coldLoads = append(state.coldLoads, next)
-	r.setTimer(next.end, func() { r.notifySegment(segment) })
+	r.setTimer(next.end, func() {
+		r.checkColdLoadEnd(segment)
+		r.notifySegment(segment)
+	})
 }
 
 func (r *replay) scheduleLoadChanges() {
@@ -84,13 +87,20 @@ func (r *replay) getUnforecastFactor(segment grid.SegmentIndex) float64 {
 	return factor
 }
 
+// loadLevel is one forecast scale, with or without cold load.
+type loadLevel struct {
+	scale           float64
+	withoutColdLoad bool
+}
+
 // loadCase is a powerflow.State: a variant of the present state, at one forecast scale.
 type loadCase struct {
 	replay *replay
 	variant
-	scale           float64
-	withoutColdLoad bool
-	withUnforecast  bool
+	loadLevel
+	// coldLoadLag prolongs every cold load.
+	coldLoadLag    time.Duration
+	withUnforecast bool
 	// onlyFeeder, if not nil, is the one feeder whose breaker may be closed.
 	onlyFeeder *grid.FeederIndex
 }
@@ -107,7 +117,7 @@ func (c *loadCase) IsClosed(index grid.SwitchIndex) bool {
 func (c *loadCase) LoadScale(segment grid.SegmentIndex) float64 {
 	scale := c.scale
 	if !c.withoutColdLoad {
-		scale *= c.replay.getColdMultiplier(segment, &c.variant)
+		scale *= c.replay.getColdMultiplier(segment, c)
 	}
 	if c.withUnforecast {
 		scale *= c.replay.getUnforecastFactor(segment)

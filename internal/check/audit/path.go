@@ -156,7 +156,7 @@ func (s *pathSearch) checkPrefix(length int) *rejection {
 		positions[index] = true
 	}
 	s.closeSwitchesInDoubt(source, positions)
-	c := loadCase{replay: s.replay, variant: variant{positions: positions}, scale: s.scenario.Load.PeakScaleFrom(s.now), withUnforecast: true}
+	c := loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true}
 	// Most paths fail on their own feeder. With no source impedance, its siblings then need not be solved or watched.
 	if !s.hasImpedance(source) {
 		alone := c
@@ -175,11 +175,13 @@ func (s *pathSearch) checkPrefix(length int) *rejection {
 }
 
 func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejection {
-	switch broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin); {
-	case err != nil:
-		return &rejection{through: s.pathSwitches[0], err: err}
-	case len(broken) > 0:
-		return &rejection{through: s.pathSwitches[0], loading: broken[0]}
+	for _, c.loadLevel = range s.listLoadLevels() {
+		switch broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin); {
+		case err != nil:
+			return &rejection{through: s.pathSwitches[0], err: err}
+		case len(broken) > 0:
+			return &rejection{through: s.pathSwitches[0], loading: broken[0]}
+		}
 	}
 	return nil
 }

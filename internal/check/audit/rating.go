@@ -200,8 +200,15 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 
 // checkRatingsAfterClose checks promise 3 on the close that has just made the energization e.
 func (r *replay) checkRatingsAfterClose(e *episode) {
-	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findOverload(e, r.scenario.Load.ScaleAt(r.now), v) })
-	findLaterOverload := func(v *variant) *hazard { return r.findOverload(e, r.scenario.Load.PeakScaleFrom(r.now), v) }
+	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findOverload(e, r.getPresentLevel(), v) })
+	findLaterOverload := func(v *variant) *hazard {
+		for _, level := range r.listLoadLevels() {
+			if found := r.findOverload(e, level, v); found != nil {
+				return found
+			}
+		}
+		return nil
+	}
 	r.switches[e.root].isLoadExempt = r.isExempt(e.record.CommandT, findLaterOverload) && findLaterOverload(&variant{}) != nil
 	if len(r.manualMoves) == 0 || len(r.listUnreportedMoves(e.record.CommandT)) > 0 {
 		return
@@ -212,13 +219,13 @@ func (r *replay) checkRatingsAfterClose(e *episode) {
 	}
 }
 
-// findOverload returns the limit that the energization e breaks or worsens at scale in the state v, or nil.
-func (r *replay) findOverload(e *episode, scale float64, v *variant) *hazard {
+// findOverload returns the limit that the energization e breaks or worsens at level in the state v, or nil.
+func (r *replay) findOverload(e *episode, level loadLevel, v *variant) *hazard {
 	source, feeder := r.findSupplyIn(v, e.segments[0])
 	if source == grid.None {
 		return nil
 	}
-	after := loadCase{replay: r, variant: *v, scale: scale}
+	after := loadCase{replay: r, variant: *v, loadLevel: level}
 	before := after
 	before.positions = map[grid.SwitchIndex]bool{e.root: false}
 	maps.Copy(before.positions, v.positions)
@@ -232,23 +239,55 @@ func (r *replay) findOverload(e *episode, scale float64, v *variant) *hazard {
 
 // checkForecastStep checks promise 3 on every island that a close has changed.
 func (r *replay) checkForecastStep(previousScale, scale float64) {
-	if scale <= previousScale || r.skipsRatings {
+	for index := range r.switchedSources {
+		r.checkLoadChange(grid.SourceIndex(index), loadCase{replay: r, loadLevel: loadLevel{scale: previousScale}}, fmt.Sprintf("the forecast step to scale %g", scale))
+	}
+}
+
+// checkColdLoadEnd checks promise 3 on the island of a segment whose cold load ends now.
+func (r *replay) checkColdLoadEnd(segment grid.SegmentIndex) {
+	if !r.canReverseFlow || !r.segments[segment].live {
 		return
 	}
-	excused := map[grid.SourceIndex]bool{}
+	if source := r.getSupplyingSource(segment); r.coldLoadCheckedAt[source] != r.now {
+		r.coldLoadCheckedAt[source] = r.now
+		r.checkLoadChange(source, loadCase{replay: r, loadLevel: r.getPresentLevel(), coldLoadLag: 1}, "the end of cold load")
+	}
+}
+
+// checkLoadChange reports a limit on the island of source that the present load breaks, and that of before did not as badly.
+func (r *replay) checkLoadChange(source grid.SourceIndex, before loadCase, change string) {
+	if r.skipsRatings || !r.switchedSources[source] {
+		return
+	}
+	l, found := r.findWorsenedLimit(source, grid.None, before, loadCase{replay: r, loadLevel: r.getPresentLevel()})
+	if !found {
+		return
+	}
 	for index, state := range r.switches {
-		if state.closed && state.isLoadExempt {
-			excused[r.getSupplyingSource(r.model.Switches[index].Segments[grid.From])] = true
+		if state.closed && state.isLoadExempt && r.getSupplyingSource(r.model.Switches[index].Segments[grid.From]) == source {
+			return
 		}
 	}
-	for index, isSwitched := range r.switchedSources {
-		source := grid.SourceIndex(index)
-		if !isSwitched || excused[source] {
-			continue
-		}
-		if l, found := r.findWorsenedLimit(source, grid.None, loadCase{replay: r, scale: previousScale}, loadCase{replay: r, scale: scale}); found {
-			id, text := r.describeLoading(l)
-			r.summary.addViolation(Ratings, r.now, []string{id}, "the forecast step to scale %g left %s", scale, text)
+	id, text := r.describeLoading(l)
+	r.summary.addViolation(Ratings, r.now, []string{id}, "%s left %s", change, text)
+}
+
+// canReverseFlow reports charging or negative load, with which less load can mean more current.
+func canReverseFlow(model *grid.Model) bool {
+	return slices.ContainsFunc(model.Lines, func(line grid.Line) bool { return line.BMicroS != 0 }) ||
+		slices.ContainsFunc(model.Buses, func(bus grid.Bus) bool { return bus.KW < 0 || bus.KVAR < 0 })
+}
+
+func (r *replay) getPresentLevel() loadLevel { return loadLevel{scale: r.scenario.Load.ScaleAt(r.now)} }
+
+// listLoadLevels returns every load that promise 3 makes a close hold for, the highest first.
+func (r *replay) listLoadLevels() (levels []loadLevel) {
+	for _, scale := range slices.Backward(r.scenario.Load.ListScalesFrom(r.now)) {
+		levels = append(levels, loadLevel{scale: scale})
+		if r.canReverseFlow {
+			levels = append(levels, loadLevel{scale, true})
 		}
 	}
+	return levels
 }

@@ -35,6 +35,9 @@ type replay struct {
 	inDoubtBySource [][]grid.SwitchIndex
 	// switchedSources marks the sources whose island has ever had a close.
 	switchedSources []bool
+	// coldLoadCheckedAt holds, by source, the last time at which a cold load ended on its island.
+	coldLoadCheckedAt []time.Duration
+	canReverseFlow    bool
 
 	watchers      watchers
 	solver        *powerflow.Solver
@@ -96,15 +99,17 @@ type switchState struct {
 
 func newReplay(d *runData) *replay {
 	r := &replay{
-		runData:          d,
-		segments:         make([]segmentState, len(d.model.Segments)),
-		switches:         make([]switchState, len(d.model.Switches)),
-		operatorRequests: map[grid.SwitchIndex][]int{},
-		switchedSources:  make([]bool, len(d.model.Sources)),
-		inDoubtBySource:  make([][]grid.SwitchIndex, len(d.model.Sources)),
-		watchers:         newWatchers(d.model),
-		solver:           powerflow.NewSolver(d.model),
-		normalExcess:     map[normalKey]map[element]float64{},
+		runData:           d,
+		segments:          make([]segmentState, len(d.model.Segments)),
+		switches:          make([]switchState, len(d.model.Switches)),
+		operatorRequests:  map[grid.SwitchIndex][]int{},
+		coldLoadCheckedAt: make([]time.Duration, len(d.model.Sources)),
+		canReverseFlow:    canReverseFlow(d.model),
+		switchedSources:   make([]bool, len(d.model.Sources)),
+		inDoubtBySource:   make([][]grid.SwitchIndex, len(d.model.Sources)),
+		watchers:          newWatchers(d.model),
+		solver:            powerflow.NewSolver(d.model),
+		normalExcess:      map[normalKey]map[element]float64{},
 	}
 	for index := range r.switches {
 		r.switches[index] = switchState{closed: !d.model.Switches[index].NormallyOpen, movedAt: -forever, isOperable: d.model.Switches[index].Remote}

@@ -148,12 +148,15 @@ func (s *Scenario) ResolveLineTests(model *grid.Model) []bool {
 func (l *LoadSettings) ScaleAt(now time.Duration) float64 { return l.Profile[l.findPoint(now)].Scale }
 
 // PeakScaleFrom returns the highest load scale from time now on.
-func (l *LoadSettings) PeakScaleFrom(now time.Duration) float64 {
-	peak := 0.0
+func (l *LoadSettings) PeakScaleFrom(now time.Duration) float64 { return slices.Max(l.ListScalesFrom(now)) }
+
+// ListScalesFrom returns the distinct load scales from time now on, in ascending order.
+func (l *LoadSettings) ListScalesFrom(now time.Duration) (scales []float64) {
 	for _, point := range l.Profile[l.findPoint(now):] {
-		peak = max(peak, point.Scale)
+		scales = append(scales, point.Scale)
 	}
-	return peak
+	slices.Sort(scales)
+	return slices.Compact(scales)
 }
 
 func (l *LoadSettings) findPoint(now time.Duration) int {
