@@ -29,7 +29,7 @@ func (c *circuit) checkNetwork(network *grid.Network) *grid.Model {
 		for _, node := range result.Nodes {
 			id := model.Buses[node.Bus].ID
 			if original, exists := c.busByID[id]; exists && math.Abs(node.VoltagePU-c.buses[original].voltagePU) > maxVoltageErrorPU {
-				c.problems.Addf("bus %s: is at %.4f pu in the file, but at %.4f pu after conversion; the network format has no switch impedance, "+
+				c.problems.Addf("bus %s: is at %.4f pu in the file, but at %.4f pu after conversion; the network format has no "+
 					"shunt loss along a feeder, or circulating current between parallel transformers", id, c.buses[original].voltagePU, node.VoltagePU)
 				break
 			}

@@ -71,8 +71,10 @@ type branch struct {
 	ratingKVA float64
 	// isRatingApplied is set for a branch above the sources whose rating a source's rating keeps.
 	isRatingApplied bool
-	noLoadKW        float64
-	switches        [2]*fileSwitch
+	// isSoleSupply is set for such a branch that carries the load of one source and nothing else, in series with it or not.
+	isSoleSupply bool
+	noLoadKW     float64
+	switches     [2]*fileSwitch
 	// members lists the parallel branches that this one replaces, or is nil.
 	members []*branch
 }
@@ -181,20 +183,23 @@ func (c *circuit) addBranch(b *branch, from, to string) bool {
 func (c *circuit) addDemand(index int, power complex128) {
 	b := &c.buses[index]
 	if real(power) < 0 {
-		b.generation -= power
+		c.addGeneration(index, -power)
 		c.addNote("assumed: a negative load is generation, at buses", b.id)
 	} else {
 		b.load += power
 	}
 }
 
-// addGeneration counts a generator that only consumes as load, since the limits count no generation.
+// addGeneration counts what a generator consumes as load, since the limits count no generation.
 func (c *circuit) addGeneration(index int, power complex128) {
-	b := &c.buses[index]
-	if real(power) < 0 || real(power) == 0 && imag(power) < 0 {
+	switch b := &c.buses[index]; {
+	case real(power) < 0 || real(power) == 0 && imag(power) < 0:
 		b.load -= power
 		c.addNote("assumed: a generator with negative output is a load of that size, at buses", b.id)
-	} else {
+	case imag(power) < 0:
+		b.generation, b.load = b.generation+complex(real(power), 0), b.load-complex(0, imag(power))
+		c.addNote("assumed: reactive power that a generator absorbs is load, at buses", b.id)
+	default:
 		b.generation += power
 	}
 }

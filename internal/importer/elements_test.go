@@ -116,9 +116,10 @@ func TestInexpressibleElementIsRefused(t *testing.T) {
 	replaceTable := func(name, content string) string {
 		return addTable(strings.Replace(sample, `"`+name+`"`, `"unused"`, 1), name, content)
 	}
+	lossy := newTestNet(20, 20)
+	lossy.addLine(0, 1)["g_us_per_km"] = 50_000
 	for expected, text := range map[string]string{
-		"after conversion": replaceTable("switch",
-			`{"columns": ["bus", "element", "et", "closed", "z_ohm"], "index": [0, 1, 2], "data": [[1, 2, "b", true, 20], [5, 2, "l", false, 0], [0, 0, "t", false, 0]]}`),
+		"after conversion": lossy.encodeFile(t),
 		"phase shift of 30 degrees": replaceTable("trafo",
 			`{"columns": ["hv_bus", "lv_bus", "sn_mva", "vn_hv_kv", "vn_lv_kv", "vk_percent", "vkr_percent", "shift_degree"],
 			"index": [0, 1], "data": [[0, 1, 20, 110, 20, 10, 0, 0], [0, 2, 20, 110, 20, 10, 0, 30]]}`),

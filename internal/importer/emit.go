@@ -53,7 +53,11 @@ func (c *circuit) emitNetwork(options Options) *grid.Network {
 func (e *emitter) emitVoltageLimit() {
 	lowest, highest := math.Inf(1), 0.0
 	for index, b := range e.buses {
-		if b.source != nil && !e.isSourceBus(index) && b.setpointPU == 0 && b.minVoltagePU > 0 {
+		switch {
+		case b.source == nil || e.isSourceBus(index) || !(b.minVoltagePU > 0):
+		case b.setpointPU != 0 && b.minVoltagePU >= min(b.setpointPU, 1):
+			e.addNote("dropped: lower voltage limits that only hold a generator near its setpoint, at buses", fmt.Sprintf("%s (%g pu)", b.id, b.minVoltagePU))
+		default:
 			lowest, highest = min(lowest, b.minVoltagePU), max(highest, b.minVoltagePU)
 		}
 	}
@@ -143,7 +147,7 @@ func (e *emitter) emitBranch(b *branch) {
 	switch {
 	case e.isUpstreamBranch(b) && !b.isClosed():
 		e.addNote("dropped: branches above the sources that are open or out of service", b.id)
-	case e.isUpstreamBranch(b) && !b.isRatingApplied && e.getSeriesRatingKVA(b) != 0:
+	case e.isUpstreamBranch(b) && !b.isRatingApplied && !b.isSoleSupply && e.getSeriesRatingKVA(b) != 0:
 		e.addNote("dropped: ratings above the substation transformers, as limits on the sum of their loads", fmt.Sprintf("%s (%.0f kVA)", b.id, e.getSeriesRatingKVA(b)))
 	case e.isUpstreamBranch(b) || from == to && b.kind == couplerBranch:
 	case from.source == nil || to.source == nil:
@@ -154,7 +158,7 @@ func (e *emitter) emitBranch(b *branch) {
 		e.addNote("dropped: ties between sources of different voltages", b.id)
 	case isSecondary && !b.isClosed():
 		e.addNote("dropped: open transformers and open low-voltage branches", b.id)
-	case b.kind == couplerBranch && !isSecondary:
+	case b.kind == couplerBranch && !isSecondary && b.impedance == 0:
 		s := b.switches[0]
 		e.emitSwitch(placement{device: s, isOpen: !b.isClosed(), isInFile: true}, b.ends[0], to.id, e.isSourceBus(b.ends[1]))
 	default:

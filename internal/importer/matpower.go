@@ -20,6 +20,7 @@ const (
 	genPMax, genPMin                                                 = 8, 9
 	branchFrom, branchTo, branchR, branchX, branchB                  = 0, 1, 2, 3, 4
 	branchRateA, branchTap, branchStatus                             = 5, 8, 10
+	dcLineStatus                                                     = 2
 
 	voltageControlledBus, slackBus, isolatedBus = 2, 3, 4
 )
@@ -78,6 +79,11 @@ func (c *circuit) readMatpower(text string, perPhase *bool) {
 	}
 	if c.problems.Err() != nil {
 		return
+	}
+	for links, index := r.fields["dcline"], 0; index < links.RowCount; index++ {
+		if row := links.Row(index); len(row) > dcLineStatus && row[dcLineStatus] != 0 {
+			c.problems.Addf("mpc.dcline row %d: a DC link is not supported; replace it with a load and a generator", index+1)
+		}
 	}
 	delete(r.fields, "version")
 	for _, name := range slices.Sorted(maps.Keys(r.fields)) {

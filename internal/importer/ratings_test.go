@@ -47,6 +47,11 @@ func (n testNet) addLoad(bus int, mw float64) { n.addRow("load", cells{"bus": bu
 
 func (n testNet) importModel(t *testing.T) (*grid.Model, string) {
 	t.Helper()
+	return importModel(t, "net.json", n.encodeFile(t), Options{})
+}
+
+func (n testNet) encodeFile(t *testing.T) string {
+	t.Helper()
 	file := cells{"f_hz": 50}
 	for table, rows := range n {
 		var columns []string
@@ -70,7 +75,7 @@ func (n testNet) importModel(t *testing.T) (*grid.Model, string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return importModel(t, "net.json", string(text), Options{})
+	return string(text)
 }
 
 // findTightestRatingA returns the lowest rating on the normal path from the source to a bus, in A at the source's voltage.
@@ -263,5 +268,55 @@ func TestGeneratorHoldsItsVoltageOnResistiveFeeder(t *testing.T) {
 		n.addRow("gen", cells{"bus": 1, "p_mw": mw, "vm_pu": 1})
 		model, _ := n.importModel(t)
 		requireValues(t, map[string][2]float64{"the generator's voltage": {solveVoltage(t, model, "1"), 1}})
+	}
+}
+
+func TestAbsorbedReactivePowerIsLoad(t *testing.T) {
+	n := newTestNet(20, 20)
+	n.addLine(0, 1)
+	n.addRow("sgen", cells{"bus": 1, "p_mw": 0.01, "q_mvar": -3})
+	n.addRow("load", cells{"bus": 1, "p_mw": -0.02, "q_mvar": 1})
+	model, _ := n.importModel(t)
+	bus := &model.Buses[model.BusByID["1"]]
+	requireValues(t, map[string][2]float64{"kvar": {bus.KVAR, 4000}, "gen_kw": {bus.GenKW, 30}, "gen_kvar": {bus.GenKVAR, 0}})
+}
+
+func TestVoltageLimitOfAGeneratorBusApplies(t *testing.T) {
+	n := newTestNet(20, 20, 20)
+	n.addLine(0, 1)
+	n.addLine(1, 2)
+	n["bus"][1]["min_vm_pu"], n["bus"][2]["min_vm_pu"] = 0.98, 1
+	n.addRow("gen", cells{"bus": 1, "p_mw": 0.1, "vm_pu": 1})
+	n.addRow("gen", cells{"bus": 2, "p_mw": 0.1, "vm_pu": 1})
+	if model, notes := n.importModel(t); model.MinVoltagePU != 0.98 || !strings.Contains(notes, "setpoint, at buses: 2 (1 pu)") {
+		t.Errorf("min_voltage_pu is %g and the notes are %q, expected 0.98 and a note on bus 2", model.MinVoltagePU, notes)
+	}
+}
+
+func TestTieSwitchKeepsItsImpedance(t *testing.T) {
+	n := newTestNet(20, 20, 20)
+	n.addLine(0, 1)
+	n.addLine(0, 2)
+	tie := n.addSwitch(1, "b", 2, 100)
+	tie["closed"], tie["z_ohm"] = false, 5
+	model, _ := n.importModel(t)
+	line, device := &model.Lines[len(model.Lines)-1], &model.Switches[model.SwitchByID["switch0"]]
+	requireValues(t, map[string][2]float64{"the impedance": {math.Hypot(line.ROhm, line.XOhm), 5}, "rating_a": {device.RatingA, 100}})
+	if !device.NormallyOpen || device.Buses[grid.To] != line.Buses[grid.From] {
+		t.Errorf("the switch is %+v, expected it open and in series with %+v", device, line)
+	}
+}
+
+func TestMatpowerDCLinkInServiceIsRefused(t *testing.T) {
+	const matpowerCase = `function mpc = c
+mpc.baseMVA = 10;
+mpc.bus = [1 3 0 0 0 0 1 1 0 20 1 1.1 0.9; 2 1 0.5 0 0 0 1 1 0 20 1 1.1 0.9];
+mpc.gen = [1 0 0 9 -9 1 10 1 9 0];
+mpc.branch = [1 2 0.01 0.01 0 0 0 0 0 0 1];
+mpc.dcline = `
+	for table, isRefused := range map[string]bool{"[2 1 1 3 3];": true, "[2 1 0 3 3];": false, "[];": false} {
+		if _, err := Import("case.m", []byte(matpowerCase+table), Options{}); (err != nil) != isRefused || isRefused && !strings.Contains(err.Error(), "mpc.dcline row 1") {
+			t.Errorf("mpc.dcline = %s gives the error %v, expected a refusal: %v", table, err, isRefused)
+		}
 	}
 }

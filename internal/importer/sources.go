@@ -19,7 +19,9 @@ func (c *circuit) findSources() {
 		}
 	}
 	for _, s := range c.sources {
-		c.fuseBusbar(s)
+		// With the transformers merged first, a coupler below them all is in series with their source.
+		c.fuseBusbar(s, func(index int) bool { return c.isCoupledToSource(index, map[int]bool{s.bus: true}) })
+		c.fuseBusbar(s, func(int) bool { return true })
 	}
 	c.sources = slices.DeleteFunc(c.sources, func(s *source) bool { return c.buses[s.bus].isFused })
 }
@@ -142,17 +144,15 @@ func (c *circuit) mergeSources(target, other *source) {
 	target.impedance, target.ratingKVA = combined.impedance, combined.rating
 }
 
-// fuseBusbar merges the busbar sections behind closed couplers into the
+// fuseBusbar merges the busbar sections behind closed couplers that isSelected accepts into the
 // source's bus. Otherwise one breaker would head all of their feeders.
-func (c *circuit) fuseBusbar(s *source) {
+func (c *circuit) fuseBusbar(s *source, isSelected func(index int) bool) {
 	main := &c.buses[s.bus]
 	for next := 0; next < len(main.branches) && !main.isFused; next++ {
 		coupler := main.branches[next]
 		index := coupler.getOppositeBus(s.bus)
 		section := &c.buses[index]
-		isFeederBay := section.source == nil && len(section.branches) <= 2 &&
-			!slices.ContainsFunc(section.branches, func(b *branch) bool { return b != coupler && b.kind == couplerBranch })
-		if coupler.kind != couplerBranch || !coupler.isClosed() || coupler.impedance != 0 || index == s.bus || isFeederBay {
+		if coupler.kind != couplerBranch || !coupler.isClosed() || coupler.impedance != 0 || index == s.bus || c.isFeederBay(index, coupler) || !isSelected(index) {
 			continue
 		}
 		c.addNote("assumed: busbar sections behind closed couplers are part of their source's bus", section.id)
@@ -178,6 +178,14 @@ func (c *circuit) fuseBusbar(s *source) {
 		main.branches = append(main.branches, section.branches...)
 		section.isFused, section.source, section.branches = true, nil, nil
 	}
+}
+
+// isFeederBay reports that, beyond coupler, a bus has at most one line or transformer, or several that are closed in parallel.
+func (c *circuit) isFeederBay(index int, coupler *branch) bool {
+	outgoing := c.listOtherBranches(index, coupler, func(*branch) bool { return true })
+	return c.buses[index].source == nil && !slices.ContainsFunc(outgoing, func(b *branch) bool {
+		return b.kind == couplerBranch || len(outgoing) > 1 && (!b.isClosed() || b.getOppositeBus(index) != outgoing[0].getOppositeBus(index))
+	})
 }
 
 // traceSupply gives each bus its source and parent, breadth first from all sources.

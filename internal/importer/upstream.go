@@ -16,6 +16,7 @@ func (f *circuitFlow) reduceUpstream() {
 		}
 	}
 	admittances, upstream := matrix.factorMatrix(), f.selectUpstream(f.branches)
+	sourceCounts := map[*branch]int{}
 	for _, s := range f.sources {
 		transformers := f.selectUpstream(f.buses[s.bus].branches)
 		if len(transformers) == 0 {
@@ -33,6 +34,7 @@ func (f *circuitFlow) reduceUpstream() {
 			s.noLoadKW += noLoadKW
 		}
 		impedances := admittances.getInverseColumn(node)
+		f.limitSource(s, upstream, impedances, sourceCounts)
 		s.impedance = complex(max(real(impedances[node]), 0), imag(impedances[node]))
 		// Resistance that would overstate the loss becomes the reactance that gives the same voltage drop.
 		if power := voltage * cmplx.Conj(current); real(power) > 0 && imag(power) > 0 {
@@ -40,6 +42,48 @@ func (f *circuitFlow) reduceUpstream() {
 			s.impedance = complex(max(real(s.impedance)-excess, 0), imag(s.impedance)+excess*real(power)/imag(power))
 		}
 		s.voltagePU = cmplx.Abs(voltage + s.impedance*current)
+	}
+}
+
+// getSeriesCurrent returns the current in the impedance of b, toward ends[1], that voltages drive.
+func (f *circuitFlow) getSeriesCurrent(b *branch, voltages []complex128) complex128 {
+	_, mutual := b.getAdmittances()
+	return mutual * (voltages[f.nodeOf[b.ends[1]]]/complex(b.ratio, 0) - voltages[f.nodeOf[b.ends[0]]])
+}
+
+// limitSource lowers the rating of s to the load at which its share fills the first of the upstream branches. Its own transformers also carry
+// the current that circulates between them. impedances is the source's column of the upstream impedance
+// matrix, and sourceCounts holds how many of the sources so far each branch supplies.
+func (f *circuitFlow) limitSource(s *source, upstream []*branch, impedances []complex128, sourceCounts map[*branch]int) {
+	const (
+		// shareError bounds the rounding error of a share.
+		shareError = 1e-5
+		// maxForeignShare is the part of a rating that other flows, such as charging, may use with no note.
+		maxForeignShare = 0.01
+		minRatingKVA    = 1
+	)
+	var sourceCurrent complex128
+	for _, b := range f.selectUpstream(f.buses[s.bus].branches) {
+		if current := f.getSeriesCurrent(b, f.voltages); b.ends[1] == s.bus {
+			sourceCurrent += current
+		} else {
+			sourceCurrent -= current * complex(b.ratio, 0)
+		}
+	}
+	for _, b := range upstream {
+		share, ratingKVA := -f.getSeriesCurrent(b, impedances), f.getSeriesRatingKVA(b)
+		if ratingKVA == 0 || cmplx.Abs(share) < shareError {
+			continue
+		}
+		foreignKVA := 1000 * cmplx.Abs(f.getSeriesCurrent(b, f.voltages)-share*sourceCurrent)
+		if slices.Contains(b.ends[:], s.bus) {
+			ratingKVA, foreignKVA = max(ratingKVA-foreignKVA, minRatingKVA), 0
+		}
+		if limitKVA := ratingKVA / cmplx.Abs(share); s.ratingKVA == 0 || limitKVA < s.ratingKVA*(1-shareError) {
+			s.ratingKVA = limitKVA
+		}
+		sourceCounts[b]++
+		b.isSoleSupply = sourceCounts[b] == 1 && foreignKVA < maxForeignShare*ratingKVA
 	}
 }
 
@@ -52,12 +96,8 @@ func (f *circuitFlow) selectUpstream(branches []*branch) []*branch {
 // upstream charging supplies reactive current. impedances is the source's column of the upstream impedance matrix.
 func (f *circuitFlow) computeExcessResistance(upstream []*branch, impedances []complex128, current, activeCurrent float64) (excess float64) {
 	for _, b := range upstream {
-		getSeriesCurrent := func(voltages []complex128) float64 {
-			drop := voltages[f.nodeOf[b.ends[0]]]*complex(b.ratio, 0) - voltages[f.nodeOf[b.ends[1]]]
-			return cmplx.Abs(drop) / max(cmplx.Abs(b.impedance), minImpedancePU)
-		}
-		share := getSeriesCurrent(impedances)
-		actualShare := max(getSeriesCurrent(f.voltages), share*activeCurrent) / current
+		share := cmplx.Abs(f.getSeriesCurrent(b, impedances))
+		actualShare := max(cmplx.Abs(f.getSeriesCurrent(b, f.voltages)), share*activeCurrent) / current
 		if b.kind == lineBranch && actualShare < share {
 			excess += real(b.impedance) * (share*share - actualShare*actualShare)
 		}
