@@ -148,7 +148,9 @@ func (s *Scenario) ResolveLineTests(model *grid.Model) []bool {
 func (l *LoadSettings) ScaleAt(now time.Duration) float64 { return l.Profile[l.findPoint(now)].Scale }
 
 // PeakScaleFrom returns the highest load scale from time now on.
-func (l *LoadSettings) PeakScaleFrom(now time.Duration) float64 { return slices.Max(l.ListScalesFrom(now)) }
+func (l *LoadSettings) PeakScaleFrom(now time.Duration) float64 {
+	return slices.Max(l.ListScalesFrom(now))
+}
 
 // ListScalesFrom returns the distinct load scales from time now on, in ascending order.
 func (l *LoadSettings) ListScalesFrom(now time.Duration) (scales []float64) {
