@@ -90,7 +90,7 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 	if options.GetDryRun() {
 		response := &fenmarkv1.WriteResponse{Effects: w.predictEffects(request)}
 		if _, isRepair := request.(*fenmarkv1.ReportRepairRequest); isRepair {
-			response.LogTimeMs = s.Leader.StampRepairTime()
+			response.LogTimeMs = s.Committed.GetEntryTimeMS() + 1 // Records round their times up, and the next term starts later still.
 		}
 		return response, nil
 	}

@@ -128,6 +128,9 @@ func cloneSlice[T any](pool workers.Pool, source []T) []T {
 // LogTime returns the log time at local time now.
 func (s *State) LogTime(now time.Duration) time.Duration { return s.logTime + now - s.logTimeAt }
 
+// GetEntryTimeMS returns the log time of the last applied entry.
+func (s *State) GetEntryTimeMS() uint64 { return uint64(s.logTime.Milliseconds()) }
+
 // SkipLocalTime keeps log time from following a jump of the local clock.
 func (s *State) SkipLocalTime(jump time.Duration) { s.logTimeAt += jump }
 

@@ -20,17 +20,15 @@ const repairPollTimeout = 3 * time.Second
 type RepairReport struct {
 	segments []grid.SegmentIndex
 	// arrivedAt is a local time, and arrivedMS the same moment, or that of an earlier dry run, in log time.
-	arrivedAt time.Duration
-	arrivedMS uint64
+	arrivedAt   time.Duration
+	arrivedMS   uint64
+	isBackdated bool
 }
 
-// StampRepairTime returns the log time for a report that is true now. It is logged, so that no later leader's log time is lower.
-func (h *Handler) StampRepairTime() uint64 { return term.RoundUpMS(h.StampLogTime()) }
-
-// ReceiveRepair dates a report for segments: at checkedMS, a result of StampRepairTime, or if that is 0, now. It changes none of their records.
+// ReceiveRepair dates a report for segments: at checkedMS, the log time of its dry run, or if that is 0, now. It changes none of their records.
 func (h *Handler) ReceiveRepair(segments []grid.SegmentIndex, checkedMS uint64) *RepairReport {
-	nowMS := h.StampRepairTime()
-	report := &RepairReport{segments: segments, arrivedAt: h.Now, arrivedMS: min(cmp.Or(checkedMS, nowMS), nowMS)}
+	nowMS := term.RoundUpMS(h.StampLogTime())
+	report := &RepairReport{segments: segments, arrivedAt: h.Now, arrivedMS: min(cmp.Or(checkedMS, nowMS), nowMS), isBackdated: checkedMS != 0}
 	for _, segment := range segments {
 		h.observer.AnchorClocks(segment)
 	}
@@ -120,7 +118,8 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 		if h.Draft.IsDead(segment) {
 			return e.GetVerdict(segment) == estimate.Clear && !e.NeedsLineTest(segment)
 		}
-		return h.isSampledAfterTrip(h.Model.Segments[segment].Switches, report.arrivedAt) || !h.isUnheard(segment)
+		return h.isSampledAfterTrip(h.Model.Segments[segment].Switches, report.arrivedAt) ||
+			!h.isUnheard(segment) && (!report.isBackdated || h.isSampledAfterTrip(h.listSensors(segment), report.arrivedAt))
 	})
 }
 
