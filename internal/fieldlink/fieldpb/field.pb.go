@@ -87,6 +87,8 @@ type Grant struct {
 	To            *GrantSide `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	// The cluster's longest sensing delay, in microseconds. A leader that sets it can decode a status's GrantConflict.
 	SenseUs *uint32 `protobuf:"varint,5,opt,name=sense_us,json=senseUs,proto3,oneof" json:"senseUs,omitempty"`
+	// Lets the grant replace a higher version. A controller does not store it.
+	Replaces *ForeignVersion `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -119,6 +121,41 @@ func (x *Grant) GetTo() *GrantSide {
 func (x *Grant) GetSenseUs() uint32 {
 	if x != nil && x.SenseUs != nil {
 		return *x.SenseUs
+	}
+	return 0
+}
+
+func (x *Grant) GetReplaces() *ForeignVersion {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
+// ForeignVersion is a grant version that one boot of a controller has reported, and that the leader's log never issued.
+type ForeignVersion struct {
+	unknownFields []byte
+	// The higher of the stored grant's version and the switch's inhibit register.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Boot    uint32 `protobuf:"fixed32,2,opt,name=boot,proto3" json:"boot,omitempty"`
+}
+
+func (x *ForeignVersion) Reset() {
+	*x = ForeignVersion{}
+}
+
+func (*ForeignVersion) ProtoMessage() {}
+
+func (x *ForeignVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ForeignVersion) GetBoot() uint32 {
+	if x != nil {
+		return x.Boot
 	}
 	return 0
 }
@@ -167,6 +204,7 @@ func (m *Grant) CloneVT() *Grant {
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
+	r.Replaces = protobuf_go_lite.CloneVTValue(m.Replaces)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -174,6 +212,23 @@ func (m *Grant) CloneVT() *Grant {
 }
 
 func (m *Grant) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *ForeignVersion) CloneVT() *ForeignVersion {
+	if m == nil {
+		return (*ForeignVersion)(nil)
+	}
+	r := new(ForeignVersion)
+	r.Version = m.Version
+	r.Boot = m.Boot
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *ForeignVersion) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -302,6 +357,16 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.Replaces != nil {
+		size, err := m.Replaces.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.SenseUs != nil {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(*m.SenseUs))
 		i--
@@ -326,6 +391,48 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x12
+	}
+	if m.Version != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ForeignVersion) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ForeignVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ForeignVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Boot != 0 {
+		i = protobuf_go_lite.EncodeFixed32(dAtA, i, uint32(m.Boot))
+		i--
+		dAtA[i] = 0x15
 	}
 	if m.Version != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -379,6 +486,22 @@ func (m *Grant) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeVarintPtr(1, m.SenseUs)
+	if m.Replaces != nil {
+		l = m.Replaces.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ForeignVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Version)
+	n += protobuf_go_lite.SizeFixed32NonZero(1, m.Boot)
 	n += len(m.unknownFields)
 	return n
 }
@@ -585,6 +708,83 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.SenseUs = &v
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Replaces == nil {
+				m.Replaces = &ForeignVersion{}
+			}
+			if err := m.Replaces.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ForeignVersion) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ForeignVersion: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ForeignVersion: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			m.Version, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Boot", wireType)
+			}
+			m.Boot = 0
+			var _v32 uint32
+			_v32, iNdEx, err = protobuf_go_lite.DecodeFixed32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Boot = uint32(_v32)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

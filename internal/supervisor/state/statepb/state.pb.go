@@ -2034,6 +2034,12 @@ type Policy struct {
 	// The salt that each restore gave to the controller addresses that were free in its backup, in ascending order.
 	// Only a restore reads it: the replicas use the manifest's copy.
 	AddressSalts []*AddressSalt `protobuf:"bytes,60,rep,name=address_salts,json=addressSalts,proto3" json:"addressSalts,omitempty"`
+	// The digest of the field keyring from which the grants' peer keys derive.
+	KeyringDigest uint64 `protobuf:"fixed64,100,opt,name=keyring_digest,json=keyringDigest,proto3" json:"keyringDigest,omitempty"`
+	// The configured settings of each replica, by index, as last heard. One that was never heard has an empty record.
+	ReplicaSettings []*Settings `protobuf:"bytes,101,rep,name=replica_settings,json=replicaSettings,proto3" json:"replicaSettings,omitempty"`
+	// The controllers whose own sensing delay exceeds that of every replica, ascending by address.
+	ControllerSenses []*ControllerSense `protobuf:"bytes,102,rep,name=controller_senses,json=controllerSenses,proto3" json:"controllerSenses,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -2159,6 +2165,120 @@ func (x *Policy) GetAddressSalts() []*AddressSalt {
 		return x.AddressSalts
 	}
 	return nil
+}
+
+func (x *Policy) GetKeyringDigest() uint64 {
+	if x != nil {
+		return x.KeyringDigest
+	}
+	return 0
+}
+
+func (x *Policy) GetReplicaSettings() []*Settings {
+	if x != nil {
+		return x.ReplicaSettings
+	}
+	return nil
+}
+
+func (x *Policy) GetControllerSenses() []*ControllerSense {
+	if x != nil {
+		return x.ControllerSenses
+	}
+	return nil
+}
+
+// Settings holds those of a replica's settings on which safety depends. Its times are in microseconds.
+type Settings struct {
+	unknownFields  []byte
+	CloseUs        uint64  `protobuf:"varint,1,opt,name=close_us,json=closeUs,proto3" json:"closeUs,omitempty"`
+	SenseUs        uint64  `protobuf:"varint,2,opt,name=sense_us,json=senseUs,proto3" json:"senseUs,omitempty"`
+	TripUs         uint64  `protobuf:"varint,3,opt,name=trip_us,json=tripUs,proto3" json:"tripUs,omitempty"`
+	PeakScale      float64 `protobuf:"fixed64,4,opt,name=peak_scale,json=peakScale,proto3" json:"peakScale,omitempty"`
+	ColdLoadFactor float64 `protobuf:"fixed64,5,opt,name=cold_load_factor,json=coldLoadFactor,proto3" json:"coldLoadFactor,omitempty"`
+	ColdLoadRampUs uint64  `protobuf:"varint,6,opt,name=cold_load_ramp_us,json=coldLoadRampUs,proto3" json:"coldLoadRampUs,omitempty"`
+	ColdLoadHoldUs uint64  `protobuf:"varint,7,opt,name=cold_load_hold_us,json=coldLoadHoldUs,proto3" json:"coldLoadHoldUs,omitempty"`
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) GetCloseUs() uint64 {
+	if x != nil {
+		return x.CloseUs
+	}
+	return 0
+}
+
+func (x *Settings) GetSenseUs() uint64 {
+	if x != nil {
+		return x.SenseUs
+	}
+	return 0
+}
+
+func (x *Settings) GetTripUs() uint64 {
+	if x != nil {
+		return x.TripUs
+	}
+	return 0
+}
+
+func (x *Settings) GetPeakScale() float64 {
+	if x != nil {
+		return x.PeakScale
+	}
+	return 0
+}
+
+func (x *Settings) GetColdLoadFactor() float64 {
+	if x != nil {
+		return x.ColdLoadFactor
+	}
+	return 0
+}
+
+func (x *Settings) GetColdLoadRampUs() uint64 {
+	if x != nil {
+		return x.ColdLoadRampUs
+	}
+	return 0
+}
+
+func (x *Settings) GetColdLoadHoldUs() uint64 {
+	if x != nil {
+		return x.ColdLoadHoldUs
+	}
+	return 0
+}
+
+type ControllerSense struct {
+	unknownFields []byte
+	Address       uint32 `protobuf:"varint,1,opt,name=address,proto3" json:"address,omitempty"`
+	SenseUs       uint32 `protobuf:"varint,2,opt,name=sense_us,json=senseUs,proto3" json:"senseUs,omitempty"`
+}
+
+func (x *ControllerSense) Reset() {
+	*x = ControllerSense{}
+}
+
+func (*ControllerSense) ProtoMessage() {}
+
+func (x *ControllerSense) GetAddress() uint32 {
+	if x != nil {
+		return x.Address
+	}
+	return 0
+}
+
+func (x *ControllerSense) GetSenseUs() uint32 {
+	if x != nil {
+		return x.SenseUs
+	}
+	return 0
 }
 
 type AddressSalt struct {
@@ -2923,12 +3043,15 @@ func (m *Policy) CloneVT() *Policy {
 	r.ConflictVersion = m.ConflictVersion
 	r.LostFrom = m.LostFrom
 	r.Restored = m.Restored
+	r.KeyringDigest = m.KeyringDigest
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
 	r.PreviousWitnesses = protobuf_go_lite.CloneVTValue(m.PreviousWitnesses)
 	r.LostPositions = protobuf_go_lite.CloneVTSlice(m.LostPositions)
 	r.AddressSalts = protobuf_go_lite.CloneVTSlice(m.AddressSalts)
+	r.ReplicaSettings = protobuf_go_lite.CloneVTSlice(m.ReplicaSettings)
+	r.ControllerSenses = protobuf_go_lite.CloneVTSlice(m.ControllerSenses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -2936,6 +3059,45 @@ func (m *Policy) CloneVT() *Policy {
 }
 
 func (m *Policy) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *Settings) CloneVT() *Settings {
+	if m == nil {
+		return (*Settings)(nil)
+	}
+	r := new(Settings)
+	r.CloseUs = m.CloseUs
+	r.SenseUs = m.SenseUs
+	r.TripUs = m.TripUs
+	r.PeakScale = m.PeakScale
+	r.ColdLoadFactor = m.ColdLoadFactor
+	r.ColdLoadRampUs = m.ColdLoadRampUs
+	r.ColdLoadHoldUs = m.ColdLoadHoldUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Settings) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *ControllerSense) CloneVT() *ControllerSense {
+	if m == nil {
+		return (*ControllerSense)(nil)
+	}
+	r := new(ControllerSense)
+	r.Address = m.Address
+	r.SenseUs = m.SenseUs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *ControllerSense) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -4826,6 +4988,41 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.ControllerSenses) > 0 {
+		for iNdEx := len(m.ControllerSenses) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ControllerSenses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
+	if len(m.ReplicaSettings) > 0 {
+		for iNdEx := len(m.ReplicaSettings) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReplicaSettings[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.KeyringDigest != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(m.KeyringDigest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
+	}
 	if len(m.AddressSalts) > 0 {
 		for iNdEx := len(m.AddressSalts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AddressSalts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4955,6 +5152,115 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Mode != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Mode))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *Settings) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Settings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ColdLoadHoldUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ColdLoadHoldUs))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ColdLoadRampUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ColdLoadRampUs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ColdLoadFactor != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.ColdLoadFactor))))
+		i--
+		dAtA[i] = 0x29
+	}
+	if m.PeakScale != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.PeakScale))))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.TripUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TripUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.SenseUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SenseUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.CloseUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.CloseUs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ControllerSense) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ControllerSense) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ControllerSense) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SenseUs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SenseUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Address != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Address))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -5761,6 +6067,44 @@ func (m *Policy) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeFixed64NonZero(2, m.KeyringDigest)
+	for _, e := range m.ReplicaSettings {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	for _, e := range m.ControllerSenses {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *Settings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.CloseUs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SenseUs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TripUs)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.PeakScale)
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.ColdLoadFactor)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ColdLoadRampUs)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ColdLoadHoldUs)
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ControllerSense) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Address)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SenseUs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8939,6 +9283,214 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyringDigest", wireType)
+			}
+			m.KeyringDigest = 0
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.KeyringDigest = uint64(_v64)
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaSettings", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ReplicaSettings = append(m.ReplicaSettings, &Settings{})
+			if err := m.ReplicaSettings[len(m.ReplicaSettings)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 102:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControllerSenses", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ControllerSenses = append(m.ControllerSenses, &ControllerSense{})
+			if err := m.ControllerSenses[len(m.ControllerSenses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Settings) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Settings: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Settings: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CloseUs", wireType)
+			}
+			m.CloseUs = 0
+			m.CloseUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenseUs", wireType)
+			}
+			m.SenseUs = 0
+			m.SenseUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TripUs", wireType)
+			}
+			m.TripUs = 0
+			m.TripUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeakScale", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.PeakScale = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdLoadFactor", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.ColdLoadFactor = float64(math.Float64frombits(v))
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdLoadRampUs", wireType)
+			}
+			m.ColdLoadRampUs = 0
+			m.ColdLoadRampUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ColdLoadHoldUs", wireType)
+			}
+			m.ColdLoadHoldUs = 0
+			m.ColdLoadHoldUs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ControllerSense) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ControllerSense: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ControllerSense: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Address", wireType)
+			}
+			m.Address = 0
+			m.Address, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenseUs", wireType)
+			}
+			m.SenseUs = 0
+			m.SenseUs, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
