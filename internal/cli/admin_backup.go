@@ -100,7 +100,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}
-		_, err = fmt.Fprintf(console.Out, "Closing is stopped. Tags, holds, modes and marks set after %s are LOST: set them again, then run `fenmark closing resume`.\n",
+		_, err = fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. Tags, holds, modes and marks set after %s are LOST: set them again, then run `fenmark closing resume`.\n",
 			backup.Created.Local().Format(time.DateTime))
 		return err
 	})

@@ -38,6 +38,9 @@ func (c *listTagsCommand) Run(ctx context.Context, console *Console) error {
 		for _, tag := range response.Tags {
 			printRow(table, tag.Id, tag.Bus, tag.Switch, tag.Confirmed, formatTime(tag.PlacedUnixMs), tag.Holder, tag.Reason)
 		}
+		if response.Unacknowledged {
+			printRow(table, "warning: the latest writes are not yet acknowledged, so a tag that is not confirmed, or a release, could still be lost")
+		}
 		for _, tag := range response.Tags {
 			if tag.SupplyUnknown {
 				printRow(table, fmt.Sprintf("warning: the voltage of segment %s under tag %d is unknown; treat it as live", tag.Segment, tag.Id))

@@ -63,7 +63,11 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	s.recorder.ReadState(func(current *state.State) { tags, tagModel = current.Tags(), current.Model })
 	var response *fenmarkv1.GetFeederResponse
 	var refusal *fenmarkv1.Refusal
-	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) { response, refusal = core.DescribeFeeder(now, id) }); err != nil {
+	var securedVersion uint64
+	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) {
+		response, refusal = core.DescribeFeeder(now, id)
+		securedVersion = core.Status().SecuredIndex
+	}); err != nil {
 		return nil, err
 	}
 	if refusal != nil {
@@ -74,7 +78,7 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 			err = s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "the network model has just changed")
 			return
 		}
-		addTagsAndFinishedPlans(current, tags, response)
+		addTagsAndFinishedPlans(current, tags, securedVersion, response)
 	})
 	if err != nil {
 		return nil, err
@@ -89,7 +93,7 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 }
 
 // addTagsAndFinishedPlans does the part of a feeder's detail that needs a scan, off the event loop.
-func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, response *fenmarkv1.GetFeederResponse) {
+func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, securedVersion uint64, response *fenmarkv1.GetFeederResponse) {
 	model := current.Model
 	switches, segments := map[int32]bool{}, map[string]*fenmarkv1.SegmentDetail{}
 	for _, detail := range response.Switches {
@@ -114,7 +118,9 @@ func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, response
 	for _, plan := range slices.Backward(current.FinishedPlans(0)) {
 		// A later plan may still be listed as unfinished.
 		if plan.Version <= response.Version && slices.ContainsFunc(plan.Steps, func(step *statepb.Step) bool { return switches[step.Switch] }) {
-			if response.Plans = append(response.Plans, supervisor.DescribePlan(model, plan)); len(response.Plans) == limit {
+			described := supervisor.DescribePlan(model, plan)
+			described.State = supervisor.GetSecuredPlanState(plan, securedVersion)
+			if response.Plans = append(response.Plans, described); len(response.Plans) == limit {
 				break
 			}
 		}

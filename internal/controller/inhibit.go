@@ -17,11 +17,15 @@ func (c *Controller) isInhibited() bool {
 	return c.sensor.InhibitVersion > c.durable.grant.GetVersion()
 }
 
+func (c *Controller) isIsolationGranted() bool {
+	return c.isolation.sides[fromSide].mayIsolate || c.isolation.sides[toSide].mayIsolate
+}
+
 // updateInhibit writes the register if it disagrees with the stored grant, and is not newer.
 func (c *Controller) updateInhibit() {
 	version := c.durable.grant.GetVersion()
 	expected := version
-	if c.isolation.sides[fromSide].mayIsolate || c.isolation.sides[toSide].mayIsolate {
+	if c.isIsolationGranted() {
 		expected = 0
 	}
 	switch {

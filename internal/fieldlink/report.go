@@ -23,12 +23,13 @@ const (
 	GroupCurrent                        // CurrentA
 	GroupIdentity                       // Cabinet, Boot, BootNumber, HasLineTest, and all bits of Time and LossCounts
 	GroupLeader                         // Clock, WitnessTerm, and all bits of Stamp
-	GroupGrant                          // GrantVersion and GrantConflict
+	GroupGrant                          // GrantVersion, GrantConflict and MayIsolate
 	FlagWitnessSaved                    // the witness is on disk
 	FlagSag                             // the voltage has sagged since the previous report
 	FlagProbeGap                        // the report carries ProbeGap
 	FlagDetour                          // this copy goes through a peer
 	flagGrantConflict                   // on the wire only: GroupGrant carries a nonzero GrantConflict
+	flagMayIsolate                      // on the wire only: GroupGrant carries a true MayIsolate
 
 	AllGroups = GroupWitness | GroupState | GroupCommand | GroupCurrent | GroupIdentity | GroupLeader | GroupGrant
 )
@@ -72,7 +73,8 @@ const (
 func (r *Report) Append(data []byte) []byte {
 	timeMS := ToMilliseconds(r.Time)
 	hasConflict := r.Flags.Has(GroupGrant) && r.GrantConflict != GrantConflict{}
-	data = appendUint32s(appendUvarints(data, uint64(r.Flags|flagGrantConflict.If(hasConflict))), uint32(timeMS), r.computeDigest())
+	flags := r.Flags | flagGrantConflict.If(hasConflict) | flagMayIsolate.If(r.Flags.Has(GroupGrant) && r.MayIsolate)
+	data = appendUint32s(appendUvarints(data, uint64(flags)), uint32(timeMS), r.computeDigest())
 	if r.Flags.Has(GroupIdentity) {
 		data = appendUint32s(data, r.Cabinet, r.Boot, r.LossCounts[0], r.LossCounts[1])
 		data = appendUvarints(data, r.BootNumber, timeMS>>32<<1|packBits(r.HasLineTest))
@@ -142,6 +144,7 @@ func (r *Report) Decode(payload []byte, base *Status) error {
 	}
 	if r.Flags.Has(GroupGrant) {
 		r.GrantVersion, r.GrantConflict = d.readUvarint(), GrantConflict{}
+		r.MayIsolate, r.Flags = r.Flags.Has(flagMayIsolate), r.Flags&^flagMayIsolate
 	}
 	if r.Flags.Has(flagGrantConflict) {
 		r.Flags, r.GrantConflict = r.Flags&^flagGrantConflict, GrantConflict{d.readUvarint(), uint32(d.readUvarint())}

@@ -64,6 +64,8 @@ type Status struct {
 	// GrantConflict is zero unless the controller cannot follow that grant.
 	GrantConflict GrantConflict
 	CurrentA      uint32
+	// MayIsolate means that the grant lets the controller open the switch. It is false under a grant that does not ask for it.
+	MayIsolate bool
 
 	// Stamp is the newest reading that the controller has received of the replica clock
 	// with the id Clock, which is 0 before the first. It had arrived by cabinet time ContactTime.
@@ -94,7 +96,7 @@ func (s *Status) FindChanges(other *Status) Flags {
 		GroupCurrent.If(s.CurrentA != other.CurrentA) |
 		GroupIdentity.If(s.Cabinet != other.Cabinet || s.Boot != other.Boot || s.HasLineTest != other.HasLineTest) |
 		GroupLeader.If(s.Clock != other.Clock || s.WitnessTerm != other.WitnessTerm) |
-		GroupGrant.If(s.GrantVersion != other.GrantVersion || s.GrantConflict != other.GrantConflict)
+		GroupGrant.If(s.GrantVersion != other.GrantVersion || s.GrantConflict != other.GrantConflict || s.MayIsolate != other.MayIsolate)
 }
 
 const (
@@ -111,7 +113,7 @@ func (s *Status) computeDigest() uint32 {
 	join := func(high, low uint32) uint64 { return uint64(high)<<32 | uint64(low) }
 	words := [...]uint64{
 		join(s.Cabinet, s.Boot), s.BootNumber, ToMilliseconds(s.Time), s.Sequence, join(s.LossCounts[0], s.LossCounts[1]),
-		packBits(s.HasLineTest)<<16 | uint64(s.Result)<<8 | s.packState(), s.Epoch, s.GrantVersion, join(s.CurrentA, s.Clock),
+		packBits(s.MayIsolate)<<17 | packBits(s.HasLineTest)<<16 | uint64(s.Result)<<8 | s.packState(), s.Epoch, s.GrantVersion, join(s.CurrentA, s.Clock),
 		ToMilliseconds(s.Stamp), ToMilliseconds(s.ContactTime), s.WitnessTerm, s.WitnessIndex,
 		s.GrantConflict.InhibitVersion, uint64(s.GrantConflict.SenseUS),
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -13,42 +14,58 @@ import (
 // securingTimeout is how long a committed write waits to be secured. It is shorter than a client's attempt, so that the refusal arrives.
 const securingTimeout = 1500 * time.Millisecond
 
-// unsecuredResponse acknowledges the committed write at version, which one old disk could still remove.
+// witnessOverdueTime is the wait for the witnesses after which the status names it, and reads no longer share it.
+const witnessOverdueTime = time.Second
+
+// unsecuredResponse rests on the committed write at version, which one old disk could still remove.
 type unsecuredResponse struct {
 	Response
 	version  uint64
 	deadline time.Duration
+	// isAcknowledgement is false for a list or a refusal, which is sent at its deadline with a caveat.
+	isAcknowledgement bool
 }
 
-// queueCommittedResponse sends response, or holds it until the write that it acknowledges is secured.
-func (r *Replica) queueCommittedResponse(response Response) {
-	var version uint64
-	switch message := response.Message.(type) {
-	case *fenmarkv1.WriteResponse:
-		version = message.Version
-	case *fenmarkv1.ChangeModelResponse:
-		version = message.Version
+// queueCommittedResponse sends the answer to a request of kind, or holds it until the writes on which it rests are secured.
+func (r *Replica) queueCommittedResponse(response Response, kind requestKind) {
+	held := unsecuredResponse{response, r.supervisor.Committed.GetReliedVersion(), r.now + securingTimeout, kind == writeRequest && response.Refusal == nil}
+	// A write that changed nothing has no version, and rests on every earlier one.
+	if write, hasVersion := response.Message.(interface{ GetVersion() uint64 }); held.isAcknowledgement && hasVersion {
+		held.version = cmp.Or(write.GetVersion(), held.version)
 	}
-	if version <= r.status.SecuredIndex {
+	if kind == dryRunRequest || held.version <= r.status.SecuredIndex {
 		r.output.Responses = append(r.output.Responses, response)
-		return
+	} else {
+		r.requests.unsecured = append(r.requests.unsecured, held)
 	}
-	r.requests.unsecured = append(r.requests.unsecured, unsecuredResponse{response, version, r.now + securingTimeout})
 }
 
-// answerSecured acknowledges the writes that are secured, and refuses those that have timed out.
+// answerSecured sends the answers whose writes are secured, and those that have timed out.
 func (r *Replica) answerSecured() {
 	r.requests.unsecured = slices.DeleteFunc(r.requests.unsecured, func(held unsecuredResponse) bool {
 		switch {
 		case held.version <= r.status.SecuredIndex:
 			r.output.Responses = append(r.output.Responses, held.Response)
-		case r.now >= held.deadline:
-			r.refuseUnsecured(held)
+		case r.now >= held.deadline || !held.isAcknowledgement && r.isSecuringOverdue():
+			r.answerUnsecured(held)
 		default:
 			return false
 		}
 		return true
 	})
+}
+
+func (r *Replica) answerUnsecured(held unsecuredResponse) {
+	if held.isAcknowledgement {
+		r.refuseUnsecured(held)
+		return
+	}
+	if list, isList := held.Message.(*fenmarkv1.ListTagsResponse); isList {
+		list.Unacknowledged = true
+	} else {
+		held.Refusal.Reason += " (the latest writes are not yet acknowledged)"
+	}
+	r.output.Responses = append(r.output.Responses, held.Response)
 }
 
 func (r *Replica) refuseUnsecured(held unsecuredResponse) {
@@ -69,9 +86,14 @@ func (r *Replica) describeUnsecuredCause() string {
 	return cause + " and too few witness controllers have answered; bring back every replica or repair the radio"
 }
 
-// describeSecuringObstacle returns why this leader has acknowledged nothing for securingTimeout, or "".
+func (r *Replica) isSecuringOverdue() bool {
+	leader := r.GetActiveLeader()
+	return leader != nil && leader.HasAwaitedWitnessesFor(witnessOverdueTime)
+}
+
+// describeSecuringObstacle returns why this leader has acknowledged nothing for witnessOverdueTime, or "".
 func (r *Replica) describeSecuringObstacle() string {
-	if leader := r.GetActiveLeader(); leader == nil || !leader.HasAwaitedWitnessesFor(securingTimeout) {
+	if !r.isSecuringOverdue() {
 		return ""
 	}
 	return "writes take effect but are not acknowledged: " + r.describeUnsecuredCause()

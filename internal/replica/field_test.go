@@ -12,6 +12,7 @@ import (
 type fieldController struct {
 	*controller.Controller
 	record   []byte
+	reading  switchio.Reading
 	isCutOff bool
 }
 
@@ -43,9 +44,11 @@ func (g *modelGroup) startController(index int) {
 	}, g.now)
 	g.check(err)
 	device := &g.initial.Switches[index]
-	c.HandleReading(g.now, switchio.Reading{
-		Number: g.lastID, Cabinet: uint32(index + 1), LineTest: device.LineTest, Event: switchio.Event{Sequence: 1, Closed: !device.NormallyOpen, Live: [2]bool{true, true}},
-	})
+	c.reading = switchio.Reading{
+		InhibitVersion: c.reading.InhibitVersion,
+		Number:         g.lastID, Cabinet: uint32(index + 1), LineTest: device.LineTest, Event: switchio.Event{Sequence: 1, Closed: !device.NormallyOpen, Live: [2]bool{true, true}},
+	}
+	c.HandleReading(g.now, c.reading)
 }
 
 func (g *modelGroup) setFieldCutOff(isCutOff bool) {
@@ -68,9 +71,16 @@ func (g *modelGroup) flushField() {
 		if c == nil {
 			continue
 		}
-		for _, datagram := range c.Flush(g.now).Datagrams {
+		output := c.Flush(g.now)
+		for _, datagram := range output.Datagrams {
 			if to := datagram.To.Index(); datagram.To.IsReplica() && !c.isCutOff && to != g.suspended {
 				g.replicas[to].HandleDatagram(g.readClock(to), datagram.Data)
+			}
+		}
+		for _, request := range output.Requests {
+			if request.WritesInhibit {
+				c.reading.InhibitVersion = request.InhibitVersion
+				c.HandleReading(g.now, c.reading)
 			}
 		}
 	}

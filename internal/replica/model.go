@@ -60,7 +60,7 @@ func (r *Replica) changeModel(q modelRequest) *fenmarkv1.Refusal {
 		if refusal == nil {
 			answer.Message = response
 		}
-		r.deferResponse(q.id, func() Response { return answer })
+		r.deferResponse(q.id, classifyWrite(q.Options), func() Response { return answer })
 		r.inputsPending = true
 		return nil
 	}
@@ -69,6 +69,6 @@ func (r *Replica) changeModel(q modelRequest) *fenmarkv1.Refusal {
 		return supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "the model could not be proposed: %v", err)
 	}
 	r.suspendedLeader = leader
-	r.requests.deferred = append(r.requests.deferred, deferredResponse{index, func() Response { return Response{ID: q.id, Message: response} }, q.id})
+	r.requests.deferred = append(r.requests.deferred, deferredResponse{index, func() Response { return Response{ID: q.id, Message: response} }, q.id, writeRequest})
 	return nil
 }

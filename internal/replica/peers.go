@@ -77,3 +77,6 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.supervisor.Counters["peer_message_unknown_kind"]++
 	}
 }
+
+// ObserveTransfer is replication.Node.ObserveTransfer.
+func (r *Replica) ObserveTransfer(from int) { r.node.ObserveTransfer(from) }

@@ -31,6 +31,23 @@ type deferredResponse struct {
 	index uint64
 	build func() Response
 	id    uint64
+	kind  requestKind
+}
+
+// requestKind tells what the answer to a request promises.
+type requestKind int
+
+const (
+	readRequest requestKind = iota
+	dryRunRequest
+	writeRequest
+)
+
+func classifyWrite(options *fenmarkv1.WriteOptions) requestKind {
+	if options.GetDryRun() {
+		return dryRunRequest
+	}
+	return writeRequest
 }
 
 // waitingWrite is a write that the supervisor has neither logged nor refused yet.
@@ -110,7 +127,7 @@ func (r *Replica) serveRequest(q request) {
 	case r.GetActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
-		r.deferResponse(q.id, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now)} })
+		r.deferResponse(q.id, readRequest, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now)} })
 	default:
 		r.serveWrite(waitingWrite{q.id, &supervisor.Write{Caller: q.caller, Request: write}})
 	}
@@ -136,7 +153,7 @@ func (r *Replica) serveWrite(write waitingWrite) {
 		r.requests.waiting = append(r.requests.waiting, write)
 		return
 	}
-	r.deferResponse(write.id, func() Response { return response })
+	r.deferResponse(write.id, classifyWrite(write.Request.GetOptions()), func() Response { return response })
 }
 
 func (r *Replica) retryWrites() {
@@ -203,13 +220,13 @@ func (r *Replica) respond(id uint64, message proto.Message, refusal *fenmarkv1.R
 }
 
 // deferResponse ties a response to the next log entry, which makes it linearizable.
-func (r *Replica) deferResponse(id uint64, build func() Response) {
-	r.requests.deferred = append(r.requests.deferred, deferredResponse{r.node.NextIndex(), build, id})
+func (r *Replica) deferResponse(id uint64, kind requestKind, build func() Response) {
+	r.requests.deferred = append(r.requests.deferred, deferredResponse{r.node.NextIndex(), build, id, kind})
 }
 
 func (r *Replica) answerCommitted(index uint64) {
 	for len(r.requests.deferred) > 0 && r.requests.deferred[0].index <= index {
-		r.queueCommittedResponse(r.requests.deferred[0].build())
+		r.queueCommittedResponse(r.requests.deferred[0].build(), r.requests.deferred[0].kind)
 		r.requests.deferred = r.requests.deferred[1:]
 	}
 }
@@ -220,7 +237,7 @@ func (r *Replica) abandonRequests() {
 			"replica %d stopped leading before the request committed", r.config.Index))
 	}
 	for _, held := range r.requests.unsecured {
-		r.refuseUnsecured(held)
+		r.answerUnsecured(held)
 	}
 	r.requests.deferred, r.requests.unsecured = nil, nil
 }

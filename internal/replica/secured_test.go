@@ -182,7 +182,7 @@ func TestFirstStartOfBareMajorityPollsWitnesses(t *testing.T) {
 	r.requireObstacle("has witnessed entry")
 }
 
-// The write is the last entry of the former leader, whose stored commit index does not cover it.
+// The write is the last entry of the former leader, so no later entry stores its commit.
 func TestDiscardOfUnacknowledgedWriteStopsClosingOnce(t *testing.T) {
 	r := prepareRollback(t, 0)
 	r.commitUnsecuredWrite(&fenmarkv1.PlaceTagRequest{Bus: "b2"})

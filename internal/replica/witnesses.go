@@ -76,6 +76,8 @@ func (r *Replica) describeRecoveryObstacle() string {
 	switch obstacle := r.node.FindObstacle(); obstacle.Kind {
 	case replication.AwaitsIntactMajority:
 		return "log lost, and no intact majority can supply it: start every other replica, or restore from an offline backup of an intact one"
+	case replication.HasDiverged:
+		return "log diverged: the others lost entries that this replica committed; take an offline backup of it, then restore that backup or replace this replica"
 	case replication.AwaitsWitnesses:
 		return fmt.Sprintf("restarted within a bare majority, and %d of the required %d witness controllers answer: start the other replicas, or repair the radio",
 			obstacle.HeardCount, obstacle.RequiredCount)

@@ -95,6 +95,7 @@ type cluster struct {
 	packets  []packet // sorted by at
 	// Conditions.
 	isBlocked       [replication.MaxReplicas][replication.MaxReplicas]bool // by sender and receiver
+	isLogBlocked    [replication.MaxReplicas]bool                          // by sender
 	lossRate        float64
 	maxDelay        time.Duration
 	isReplaceable   bool // applies to every entry
@@ -219,6 +220,9 @@ func (c *cluster) flushReplica(index int) {
 	for _, message := range messages {
 		c.messageCount++
 		c.messageHash = crc64.Update(c.messageHash+uint64(c.now), hashTable, message.Data)
+		if c.isLogBlocked[index] && message.Channel == replication.ChannelLog {
+			continue
+		}
 		// A packet may be lost, or sent more than once.
 		for isSent := c.random.Float64() >= c.lossRate; isSent && !c.isBlocked[index][message.To]; isSent = c.random.Float64() < c.lossRate {
 			c.enqueuePacket(packet{c.now + max(r.delay, c.replicas[message.To].delay) + 1 + time.Duration(c.random.Int64N(int64(c.maxDelay))), index, message.To, message.Data})

@@ -19,6 +19,9 @@ import (
 const (
 	// diskRetryInterval separates the writes that test whether a full disk has space again.
 	diskRetryInterval = 250 * time.Millisecond
+	// commitSaveDelay is how long a new commit index waits for a write to accompany. After a restart, only the
+	// stored index tells a write that was reported as in effect from one that never committed.
+	commitSaveDelay = 500 * time.Millisecond
 	// maxHeldPromises bounds the messages to peers that wait for one write. Raft repeats a dropped one.
 	maxHeldPromises = 1 << 14
 	// allSaved is diskState.firstUnsaved while no entry waits for a write.
@@ -39,6 +42,8 @@ type diskState struct {
 	snapshot     *Snapshot
 	firstUnsaved uint64
 	waiting      promises
+	// commitDueAt is when the commit index needs a write of its own.
+	commitDueAt time.Duration
 
 	running *write
 	// syncTime is the duration of the last write.
@@ -80,11 +85,11 @@ func (n *Node) holdPromise(message *raftpb.Message) {
 // startWrite saves every change since the last write, unless that one is still running.
 func (n *Node) startWrite() {
 	d := &n.disk
-	if !d.isDirty || d.running != nil || n.now < d.retryAt {
+	if n.now < d.getDeadline() {
 		return
 	}
 	d.running = &write{update: n.buildUpdate(), promises: d.waiting, startedAt: n.now}
-	d.isDirty, d.snapshot, d.firstUnsaved, d.waiting = false, nil, allSaved, promises{}
+	d.isDirty, d.snapshot, d.firstUnsaved, d.waiting, d.commitDueAt = false, nil, allSaved, promises{}, never
 	if n.config.StartSave != nil {
 		n.config.StartSave(d.running.update)
 	} else {
@@ -103,7 +108,6 @@ func (n *Node) buildUpdate() Update {
 			Term: n.log.term, Vote: n.log.vote, Commit: n.log.commit,
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
 			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips,
-			DiscardedWriteTerm: n.discardedWrite.term, DiscardedWriteIndex: n.discardedWrite.index,
 		},
 		Snapshot:  n.disk.snapshot,
 		Entries:   n.log.listEntriesFrom(n.disk.firstUnsaved),
@@ -180,8 +184,11 @@ func (d *diskState) getSyncTime(now time.Duration) time.Duration {
 
 // getDeadline returns when the next write can start.
 func (d *diskState) getDeadline() time.Duration {
-	if !d.isDirty || d.running != nil {
+	switch {
+	case d.running != nil:
 		return never
+	case d.isDirty:
+		return d.retryAt
 	}
-	return d.retryAt
+	return d.commitDueAt
 }

@@ -28,16 +28,12 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipL
 		end = position{entry.GetTerm(), entry.GetIndex()}
 	}
 	isContradicted := message.GetType() == raftpb.MsgApp && n.log.contradictsCommitted(end)
-	if !isContradicted && !skips.excludes(n.log.getLast()) {
-		return true
-	}
-	n.noteDiscardedWrite(skips)
 	if !isContradicted && !skips.excludes(n.log.getPosition(n.log.commit)) {
 		return true
 	}
 	if n.divergence == nil || n.divergence.Commit != n.log.commit {
 		// Compacted entries count as irreplaceable.
-		last := cmp.Or(n.findIrreplaceable(n.log.base.index, n.log.commit), n.log.base)
+		last := cmp.Or(n.findIrreplaceable(), n.log.base)
 		n.divergence = &replicationpb.Divergence{Term: last.term, Index: last.index, Commit: n.log.commit}
 		n.counters["log_diverged"]++
 		n.logger.Warn("the leader lacks committed entries", "commit_index", n.log.commit, "irreplaceable_index", last.index)
@@ -45,37 +41,21 @@ func (n *Node) checkLeaderHistory(from int, message *raftpb.Message, skips skipL
 	if last := (position{n.divergence.Term, n.divergence.Index}); skips.excludes(last) || isContradicted && end.index <= last.index {
 		n.reportHistoryConflict("leader", last)
 	} else if message.GetType() == raftpb.MsgSnap {
+		n.contradictedAt = longAgo
 		return true
 	}
-	n.peers[from].isDivergenceDue = true
+	n.peers[from].isDivergenceDue, n.contradictedAt = true, n.now
 	return false
 }
 
-// findIrreplaceable returns the last entry after afterIndex and up to lastIndex that must not be lost, or zeros.
-func (n *Node) findIrreplaceable(afterIndex, lastIndex uint64) position {
-	for _, entry := range slices.Backward(n.log.entries[afterIndex-n.log.base.index : lastIndex-n.log.base.index]) {
+// findIrreplaceable returns the last committed entry that must not be lost, or zeros.
+func (n *Node) findIrreplaceable() position {
+	for _, entry := range slices.Backward(n.log.entries[:n.log.commit-n.log.base.index]) {
 		if data := entry.GetData(); len(data) > 0 && (n.config.IsReplaceable == nil || !n.config.IsReplaceable(data)) {
 			return position{entry.GetTerm(), entry.GetIndex()}
 		}
 	}
 	return position{}
-}
-
-// noteDiscardedWrite records an irreplaceable entry beyond the commit index that the leader's skips exclude. The commit index lags on a
-// disk and at a follower, so the entry may have been committed, unless this boot led its term. Keeping it would cost an intact
-// majority its quorum, so it is replaced, and this replica repeats its position to every leader until the conflict is logged.
-func (n *Node) noteDiscardedWrite(skips skipList) {
-	if last := n.findIrreplaceable(n.log.commit, n.log.getLast().index); skips.excludes(last) && last.term != n.election.ledTerm && last != n.discardedWrite {
-		n.discardedWrite, n.disk.isDirty = last, true
-		n.reportHistoryConflict("leader", last)
-	}
-}
-
-// forgetLoggedWrite ends the repetition of discardedWrite.
-func (n *Node) forgetLoggedWrite() {
-	if w := n.discardedWrite; w != (position{}) && n.config.IsConflictLogged != nil && n.config.IsConflictLogged(w.term, w.index) {
-		n.discardedWrite = position{}
-	}
 }
 
 // handleDivergence is the leader's side of the exchange.
@@ -84,7 +64,9 @@ func (n *Node) handleDivergence(from int, divergence *replicationpb.Divergence) 
 	case !n.status.Leading:
 	case n.contradictsLog(last):
 		n.reportHistoryConflict("follower", last)
-	case n.log.applied.index > divergence.Commit && follower.snapshotDeadline == never: // Raft installs only a snapshot beyond the follower's commit index.
+	case n.log.applied.index <= divergence.Commit: // Raft installs only a snapshot beyond the follower's commit index.
+		n.status.DivergedIndex = max(n.status.DivergedIndex, divergence.Commit)
+	case follower.snapshotDeadline == never:
 		follower.isSnapshotDue = true
 	}
 }

@@ -116,3 +116,22 @@ func TestWitnessInOldStatusBlocksRollback(t *testing.T) {
 		}
 	})
 }
+
+func TestIntactReplicaRejoinsAfterACrashLoopOfTheOthers(t *testing.T) {
+	runStory(t, 3, func(c *cluster, order []int) {
+		restartWithinBareMajority := func(count int) {
+			c.crashReplica(order[2])
+			for range count {
+				c.crashReplica(order[1])
+				c.startReplica(order[1])
+				c.commitEntries(2, 10*time.Second)
+			}
+			c.startReplica(order[2])
+			c.commitEntries(3, 10*time.Second)
+			c.waitForConvergence(10 * time.Second)
+			c.runFor(time.Second)
+		}
+		restartWithinBareMajority(1)
+		restartWithinBareMajority(70)
+	})
+}

@@ -143,7 +143,7 @@ func (n *Node) observeLeaderMessage(from int) {
 func (n *Node) ObserveBusy(now time.Duration, from int) {
 	n.now = now
 	if n.election.role == raft.StateLeader {
-		n.peers[from].follower.missedHeartbeats = 0
+		n.peers[from].follower.missedHeartbeats, n.peers[from].follower.stallTime = 0, 0
 	} else if from == n.status.Leader {
 		n.observeLeaderMessage(from)
 	}
@@ -261,6 +261,7 @@ func (n *Node) sendHeartbeats() {
 		if follower.missedHeartbeats < limit {
 			reachableCount++
 		} else {
+			follower.stallTime = 0 // It gets the whole timeout once it answers again.
 			n.raft.ReportUnreachable(toRaftID(replica))
 		}
 		follower.missedHeartbeats++
@@ -275,6 +276,8 @@ func (n *Node) sendHeartbeats() {
 		n.counters["step_down"]++
 		n.logger.Warn("leader lost its majority", "term", n.log.term, "reachable", reachableCount)
 		n.restartRaft()
+	case n.isMajorityStalled():
+		n.stepDownAsStalled()
 	case n.status.Leading:
 		n.startProofRound()
 	default:

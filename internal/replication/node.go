@@ -74,8 +74,6 @@ type Config struct {
 	// IsReplaceable reports that the Machine can do without a committed entry that the
 	// group has lost, because it can derive the content again. nil means that no entry is.
 	IsReplaceable func(data []byte) bool
-	// IsConflictLogged reports that the Machine's state records the loss of the entry with term and index. nil means that it records none.
-	IsConflictLogged func(term, index uint64) bool
 	// ListWitnesses returns the addresses of the controllers that secure entries, as of the Machine's state. nil means none.
 	ListWitnesses func() []uint32
 }
@@ -144,6 +142,8 @@ type Status struct {
 	HistoryConflict bool
 	// Diverged means that a leader contradicted this replica's committed entries, and that none has committed here since.
 	Diverged bool
+	// DivergedIndex is the highest index that the log must pass before a snapshot can replace a follower's diverged log.
+	DivergedIndex uint64
 }
 
 // Node is one replica of the group. It is not safe for concurrent use.
@@ -164,10 +164,10 @@ type Node struct {
 	securing securingState
 	// divergence caches the result of findIrreplaceable while the leader contradicts the log.
 	divergence *replicationpb.Divergence
+	// contradictedAt is when a leader or a candidate last lacked an entry that is committed here, through a loss.
+	contradictedAt time.Duration
 	// conflicts has, for each term, the highest position that contradicted the log.
 	conflicts []position
-	// discardedWrite is set by noteDiscardedWrite.
-	discardedWrite position
 	// snapshotSkips accompanied the last snapshot that Raft accepted.
 	snapshotSkips skipList
 	nextIndex     uint64
@@ -206,7 +206,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 		random:   rand.New(rand.NewPCG(config.Seed, uint64(config.Index))),
 		now:      now,
 		peers:    make([]peer, config.Count),
-		disk:     diskState{firstUnsaved: allSaved},
+		disk:     diskState{firstUnsaved: allSaved, commitDueAt: never},
 		hasInput: true,
 		status:   Status{Leader: -1, ProvedAt: -1, DiscardedIndex: contents.State.DiscardedIndex},
 		counters: map[string]uint64{},
@@ -218,9 +218,7 @@ func NewNode(config Config, now time.Duration) (*Node, error) {
 	for replica, writeCount := range contents.State.WriteCounts {
 		n.peers[replica].writeCount = writeCount
 	}
-	if n.discardedWrite = (position{contents.State.DiscardedWriteTerm, contents.State.DiscardedWriteIndex}); n.discardedWrite.index > 0 {
-		n.conflicts = []position{n.discardedWrite}
-	}
+	n.contradictedAt = longAgo
 	n.chooseIncarnation(0)
 	n.election = election{lastLeader: config.Count - 1, leaderHeardAt: longAgo, termStartedAt: longAgo}
 	n.startRecovery(contents)
@@ -323,7 +321,6 @@ func (n *Node) advance() error {
 	}
 	n.acceptProof()
 	n.checkCaughtUp()
-	n.forgetLoggedWrite()
 	n.compactIfDue()
 	return nil
 }

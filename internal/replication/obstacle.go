@@ -12,6 +12,8 @@ const (
 	AwaitsWitnesses
 	// AwaitsEntry means that no replica that has reported holds a witnessed entry.
 	AwaitsEntry
+	// HasDiverged means that the leader, or a candidate, has continued without entries that this replica has committed.
+	HasDiverged
 )
 
 // Obstacle is the reason for which a recovering replica takes part in no election.
@@ -28,6 +30,8 @@ func (n *Node) FindObstacle() Obstacle {
 	_, longest, _ := n.summarizeReports()
 	longest.advanceTo(n.log.getLast())
 	switch heardCount := r.countAnswers(members); {
+	case n.now-n.contradictedAt < WitnessWindow:
+		return Obstacle{Kind: HasDiverged}
 	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:
 	case r.isLost && !r.hasJoined && r.witnessPhase != witnessesCollecting:
 		return Obstacle{Kind: AwaitsIntactMajority}

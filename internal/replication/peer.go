@@ -24,6 +24,8 @@ type peer struct {
 	// report is the replica's answer to this boot's probes.
 	report      *replicationpb.Report
 	isReportDue bool
+	// isSending means that ObserveTransfer has run since the last answer to a heartbeat of the replica.
+	isSending bool
 	// isDivergenceDue means that the replica leads, and is to be told that this log contradicts its own.
 	isDivergenceDue bool
 	vote            grantedVote
@@ -39,6 +41,9 @@ type grantedVote struct {
 // followerState is the leader's view of a follower.
 type followerState struct {
 	missedHeartbeats int
+	// stallTime is how long the follower has lacked entries, and stayed at the index match.
+	stallTime        time.Duration
+	match            uint64
 	snapshotDeadline time.Duration
 	probed           probedRange
 	stamp            time.Duration

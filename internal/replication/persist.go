@@ -46,13 +46,16 @@ func promisesDurability(message *raftpb.Message) bool {
 }
 
 // storeReady updates the log in memory, and notes what the disk lacks. A change of the
-// commit index alone causes no write; it accompanies the next one.
+// commit index alone causes no write before commitSaveDelay.
 func (n *Node) storeReady(ready *raft.Ready) error {
 	n.noteDiscardedEntries(ready)
 	n.disk.isDirty = n.disk.isDirty || ready.MustSync
 	if state := ready.HardState; state != nil {
 		if state.GetTerm() != n.log.term {
 			n.observeNewTerm()
+		}
+		if state.GetCommit() != n.log.commit {
+			n.disk.commitDueAt = min(n.disk.commitDueAt, n.now+commitSaveDelay)
 		}
 		n.log.term, n.log.vote, n.log.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		n.status.Term = n.log.term

@@ -12,7 +12,7 @@ import (
 const (
 	// minSkippedTerms separates a skip from the terms that ordinary elections use up.
 	minSkippedTerms = minUnprovedTermGap / 2
-	// maxSkipCount bounds the list. Beyond it the two oldest skips merge, so the entries between them count as lost.
+	// maxSkipCount bounds the list. Beyond it a skip is forgotten, and so is any loss at that skip.
 	maxSkipCount = 64
 )
 
@@ -54,10 +54,17 @@ func (s skipList) appendEntry(previous position, nextTerm uint64) skipList {
 	if nextTerm < previous.term+minSkippedTerms {
 		return s
 	}
-	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm}); len(s) > maxSkipCount {
-		return slices.Concat(skipList{{s[0].LastTerm, s[0].LastIndex, s[1].NextTerm}}, s[2:])
+	if s = append(slices.Clip(s), Skip{previous.term, previous.index, nextTerm}); len(s) <= maxSkipCount {
+		return s
 	}
-	return s
+	// The skip that follows the fewest entries goes, so a crash loop does not displace the recovery that preceded it.
+	shortest := 1
+	for index := 2; index < maxSkipCount; index++ {
+		if s[index].LastIndex-s[index-1].LastIndex <= s[shortest].LastIndex-s[shortest-1].LastIndex {
+			shortest = index
+		}
+	}
+	return slices.Delete(s, shortest, shortest+1)
 }
 
 func (s skipList) encodeSkips() (encoded []*replicationpb.Skip) {

@@ -35,9 +35,6 @@ type State struct {
 	Lost bool `json:"lost"`
 	// DiscardedIndex is Status.DiscardedIndex.
 	DiscardedIndex uint64 `json:"discarded_index,omitempty"`
-	// DiscardedWriteTerm and DiscardedWriteIndex identify a discarded irreplaceable entry for which no conflict is logged yet.
-	DiscardedWriteTerm  uint64 `json:"discarded_write_term,omitempty"`
-	DiscardedWriteIndex uint64 `json:"discarded_write_index,omitempty"`
 	// Skips lists where the log, compacted entries included, skips terms.
 	Skips []Skip `json:"skips,omitempty"`
 	// WriteCounts has, per replica, the highest count of durable writes seen.

@@ -23,6 +23,9 @@ func (n *Node) mayCampaign() bool {
 // mayVoteFor reports whether c may get this replica's vote. If that depends on more witnesses, it has them polled.
 func (n *Node) mayVoteFor(c candidate) bool {
 	r := &n.recovery
+	if c.skips.excludes(n.log.getPosition(n.log.commit)) {
+		n.contradictedAt = n.now
+	}
 	switch {
 	case r.isLost && !r.isVoteNeeded, c.last.isBehind(r.floor), c.last.isBehind(r.committed), !c.holdsCommitted(n.log.getPosition(n.log.commit)):
 		return false

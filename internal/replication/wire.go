@@ -86,11 +86,11 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		sender.follower.missedHeartbeats, sender.follower.isReset = 0, false
 		sender.follower.stamp = max(sender.follower.stamp, time.Duration(envelope.Stamp))
+		if envelope.Receiving {
+			sender.follower.stallTime = 0
+		}
 		if message.GetTerm() == n.log.term {
 			sender.follower.round = max(sender.follower.round, envelope.SecuringRound)
-		}
-		if discarded := (position{envelope.DiscardedWriteTerm, envelope.DiscardedWriteIndex}); discarded.index > 0 {
-			n.reportHistoryConflict("follower", discarded)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if kind == raftpb.MsgPreVote && (n.hasLiveLeader() || n.now < n.getVotesDeadline()) {
@@ -156,6 +156,7 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 			message.Commit = nil
 		}
 	case raftpb.MsgHeartbeatResp:
+		envelope.Receiving, n.peers[to].isSending = n.peers[to].isSending, false
 		if envelope.Stamp = int64(n.takeStamp()); message.GetTerm() == n.securing.heardTerm {
 			envelope.SecuringRound = n.securing.heardRound
 		}
@@ -167,9 +168,6 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 		envelope.Skips = n.log.skips.encodeSkips()
 		n.counters["snapshot_sent"]++
 		channel, follower.snapshotDeadline = ChannelLog, n.now+snapshotTimeout
-	}
-	if kind := message.GetType(); kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp {
-		envelope.DiscardedWriteTerm, envelope.DiscardedWriteIndex = n.discardedWrite.term, n.discardedWrite.index
 	}
 	envelope.Raft = marshalRaftMessage(message)
 	encoded := n.encodeEnvelope(to, &envelope)

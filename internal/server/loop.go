@@ -127,6 +127,10 @@ func drainQueue[T any](queue chan T, limit int, handle func(T)) int {
 // that the input had arrived by then.
 
 func (s *Server) handlePeerMessage(message peernet.Message) {
+	if message.IsProgress {
+		s.core.ObserveTransfer(message.From)
+		return
+	}
 	if s.takeHistoryMessage(message) {
 		return
 	}

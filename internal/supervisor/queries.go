@@ -188,7 +188,7 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 					if link.IsHeard() && !s.isSilent(now, sw) {
 						count.heard++
 					}
-					if link.Status.GrantVersion >= contact.GetGrantVersion(s.Committed, sw) {
+					if version := link.Status.GrantVersion; version >= contact.GetGrantVersion(s.Committed, sw) && !s.Committed.IsIndexReused(version) {
 						count.granted++
 					}
 				}

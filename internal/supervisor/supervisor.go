@@ -123,11 +123,6 @@ func IsReplaceable(data []byte) bool {
 // ListWitnesses returns the addresses of the committed set of witnesses.
 func (s *Supervisor) ListWitnesses() []uint32 { return s.Committed.ListWitnesses(s.initialWitnesses) }
 
-// IsLossLogged reports that the committed state records the loss of the entry with term and index.
-func (s *Supervisor) IsLossLogged(term, index uint64) bool {
-	return s.Committed.IsLossLogged(term, index)
-}
-
 // Snapshot encodes the committed state.
 func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.EncodeSnapshot() }
 

@@ -8,6 +8,19 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
+// GetSecuredPlanState returns the state to show for plan. An applied plan keeps its earlier state while its entry is above securedVersion.
+func GetSecuredPlanState(plan *statepb.Plan, securedVersion uint64) fenmarkv1.Plan_State {
+	switch {
+	case plan.State != statepb.PlanState_PLAN_STATE_APPLIED || plan.Version <= securedVersion:
+		return fenmarkv1.Plan_State(plan.State)
+	case plan.FailedMs == 0:
+		return fenmarkv1.Plan_STATE_RUNNING
+	case plan.Cancelled:
+		return fenmarkv1.Plan_STATE_CANCELLED
+	}
+	return fenmarkv1.Plan_STATE_FAILED
+}
+
 // MaskUnsecuredPlans gives each applied plan of response its earlier state, until its entry is secured.
 func (s *Supervisor) MaskUnsecuredPlans(response *fenmarkv1.ListPlansResponse) *fenmarkv1.ListPlansResponse {
 	for _, plan := range s.Committed.FinishedPlans(s.SecuredVersion) {
@@ -15,14 +28,7 @@ func (s *Supervisor) MaskUnsecuredPlans(response *fenmarkv1.ListPlansResponse) *
 		if !isListed || plan.State != statepb.PlanState_PLAN_STATE_APPLIED {
 			continue
 		}
-		switch listed := response.Plans[index]; {
-		case plan.FailedMs == 0:
-			listed.State = fenmarkv1.Plan_STATE_RUNNING
-		case plan.Cancelled:
-			listed.State = fenmarkv1.Plan_STATE_CANCELLED
-		default:
-			listed.State = fenmarkv1.Plan_STATE_FAILED
-		}
+		response.Plans[index].State = GetSecuredPlanState(plan, s.SecuredVersion)
 		response.Version = min(response.Version, plan.Version-1) // The next request must list the plan again.
 	}
 	return response

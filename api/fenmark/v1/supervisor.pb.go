@@ -915,11 +915,14 @@ func (*ListTagsRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListTagsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Tags          []*Tag                 `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Tags    []*Tag                 `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	// The latest writes are in effect but not yet acknowledged. The loss of one disk could
+	// then remove a tag that is not confirmed, or bring back a released one.
+	Unacknowledged bool `protobuf:"varint,10,opt,name=unacknowledged,proto3" json:"unacknowledged,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListTagsResponse) Reset() {
@@ -964,6 +967,13 @@ func (x *ListTagsResponse) GetTags() []*Tag {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *ListTagsResponse) GetUnacknowledged() bool {
+	if x != nil {
+		return x.Unacknowledged
+	}
+	return false
 }
 
 type ListOutagesRequest struct {
@@ -2160,10 +2170,12 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\rPendingReturn\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1a\n" +
 	"\bswitches\x18\x02 \x03(\tR\bswitches\"\x11\n" +
-	"\x0fListTagsRequest\"Q\n" +
+	"\x0fListTagsRequest\"y\n" +
 	"\x10ListTagsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
-	"\x04tags\x18\x02 \x03(\v2\x0f.fenmark.v1.TagR\x04tags\"*\n" +
+	"\x04tags\x18\x02 \x03(\v2\x0f.fenmark.v1.TagR\x04tags\x12&\n" +
+	"\x0eunacknowledged\x18\n" +
+	" \x01(\bR\x0eunacknowledged\"*\n" +
 	"\x12ListOutagesRequest\x12\x14\n" +
 	"\x05buses\x18\x01 \x03(\tR\x05buses\"d\n" +
 	"\x13ListOutagesResponse\x12\x18\n" +

@@ -89,6 +89,8 @@ type Grant struct {
 	SenseUs *uint32 `protobuf:"varint,5,opt,name=sense_us,json=senseUs,proto3,oneof" json:"senseUs,omitempty"`
 	// Lets the grant replace a higher version. A controller does not store it.
 	Replaces *ForeignVersion `protobuf:"bytes,6,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// The leader can decode a status's MayIsolate.
+	ReportsIsolation bool `protobuf:"varint,10,opt,name=reports_isolation,json=reportsIsolation,proto3" json:"reportsIsolation,omitempty"`
 }
 
 func (x *Grant) Reset() {
@@ -130,6 +132,13 @@ func (x *Grant) GetReplaces() *ForeignVersion {
 		return x.Replaces
 	}
 	return nil
+}
+
+func (x *Grant) GetReportsIsolation() bool {
+	if x != nil {
+		return x.ReportsIsolation
+	}
+	return false
 }
 
 // ForeignVersion is a grant version that one boot of a controller has reported, and that the leader's log never issued.
@@ -201,6 +210,7 @@ func (m *Grant) CloneVT() *Grant {
 	}
 	r := new(Grant)
 	r.Version = m.Version
+	r.ReportsIsolation = m.ReportsIsolation
 	r.From = protobuf_go_lite.CloneVTValue(m.From)
 	r.To = protobuf_go_lite.CloneVTValue(m.To)
 	r.SenseUs = protobuf_go_lite.ClonePtr(m.SenseUs)
@@ -357,6 +367,11 @@ func (m *Grant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ReportsIsolation {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReportsIsolation)
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Replaces != nil {
 		size, err := m.Replaces.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -490,6 +505,7 @@ func (m *Grant) SizeVT() (n int) {
 		l = m.Replaces.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.ReportsIsolation)
 	n += len(m.unknownFields)
 	return n
 }
@@ -723,6 +739,16 @@ func (m *Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportsIsolation", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ReportsIsolation = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -52,9 +52,8 @@ type Envelope struct {
 	Skips []*Skip `protobuf:"bytes,30,rep,name=skips,proto3" json:"skips,omitempty"`
 	// With a request for a vote: the addresses of the witnesses in the sender's applied state.
 	Witnesses []uint32 `protobuf:"varint,31,rep,packed,name=witnesses,proto3" json:"witnesses,omitempty"`
-	// With a follower's response: an irreplaceable entry that it has discarded, although it may have been committed.
-	DiscardedWriteTerm  uint64 `protobuf:"varint,32,opt,name=discarded_write_term,json=discardedWriteTerm,proto3" json:"discardedWriteTerm,omitempty"`
-	DiscardedWriteIndex uint64 `protobuf:"varint,33,opt,name=discarded_write_index,json=discardedWriteIndex,proto3" json:"discardedWriteIndex,omitempty"`
+	// With a heartbeat response: part of a long message from the leader has arrived since the last response.
+	Receiving bool `protobuf:"varint,32,opt,name=receiving,proto3" json:"receiving,omitempty"`
 	// With a heartbeat: it rises after witnesses have saved an entry. A heartbeat response echoes it.
 	SecuringRound uint64 `protobuf:"varint,34,opt,name=securing_round,json=securingRound,proto3" json:"securingRound,omitempty"`
 }
@@ -191,18 +190,11 @@ func (x *Envelope) GetWitnesses() []uint32 {
 	return nil
 }
 
-func (x *Envelope) GetDiscardedWriteTerm() uint64 {
+func (x *Envelope) GetReceiving() bool {
 	if x != nil {
-		return x.DiscardedWriteTerm
+		return x.Receiving
 	}
-	return 0
-}
-
-func (x *Envelope) GetDiscardedWriteIndex() uint64 {
-	if x != nil {
-		return x.DiscardedWriteIndex
-	}
-	return 0
+	return false
 }
 
 func (x *Envelope) GetSecuringRound() uint64 {
@@ -410,8 +402,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r.Voting = m.Voting
 	r.Saving = m.Saving
 	r.ClockGap = m.ClockGap
-	r.DiscardedWriteTerm = m.DiscardedWriteTerm
-	r.DiscardedWriteIndex = m.DiscardedWriteIndex
+	r.Receiving = m.Receiving
 	r.SecuringRound = m.SecuringRound
 	r.Incarnations = protobuf_go_lite.CloneSlice(m.Incarnations)
 	r.WriteCounts = protobuf_go_lite.CloneSlice(m.WriteCounts)
@@ -546,15 +537,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.DiscardedWriteIndex != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DiscardedWriteIndex))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.DiscardedWriteTerm != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.DiscardedWriteTerm))
+	if m.Receiving {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Receiving)
 		i--
 		dAtA[i] = 0x2
 		i--
@@ -933,8 +917,7 @@ func (m *Envelope) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Witnesses)
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.DiscardedWriteTerm)
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.DiscardedWriteIndex)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Receiving)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuringRound)
 	n += len(m.unknownFields)
 	return n
@@ -1315,22 +1298,14 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 		case 32:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedWriteTerm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Receiving", wireType)
 			}
-			m.DiscardedWriteTerm = 0
-			m.DiscardedWriteTerm, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-		case 33:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedWriteIndex", wireType)
-			}
-			m.DiscardedWriteIndex = 0
-			m.DiscardedWriteIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
+			m.Receiving = bool(v)
 		case 34:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SecuringRound", wireType)

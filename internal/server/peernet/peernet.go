@@ -45,6 +45,8 @@ const (
 type Message struct {
 	From int
 	Data []byte
+	// IsProgress marks a notice with no Data: more of a long message has arrived.
+	IsProgress bool
 }
 
 // Transport is one replica's connections to the others.

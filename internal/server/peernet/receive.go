@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
@@ -39,8 +40,16 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 	certificate := connection.ConnectionState().PeerCertificates[0]
 	var checked *cluster.Manifest // the latest manifest that accepted certificate
 	from, limit := -1, uint32(MaxManifestBytes)
+	reportProgress := func() {
+		if from >= 0 {
+			select {
+			case t.Inbound <- Message{From: from, IsProgress: true}:
+			default:
+			}
+		}
+	}
 	for {
-		kind, body, err := readFrame(reader, limit)
+		kind, body, err := readFrame(reader, limit, reportProgress)
 		if err != nil {
 			return err
 		}
@@ -88,7 +97,10 @@ func (t *Transport) receiveManifest(data []byte) error {
 	return nil
 }
 
-func readFrame(reader *bufio.Reader, limit uint32) (kind byte, body []byte, err error) {
+// progressBytes is the part of a frame after which the receiver reports progress. It is the largest TLS record.
+const progressBytes = 16 << 10
+
+func readFrame(reader *bufio.Reader, limit uint32, reportProgress func()) (kind byte, body []byte, err error) {
 	header, err := reader.Peek(frameHeaderBytes)
 	if err != nil {
 		return 0, nil, err
@@ -99,6 +111,13 @@ func readFrame(reader *bufio.Reader, limit uint32) (kind byte, body []byte, err 
 	}
 	_, _ = reader.Discard(frameHeaderBytes) // already buffered
 	body = make([]byte, length)
-	_, err = io.ReadFull(reader, body)
-	return kind, body, err
+	for part := range slices.Chunk(body, progressBytes) {
+		if _, err := io.ReadFull(reader, part); err != nil {
+			return 0, nil, err
+		}
+		if len(part) == progressBytes {
+			reportProgress()
+		}
+	}
+	return kind, body, nil
 }

@@ -24,7 +24,7 @@ func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmar
 	case a.current.IsClosed(sw) == closing:
 		return Advise("Nothing needs to be done.")
 	case a.current.Policy().EntriesLost:
-		return AdviseResumption()
+		return Advise("Check the tags with the crews, then resume closing. To release no automatic close by that, first set the mode to advisory.")
 	case !closing:
 		return Advise("Check the radio link of %s, then try again.", a.model.Switches[sw].ID)
 	case !slices.ContainsFunc(sides[:], a.current.IsDead):

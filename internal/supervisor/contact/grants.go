@@ -26,6 +26,11 @@ func GetGrantVersion(s *state.State, sw grid.SwitchIndex) uint64 {
 	return version
 }
 
+// IsGrantOfLog reports that the grant of sw with version comes from the log of s, and not from lost entries.
+func IsGrantOfLog(s *state.State, sw grid.SwitchIndex, version uint64) bool {
+	return version <= GetGrantVersion(s, sw) && !s.IsIndexReused(version)
+}
+
 // isGrantMissing reports that the controller holds an older grant than the committed one.
 func (m *Manager) isGrantMissing(sw grid.SwitchIndex) bool {
 	c, link := &m.contacts[sw], m.Links.Link(sw)
@@ -40,7 +45,7 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	if !m.isGrantMissing(sw) {
 		return nil
 	}
-	return &fieldpb.Grant{Version: GetGrantVersion(m.Committed, sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To)}
+	return &fieldpb.Grant{Version: GetGrantVersion(m.Committed, sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To), ReportsIsolation: true}
 }
 
 func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.GrantSide {
@@ -51,7 +56,7 @@ func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.G
 	}
 	grant := &fieldpb.GrantSide{
 		Segment: m.getGrantSegment(segment),
-		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw) && !m.Committed.Policy().EntriesLost,
+		Isolate: m.Committed.SwitchMode(sw) == state.Automatic && !m.Committed.IsSwitchTagged(sw) && !m.MayHaveLostTag(m.Committed, sw),
 	}
 	for _, peer := range boundary {
 		device := &m.Model.Switches[peer]

@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 // IsWitnessRenewed reports that a leader has replaced the controller's witness since the last
@@ -74,4 +75,11 @@ func (m *Manager) addWitness(sw grid.SwitchIndex, message *fieldlink.Downlink) {
 		return
 	}
 	message.WitnessTerm, message.WitnessIndex = m.Term, m.Committed.Version
+}
+
+// MayHaveLostTag reports that a do-not-operate tag on sw may be among the entries that s knows to be lost. Before any such tag
+// was confirmed, its controller took a grant that forbids isolation. So an earlier grant, or one that allows isolation, rules that out.
+func (m *Manager) MayHaveLostTag(s *state.State, sw grid.SwitchIndex) bool {
+	policy, status := s.Policy(), &m.Links.Link(sw).Status
+	return policy.EntriesLost && !status.MayIsolate && (status.GrantVersion == 0 || max(status.GrantVersion, status.GrantConflict.InhibitVersion) >= policy.LostFrom)
 }

@@ -113,3 +113,16 @@ func TestRestoreCancelsAProposedPlan(t *testing.T) {
 	expectEqual(t, "the plan's state", restored.State, statepb.PlanState_PLAN_STATE_CANCELLED)
 	expectEqual(t, "the number of its steps", len(restored.Steps), len(plans[index].Steps))
 }
+
+func TestFaultIsIsolatedAfterARestoreThatLostOnlyGrants(t *testing.T) {
+	f := startFixture(t)
+	backup := f.takeBackup()
+	for _, mode := range []fenmarkv1.Mode{fenmarkv1.Mode_MODE_ADVISORY, fenmarkv1.Mode_MODE_AUTOMATIC} {
+		f.sendWrite(&fenmarkv1.SetModeRequest{Mode: mode}, "")
+		f.advanceTime(10 * time.Second)
+	}
+	f.restoreBackup(backup)
+	f.playFault("a2")
+	expectEqual(t, "the number of moves of a12", f.countMovesOf("a12"), 1)
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN}, "")
+}

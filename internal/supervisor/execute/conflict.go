@@ -7,7 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-const lostEntriesReason = "committed log entries were lost; check the tags, holds and modes before resuming"
+const lostEntriesReason = "committed log entries were lost; check the tags, holds, modes, marks and model before resuming"
 
 // recordConflict stops all closing, unless the log already records that loss. So a resume outlasts elections and model changes.
 func (l *Leader) recordConflict(conflict replication.Conflict) {

@@ -49,6 +49,8 @@ type Leader struct {
 
 	hasResumed bool
 	proposedAt time.Duration
+	// reissuedThrough is the last lost index for which reissueReusedGrants has run.
+	reissuedThrough uint64
 }
 
 // NewLeader starts a term. config.Committed must include an entry of that term.
@@ -124,19 +126,23 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 	l.reviewer.Step()
 	l.releaser.Step()
 	l.securer.secureEntries()
+	l.reissueReusedGrants()
 	l.ConfirmTags()
 	l.Contacts.Flush()
-	if !force && !l.shared.Draft.HasChanges() && l.Now < l.proposedAt+logTimeInterval {
+	if !force && !l.shared.Draft.HasChanges() && l.Now < l.getProposalDeadline() {
 		return nil
 	}
 	l.proposedAt = l.Now
-	return l.shared.Draft.Propose(propose)
+	if err := l.shared.Draft.Propose(propose); err != nil {
+		return err
+	}
+	return l.padLog(propose)
 }
 
 // NextDeadline returns when Step is next due.
 func (l *Leader) NextDeadline() time.Duration {
 	return min(l.Contacts.NextDeadline(), l.observer.NextDeadline(), l.restorer.NextDeadline(), l.DueFeeders.GetDeadline(),
-		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.proposedAt+logTimeInterval)
+		l.DuePlans.GetDeadline(), l.GetTagDeadline(), l.securer.getDeadline(), l.getProposalDeadline())
 }
 
 // Explain returns why a dead segment is dead.

@@ -22,3 +22,21 @@ func (s *State) ListWitnesses(initial []uint32) []uint32 {
 func (s *State) IsLossLogged(term, index uint64) bool {
 	return slices.ContainsFunc(s.policy.LostPositions, func(lost *statepb.LogPosition) bool { return lost.Term == term && lost.Index >= index })
 }
+
+// maxLostEntryCount bounds a loss. A position further ahead of the log comes from another cluster.
+const maxLostEntryCount = 1 << 19
+
+// GetLastLostIndex returns the highest index that a lost history is known to have used, or 0.
+func (s *State) GetLastLostIndex() (index uint64) {
+	for _, lost := range s.policy.LostPositions {
+		if lost.Index < s.policy.ConflictVersion+maxLostEntryCount {
+			index = max(index, lost.Index)
+		}
+	}
+	return index
+}
+
+// IsIndexReused reports that a lost history may have given another meaning to the grant version or epoch index.
+func (s *State) IsIndexReused(index uint64) bool {
+	return index >= s.policy.LostFrom && index <= s.GetLastLostIndex()
+}

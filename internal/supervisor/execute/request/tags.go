@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/contact"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -63,7 +64,7 @@ func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 	if tag.Bus == grid.None {
 		// The controller's grant could still open the switch.
 		sw := grid.SwitchIndex(tag.Switch)
-		if h.Model.Switches[sw].Remote && h.Links.Link(sw).Status.GrantVersion < tag.Version {
+		if version := h.Links.Link(sw).Status.GrantVersion; h.Model.Switches[sw].Remote && (version < tag.Version || !contact.IsGrantOfLog(h.Draft.State, sw, version)) {
 			h.Contacts.RequestStatus(sw, 0, false)
 			return false
 		}

@@ -96,11 +96,9 @@ func (t *Term) IsTagLossExcluded(segment grid.SegmentIndex, isChecked func(grid.
 	return isEveryChecked || isAnyChecked && isEveryOtherSilent && t.IsLogProvedComplete()
 }
 
-// MayHaveLostTag reports that a do-not-operate tag on sw may be among the entries that are known to be lost. Its controller
-// took a new grant before any such tag was confirmed, so one that still holds an earlier grant rules that out.
+// MayHaveLostTag reports that a do-not-operate tag on sw may be among the lost entries.
 func (t *Term) MayHaveLostTag(sw grid.SwitchIndex) bool {
-	policy, grantVersion := t.Draft.Policy(), t.Links.Link(sw).Status.GrantVersion
-	return policy.EntriesLost && (grantVersion == 0 || grantVersion >= policy.LostFrom)
+	return t.Contacts.MayHaveLostTag(t.Draft.State, sw)
 }
 
 // IsLogProvedComplete reports that the unproved elections lost no entry. With at most a

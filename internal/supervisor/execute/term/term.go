@@ -59,6 +59,8 @@ type Progress struct {
 	SecuredIndex uint64
 	// SkipIndex is the first entry after the latest skip of terms, or 0.
 	SkipIndex uint64
+	// DivergedIndex is the highest index that a follower has committed in a lost history.
+	DivergedIndex uint64
 	// Conflicts holds the signs that committed entries were lost.
 	Conflicts []replication.Conflict
 	// CommitLatency is the longest recent time from a proposal to its commit.

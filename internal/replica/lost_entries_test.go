@@ -1,0 +1,93 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+// commitEmptyEntries advances the log by count entries that hold no write.
+func (r rollback) commitEmptyEntries(count int) {
+	for range count {
+		r.awaitResponse(&fenmarkv1.ListTagsRequest{})
+	}
+}
+
+func TestWriteThatNeverCommittedStopsNothing(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.isolated = r.leader
+	r.submitRequest(r.leader, alice, &fenmarkv1.PlaceTagRequest{Bus: "b2"})
+	r.advanceTime(time.Second)
+	r.isolated, r.oldStore = -1, r.stores[r.follower]
+	r.loseEntries()
+	if r.restartLeader(); r.isClosingStopped() {
+		t.Error("closing is stopped, although every disk is intact")
+	}
+}
+
+// The controller of cb1 takes a grant whose entry is then lost.
+func TestTagIsConfirmedOnlyByAGrantOfThePresentLog(t *testing.T) {
+	r := prepareRollback(t, 0)
+	cb1 := r.field[r.getSwitchIndex("cb1")]
+	r.setFieldCutOff(true)
+	cb1.isCutOff = false
+	r.commitEmptyEntries(600)
+	lostVersion := r.awaitResponse(&fenmarkv1.PlaceTagRequest{Switch: "s1"}).Refusal.GetCommittedVersion()
+	r.advanceTime(3 * time.Second)
+	lostRecord := cb1.record
+	cb1.record = nil // Three witnesses must all answer, so this one hides its state during the election.
+	r.startController(r.getSwitchIndex("cb1"))
+	r.setFieldCutOff(false)
+	r.loseEntries()
+	cb1.record = lostRecord
+	r.startController(r.getSwitchIndex("cb1"))
+	r.advanceTime(5 * time.Second)
+	r.acknowledgeWrite(&fenmarkv1.SetClosingStoppedRequest{})
+	version := r.acknowledgeWrite(&fenmarkv1.PlaceTagRequest{Switch: "cb1"}).Version
+	if r.advanceTime(5 * time.Second); !r.listTags()[0].Confirmed || cb1.reading.InhibitVersion != version || version <= lostVersion {
+		t.Errorf("the tags are %v and the register is %d, expected a confirmed tag and %d, above %d", r.listTags(), cb1.reading.InhibitVersion, version, lostVersion)
+	}
+}
+
+func TestReplicaAheadOfAnIdleLogRejoins(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.setFieldCutOff(true)
+	r.commitEmptyEntries(600)
+	r.suspended = r.leader
+	r.setFieldCutOff(false)
+	r.loseEntries()
+	if r.restartLeader(); r.replicas[r.leader].Status().Diverged || r.isClosingStopped() {
+		t.Errorf("the former leader has status %+v, expected it to follow with no stop", r.replicas[r.leader].Status())
+	}
+}
+
+func TestStatusNamesADivergedLog(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.commitUnsecuredWrite(stopRequest)
+	r.setFieldCutOff(false)
+	r.loseEntries()
+	if r.restartLeader(); !strings.Contains(r.listProblems(r.leader), "log diverged") {
+		t.Errorf("the problems are %q, expected a diverged log", r.listProblems(r.leader))
+	}
+}
+
+func TestAnswerThatRestsOnAnUnacknowledgedWriteSaysSo(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.setFieldCutOff(true)
+	for range 2 { // The repeat has no key, and finds no difference.
+		r.expectCode(r.submitModel(administrator, "renamed", supervisor.ModelRequest{}), fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN)
+	}
+	isListUnacknowledged := func() bool {
+		return r.awaitResponse(&fenmarkv1.ListTagsRequest{}).Message.(*fenmarkv1.ListTagsResponse).Unacknowledged
+	}
+	if !isListUnacknowledged() {
+		t.Error("the list has no caveat while the field is cut off")
+	}
+	r.setFieldCutOff(false)
+	if r.advanceTime(5 * time.Second); isListUnacknowledged() {
+		t.Error("the list keeps its caveat")
+	}
+}
