@@ -49,10 +49,11 @@ func (r *replay) handleEnergization(e *episode) {
 		}
 	}
 	r.countProbe(e)
-	held := slices.DeleteFunc(slices.Clone(e.segments), func(segment grid.SegmentIndex) bool {
-		h := r.segments[segment].outage.hold
-		return h == nil || h.isUncertain
-	})
+	for _, segment := range e.segments {
+		if h := r.getSegmentHold(segment); h != nil {
+			r.endOperatorHolds(segment, h, e.record)
+		}
+	}
 	for _, segment := range e.segments {
 		state := &r.segments[segment]
 		state.energizedAt, state.supplyingMoves = r.now, r.listSupplyingMoves(segment)
@@ -60,9 +61,6 @@ func (r *replay) handleEnergization(e *episode) {
 		if slices.ContainsFunc(state.faults, (*fault).isGone) {
 			r.discardGoneFaults(segment)
 		}
-	}
-	for _, segment := range held {
-		r.endOperatorHolds(segment)
 	}
 	r.switchedSources[r.getSupplyingSource(e.segments[0])] = true
 	if !isManual && !r.skipsRatings {

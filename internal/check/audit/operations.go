@@ -23,6 +23,8 @@ type write struct {
 	hasNoEffect bool
 	// version is that of the answer, or 0 if the trace has none.
 	version uint64
+	// plan is the id of the plan that it started, or "" if the trace has none.
+	plan string
 }
 
 // mayPrecede reports whether the write may have taken effect by time t.
@@ -103,6 +105,7 @@ func (t *timeline) collectWrites(d *runData) {
 		case trace.TypeOperator:
 			w := &o.writes[record.Event]
 			w.sentAt, w.answeredAt, w.version, w.isAccepted = record.SentT, record.T, record.Version, !record.Refused
+			w.plan = record.ID
 			w.hasNoEffect = record.Refused && len(d.scenario.Events[record.Event].Switches) <= 1
 		case trace.TypePlan:
 			o.addSighting(d.model, record)
@@ -202,6 +205,10 @@ func (r *replay) scheduleOperations() {
 			r.setTimer(w.getAcceptanceTime(), func() { r.holdRefusedPlan(event, w.sentAt) })
 		case event.Action == scenario.ActionReleaseHold:
 			r.setTimer(w.getAcceptanceTime(), func() { r.releaseHolds(r.model.GetSegmentOfBus(event.Bus), w.sentAt) })
+		case event.Action == scenario.ActionMarkSwitch && (event.Mode == scenario.PositionOpen || event.Mode == scenario.PositionClosed) && !w.hasNoEffect:
+			for _, target := range event.ResolveSwitches(r.model) {
+				r.setTimer(w.sentAt, func() { r.handlePositionMark(target, event.Mode == scenario.PositionOpen, w) })
+			}
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:
 			segment := r.model.GetSegmentOfBus(event.Bus)
 			r.setTimer(w.sentAt, func() { r.handleRepairReport(segment) })

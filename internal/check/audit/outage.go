@@ -37,8 +37,11 @@ func (r *replay) beginOutage(segment grid.SegmentIndex, tripped *trip, h *hold) 
 	state.lostSupply = true
 	state.outage = &outage{
 		segment: segment, start: r.now, accountedAt: r.now, trip: tripped,
-		isMeasured: len(state.faults) == 0 && h == nil, hold: h,
+		isMeasured:  len(state.faults) == 0 && h == nil,
 		isEvaluated: r.isSelected(len(r.outages), segment),
+	}
+	if h != nil {
+		state.outage.hold = new(*h)
 	}
 	r.outages = append(r.outages, state.outage)
 	r.watchers.enqueue(segment)

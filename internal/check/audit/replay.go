@@ -88,7 +88,9 @@ type switchState struct {
 	// manualMove is the last move, if that was by hand.
 	manualMove *manualMove
 	// hold is nil unless a person opened the switch.
-	hold         *hold
+	hold *hold
+	// isMarkedOpen: the latest mark of its position says so.
+	isMarkedOpen bool
 	isDeadClosed bool
 	// isLoadExempt: promise 3 does not cover the load that the last close added.
 	isLoadExempt bool

@@ -31,7 +31,7 @@ func TestAutomaticMovesObeyRestrictions(t *testing.T) {
 		{"tagged switch", "do-not-operate", story{events: makeOperation(5, `"tag_switch", "switches": ["tieB"]`), script: accepted + restoration}},
 		{"supply around an open by hand", "a person de-energized", story{script: "5 manual sA3 open\n20 close tieB"}},
 		{"operator's open undone", "by an operator", story{events: makeOperation(3, `"operate_switch", "switches": ["sA3"], "position": "open"`), script: "3.1 operator 0\n3.5 open sA3\n20 close sA3"}},
-		{"trip sensed with an open by hand", "", story{script: "4.95 fault a1\n5 manual sA3 open\n5.03 trip cbA\n20 close tieB"}},
+		{"trip sensed with an open by hand", "a person de-energized", story{script: "4.95 fault a1\n5 manual sA3 open\n5.03 trip cbA\n20 close tieB"}},
 		{"trip sensed after an open by hand", "a person de-energized", story{script: "5 manual sA3 open\n5.2 fault a1\n5.3 trip cbA\n20 close tieB"}},
 		{"open by hand undone", "opened by hand", story{script: "5 manual sA3 open\n20 close sA3"}},
 		{"open by hand released", "", story{events: makeOperation(15, `"release_hold", "bus": "a4"`), script: "5 manual sA3 open\n15.1 operator 0\n20 close sA3"}},

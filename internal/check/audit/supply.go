@@ -157,6 +157,7 @@ func (r *replay) handleMove(record *trace.Record) {
 	if isClose == state.closed {
 		return
 	}
+	r.notePossibleReleases()
 	if state.manualMove = nil; record.Cause == trace.CauseManual {
 		state.manualMove = &manualMove{index, isClose, r.findReportTime(index, r.now)}
 		r.manualMoves = append(r.manualMoves, state.manualMove)
@@ -170,19 +171,18 @@ func (r *replay) handleMove(record *trace.Record) {
 	if isClose {
 		affected = r.handleClose(index, record)
 	} else {
-		affected = r.handleOpen(index, record, isRequested || record.Cause == trace.CauseManual || !isAutomatic && r.isOpenRequested(index))
+		affected = r.handleOpen(index, record, r.findPersonHold(index, record, isRequested))
 	}
 	if isAutomatic {
 		r.checkRestrictions(index, record, affected)
 	}
 }
 
-// handleOpen applies an open, and returns the segments that lost supply.
-func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, isByPerson bool) []grid.SegmentIndex {
+// handleOpen applies an open, and returns the segments that lost supply. h is nil unless a person may have made it.
+func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, h *hold) []grid.SegmentIndex {
 	lost := r.moveSwitch(index, false)
-	var h *hold
-	if isByPerson {
-		h = r.holdSwitch(index, record)
+	if h != nil {
+		r.holdSwitch(index, h, lost)
 	} else if record.Cause == trace.CauseCommand && slices.Contains(r.refusedPlans, record.Plan) {
 		h = &hold{reportedAt: r.findReportTime(index, r.now)}
 	}
@@ -202,5 +202,6 @@ func (r *replay) handleOpen(index grid.SwitchIndex, record *trace.Record, isByPe
 	for _, segment := range lost {
 		r.beginOutage(segment, loss.trip, h)
 	}
+	r.holdUnorderedLoss(loss)
 	return lost
 }

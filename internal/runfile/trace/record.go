@@ -30,7 +30,7 @@ const (
 	TypeTagReleased    Type = "tag_released"     // Bus
 	TypeRepairReported Type = "repair_reported"  // Bus: the API accepted the report of a repair, or with SentT, of a patrol at that time
 	TypeTagLost        Type = "tag_lost"         // Bus: the API no longer knows a confirmed tag that nobody released
-	TypeOperator       Type = "operator"         // Event, SentT, Refused, Version: the final answer to an operator event's API write
+	TypeOperator       Type = "operator"         // Event, SentT, Refused, Version, ID of its plan: the final answer to an operator event's API write
 	TypeReports        Type = "reports"          // Count: distinct controller event reports; the auditor sums them
 	TypeProcesses      Type = "processes"        // Count: one host's peak process count; the auditor sums them
 	TypeEnd            Type = "end"

@@ -92,7 +92,9 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		e.putString("state", string(r.State))
 		e.putValue("steps", append([]SwitchPosition{}, r.Steps...))
 	case TypeOperator:
-		e.putInt("event", r.Event)
+		if e.putInt("event", r.Event); r.ID != "" {
+			e.putString("id", r.ID)
+		}
 		e.putSeconds("sent_t", r.SentT)
 		e.putBool("refused", r.Refused)
 		if r.Version != 0 {

@@ -3,6 +3,7 @@ package driver
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -26,6 +27,9 @@ func (d *Driver) startOperation(index int, event *scenario.Event) {
 		record.Refused = record.Refused || outcome.message == nil
 		if response, isWrite := outcome.message.(*fenmarkv1.WriteResponse); isWrite {
 			record.Version = max(record.Version, response.Version)
+			if event.Action == scenario.ActionOperateSwitch && len(targets) == 1 {
+				record.ID = strconv.FormatUint(response.Id, 10)
+			}
 		}
 		if pendingCount--; pendingCount == 0 {
 			d.writeRecord(record)
