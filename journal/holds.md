@@ -29,10 +29,7 @@ a hold that was too wide as stranded load, but checked a narrow one only at a sw
 
 ## What remains
 
-- A hold now passes a crew's second open that is logged with the first (81623182). An operator's cancelled open that a grant completes takes a hold (81631786),
-  but only in part: `cases/grant-completes-cancelled-operator-open` still fails on seed 6 with `sense_ms` and `coherence_ms` of 0.
-  Other forbidden moves, such as 82014409 and 82114520, are not traced.
-- The auditor matches a request for 10 s even if its plan has failed, so it excuses a trip of that switch in that time too.
+- The rules that revised a hold are replaced: see [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) and [K6](k6-missed-holds.md).
 - A close by hand supplies the segment of a vanished fault for 125 or 209 ms before another trip (81013017, 81045247). The auditor then counts
   it as healthy, but the estimate needs a supply that outlasts the slowest trip.
 - After a close by hand and two or more faults, the estimate is wider than the auditor's (81400045, 81404783, 81432729, 81473770, 81485299, 81493175).

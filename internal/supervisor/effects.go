@@ -20,7 +20,9 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 		segments, _ := w.findRepaired(r)
 		return w.advisor.PredictRepair(r.GetReturnToNormal(), segments...)
 	case *fenmarkv1.ReleaseHoldRequest:
-		return w.advisor.PredictHoldRelease(model.GetSegmentOfBus(r.GetBus()))
+		segment := model.GetSegmentOfBus(r.GetBus())
+		segments, switches := w.leader.ListReleased(segment)
+		return w.advisor.PredictHoldRelease(segment, segments, switches)
 	case *fenmarkv1.OperateSwitchRequest:
 		return w.advisor.PredictMove(model.SwitchByID[r.GetSwitch()], r.GetPosition() == fenmarkv1.Position_POSITION_CLOSED)
 	case *fenmarkv1.DecidePlanRequest:

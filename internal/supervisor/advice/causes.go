@@ -18,6 +18,7 @@ const (
 	CauseFaulted   = "faulted"
 	CauseTagged    = "tagged"
 	CauseHeld      = "held"
+	CauseUnproved  = "unproved"
 	CauseMode      = "mode"
 	CauseStopped   = "closing_stopped"
 	CauseApproval  = "awaiting_approval"
@@ -66,13 +67,13 @@ var leaderAdvice = map[string]string{
 	"failed_line_test":     "Have a crew patrol the tested segments, then report each one repaired.",
 	"unreported_line_test": "Restore the radio, or have a crew patrol the segment and report it repaired.",
 	"fault_zone":           "Have a crew patrol the zone, then report each of its segments repaired.",
-	"unproved":             "Restore the radio, or have a crew patrol the segment and report it repaired.",
+	CauseUnproved:          "Restore the radio, or have a crew patrol the segment and report it repaired.",
 	causeRefused:           "Remove what the refusal names; the close is then tried again.",
 }
 
 // needsPatrol reports a cause that a crew's repair report ends.
 func needsPatrol(cause string) bool {
-	return slices.Contains([]string{"failed_line_test", "unreported_line_test", "fault_zone", "unproved"}, cause)
+	return slices.Contains([]string{"failed_line_test", "unreported_line_test", "fault_zone", CauseUnproved}, cause)
 }
 
 // weakCauses never replace a cause from the log: ExplainSegment derives them too, or they pass within seconds.
@@ -116,7 +117,7 @@ func AdviseResumption() *fenmarkv1.NextAction {
 // mustStayDead reports a dead segment that no automatic plan may energize.
 func (a *Advisor) mustStayDead(segment grid.SegmentIndex) bool {
 	return a.current.IsDead(segment) && (a.holdsFault(segment) || a.current.IsSegmentTagged(segment) ||
-		a.current.Segment(segment).Held || a.current.SegmentMode(segment) > state.Advisory)
+		a.current.NeedsRelease(segment) || a.current.SegmentMode(segment) > state.Advisory)
 }
 
 // findOwnObstacle explains mustStayDead, or returns nil.
@@ -132,6 +133,9 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case record.Held:
 		return &Reason{Cause: CauseHeld, Detail: "it is held, since a person opened its switch or rejected its plan",
 			NextAction: a.adviseOnSegment(fenmarkv1.NextAction_KIND_RELEASE_HOLD, segment, "Release the hold on %s, or close a switch that supplies it.")}
+	case a.current.IsOutageUnexplained(segment):
+		return &Reason{Cause: CauseUnproved, Detail: "no reported trip or command explains its outage, so a person may have opened a switch",
+			NextAction: a.adviseOnSegment(fenmarkv1.NextAction_KIND_RELEASE_HOLD, segment, "Restore the radio, or check that no crew works on %s and release it.")}
 	}
 	return a.explainMode(segment)
 }

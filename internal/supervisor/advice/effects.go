@@ -184,18 +184,13 @@ func (a *Advisor) PredictRepair(isReturning bool, segments ...grid.SegmentIndex)
 	return effects
 }
 
-// PredictHoldRelease returns the effects of releasing the hold on segment, which also frees its switches.
-func (a *Advisor) PredictHoldRelease(segment grid.SegmentIndex) (effects Effects) {
-	released := a.walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return a.current.Segment(far).Held }, segment).Segments
+// PredictHoldRelease returns the effects of a release at segment, which ends the holds on held and heldSwitches.
+func (a *Advisor) PredictHoldRelease(segment grid.SegmentIndex, held []grid.SegmentIndex, heldSwitches []grid.SwitchIndex) (effects Effects) {
 	var switches []string
-	for _, member := range released {
-		for _, sw := range a.model.Segments[member].Switches {
-			if id := a.model.Switches[sw].ID; a.current.Switch(sw).Held && !slices.Contains(switches, id) {
-				switches = append(switches, id)
-			}
-		}
+	for _, sw := range heldSwitches {
+		switches = append(switches, a.model.Switches[sw].ID)
 	}
-	if held := slices.DeleteFunc(released, func(member grid.SegmentIndex) bool { return !a.current.Segment(member).Held }); len(held) > 0 {
+	if len(held) > 0 {
 		effects = buildWarning("This ends the hold on %s. What has no fault or tag may be energized at once.", a.nameLoad(held))
 	}
 	if len(switches) > 0 {

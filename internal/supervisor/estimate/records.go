@@ -70,6 +70,8 @@ type SwitchRecord struct {
 	// HasLineTest is that of the model too. A switch that only reports one may test a line, but is not relied on to.
 	HasLineTest, ReportsLineTest bool
 	HasBadIndicator              bool
+	// IsHeld means that a person opened the switch, and IsHeldByOperator that this was at an operator's request.
+	IsHeld, IsHeldByOperator bool
 }
 
 // Sighting is a position that the neighbours' voltages proved, or that a person reported.
@@ -79,7 +81,9 @@ type Sighting struct {
 	HasTripped bool
 	// HasStayedOpen means that a close in doubt provably never happened.
 	HasStayedOpen bool
-	LogTime       time.Duration
+	// IsByCommand means that an open under load had been commanded.
+	IsByCommand bool
+	LogTime     time.Duration
 }
 
 // Command is a released command with no known result.
@@ -90,6 +94,8 @@ type Command struct {
 	CanCloseDead bool
 	// CanInterrupt means that the open may happen under load.
 	CanInterrupt bool
+	// IsOperatorOpen means that an operator asked for the open.
+	IsOperatorOpen bool
 	// Target is the segment that a close energizes, or grid.None if it may be either.
 	Target grid.SegmentIndex
 	// HasLoggedClose means that the log holds one of the closes, although a lost entry leaves Target unknown.

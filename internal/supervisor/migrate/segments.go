@@ -34,7 +34,6 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		if other.DeadSinceWallMs < merged.DeadSinceWallMs {
 			merged.DeadSinceWallMs, merged.Incident = other.DeadSinceWallMs, other.Incident
 		}
-		merged.HeldByOpen = merged.HeldByOpen && other.HeldByOpen
 		if merged.HeldMs = max(merged.HeldMs, other.HeldMs); other.Origin == statepb.Origin_ORIGIN_UNEXPLAINED {
 			merged.Origin = other.Origin
 		}

@@ -21,8 +21,6 @@ func (o *Observer) recordColdLoads(e *estimate.Estimate, segment grid.SegmentInd
 		coldLoads := o.Draft.Segment(segment).ColdLoads
 		estimated := slices.IndexFunc(coldLoads, (*statepb.ColdLoad).GetEstimated)
 		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-			// A plan's rejection holds only the outage in which it was made.
-			record.Held = record.Held && (record.HeldByOpen || estimated >= 0 || !e.IsDead(segment))
 			if record.OutageCount = outage.Number; estimated >= 0 {
 				record.ColdLoads = slices.Delete(slices.Clone(coldLoads), estimated, estimated+1)
 			}

@@ -124,15 +124,16 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 // operator has asked to open, even if a grant or protection opened it before the command did.
 func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchio.Cause) {
 	active, step := o.Draft.FindStep(sw)
-	isOpenRequested := active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR && !step.Close
+	pending := o.Draft.Switch(sw).Pending
+	// A command outlasts its step if the controller is silent. A sighting has no cause.
+	isOpenRequested := active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR && !step.Close ||
+		pending.GetByOperator() && !pending.Close && (cause == switchio.CauseCommand || cause == switchio.CauseNone)
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Tripped = isClosed, !isClosed && cause == switchio.CauseProtection
-		record.HeldByOperator = !isClosed && (isOpenRequested || record.HeldByOperator)
+		record.HeldByOperator = !isClosed && cause != switchio.CauseManual && (isOpenRequested || record.HeldByOperator)
+		record.HeldUnderLoad = record.HeldByOperator && (record.HeldUnderLoad || isOpenRequested && !o.IsDeadSwitch(sw))
 		record.Held = record.HeldByOperator || !isClosed && cause == switchio.CauseManual
 	})
-	if o.Draft.Switch(sw).Held {
-		o.newlyHeld = append(o.newlyHeld, sw)
-	}
 	if isClosed && cause == switchio.CauseManual {
 		o.discardMeasuredFactors(sw)
 	}

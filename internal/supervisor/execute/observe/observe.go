@@ -31,9 +31,8 @@ type Observer struct {
 	// inherited lists the switches of Resume that are yet to be examined.
 	inherited []grid.SwitchIndex
 	outcomes  []Outcome
-	// changed lists the segments whose supply must be derived again, and newlyHeld the switches that a person has just opened.
-	changed   []grid.SegmentIndex
-	newlyHeld []grid.SwitchIndex
+	// changed lists the segments whose supply must be derived again.
+	changed []grid.SegmentIndex
 	// inferences holds the silent switches to examine, each at least until its time in inferUntil.
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration

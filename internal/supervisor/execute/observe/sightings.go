@@ -94,8 +94,8 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	if isClosed != previous.Closed {
 		o.setPosition(sw, isClosed, cause)
 	}
-	o.putSighting(sw, &statepb.Sighting{StayedOpen: inference.HasStayedOpen})
 	command := previous.Pending
+	o.putSighting(sw, &statepb.Sighting{StayedOpen: inference.HasStayedOpen, ByCommand: !isClosed && command != nil && !command.Close && !command.OnlyIfDead})
 	if command.GetClose() {
 		o.Counters["in_doubt_close_resolved"]++
 	}

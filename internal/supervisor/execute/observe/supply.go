@@ -26,10 +26,7 @@ func (o *Observer) deriveSupply() {
 			o.recordSection(section)
 		}
 	}
-	for _, sw := range o.newlyHeld {
-		o.holdBehind(sw)
-	}
-	o.changed, o.newlyHeld = o.changed[:0], o.newlyHeld[:0]
+	o.changed = o.changed[:0]
 }
 
 // sectionSupply is the estimate of one section, and what it shows that the log does not hold.
@@ -43,6 +40,7 @@ type sectionSupply struct {
 	lossTimes []time.Duration
 	// unconfirmed lists the live segments for which a heartbeat, which is no event, may yet show that the supply has not reached them.
 	unconfirmed []grid.SegmentIndex
+	origins     []originChange
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
@@ -63,13 +61,16 @@ func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
 			s.changed = append(s.changed, segment)
 		}
 	}
+	dead := slices.Clip(s.stillDead)
 	for _, segment := range s.changed { // The estimate memoizes what recordSupply will ask for.
 		if isDead(t, e, segment) {
+			dead = append(dead, segment)
 			t.BoundLossTime(e, segment)
 		} else {
 			e.ListFailedSets(segment)
 		}
 	}
+	s.origins = listOriginChanges(t, e, dead, s.ended)
 	return s
 }
 
@@ -97,6 +98,7 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	for _, segment := range s.changed {
 		o.recordSupply(s.estimate, segment)
 	}
+	o.recordOrigins(s.origins)
 }
 
 // isDead reports that segment has no supply. One that holds a known fault counts as dead until it has outlasted a trip.
@@ -131,9 +133,6 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 	o.Times[segment].ChangedBefore = o.Now
 	o.WakeSegment(segment)
 	for _, sw := range o.Model.Segments[segment].Switches {
-		if o.Draft.Switch(sw).Held && o.Model.Switches[sw].Remote {
-			o.newlyHeld = append(o.newlyHeld, sw)
-		}
 		o.WakePlanOfSwitch(sw)
 	}
 }
@@ -143,9 +142,10 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsMeasuredLive(segment) {
 		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
 	}
-	wasHeld := o.Draft.Segment(segment).Held
+	wasHeld := o.Draft.NeedsRelease(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Dead, record.Held, record.HeldByOpen, record.Probed, record.Incident = false, false, false, false, 0
+		record.Dead, record.Probed, record.Incident = false, false, 0
+		record.Held, record.HeldMs, record.Origin = false, 0, statepb.Origin_ORIGIN_UNSPECIFIED
 		// The supply may yet end in a trip, so the estimator decides when a numbered finding ends.
 		if record.Condition = statepb.Condition_CONDITION_NONE; e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
 			record.Finding = nil
@@ -165,36 +165,5 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	}
 	if feeder := o.Model.Segments[segment].Feeder; o.Draft.Feeder(feeder).ReturnRequested {
 		o.DueFeeders.Schedule(feeder, o.Now)
-	}
-}
-
-// holdBehind holds the segments whose supply a person has cut by opening sw.
-func (o *Observer) holdBehind(sw grid.SwitchIndex) {
-	device, e := &o.Model.Switches[sw], o.NewEstimate()
-	for _, segment := range device.Segments {
-		isSighted := o.Draft.Switch(sw).Inferred != nil && !o.Draft.IsDead(device.Across(segment))
-		if !o.Draft.Switch(sw).Held || !o.Draft.IsDead(segment) || !isSighted && !e.HasCutSupply(sw, segment) {
-			continue
-		}
-		// A person's later open within the outage may be logged before this one.
-		outage := e.ListTripSegments(segment)
-		wasClosed := func(boundary grid.SwitchIndex, far grid.SegmentIndex) bool {
-			return o.Draft.IsDead(far) && (o.Draft.IsClosed(boundary) || boundary != sw && o.Draft.Switch(boundary).Held && slices.Contains(outage, far))
-		}
-		for _, member := range o.Walker.Walk(wasClosed, segment).Segments {
-			o.Draft.UpdateSegment(member, func(record *statepb.Segment) {
-				record.Held, record.HeldByOpen = true, record.HeldByOpen || !record.Held
-			})
-		}
-	}
-}
-
-// endOperatorHolds follows the return of supply to a held segment, which only a person can cause.
-// A switch that was opened by hand stays held, since a crew may be working at it.
-func (o *Observer) endOperatorHolds(segment grid.SegmentIndex) {
-	for _, sw := range o.Model.Segments[segment].Switches {
-		if o.Draft.Switch(sw).HeldByOperator && !o.Draft.Segment(o.Model.Switches[sw].Across(segment)).Held {
-			o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.HeldByOperator = false, false })
-		}
 	}
 }

@@ -16,8 +16,7 @@ type Survey struct {
 	// sensors may prove the position of a silent switch.
 	sensors    []grid.SwitchIndex
 	misaligned []grid.SwitchIndex
-	// toggled lists the segments whose HeldByOpen contradicts the cause of their latest outage.
-	toggled []grid.SegmentIndex
+	origins    []originChange
 	// outdated lists the segments whose logged supply or tests the estimate no longer supports.
 	outdated []grid.SegmentIndex
 }
@@ -33,7 +32,7 @@ type sighting struct {
 }
 
 // ChangesInputs reports that recording the survey changes what the area must be planned from.
-func (s *Survey) ChangesInputs() bool { return len(s.sightings)+len(s.toggled) > 0 }
+func (s *Survey) ChangesInputs() bool { return len(s.sightings)+len(s.origins) > 0 }
 
 // SurveyArea compares a dead area with its estimate. It changes nothing.
 func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
@@ -48,16 +47,13 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 			survey.sightings = append(survey.sightings, sighting{sw, inference})
 		}
 	}
-	hasHold := slices.ContainsFunc(area, func(segment grid.SegmentIndex) bool { return t.Draft.Segment(segment).HeldByOpen })
+	survey.origins = listOriginChanges(t, e, area, nil)
 	for _, segment := range area {
 		if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
 			survey.conditions = append(survey.conditions, conditionChange{segment, condition})
 		}
 		if !isDead(t, e, segment) || hasVoidTest(e, segment) {
 			survey.outdated = append(survey.outdated, segment)
-		}
-		if hasHold && isHeldByOpen(t, e, segment) != t.Draft.Segment(segment).HeldByOpen {
-			survey.toggled = append(survey.toggled, segment)
 		}
 		for _, sw := range t.Model.Segments[segment].Switches {
 			switch {
@@ -74,31 +70,6 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 		}
 	}
 	return survey
-}
-
-// isHeldByOpen revises the hold of a dead segment with the reports that have arrived since a person's open was logged.
-// The hold extends to all that lost supply through that open, and ends where the latest outage has another cause.
-func isHeldByOpen(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	record, opened := t.Draft.Segment(segment), e.ListOpenedAtLoss(segment)
-	// A switch with no controller that an operator marks as open may have tripped.
-	isUnreportedTrip := record.HeldByOpen && len(opened) == 0 && e.HasSagAtLoss(segment)
-	if isUnreportedTrip || slices.ContainsFunc(opened, func(sw grid.SwitchIndex) bool { return !t.Draft.Switch(sw).Held && !t.Draft.IsClosed(sw) }) {
-		return record.HeldByOpen && hasUnreportedClose(t, segment)
-	}
-	// The held switch may also have begun an earlier outage of segment, which only a logged close has ended.
-	sharesHeldOutage := func(side grid.SegmentIndex) bool {
-		return t.Draft.Segment(side).HeldByOpen && slices.Contains(e.ListTripSegments(side), segment) && slices.Contains(t.FindDeadComponent(side), segment)
-	}
-	return record.HeldByOpen || !record.Held && slices.ContainsFunc(opened, func(sw grid.SwitchIndex) bool {
-		return t.Draft.Switch(sw).Held && slices.ContainsFunc(t.Model.Switches[sw].Segments[:], sharesHeldOutage)
-	})
-}
-
-// hasUnreportedClose reports a close into the dead component of segment that may have failed. An outage behind it may then not be that of segment.
-func hasUnreportedClose(t *term.Term, segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(t.FindDeadComponent(segment), func(member grid.SegmentIndex) bool {
-		return slices.ContainsFunc(t.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return t.Draft.MayBeClosed(sw) && !t.Draft.IsClosed(sw) })
-	})
 }
 
 // listSilentSuppliers returns, for a live segment that has no supply in the log, the silent switches that a crew may have closed to supply it.
@@ -159,9 +130,7 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 		o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) { record.Condition = change.condition })
 		o.Logger.Debug("segment condition changed", "segment", o.Model.SegmentID(change.segment), "condition", change.condition)
 	}
-	for _, segment := range survey.toggled {
-		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Held, record.HeldByOpen = !record.HeldByOpen, !record.HeldByOpen })
-	}
+	o.recordOrigins(survey.origins)
 	for _, s := range survey.sightings {
 		o.recordSighting(s.sw, s.inference)
 	}

@@ -89,9 +89,10 @@ func (v admissionView) checkObstacles(segments []grid.SegmentIndex) error {
 
 // The obstacles that people, and the loss of what people logged, put in the way of a close.
 var (
-	ErrTagged  = errors.New("it carries a do-not-energize tag")
-	ErrUnheard = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
-	ErrHeld    = errors.New("a person opened its switch or rejected its plan")
+	ErrTagged      = errors.New("it carries a do-not-energize tag")
+	ErrUnheard     = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
+	ErrHeld        = errors.New("a person opened its switch or rejected its plan")
+	ErrUnexplained = errors.New("no reported trip or command explains its outage, so a person may have opened a switch")
 )
 
 // FindObstacle returns what, apart from a fault, forbids energizing segment, or nil.
@@ -103,6 +104,8 @@ func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) 
 		return ErrUnheard
 	case record.Held && authority < ByOperator:
 		return ErrHeld
+	case t.Draft.IsOutageUnexplained(segment) && authority < ByOperator:
+		return ErrUnexplained
 	}
 	return nil
 }

@@ -50,6 +50,7 @@ func (r *Releaser) releaseStep(active *statepb.Plan, step *statepb.Step) error {
 	command := &statepb.Command{
 		Epoch: r.Draft.Version, Cabinet: link.Status.Cabinet, Boot: link.Status.Boot, TimeMs: uint64(link.GetClockBound(r.Now).Milliseconds()),
 		Close: step.Close, OnlyIfDead: !step.Close && !step.UnderLoad, Plan: active.Id, Probe: active.Purpose == statepb.Purpose_PURPOSE_PROBE,
+		ByOperator: getAuthority(active, step) >= ByOperator,
 	}
 	if step.Close {
 		if err := r.admitClose(active, step, command); err != nil {
@@ -98,7 +99,7 @@ func (r *Releaser) CheckOperable(sw grid.SwitchIndex, closing bool, authority Au
 		return errors.New("log entries were lost, so tags may be missing; check them, then resume closing")
 	case authority < ByOperator && closing && r.Draft.Policy().ClosingStopped:
 		return errStopped
-	case authority < ByOperator && closing && record.Held:
+	case authority != ByOperator && closing && record.Held: // A probe names no switch.
 		return errors.New("a person opened the switch")
 	}
 	return r.CheckSwitchModes(sw, closing, authority)

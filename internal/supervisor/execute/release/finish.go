@@ -9,7 +9,10 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // A plan is applied when the log shows that every step's position was reached, by whatever means. No wait
@@ -23,7 +26,7 @@ const completionWindow = 5 * time.Minute
 func (r *Releaser) finishPlan(active *statepb.Plan) {
 	finished := active.CloneVT()
 	markReached(finished, func(step *statepb.Step) bool {
-		return r.Draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close || r.hasMovedAsPlanned(step, math.MaxUint64)
+		return r.Draft.IsClosed(grid.SwitchIndex(step.Switch)) == step.Close || r.findPlannedMove(step, math.MaxUint64) != nil
 	})
 	if finished.State != statepb.PlanState_PLAN_STATE_APPLIED {
 		finished.State, finished.FailedMs = statepb.PlanState_PLAN_STATE_FAILED, max(1, term.RoundUpMS(r.Draft.LogTime(r.Now)))
@@ -49,16 +52,19 @@ func markReached(finished *statepb.Plan, isReached func(*statepb.Step) bool) {
 	}
 }
 
-// hasMovedAsPlanned reports a move to the position of step that was logged after the step, and before any move
-// by a command with an epoch from endVersion on. After a failed line test, no close is the planned one.
-func (r *Releaser) hasMovedAsPlanned(step *statepb.Step, endVersion uint64) bool {
+// findPlannedMove returns a move to the position of step that was logged after the step, and before any move
+// by a command with an epoch from endVersion on, or nil. After a failed line test, no close is the planned one.
+func (r *Releaser) findPlannedMove(step *statepb.Step, endVersion uint64) *switchio.Event {
+	if step.Failure == failureReasons[fieldlink.ResultLineTestFailed] {
+		return nil
+	}
 	events := r.Draft.Observation(grid.SwitchIndex(step.Switch)).Events
 	for index := 1; index < len(events) && events[index].Epoch < endVersion; index++ {
 		if event := &events[index]; event.Sequence > step.AfterSequence && event.Closed == step.Close && events[index-1].Closed != step.Close {
-			return step.Failure != failureReasons[fieldlink.ResultLineTestFailed]
+			return event
 		}
 	}
-	return false
+	return nil
 }
 
 func (r *Releaser) putFinishedPlan(finished *statepb.Plan) {
@@ -95,6 +101,13 @@ func (r *Releaser) mayBeCompleted(finished *statepb.Plan) bool {
 	return finished.FailedMs != 0 && r.Now < r.ToLocalTime(finished.FailedMs)+completionWindow
 }
 
+// isAutomaticMoveAfter reports a trip, or an open under a grant, that provably followed the log time logTimeMS, or that no status dates yet.
+func (r *Releaser) isAutomaticMoveAfter(sw grid.SwitchIndex, move *switchio.Event, logTimeMS uint64) bool {
+	link := r.Links.Link(sw)
+	return (move.Cause == switchio.CauseProtection || move.Cause == switchio.CauseGrant) && (link.SampledAfter == state.Never ||
+		link.SampledAfter-telemetry.Lengthen(link.Status.Time-move.Time)-r.Settings.SenseTime > r.ToLocalTime(logTimeMS))
+}
+
 // CompleteFailedPlan follows new events of sw. If they supply the last missing move of its latest failed plan, it logs that plan as applied.
 func (r *Releaser) CompleteFailedPlan(sw grid.SwitchIndex) {
 	failed := r.failedPlans[sw]
@@ -103,15 +116,19 @@ func (r *Releaser) CompleteFailedPlan(sw grid.SwitchIndex) {
 		return
 	}
 	completed := failed.CloneVT()
-	if markReached(completed, func(step *statepb.Step) bool { return r.hasMovedAsPlanned(step, failed.Version) }); completed.State != statepb.PlanState_PLAN_STATE_APPLIED {
+	isReached := func(step *statepb.Step) bool {
+		move := r.findPlannedMove(step, failed.Version)
+		return move != nil && (failed.Purpose != statepb.Purpose_PURPOSE_OPERATOR || !r.isAutomaticMoveAfter(grid.SwitchIndex(step.Switch), move, failed.FailedMs))
+	}
+	if markReached(completed, isReached); completed.State != statepb.PlanState_PLAN_STATE_APPLIED {
 		return
 	}
 	r.Counters["plan_completed_after_failure"]++
 	r.putFinishedPlan(completed)
 	// An operator's open that shows as applied holds its switch, whatever moved it.
-	isOpenStep := func(step *statepb.Step) bool { return grid.SwitchIndex(step.Switch) == sw && !step.Close }
-	if completed.Purpose == statepb.Purpose_PURPOSE_OPERATOR && !r.Draft.IsClosed(sw) && slices.ContainsFunc(completed.Steps, isOpenStep) {
+	if completed.Purpose == statepb.Purpose_PURPOSE_OPERATOR && !completed.Steps[0].Close && !r.Draft.IsClosed(sw) && !r.Draft.Switch(sw).Held {
 		r.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.HeldByOperator = true, true })
+		r.WakeSwitch(sw)
 	}
 	for _, step := range failed.Steps {
 		if other := grid.SwitchIndex(step.Switch); r.failedPlans[other] == failed {

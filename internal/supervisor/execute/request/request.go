@@ -45,7 +45,9 @@ func (h *Handler) AbortPlan(active *statepb.Plan, reason string) {
 		}) {
 		h.releaser.CancelPlan(active.Id, reason)
 	}
-	h.setHeld(h.listWaitingSegments(active), true)
+	for _, segment := range h.listWaitingSegments(active) {
+		h.observer.HoldSegment(segment)
+	}
 	if active.Purpose != statepb.Purpose_PURPOSE_RETURN_TO_NORMAL {
 		return
 	}
@@ -71,25 +73,4 @@ func (h *Handler) listWaitingSegments(active *statepb.Plan) []grid.SegmentIndex 
 		}
 	}
 	return h.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return isServed(far) }, sides...).Segments
-}
-
-func (h *Handler) setHeld(segments []grid.SegmentIndex, isHeld bool) {
-	for _, segment := range segments {
-		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Held = isHeld })
-		h.WakeSegment(segment)
-	}
-}
-
-// ReleaseHold hands segment, the held segments next to it, and their switches back to automatic restoration.
-func (h *Handler) ReleaseHold(segment grid.SegmentIndex) {
-	held := h.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return h.Draft.Segment(far).Held }, segment).Segments
-	h.setHeld(held, false)
-	for _, member := range held {
-		for _, sw := range h.Model.Segments[member].Switches {
-			if h.Draft.Switch(sw).Held {
-				h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.HeldByOperator = false, false })
-				h.WakeSwitch(sw)
-			}
-		}
-	}
 }

@@ -28,7 +28,7 @@ type records struct{ *Term }
 func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
 	record := estimate.SwitchRecord{
-		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw),
+		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
 		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetSilentSince(sw)+UnreachableTime)
@@ -38,7 +38,9 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), link.SampledAfter != state.Never
 	}
 	if sighting := logged.Inferred; sighting != nil {
-		record.Sighting = &estimate.Sighting{IsClosed: logged.Closed, HasTripped: logged.Tripped, HasStayedOpen: sighting.StayedOpen, LogTime: FromMS(sighting.LogTimeMs)}
+		record.Sighting = &estimate.Sighting{
+			IsClosed: logged.Closed, HasTripped: logged.Tripped, HasStayedOpen: sighting.StayedOpen, IsByCommand: sighting.ByCommand, LogTime: FromMS(sighting.LogTimeMs),
+		}
 	}
 	return record
 }
@@ -56,7 +58,7 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 		return nil
 	}
 	command := &estimate.Command{
-		CanClose: pending.Close, CanCloseDead: pending.Dead, CanOpen: !pending.Close, CanInterrupt: !pending.Close && !pending.OnlyIfDead,
+		CanClose: pending.Close, CanCloseDead: pending.Dead, CanOpen: !pending.Close, CanInterrupt: !pending.Close && !pending.OnlyIfDead, IsOperatorOpen: !pending.Close && pending.ByOperator,
 		Target: grid.None, ReleasedAt: FromMS(pending.ReleasedMs), SettledAt: FromMS(pending.SettledMs),
 	}
 	if pending.Close {

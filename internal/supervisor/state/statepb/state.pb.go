@@ -564,8 +564,10 @@ type Switch struct {
 	UnverifiedUntilMs uint64 `protobuf:"varint,21,opt,name=unverified_until_ms,json=unverifiedUntilMs,proto3" json:"unverifiedUntilMs,omitempty"`
 	// Opened by a person, so no automatic plan closes it.
 	Held bool `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
-	// With held: an operator's command opened it, so the hold ends once a person has supplied its load again.
+	// With held: an operator's command opened it, so a return to normal ends the hold.
 	HeldByOperator bool `protobuf:"varint,15,opt,name=held_by_operator,json=heldByOperator,proto3" json:"heldByOperator,omitempty"`
+	// With held_by_operator: it was live then, so the hold also ends once a person has supplied its load again.
+	HeldUnderLoad bool `protobuf:"varint,72,opt,name=held_under_load,json=heldUnderLoad,proto3" json:"heldUnderLoad,omitempty"`
 	// The last move was by protection, a grant or an automatic plan.
 	MovedByAutomation bool `protobuf:"varint,70,opt,name=moved_by_automation,json=movedByAutomation,proto3" json:"movedByAutomation,omitempty"`
 	// The last move was a protection trip.
@@ -659,6 +661,13 @@ func (x *Switch) GetHeld() bool {
 func (x *Switch) GetHeldByOperator() bool {
 	if x != nil {
 		return x.HeldByOperator
+	}
+	return false
+}
+
+func (x *Switch) GetHeldUnderLoad() bool {
+	if x != nil {
+		return x.HeldUnderLoad
 	}
 	return false
 }
@@ -1300,11 +1309,9 @@ type Segment struct {
 	Finding *Finding  `protobuf:"bytes,60,opt,name=finding,proto3" json:"finding,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	// With held: the log time at which the hold began.
+	// The log time at which the hold began or, with ORIGIN_RELEASED, ended.
 	HeldMs uint64 `protobuf:"varint,70,opt,name=held_ms,json=heldMs,proto3" json:"heldMs,omitempty"`
 	Origin Origin `protobuf:"varint,71,opt,name=origin,proto3" json:"origin,omitempty"`
-	// Only in format 2: a person's open began the outage.
-	HeldByOpen bool `protobuf:"varint,25,opt,name=held_by_open,json=heldByOpen,proto3" json:"heldByOpen,omitempty"`
 	// Groups the segments that lost supply together; 0 while live.
 	Incident uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The wall time at which the segment was last found dead.
@@ -1384,13 +1391,6 @@ func (x *Segment) GetOrigin() Origin {
 		return x.Origin
 	}
 	return Origin_ORIGIN_UNSPECIFIED
-}
-
-func (x *Segment) GetHeldByOpen() bool {
-	if x != nil {
-		return x.HeldByOpen
-	}
-	return false
 }
 
 func (x *Segment) GetIncident() uint64 {
@@ -1667,7 +1667,7 @@ type Plan struct {
 	// The history files the plan's events under these. Neither changes once it is set.
 	FeederId string `protobuf:"bytes,90,opt,name=feeder_id,json=feederId,proto3" json:"feederId,omitempty"`
 	Incident uint64 `protobuf:"varint,91,opt,name=incident,proto3" json:"incident,omitempty"`
-	// The dead segments that the plan serves. For an operator's open: the live ones that it is to de-energize.
+	// The dead segments that the plan serves.
 	Segments []int32 `protobuf:"varint,7,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// An operator rejected or aborted it, or it could not proceed.
 	Cancelled bool `protobuf:"varint,8,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
@@ -2622,6 +2622,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.UnverifiedUntilMs = m.UnverifiedUntilMs
 	r.Held = m.Held
 	r.HeldByOperator = m.HeldByOperator
+	r.HeldUnderLoad = m.HeldUnderLoad
 	r.MovedByAutomation = m.MovedByAutomation
 	r.Tripped = m.Tripped
 	r.Cabinet = m.Cabinet
@@ -2845,7 +2846,6 @@ func (m *Segment) CloneVT() *Segment {
 	r.Held = m.Held
 	r.HeldMs = m.HeldMs
 	r.Origin = m.Origin
-	r.HeldByOpen = m.HeldByOpen
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
 	r.OutageCount = m.OutageCount
@@ -3542,6 +3542,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HeldUnderLoad {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldUnderLoad)
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.MovedByAutomation {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MovedByAutomation)
@@ -4342,13 +4349,6 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
-	}
-	if m.HeldByOpen {
-		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOpen)
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.OutageCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OutageCount))
@@ -5702,6 +5702,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MovedByAutomation)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldUnderLoad)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5881,7 +5882,6 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Carried)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OutageCount)
-	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldByOpen)
 	n += protobuf_go_lite.SizeFixed64NonZero(2, m.MeasuredScale)
 	if m.Finding != nil {
 		l = m.Finding.SizeVT()
@@ -6885,6 +6885,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.MovedByAutomation = bool(v)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldUnderLoad", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HeldUnderLoad = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7985,16 +7995,6 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
-		case 25:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HeldByOpen", wireType)
-			}
-			var v bool
-			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
-			if err != nil {
-				return err
-			}
-			m.HeldByOpen = bool(v)
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredScale", wireType)

@@ -1,0 +1,251 @@
+package estimate
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// Origin is what the records show about the start of an outage.
+type Origin uint8
+
+// The origins.
+const (
+	// OriginNoLoss: the records hold no loss of voltage.
+	OriginNoLoss Origin = iota
+	// OriginUnreported: nothing explains the loss, but the events that would are outstanding or dropped.
+	OriginUnreported
+	// OriginTrip: fault current, a sag or a trip came with the loss.
+	OriginTrip
+	// OriginCommand: an automatic command opened a switch.
+	OriginCommand
+	// OriginPossiblePerson: the records point to a person's open, and do not prove it.
+	OriginPossiblePerson
+	// OriginPerson: a person's open began the outage, or cannot be ordered after its start.
+	OriginPerson
+)
+
+// ListOrigins returns the origin of the present outage of each of segments.
+func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
+	origins, zones := make([]Origin, len(segments)), map[*loss]*lossZone{}
+	for index, segment := range segments {
+		s := e.getMatchedSegment(segment)
+		for _, l := range s.losses {
+			if isPresent := l.phase != 0 && l.phase == s.phase || l.phase == 0 && !l.isProved; !isPresent {
+				continue
+			}
+			// A later, inherited loss is only possible, so the outage may have begun with either.
+			if origin, first := e.judgeOrigin(l, e.getLossZone(l, zones)), origins[index]; first == OriginNoLoss {
+				origins[index] = origin
+			} else if origin != first && max(origin, first) >= OriginPossiblePerson {
+				origins[index] = OriginPossiblePerson
+			}
+		}
+	}
+	return origins
+}
+
+// lossZone holds the losses that may be simultaneous, short of the switches that a person opened at an unknown time.
+type lossZone struct {
+	members  []*loss
+	boundary []*border
+
+	hasTrip, hasAutomaticOpen, mayHavePersonOpen bool
+}
+
+// getLossZone returns the zone of l. cache holds the zones that have been collected.
+func (e *Estimate) getLossZone(l *loss, cache map[*loss]*lossZone) *lossZone {
+	if zone := cache[l]; zone != nil {
+		return zone
+	}
+	zone := &lossZone{}
+	zone.members, zone.boundary = e.collectZone(l, func(b *border) bool { return !b.hasUndatedPersonOpen() })
+	zone.boundary = slices.DeleteFunc(zone.boundary, func(b *border) bool { return !b.conducts })
+	for _, member := range zone.members {
+		cache[member] = zone
+		for i := range member.borders {
+			b := &member.borders[i]
+			zone.hasTrip = zone.hasTrip || b.hasSag || b.hasTripped
+			zone.mayHavePersonOpen = zone.mayHavePersonOpen || e.hasPersonOpen(b) || b.awaitsOperatorOpen()
+			zone.hasAutomaticOpen = zone.hasAutomaticOpen || e.hasAutomaticOpen(b)
+		}
+	}
+	return zone
+}
+
+func (e *Estimate) judgeOrigin(l *loss, zone *lossZone) Origin {
+	if zone.mayHavePersonOpen {
+		if origin := e.judgePersonOpens(l); origin != OriginNoLoss {
+			return origin
+		}
+	}
+	// A mark that precedes its open leaves the loss with no path to a source.
+	if len(zone.boundary) == 0 && containsBorder(zone.members, func(b border) bool { return b.IsHeld && !b.device.Remote }) {
+		return OriginPerson
+	}
+	switch hasNoSag := e.hasNoSag(l); {
+	case zone.hasAutomaticOpen:
+		return OriginCommand
+	case zone.hasTrip && (!hasNoSag || !containsBorder(zone.members, border.mayHaveOpenedUnreported)):
+		return OriginTrip
+	case zone.hasTrip:
+		return OriginPossiblePerson // An unreported open may have just preceded the trip.
+	case len(zone.boundary) > 0 && countMatches(zone.boundary, (*border).hasUndatedPersonOpen) == len(zone.boundary):
+		return OriginPerson
+	case !hasNoSag && e.hasCoincidentFaultCurrent(l, zone):
+		return OriginTrip
+	case e.isManualOpenProved(l, zone):
+		return OriginPerson
+	case hasNoSag:
+		return OriginPossiblePerson
+	}
+	return OriginUnreported
+}
+
+// judgePersonOpens judges the persons' opens on the supply paths of l. It returns OriginNoLoss if there is none.
+func (e *Estimate) judgePersonOpens(l *loss) Origin {
+	origin, paths, openedCount := OriginNoLoss, e.listSupplyPaths(l), 0
+	for _, path := range paths {
+		// A trip needs a supply, so it preceded any open toward the source.
+		if tripped := slices.IndexFunc(path, func(b *border) bool { return b.hasTripped }); tripped >= 0 {
+			path = path[:tripped+1]
+		}
+		opened := slices.IndexFunc(path, e.hasPersonOpen)
+		if opened >= 0 || slices.ContainsFunc(path, func(b *border) bool {
+			return b.awaitsOperatorOpen() && !e.isBefore(e.getLossStamp(l), getLogStamp(b.Command.ReleasedAt))
+		}) {
+			origin = OriginPossiblePerson
+		}
+		switch {
+		case opened < 0:
+		case (path[opened].hasSag || len(path[opened].passages) > 0) && slices.ContainsFunc(path[:opened], func(b *border) bool { return b.device.Remote && b.mayHaveTrippedUnreported() }):
+		case e.isProvedCut(path[len(path)-1]):
+			return OriginPerson
+		case path[opened].isFinal == path[opened].isReported:
+			openedCount++
+		}
+	}
+	if openedCount > 0 && openedCount == len(paths) {
+		return OriginPerson
+	}
+	return origin
+}
+
+// isProvedCut reports that the supply came through b. Until its report is final, its other side may only be late in sensing the loss.
+func (e *Estimate) isProvedCut(b *border) bool {
+	if !b.hasCutSupply || b.isFinal {
+		return b.hasCutSupply
+	}
+	_, isSupplied := e.findIsland(b.getFarSegment(), func(t terminal) bool { return t.isKnownClosed() })
+	return isSupplied
+}
+
+// findOpen returns the cause of the open that the switch of b sensed together with its loss, or switchio.CauseNone, and whether that is its latest move.
+func (e *Estimate) findOpen(b *border) (cause switchio.Cause, isLatest bool) {
+	if !b.hasOpened {
+		return switchio.CauseNone, false
+	}
+	losses := e.getSegment(b.device.Segments[b.side]).losses
+	l := losses[slices.IndexFunc(losses, func(l *loss) bool { return l.findBorder(b.index) == b })]
+	lostAt := b.Events[b.findPhaseStart(l.phase)].Time
+	for index := len(b.Events) - 1; index > 0; index-- {
+		if event := &b.Events[index]; !event.Closed && b.Events[index-1].Closed && (event.Time-lostAt).Abs() <= switchio.GetGroupWindow(e.settings.SenseTime) {
+			return event.Cause, !slices.ContainsFunc(b.Events[index:], func(later switchio.Event) bool { return later.Closed })
+		}
+	}
+	return switchio.CauseNone, false
+}
+
+// hasPersonOpen reports an open by hand, or one that an operator asked for, that the switch of b does not order after its loss.
+func (e *Estimate) hasPersonOpen(b *border) bool {
+	cause, isLatest := e.findOpen(b)
+	return cause == switchio.CauseManual || b.IsHeldByOperator && (isLatest || b.hasUndatedPersonOpen() && b.Sighting != nil)
+}
+
+// hasAutomaticOpen reports that a plan's command opened the switch of b at its loss.
+func (e *Estimate) hasAutomaticOpen(b *border) bool {
+	cause, _ := e.findOpen(b)
+	return !b.IsHeld && (cause == switchio.CauseCommand || b.mayHaveOpenedUnreported() && b.Sighting != nil && b.Sighting.IsByCommand)
+}
+
+// mayHaveOpenedUnreported reports a switch that may have been closed until the loss, and that has not reported all that came with it.
+func (b border) mayHaveOpenedUnreported() bool { return b.conducts && !b.isFinal }
+
+// hasUndatedPersonOpen reports a switch that a person has opened, and that has not reported whether that was at the loss.
+func (b *border) hasUndatedPersonOpen() bool {
+	return b.IsHeld && b.mayHaveOpenedUnreported() && !b.hasOpened && (b.Command == nil || !b.Command.CanClose)
+}
+
+// awaitsOperatorOpen reports a switch that may have carried out an operator's open at the loss.
+func (b *border) awaitsOperatorOpen() bool {
+	return b.Command != nil && b.Command.IsOperatorOpen && b.mayHaveOpenedUnreported()
+}
+
+// listSupplyingTerminals returns the terminals beyond the boundary of zone, up to the nearest switches in contact.
+func (e *Estimate) listSupplyingTerminals(zone *lossZone) (terminals []terminal) {
+	for _, b := range zone.boundary {
+		beyond, _ := e.walk(b.getFarSegment(), func(t terminal) bool { return t.index != b.index && t.IsSilent && t.isKnownClosed() })
+		for _, s := range beyond {
+			terminals = append(terminals, s.terminals...)
+		}
+	}
+	return terminals
+}
+
+// hasCoincidentFaultCurrent reports a passage or a trip, in zone or on its supplying side, with which a switch of zone may have tripped at l.
+func (e *Estimate) hasCoincidentFaultCurrent(l *loss, zone *lossZone) bool {
+	if !containsBorder(zone.members, border.mayHaveTrippedUnreported) {
+		return false
+	}
+	hasFaultCurrent := func(t terminal) bool {
+		for index := 1; index < len(t.Events); index++ {
+			event := &t.Events[index]
+			isTrip := !t.startsRun(index) && !event.Closed && t.Events[index-1].Closed && event.Cause == switchio.CauseProtection
+			if (isTrip || event.Passage != switchio.NoPassage && event.HasSag) &&
+				!e.isBeforeBy(e.getLatestCause(t.switchState, event.Time), e.getLossStamp(l), timeResolution) &&
+				!e.isBeforeBy(e.getLossStamp(l), e.getEarliestCause(t.switchState, event.Time), timeResolution) {
+				return true
+			}
+		}
+		return false
+	}
+	return containsBorder(zone.members, func(b border) bool { return hasFaultCurrent(b.terminal) }) || slices.ContainsFunc(e.listSupplyingTerminals(zone), hasFaultCurrent)
+}
+
+func (b border) mayHaveTrippedUnreported() bool {
+	return b.device.IsProtective() && b.mayHaveOpenedUnreported()
+}
+
+// isManualOpenProved reports that every controller on both sides has reported past l, so that only a person at a switch with no controller explains it.
+// A live switch reports no sag, and its indicator may miss, so a fuse is ruled out only by a closed switch that lost voltage with no sag.
+func (e *Estimate) isManualOpenProved(l *loss, zone *lossZone) bool {
+	if len(zone.boundary) == 0 || slices.ContainsFunc(zone.boundary, func(b *border) bool { return b.device.Remote }) ||
+		containsBorder(zone.members, func(b border) bool { return b.device.Remote && b.mayHaveOpenedUnreported() }) ||
+		containsBorder(zone.members, border.mayHaveTrippedUnreported) && !slices.ContainsFunc(zone.members, e.hasNoSag) {
+		return false
+	}
+	return !slices.ContainsFunc(e.listSupplyingTerminals(zone), func(t terminal) bool {
+		return t.device.Remote && t.mayBeClosed() && !e.isRecordedAround(t.switchState, e.getLossStamp(l))
+	})
+}
+
+// isRecordedAround reports that the last gap-free run of the events of s begins before a moment, and is complete beyond it.
+func (e *Estimate) isRecordedAround(s *switchState, moment eventorder.Stamp) bool {
+	if !e.isCompleteBeyond(s, moment) {
+		return false
+	}
+	first, _, _ := s.findRun(len(s.Events) - 1)
+	return e.isBefore(e.getLatestCause(s, s.Events[first].Time), moment)
+}
+
+// WasSuppliedAfter reports that a switch sensed the start of the present outage of segment, and that this followed logTime.
+func (e *Estimate) WasSuppliedAfter(segment grid.SegmentIndex, logTime time.Duration) bool {
+	s := e.getSegment(segment)
+	return isDeadPhase(s.phase) && slices.ContainsFunc(s.terminals, func(t terminal) bool {
+		lost := t.findPhaseStart(s.phase)
+		return lost >= 0 && t.findPhaseStart(s.phase-1) >= 0 && e.isBefore(getLogStamp(logTime), e.getEarliestCause(t.switchState, t.Events[lost].Time))
+	})
+}

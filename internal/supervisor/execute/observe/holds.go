@@ -1,0 +1,103 @@
+package observe
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// A hold is a logged fact. The events can add one, but only a release or a supply ends it.
+
+// originChange is what the events newly show about the start of a dead segment's outage.
+type originChange struct {
+	segment grid.SegmentIndex
+	origin  statepb.Origin
+	isHeld  bool
+}
+
+// listOriginChanges compares the log with the estimate for dead segments. Those in renewed have had supply since they were logged as dead. It changes nothing.
+func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.SegmentIndex) (changes []originChange) {
+	unsettled := slices.DeleteFunc(slices.Clone(dead), func(segment grid.SegmentIndex) bool {
+		record := t.Draft.Segment(segment)
+		// A hold from an earlier format has no time.
+		return isOriginSettled(record) && (record.HeldMs == 0 || !e.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
+	})
+	for index, origin := range e.ListOrigins(unsettled) {
+		segment := unsettled[index]
+		record := t.Draft.Segment(segment)
+		change, isNewOutage := originChange{segment: segment}, !record.Dead || isOriginSettled(record) || slices.Contains(renewed, segment)
+		if !isNewOutage {
+			change.origin = record.Origin
+		}
+		// The events that explained an outage may have been dropped since.
+		switch {
+		case origin == estimate.OriginPerson:
+			change.origin, change.isHeld = statepb.Origin_ORIGIN_UNSPECIFIED, true
+		case origin == estimate.OriginTrip:
+			change.origin = statepb.Origin_ORIGIN_UNSPECIFIED
+		case origin == estimate.OriginCommand:
+			change.origin = statepb.Origin_ORIGIN_COMMAND
+		case origin == estimate.OriginPossiblePerson && change.origin != statepb.Origin_ORIGIN_COMMAND, origin == estimate.OriginUnreported && isNewOutage:
+			change.origin = statepb.Origin_ORIGIN_UNEXPLAINED
+		}
+		if change.origin != record.Origin || change.isHeld || record.Held {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// isOriginSettled reports a hold or its release. No event of the same outage changes either.
+func isOriginSettled(record *statepb.Segment) bool {
+	return record.Held || record.Origin == statepb.Origin_ORIGIN_RELEASED
+}
+
+func (o *Observer) recordOrigins(changes []originChange) {
+	for _, change := range changes {
+		o.Logger.Debug("outage origin changed", "segment", o.Model.SegmentID(change.segment), "origin", change.origin, "held", change.isHeld)
+		o.putOrigin(change)
+	}
+}
+
+func (o *Observer) putOrigin(change originChange) {
+	if !o.Draft.IsDead(change.segment) {
+		return
+	}
+	o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) {
+		if record.Origin, record.Held, record.HeldMs = change.origin, change.isHeld, 0; isOriginSettled(record) {
+			record.HeldMs = term.RoundUpMS(o.StampLogTime())
+		}
+	})
+	o.WakeSegment(change.segment)
+}
+
+// HoldSegment keeps automation from energizing a dead segment.
+func (o *Observer) HoldSegment(segment grid.SegmentIndex) {
+	o.putOrigin(originChange{segment: segment, isHeld: true})
+}
+
+// ReleaseSegment hands the present outage of segment to automation, whatever began it.
+func (o *Observer) ReleaseSegment(segment grid.SegmentIndex) {
+	o.putOrigin(originChange{segment: segment, origin: statepb.Origin_ORIGIN_RELEASED})
+}
+
+// ReleaseSwitch lets automation close sw.
+func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
+	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+		record.Held, record.HeldByOperator, record.HeldUnderLoad = false, false, false
+	})
+	o.WakeSwitch(sw)
+}
+
+// endOperatorHolds follows the return of supply to a held segment, which only a person can cause. A switch that an operator
+// opened under load becomes an ordinary open point once both sides are live. One that was opened by hand stays held, since a crew may be at it.
+func (o *Observer) endOperatorHolds(segment grid.SegmentIndex) {
+	for _, sw := range o.Model.Segments[segment].Switches {
+		if o.Draft.Switch(sw).HeldUnderLoad && !o.Draft.IsDead(o.Model.Switches[sw].Across(segment)) {
+			o.ReleaseSwitch(sw)
+		}
+	}
+}

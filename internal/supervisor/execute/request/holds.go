@@ -1,0 +1,38 @@
+package request
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// ListReleased returns what ReleaseHold hands back to automation: segment, the held segments that closed switches
+// join to it, and the held switches on their boundary, except one whose far segment stays held. It changes nothing.
+func (h *Handler) ListReleased(segment grid.SegmentIndex) (segments []grid.SegmentIndex, switches []grid.SwitchIndex) {
+	covered := h.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return h.Draft.IsClosed(sw) && h.Draft.NeedsRelease(far)
+	}, segment).Segments
+	for _, member := range covered {
+		if h.Draft.NeedsRelease(member) {
+			segments = append(segments, member)
+		}
+		for _, sw := range h.Model.Segments[member].Switches {
+			far := h.Model.Switches[sw].Across(member)
+			if h.Draft.Switch(sw).Held && !slices.Contains(switches, sw) && (!h.Draft.NeedsRelease(far) || slices.Contains(covered, far)) {
+				switches = append(switches, sw)
+			}
+		}
+	}
+	return segments, switches
+}
+
+// ReleaseHold ends the holds that ListReleased returns for segment.
+func (h *Handler) ReleaseHold(segment grid.SegmentIndex) {
+	segments, switches := h.ListReleased(segment)
+	for _, member := range segments {
+		h.observer.ReleaseSegment(member)
+	}
+	for _, sw := range switches {
+		h.observer.ReleaseSwitch(sw)
+	}
+}
