@@ -42,6 +42,9 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 			f.clearAt = now
 		}
 	}
+	for segment := range m.segments {
+		c.checkHold(grid.SegmentIndex(segment))
+	}
 	if hasLogged {
 		for _, test := range m.tests {
 			c.checkFailedTest(test)

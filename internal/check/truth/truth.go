@@ -44,6 +44,9 @@ type segmentState struct {
 	outageCount uint32
 	// mismatchCount counts the consecutive comparisons in which the log contradicted a switch in contact.
 	mismatchCount int
+	// heldMS is the log time of the latest committed hold, and heldOutage the number of its outage, or 0 if that is unknown.
+	heldMS     uint64
+	heldOutage uint32
 }
 
 type fault struct {
