@@ -50,6 +50,7 @@ var features = []feature{
 	{name: "freed-switches", probability: 0.1, changeScenario: (*drawer).drawFreedSwitches},
 	{name: "crews", probability: 0.12, changeScenario: (*drawer).drawCrews},
 	{name: "operators", probability: 0.2, changeScenario: (*drawer).drawOperatorActions},
+	{name: "procedures", probability: 0.12, changeScenario: (*drawer).drawProcedure},
 	{name: "radio-outages", probability: 0.35, changeScenario: (*drawer).drawRadioOutages},
 	{name: "late-datagrams", probability: 0.35, changeScenario: (*drawer).drawLateDatagrams},
 	{name: "controller-failures", probability: 0.3, changeScenario: (*drawer).drawControllerFailures},

@@ -72,13 +72,18 @@ func (d *drawer) drawCrews() {
 		}
 		e := d.placeSwitchEvent(scenario.ManualSwitch, 1)
 		e.ForS, e.Position = 0, seeded.DrawElement(d, scenario.PositionOpen, scenario.PositionOpen, scenario.PositionClosed)
-		d.addEvent(e)
-		if !d.model.Switches[d.model.SwitchByID[e.Switches[0]]].Remote {
-			d.addEvent(scenario.Event{
-				Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: e.Switches, Mode: e.Position,
-				AtS: e.AtS + crewReportDelayS, After: e.After,
-			})
-		}
+		d.addMoveByHand(e, crewReportDelayS)
+	}
+}
+
+// addMoveByHand adds a manual_switch event and, if its switch has no controller, the mark that follows after markDelayS.
+func (d *drawer) addMoveByHand(e scenario.Event, markDelayS float64) {
+	d.addEvent(e)
+	if !d.model.Switches[d.model.SwitchByID[e.Switches[0]]].Remote {
+		d.addEvent(scenario.Event{
+			Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: e.Switches, Mode: e.Position,
+			AtS: e.AtS + markDelayS, After: e.After,
+		})
 	}
 }
 
