@@ -46,8 +46,16 @@ func (d *Driver) reportRepair(request *fenmarkv1.ReportRepairRequest) {
 	}, func(answer result) {
 		if answer.message != nil {
 			d.writeRecord(trace.Record{Type: trace.TypeRepairReported, Bus: request.Bus})
+			d.repeatUncleared(answer)
 		}
 	})
+}
+
+// repeatUncleared has the crew check and report once more each segment that an answer names as uncleared.
+func (d *Driver) repeatUncleared(answer result) {
+	for _, bus := range answer.message.(*fenmarkv1.WriteResponse).UnclearedBuses {
+		d.sendPatrolReport(d.Model.GetSegmentOfBus(bus), func(result) {})
+	}
 }
 
 // listManualZone returns start and the segments that closed switches with no controller
@@ -68,6 +76,10 @@ func (d *Driver) listManualZone(start grid.SegmentIndex) []grid.SegmentIndex {
 
 // reportPatrol reports a segment that needed no repair as free of faults, unless it holds one.
 func (d *Driver) reportPatrol(segment grid.SegmentIndex) {
+	d.sendPatrolReport(segment, d.repeatUncleared)
+}
+
+func (d *Driver) sendPatrolReport(segment grid.SegmentIndex, handleAccepted func(result)) {
 	record := trace.Record{Type: trace.TypeRepairReported, Bus: d.Model.SegmentID(segment), SentT: d.now}
 	request := &fenmarkv1.ReportRepairRequest{Options: d.makeOptions("repair"), Bus: record.Bus}
 	d.callLeader(func() proto.Message {
@@ -78,6 +90,7 @@ func (d *Driver) reportPatrol(segment grid.SegmentIndex) {
 	}, func(answer result) {
 		if answer.message != nil {
 			d.writeRecord(record)
+			handleAccepted(answer)
 		}
 	})
 }
