@@ -63,6 +63,8 @@ type collector struct {
 	controllerCount, silentCount int
 	downlink, polls              tokenBucket
 	uplink                       uplinkQueue
+	// Until lossyUntil, its links are known to lose so much that silence rules out no working one.
+	lossyUntil time.Duration
 	// polledAt is when the last poll left.
 	polledAt time.Duration
 	isBusy   bool

@@ -34,6 +34,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 		m.addUpdate(sw)
 	}
 	c.wasRequested = c.isRequested
+	m.observeStatusGap(sw)
 	m.observeUplink(sw, flags)
 	if link.Flags.Has(fieldlink.FlagWitnessSaved) && link.Status.WitnessTerm == m.Term {
 		c.savedWitness = link.Status.WitnessIndex

@@ -59,6 +59,8 @@ type Config struct {
 
 // contact is the exchange with one controller.
 type contact struct {
+	// statusAt is when its last status was taken.
+	statusAt time.Duration
 	// sentAt is when the last message left, and firstAttemptAt when the oldest unanswered poll or command did. Each may be state.Never.
 	sentAt, firstAttemptAt time.Duration
 	// changeCount is the link's ChangeCount that the leader has been told of.

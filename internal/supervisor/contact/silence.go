@@ -18,6 +18,10 @@ const (
 	minAttemptCount = 3
 	// maxAnswerDelay is the slowest answer that shows a usable link, unless the silence timeout is longer.
 	maxAnswerDelay = 1500 * time.Millisecond
+	// UnreachableDelay is how long a controller must have been silent before a working link is ruled out.
+	UnreachableDelay = 2 * time.Second
+	// No link of a collector is ruled out within lossyDuration of a status that ended a long silence.
+	lossyDuration = 10 * time.Second
 
 	// Heartbeats are checked every sweepInterval. A sweep starts at most maxPollsPerSweep polls,
 	// unless it would then take more than maxSweepsPerRound to poll every controller, as after a failover.
@@ -34,6 +38,20 @@ func (m *Manager) IsSilent(sw grid.SwitchIndex) bool { return m.contacts[sw].isS
 // GetSilentSince returns when a controller last became or stopped being silent, or state.Never for a switch with no controller.
 func (m *Manager) GetSilentSince(sw grid.SwitchIndex) time.Duration {
 	return m.contacts[sw].silentSince
+}
+
+// GetUnreachableTime returns the time from which the silence of a controller rules out a working link.
+func (m *Manager) GetUnreachableTime(sw grid.SwitchIndex) time.Duration {
+	return max(m.contacts[sw].silentSince+UnreachableDelay, m.getCollector(sw).lossyUntil)
+}
+
+// observeStatusGap notes a status that ends a long silence, which shows that a link can seem unreachable and yet work.
+func (m *Manager) observeStatusGap(sw grid.SwitchIndex) {
+	c := &m.contacts[sw]
+	if c.isSilent && m.now-max(c.statusAt, m.since) > m.GetHeartbeatTimeout(sw) {
+		m.getCollector(sw).lossyUntil = m.now + lossyDuration
+	}
+	c.statusAt = m.now
 }
 
 // GetHeartbeatTimeout returns the longest gap that a working link leaves between statuses.

@@ -152,16 +152,10 @@ func (e *Estimate) listReached(set *FailedSet, closed []grid.SwitchIndex) []grid
 	return listIndexes(reached)
 }
 
-// isRepairedSince reports a repair that provably followed the test, or that raced it. A report is logged only after the closes
-// that were released onto its segment before it have ended, so it stands after their tests unless it provably arrived first.
+// isRepairedSince reports a repair that provably followed the test. One that raced it may have preceded the fault.
 func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, set *FailedSet) bool {
 	repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
-	if repairedAt == 0 {
-		return false
-	}
-	order := e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt))
-	wasAwaited := set.ReleasedAt != 0 && set.ReleasedAt < repairedAt && slices.Contains(set.Segments, segment)
-	return order == eventorder.Before || order == eventorder.Unknown && wasAwaited
+	return repairedAt != 0 && e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt)) == eventorder.Before
 }
 
 // isConfirmedLive reports a present supply. One that is only derived may have stopped at a fuse, so a switch in contact must confirm it.

@@ -117,7 +117,7 @@ func (e *Estimate) wasLiveBetween(series []*switchState, live *segmentState, sta
 
 // hasEnergizedNothing reports that a close in doubt cannot have happened, since it brings voltage to one side from the other.
 func (e *Estimate) hasEnergizedNothing(s *switchState) bool {
-	if sides := s.device.Segments; s.isKnownClosed() || len(s.Events) == 0 || s.Command.CanCloseDead && e.IsDead(sides[grid.From]) && e.IsDead(sides[grid.To]) {
+	if s.isKnownClosed() || len(s.Events) == 0 || s.Command.CanCloseDead && !e.hasStayedLive(terminal{s, grid.From}) && !e.hasStayedLive(terminal{s, grid.To}) {
 		return false
 	}
 	for side, target := range s.device.Segments {
@@ -131,6 +131,12 @@ func (e *Estimate) hasEnergizedNothing(s *switchState) bool {
 	return true
 }
 
+// hasStayedLive reports that the segment of a terminal has had supply since the end of its record, which rules out a dead close.
+func (e *Estimate) hasStayedLive(t terminal) bool {
+	segment := t.device.Segments[t.side]
+	return e.isSource(segment) || isLivePhase(t.getLastPhase()) && e.IsCurrent(t.index, segment) && !e.IsDead(segment)
+}
+
 // mayHaveReturned reports whether voltage may have returned to a terminal after the end of its record, while its switch could still close.
 func (e *Estimate) mayHaveReturned(t terminal) bool {
 	if index := t.findPhaseStart(t.getLastPhase()); index >= 0 && t.Events[index].Live[t.side] && t.CompleteUntil-t.Events[index].Time <= e.settings.SenseTime+timeResolution {
@@ -141,11 +147,12 @@ func (e *Estimate) mayHaveReturned(t terminal) bool {
 	return nextLive <= s.firstPhase || e.mayHaveClosedSince(t.switchState, e.getPhaseStart(s, min(nextLive, s.phase+1)))
 }
 
-// wouldJoinSupplies reports that a switch in doubt would close a loop with switches that have reported since. No leader admitted a loop.
+// wouldJoinSupplies reports that a switch in doubt would close a loop with switches that have reported since. No leader admitted a loop, but a person may have closed one.
 func (e *Estimate) wouldJoinSupplies(s *switchState) bool {
 	return !s.isKnownClosed() && !slices.ContainsFunc(s.device.Segments[:], func(side grid.SegmentIndex) bool {
 		_, isSupplied := e.findIsland(side, func(t terminal) bool {
-			return t.isKnownClosed() && (!t.device.Remote && !t.device.IsProtective() || e.isCompleteBeyond(t.switchState, getLogStamp(s.Command.SettledAt)))
+			isClosedByHand := t.wasClosedByHand() || len(t.Events) > 0 && t.Events[len(t.Events)-1].Cause == switchio.CauseManual
+			return t.isKnownClosed() && (!isClosedByHand || !e.mayHaveClosedSince(t.switchState, getLogStamp(s.Command.ReleasedAt))) && (!t.device.Remote && !t.device.IsProtective() || e.isCompleteBeyond(t.switchState, getLogStamp(s.Command.SettledAt)))
 		})
 		return !isSupplied
 	})

@@ -106,7 +106,13 @@ func (e *Estimate) mayHaveCarriedFaultCurrent(l *loss) bool {
 	_, boundary := e.collectZone(l, func(b *border) bool { return !b.device.Remote })
 	return slices.ContainsFunc(boundary, func(b *border) bool {
 		return !b.isFinal || !b.isIndicated() || b.hasTripped || len(b.passages) > 0
-	}) || e.mayHaveTwoTrips(l)
+	}) || e.mayHaveTwoTrips(l) || e.hasEarlierPassage(l)
+}
+
+// hasEarlierPassage reports that a switch of the trip of l has counted an earlier one, which an indicator further out may have missed.
+func (e *Estimate) hasEarlierPassage(l *loss) bool {
+	lost, _ := e.collectTrip(l)
+	return containsBorder(lost, func(b border) bool { return len(b.passages) > 1 })
 }
 
 // mayIsolate reports whether the boundary controllers may have placed a fault in the segment of l, so that the switch
@@ -135,8 +141,7 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	}
 	paths := e.listPossibleSupplies(l)
 	return len(paths) == 0 || e.mayHaveLoop(l) || slices.ContainsFunc(paths, func(path []*border) bool {
-		// An unreported entry outweighs an exit unless a witness has counted a single trip.
-		return !path[0].isReported && (maxBalance >= 0 || !slices.ContainsFunc(path, func(witness *border) bool { return len(witness.passages) == 1 }))
+		return !path[0].isReported // With a false flag, its entries outweigh any exit.
 	})
 }
 

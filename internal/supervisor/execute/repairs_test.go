@@ -78,12 +78,15 @@ func TestRepairReportClearsATripThatIsReportedLater(t *testing.T) {
 	f.expectDead("")
 }
 
-func TestRepairReportClearsTheLineTestThatItRaces(t *testing.T) {
+func TestRepairReportThatRacesALineTestIsNamedAsUncleared(t *testing.T) {
 	f := startFixture(t)
 	removeFault := f.startTestOfHiddenFault()
 	f.waitUntil(func() bool { return f.countRecords(isFailedTest) == 1 })
 	removeFault()
-	expectEqual(t, "the list of uncleared buses", f.submitRepair("a4", "")(), "")
+	expectEqual(t, "the list of uncleared buses", f.submitRepair("a4", "")(), "a4")
+	f.advanceTime(settleTime)
+	f.expectDead("a4")
+	expectEqual(t, "the list of uncleared buses of the second report", f.submitRepair("a4", "")(), "")
 	f.advanceTime(settleTime)
 	f.expectDead("")
 }

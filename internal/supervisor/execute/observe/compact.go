@@ -64,6 +64,7 @@ func (o *Observer) dropEvents(sw grid.SwitchIndex, keptCount int, isForced bool)
 		return
 	}
 	o.putFindings(findings)
+	defer o.freezeFindings(findings)
 	logged := o.Draft.Observation(sw)
 	kept := estimate.Observation{CompleteUntil: logged.CompleteUntil}
 	losses := [2]int{findPresentLoss(logged.Events, grid.From), findPresentLoss(logged.Events, grid.To)}

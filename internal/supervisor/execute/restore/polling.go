@@ -47,7 +47,7 @@ func (d *decision) choosePolls() time.Duration {
 			case !d.Model.Switches[sw].Remote || !isNeeded:
 			case d.Contacts.IsSilent(sw):
 				d.addPoll(sw, 0, false)
-				wakeIfLater(d.Contacts.GetSilentSince(sw) + term.UnreachableTime)
+				wakeIfLater(d.Contacts.GetUnreachableTime(sw))
 			case !d.estimate.IsCurrent(sw, segment) || d.isUnexplained(sw) && d.Draft.Switch(sw).Pending == nil:
 				d.pollEvidence(sw, segment, d.isUnexplained(sw) || !d.IsDeadSwitch(sw))
 			}

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/contact"
 )
 
 // After a radio outage, the controllers of an area answer one by one. A plan around those that are still silent would add a cut
@@ -40,5 +40,5 @@ func (v *planView) awaitsReturn(segment grid.SegmentIndex) bool {
 }
 
 func (v *planView) isUnreachable(sw grid.SwitchIndex) bool {
-	return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.Now >= v.Contacts.GetSilentSince(sw)+term.UnreachableTime
+	return v.Model.Switches[sw].Remote && v.Contacts.IsSilent(sw) && v.Now >= v.Contacts.GetSilentSince(sw)+contact.UnreachableDelay
 }

@@ -31,7 +31,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
 		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 	}
-	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetSilentSince(sw)+UnreachableTime)
+	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
 	if r.IsLogged(sw) {
 		record.StatusAnchorCount = len(r.AppendStatusAnchors(record.StatusAnchors[:0], sw, link.ReceivedAt))
 		record.CompleteUntil, record.IsMoving = link.Status.Time, link.Status.Moving

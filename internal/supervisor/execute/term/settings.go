@@ -48,8 +48,6 @@ const (
 	usualTripDelay = 250 * time.Millisecond
 	// ExpiryMargin covers clock drift and delays within a cabinet.
 	ExpiryMargin = 300 * time.Millisecond
-	// UnreachableTime is how long a controller must have been silent before a working link is ruled out.
-	UnreachableTime = 2 * time.Second
 	// StepInterval is how often an unfinished plan or an unconfirmed tag is checked with no event.
 	StepInterval = 100 * time.Millisecond
 	// BlockedTimeout is how long a step may be refused before its plan gives way to another.
