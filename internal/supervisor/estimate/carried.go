@@ -53,7 +53,7 @@ func (e *Estimate) findStandingFinding(s *segmentState) *CarriedFinding {
 		return nil
 	}
 	// The report may have arrived just before the finding was logged.
-	if f.FirstOutage <= f.LastOutage && slices.ContainsFunc(s.losses, func(l *loss) bool { return l.phase == getDeadPhase(f.LastOutage) && e.isRepaired(l) }) && !s.hasInheritedLoss() {
+	if f.FirstOutage != 0 && f.FirstOutage <= f.LastOutage && slices.ContainsFunc(s.losses, func(l *loss) bool { return l.phase == getDeadPhase(f.LastOutage) && e.isRepaired(l) }) && !s.hasInheritedLoss() {
 		return nil
 	}
 	return f
@@ -144,7 +144,7 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	f.CanClear = f.CanClear && (standing.CanClear || standing.Verdict == Clear)
 	if standing.FirstOutage != 0 {
 		f.FirstOutage, f.LastOutage = min(f.FirstOutage, standing.FirstOutage), max(f.LastOutage, standing.LastOutage)
-	} else if isDeadPhase(s.phase) {
+	} else if isDeadPhase(s.phase) && len(open) > 0 { // A number would let an earlier repair report end it.
 		f.FirstOutage = min(f.FirstOutage, f.LastOutage)
 	} else {
 		f.FirstOutage = 0
@@ -162,5 +162,13 @@ func (e *Estimate) lacksReports(l *loss) bool {
 		return slices.ContainsFunc(member.borders, func(b border) bool {
 			return b.device.Remote && !b.isFinal && (member.phase == 0 || b.isReported || b.getLastPhase() < member.phase)
 		})
+	})
+}
+
+// MayShareFault reports whether a dead segment may hold the fault of a trip of other, if an unreported close had joined the two.
+func (e *Estimate) MayShareFault(segment, other grid.SegmentIndex) bool {
+	s, losses, repairedAt := e.getMatchedSegment(segment), e.getMatchedSegment(other).losses, e.records.GetSegmentRecord(segment).RepairedAt
+	return len(losses) == 0 || slices.ContainsFunc(losses, func(l *loss) bool {
+		return !l.isProved && !e.wasDeadThrough(s, e.getLossStamp(l)) && (repairedAt == 0 || !e.isBefore(e.getLossStamp(l), getLogStamp(repairedAt)))
 	})
 }

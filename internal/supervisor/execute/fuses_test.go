@@ -17,7 +17,7 @@ func addFusedLateral(parentBus, bus string) func(*grid.Network) {
 	}
 }
 
-func (f *fixture) markFuse(id string, mark fenmarkv1.MarkSwitchRequest_Mark) {
+func (f *fixture) markPosition(id string, mark fenmarkv1.MarkSwitchRequest_Mark) {
 	f.t.Helper()
 	f.sendWrite(&fenmarkv1.MarkSwitchRequest{Switch: id, Mark: mark}, "")
 	f.advanceTime(time.Second)
@@ -38,17 +38,17 @@ func TestUnexplainedFaultCurrentListsTheFusesThatIndicatorsAllow(t *testing.T) {
 	f := startFixture(t, addFusedLateral("a2", "x"), addFusedLateral("a2", "y"), addFusedLateral("a4", "z"))
 	removeFault := f.playFault("x")
 	f.expectOutages("x:possible_trip y:possible_trip")
-	f.markFuse("s-y", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.restartReplica()
 	f.advanceTime(compactionTime)
 	f.expectOutages("x:possible_trip")
-	f.markFuse("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.advanceTime(compactionTime)
 	f.expectOutages("x:faulted")
 	removeFault()
 	f.reportRepair("x")
 	f.moveByHand("s-x", scenario.PositionClosed)
-	f.markFuse("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.expectOutages("")
 }
 
@@ -67,9 +67,28 @@ func TestMarkClosedDoesNotHideASecondTripOfAFuse(t *testing.T) {
 		f.reportRepair("x")
 		f.moveByHand("s-x", scenario.PositionClosed)
 		f.advanceTime(delay)
-		f.markFuse("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+		f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 		f.advanceTime(settleTime)
 		f.expectTripsAndFailedTests(2, 0)
 		f.expectOutages("x:possible_trip")
+	}
+}
+
+// The tie is closed onto a hidden fault, which trips its other feeder, and is marked only afterwards.
+func TestMarkClosedExtendsAnEarlierFaultAcrossTheSwitch(t *testing.T) {
+	for _, delay := range []time.Duration{0, compactionTime} {
+		f := startFixture(t, removeLineTests, removeController("ab"), removeTieAC)
+		removeFirstFault := f.playFault("a3")
+		f.playFault("a4")
+		f.moveByHand("ab", scenario.PositionClosed)
+		f.advanceTime(delay)
+		f.markPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+		f.moveByHand("ab", scenario.PositionOpen)
+		f.markPosition("ab", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "a4"}, "")
+		removeFirstFault()
+		f.reportRepair("a3")
+		f.expectTripsAndFailedTests(2, 0)
+		f.expectOutages("b1:faulted a4:faulted")
 	}
 }

@@ -211,11 +211,14 @@ func (c *conversion) convertTag(earlier *statepb.Tag) {
 	tag := earlier.CloneVT()
 	c.Entry.Tags = append(c.Entry.Tags, tag)
 	if earlier.Bus == grid.None {
-		tag.Switch = int32(c.switches[earlier.Switch])
+		if tag.Switch = int32(c.switches[earlier.Switch]); c.next.Switches[tag.Switch].Remote && !c.base.Switches[earlier.Switch].Remote {
+			tag.Version, tag.Confirmed = c.index, false
+			c.addNote("tag %d of %q must be confirmed again, since its switch gains a controller; keep its crew clear until then", tag.Id, tag.Holder)
+		}
 		return
 	}
 	tag.Bus = int32(c.buses[earlier.Bus])
-	if tag.Confirmed && c.gainsSwitch(c.base.Buses[earlier.Bus].Segment, c.next.Buses[tag.Bus].Segment) {
+	if c.gainsSwitch(c.base.Buses[earlier.Bus].Segment, c.next.Buses[tag.Bus].Segment) {
 		tag.Version, tag.Confirmed = c.index, false
 		c.addNote("tag %d of %q must be confirmed again, since its segment gains a switch; keep its crew clear until then", tag.Id, tag.Holder)
 	}

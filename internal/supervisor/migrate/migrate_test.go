@@ -244,6 +244,15 @@ func TestWiderModeDoesNotHideAnInheritedOne(t *testing.T) {
 	}
 }
 
+func TestSwitchTagIsConfirmedAgainByANewController(t *testing.T) {
+	setRemote := func(isRemote bool) func(*grid.Network) {
+		return func(n *grid.Network) { n.Switches[switchS1].Remote = &isRemote }
+	}
+	manual, _ := convert(t, buildState(t, &statepb.Entry{Tags: []*statepb.Tag{{Id: 4, Bus: grid.None, Switch: switchS1, Confirmed: true}}}), setRemote(false))
+	remote, _ := convert(t, manual, setRemote(true))
+	expectEqual(t, "the confirmation without and with a controller", []bool{manual.Tag(4).Confirmed, remote.Tag(4).Confirmed}, []bool{true, false})
+}
+
 func TestObstacles(t *testing.T) {
 	running := func(sw int32) []*statepb.Plan {
 		return []*statepb.Plan{{Id: 3, State: statepb.PlanState_PLAN_STATE_RUNNING, Steps: []*statepb.Step{{Switch: sw}}}}

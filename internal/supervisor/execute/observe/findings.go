@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -58,7 +59,7 @@ func (o *Observer) freezeFindings(findings state.Findings) {
 }
 
 // carryPastRecord precedes the replacement of the whole record of sw, and of its clock.
-func (o *Observer) carryPastRecord(sw grid.SwitchIndex) {
+func (o *Observer) carryPastRecord(sw grid.SwitchIndex) state.Findings {
 	findings := o.carryFindingsAt(sw)
 	// A fault that awaited reports may yet locate needs no finding, unless this record shows its current.
 	if !slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool {
@@ -75,6 +76,7 @@ func (o *Observer) carryPastRecord(sw grid.SwitchIndex) {
 		}
 	}
 	o.putFindings(findings)
+	return findings
 }
 
 // raiseToUnproved changes the findings of the dead ones among segments: a lost entry may have supplied them, and the events of a later trip are gone.
@@ -83,13 +85,40 @@ func (o *Observer) raiseToUnproved(findings state.Findings, segments []grid.Segm
 		if f.Finding == nil || f.Finding.Verdict != statepb.Finding_VERDICT_CLEAR || !slices.Contains(segments, f.Segment) || !o.Draft.IsDead(f.Segment) {
 			continue
 		}
-		// Its outage number follows every recorded one, so no earlier repair report ends it.
-		f.Finding.Verdict, f.Finding.CanClear, f.Finding.FirstOutage = statepb.Finding_VERDICT_UNPROVED, false, f.Finding.LastOutage+1
-		f.Finding.LogTimeMs = term.RoundUpMS(o.StampLogTime())
+		o.raiseFinding(f.Finding, statepb.Finding_VERDICT_UNPROVED)
 		if o.Draft.Segment(f.Segment).Condition == statepb.Condition_CONDITION_REPAIRED {
 			o.Draft.UpdateSegment(f.Segment, func(record *statepb.Segment) { record.Condition = statepb.Condition_CONDITION_NONE })
 		}
 	}
+}
+
+// extendFindings precedes a person's report that sw is closed. The close came earlier, so a fault that was placed on one side may lie on the other.
+func (o *Observer) extendFindings(sw grid.SwitchIndex) {
+	e, device := o.NewEstimate(), &o.Model.Switches[sw]
+	var extended state.Findings
+	for _, side := range device.Segments {
+		verdict := min(o.Draft.Segment(side).Finding.GetVerdict(), statepb.Finding_VERDICT_IN_ZONE)
+		if verdict == statepb.Finding_VERDICT_CLEAR || !o.Draft.IsDead(side) {
+			continue
+		}
+		isUnindicated := func(other grid.SwitchIndex) bool {
+			return o.Draft.MayBeClosed(other) && (o.Contacts.IsSilent(other) || o.Draft.Switch(other).IndicatorBad)
+		}
+		for _, segment := range o.Walker.WalkClosed(isUnindicated, device.Across(side)).Segments {
+			if record := o.Draft.Segment(segment); record.Dead && record.Finding.GetVerdict() < verdict && e.MayShareFault(segment, side) {
+				finding := cmp.Or(record.Finding.CloneVT(), &statepb.Finding{})
+				o.raiseFinding(finding, verdict)
+				extended.Segments = append(extended.Segments, state.SegmentFinding{Segment: segment, Finding: finding})
+			}
+		}
+	}
+	o.putFindings(extended)
+}
+
+// raiseFinding gives finding a verdict that rests on no recorded outage, so that only a later repair report or supply ends it.
+func (o *Observer) raiseFinding(finding *statepb.Finding, verdict statepb.Finding_Verdict) {
+	finding.Verdict, finding.CanClear, finding.LogTimeMs = verdict, false, term.RoundUpMS(o.StampLogTime())
+	finding.FirstOutage = 0
 }
 
 // MarkIndicator sets whether the fault indicator of sw is ignored. The mark applies to past events too, but lowers no verdict.

@@ -121,6 +121,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	o.resolvePossibleTrip(sw, isClosed)
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
 		o.putFindings(o.carryFindingsAt(sw)) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
+		if isClosed {
+			o.extendFindings(sw)
+		}
 		o.setPosition(sw, isClosed, switchio.CauseManual)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 		o.ReissueGrants(sw)

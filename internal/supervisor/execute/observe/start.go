@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -37,9 +38,10 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		}
 		offsets[side] = number - status.LossCounts[side]
 	}
+	var carried state.Findings
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++
-		o.carryPastRecord(sw)
+		carried = o.carryPastRecord(sw)
 	}
 	start, observation := events[0], estimate.Observation{CompleteUntil: status.Time}
 	start.LossCounts[grid.From] += offsets[grid.From]
@@ -51,6 +53,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Cabinet, record.Sequence, record.FromLossOffset, record.ToLossOffset = status.Cabinet, start.Sequence, offsets[grid.From], offsets[grid.To]
 	})
+	o.freezeFindings(carried)
 	hasMoved := start.Closed != o.Draft.IsClosed(sw)
 	if hasMoved {
 		o.recordMove(sw, &start)
