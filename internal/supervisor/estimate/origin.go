@@ -86,12 +86,13 @@ func (e *Estimate) judgeOrigin(l *loss, zone *lossZone) Origin {
 	if len(zone.boundary) == 0 && containsBorder(zone.members, func(b border) bool { return b.IsHeld && !b.device.Remote }) {
 		return OriginPerson
 	}
-	switch hasNoSag := e.hasNoSag(l); {
+	hasNoSag, isTripExcluded := e.hasNoSag(l), e.isTripExcluded(l, zone)
+	switch hasTrip := zone.hasTrip && !isTripExcluded; {
 	case zone.hasAutomaticOpen:
 		return OriginCommand
-	case zone.hasTrip && (!hasNoSag || !containsBorder(zone.members, border.mayHaveOpenedUnreported)):
+	case hasTrip && (!hasNoSag || !containsBorder(zone.members, border.mayHaveOpenedUnreported)):
 		return OriginTrip
-	case zone.hasTrip:
+	case hasTrip:
 		return OriginPossiblePerson // An unreported open may have just preceded the trip.
 	case len(zone.boundary) > 0 && countMatches(zone.boundary, (*border).hasUndatedPersonOpen) == len(zone.boundary):
 		return OriginPerson
@@ -99,10 +100,17 @@ func (e *Estimate) judgeOrigin(l *loss, zone *lossZone) Origin {
 		return OriginTrip
 	case e.isManualOpenProved(l, zone):
 		return OriginPerson
-	case hasNoSag:
+	case hasNoSag || isTripExcluded:
 		return OriginPossiblePerson
 	}
 	return OriginUnreported
+}
+
+// isTripExcluded reports that no protective switch can have cut the supply at l, so that any sag came from a fault elsewhere.
+func (e *Estimate) isTripExcluded(l *loss, zone *lossZone) bool {
+	return len(zone.boundary) > 0 &&
+		!slices.ContainsFunc(zone.boundary, func(b *border) bool { return b.Sighting == nil || b.Sighting.IsClosed || e.mayExtendBeyond(l, b) }) &&
+		!containsBorder(zone.members, border.mayHaveTripped)
 }
 
 // judgePersonOpens judges the persons' opens on the supply paths of l. It returns OriginNoLoss if there is none.

@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // expectHeld compares the segments that are logged as held, separated by spaces.
@@ -232,4 +233,19 @@ func TestBriefSupplyByPersonEndsHold(t *testing.T) {
 	restoreRadio()
 	f.advanceTime(settleTime)
 	f.expectDead("a2")
+}
+
+func TestSagOfAnotherFeederExplainsNoOpen(t *testing.T) {
+	for _, isRemote := range []bool{true, false} {
+		f := startFixture(t, changeSwitch("a23", func(record *grid.SwitchRecord) { record.Remote = &isRemote }),
+			changeSwitch("c-cb", func(record *grid.SwitchRecord) { record.From = "a0" }))
+		f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "c1"})
+		f.advanceTime(95 * time.Millisecond)
+		f.moveByHand("a23", scenario.PositionOpen)
+		expectEqual(t, "whether a34 sensed the sag", slices.ContainsFunc(f.listEvents("a34"), func(event switchio.Event) bool { return event.HasSag }), true)
+		f.advanceTime(settleTime)
+		f.replaceCabinets("a23")
+		f.advanceTime(time.Minute)
+		f.expectHeld("a3 a4")
+	}
 }
