@@ -55,7 +55,7 @@ func (a *Advisor) IsOperable(sw grid.SwitchIndex) bool {
 
 // AdviseOnStuckSwitch returns the action that makes a stuck switch usable again.
 func (a *Advisor) AdviseOnStuckSwitch(sw grid.SwitchIndex) *fenmarkv1.NextAction {
-	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_FIXED, sw, "Send a crew to %s, then mark it as fixed.")
+	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_FIXED, sw, "Automation keeps retrying %s, so tag it do-not-operate before a crew works on it. Then mark it as fixed.")
 }
 
 // AdviseOnHeldSwitch returns the action that hands a held switch back to automation.

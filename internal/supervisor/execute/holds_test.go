@@ -249,3 +249,15 @@ func TestSagOfAnotherFeederExplainsNoOpen(t *testing.T) {
 		f.expectHeld("a3 a4")
 	}
 }
+
+func TestOperatorOpenWithSilentNeighboursIsNotBackfed(t *testing.T) {
+	f := startFixture(t)
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a12", Position: fenmarkv1.Position_POSITION_OPEN}, "")
+	f.waitUntil(func() bool { return f.getSwitch("a12").Pending != nil })
+	restoreUplinks := f.beginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: []string{"a-cb", "a12", "a23"}, Direction: "up"})
+	f.advanceTime(time.Minute)
+	f.expectCloseCount(0)
+	restoreUplinks()
+	f.advanceTime(settleTime)
+	f.expectHeld("a2 a3 a4")
+}

@@ -97,6 +97,11 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Pending, record.Stuck = nil, result == fieldlink.ResultNoMotion || record.Stuck && result != fieldlink.ResultDone
 	})
+	if mayHaveTested := isReached || result == fieldlink.ResultLineTestFailed || result == fieldlink.ResultUnknown; command.Probe && !mayHaveTested {
+		for _, segment := range command.Energizes {
+			o.Draft.UpdateSegment(grid.SegmentIndex(segment), func(record *statepb.Segment) { record.Probed = false })
+		}
+	}
 	if command.Close && !o.Draft.IsClosed(sw) {
 		o.noteFreedCapacity(sw)
 	}

@@ -98,8 +98,8 @@ func (v *planView) planWithFewNewCuts() plan.Result {
 // maxPlanAttempts bounds how often one pickup is planned around closes that the estimator refuses.
 const maxPlanAttempts = 8
 
-// planPickups returns the best plan of which the estimator refuses no close.
-func (v *planView) planPickups(options plan.Options) plan.Result {
+// planAdmittedPickups returns the best plan of which the estimator refuses no close.
+func (v *planView) planAdmittedPickups(options plan.Options) plan.Result {
 	if !slices.ContainsFunc(v.area, v.CanEnergize) {
 		return plan.Result{}
 	}

@@ -39,6 +39,8 @@ type planView struct {
 	refused []grid.SwitchIndex
 	// refusedTesters lists those whose refused close counted on a line test that the model denies. They may still close as switches with none.
 	refusedTesters []grid.SwitchIndex
+	// postponed lists the stuck switches that the present run of the planner may not move.
+	postponed []grid.SwitchIndex
 	// allowsApproval admits closes that touch a feeder in advisory mode.
 	allowsApproval bool
 	// isAutomaticOnly leaves the feeders in advisory mode as they stand, since their steps may never be approved.
@@ -226,7 +228,7 @@ func (v *planView) isFrozen(sw grid.SwitchIndex) bool {
 
 func (v *planView) isAvailable(sw grid.SwitchIndex) bool {
 	_, isReserved := v.getReservedPosition(sw)
-	return !isReserved && v.Draft.Switch(sw).Pending == nil && v.releaser.IsOperable(sw)
+	return !isReserved && v.Draft.Switch(sw).Pending == nil && v.releaser.IsOperable(sw) && !slices.Contains(v.postponed, sw)
 }
 
 // isOpening reports an open of the area's own plans that is under way. A plan may count on closing

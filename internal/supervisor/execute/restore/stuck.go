@@ -1,0 +1,40 @@
+package restore
+
+import (
+	"cmp"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/plan"
+)
+
+// No signal says that a stuck mechanism is free again, so it is retried. Retries come after every
+// other way to restore load, take turns, and leave a pause in which a transfer can start.
+
+// planPickups returns the best plan that needs no stuck switch or, if that restores nothing, one that retries those which have waited longest.
+func (v *planView) planPickups(options plan.Options) plan.Result {
+	v.postponed = v.listStuckSwitches()
+	result := v.planAdmittedPickups(options)
+	isPausing := slices.ContainsFunc(v.postponed, func(sw grid.SwitchIndex) bool { return !v.Draft.IsClosed(sw) && v.Now < v.releaser.GetRetryTime(sw) })
+	for !isPausing && len(result.Steps) == 0 && len(v.postponed) > 0 {
+		v.postponed = v.postponed[1:]
+		result = v.planAdmittedPickups(options)
+	}
+	v.postponed = nil
+	return result
+}
+
+// listStuckSwitches returns those around the area, in the order of their last attempts.
+func (v *planView) listStuckSwitches() (stuck []grid.SwitchIndex) {
+	for _, segment := range v.area {
+		for _, sw := range v.Model.Segments[segment].Switches {
+			if v.Draft.Switch(sw).Stuck && !slices.Contains(stuck, sw) {
+				stuck = append(stuck, sw)
+			}
+		}
+	}
+	slices.SortStableFunc(stuck, func(a, b grid.SwitchIndex) int {
+		return cmp.Compare(v.releaser.GetRetryTime(a), v.releaser.GetRetryTime(b))
+	})
+	return stuck
+}
