@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -61,6 +62,7 @@ const exportPageSize = 10_000
 
 func (c *listHistoryCommand) exportEvents(ctx context.Context, console *Console, cluster *client.Client, request *fenmarkv1.ListEventsRequest) error {
 	var document []byte
+	var gaps []*fenmarkv1.HistoryGap
 	for request.Csv, request.Limit = true, exportPageSize; ; {
 		page, err := cluster.ListEvents(ctx, request)
 		if err != nil {
@@ -69,12 +71,19 @@ func (c *listHistoryCommand) exportEvents(ctx context.Context, console *Console,
 		if document != nil {
 			_, page.Csv, _ = strings.Cut(page.Csv, "\n") // Each page begins with the column names.
 		}
-		document = append(document, page.Csv...)
+		document, gaps = append(document, page.Csv...), appendPageGaps(gaps, request.BeforeVersion, page)
 		if request.BeforeVersion = page.NextBeforeVersion; request.BeforeVersion == 0 {
-			printGaps(console, page.Gaps)
+			printGaps(console, gaps)
 			return writeOutputFile("--output", c.Output, document)
 		}
 	}
+}
+
+// appendPageGaps adds the gaps among the versions that page spans. A gap elsewhere may be filled before its own page is read.
+func appendPageGaps(gaps []*fenmarkv1.HistoryGap, beforeVersion uint64, page *fenmarkv1.ListEventsResponse) []*fenmarkv1.HistoryGap {
+	return append(gaps, slices.DeleteFunc(page.Gaps, func(gap *fenmarkv1.HistoryGap) bool {
+		return gap.LastVersion < page.NextBeforeVersion || beforeVersion != 0 && gap.FirstVersion >= beforeVersion
+	})...)
 }
 
 func printEvent(table io.Writer, event *fenmarkv1.Event) {
@@ -97,6 +106,10 @@ func formatID(id uint64) string {
 
 func printGaps(console *Console, gaps []*fenmarkv1.HistoryGap) {
 	for _, gap := range gaps {
+		if gap.OpenEnded {
+			fmt.Fprintf(console.Err, "warning: the replica cannot prove its view, so the history may lack every version from %d on\n", gap.FirstVersion)
+			continue
+		}
 		fmt.Fprintf(console.Err, "warning: the history lacks versions %d to %d, before %s\n", gap.FirstVersion, gap.LastVersion, formatTime(gap.ToUnixMs))
 	}
 }
@@ -104,38 +117,61 @@ func printGaps(console *Console, gaps []*fenmarkv1.HistoryGap) {
 type followHistoryCommand struct {
 	remoteFlags
 	After *uint64 `placeholder:"VERSION" help:"Start after this version instead of now."`
+	// advancedAt is when a stream last passed a version, and failureCount the number of streams that have ended since.
+	advancedAt   time.Time
+	failureCount int
 }
 
-// Run resumes on another replica whenever a stream breaks or stalls.
+// Run resumes on another replica whenever a stream breaks or stalls. It fails once none has advanced for the timeout.
 func (c *followHistoryCommand) Run(ctx context.Context, console *Console) error {
-	for ctx.Err() == nil {
-		if err := c.useClient(ctx, func(connectContext context.Context, cluster *client.Client) error {
-			if _, err := cluster.GetOverview(connectContext, &fenmarkv1.GetOverviewRequest{}); err != nil {
-				return err // No replica with a fresh view answered within the timeout.
+	err := c.useClient(ctx, func(_ context.Context, cluster *client.Client) error {
+		c.advancedAt = time.Now()
+		for index := -1; ; time.Sleep(followRetryDelay) {
+			timeout, cancel := context.WithTimeout(ctx, c.Timeout)
+			_, err := cluster.GetOverview(timeout, &fenmarkv1.GetOverviewRequest{})
+			if cancel(); err != nil {
+				return err // No replica with a fresh view accepted the token within the timeout.
 			}
-			return c.printStream(ctx, console, cluster)
-		}); err != nil && ctx.Err() == nil {
-			return err
+			if index < 0 {
+				index = cluster.LastReplica()
+			}
+			streamErr, printErr := c.printStream(ctx, console, cluster.Replica(index))
+			if printErr != nil {
+				return printErr
+			}
+			if c.failureCount++; c.failureCount > cluster.ReplicaCount() && time.Since(c.advancedAt) > c.Timeout {
+				return fmt.Errorf("no replica streams the history; the last was replica %d: %w", index, streamErr)
+			}
+			index = (index + 1) % cluster.ReplicaCount()
 		}
+	})
+	if ctx.Err() != nil {
+		return nil
 	}
-	return nil
+	return err
 }
+
+const followRetryDelay = 100 * time.Millisecond
 
 // streamTimeout exceeds the 5 s within which a leader logs an entry. A stream whose
 // version stands still for that long comes from a replica outside the majority.
 const streamTimeout = 8 * time.Second
 
-// printStream prints one stream until it ends. Only a failure to print is an error.
-func (c *followHistoryCommand) printStream(ctx context.Context, console *Console, cluster *client.Client) error {
+// printStream prints one stream until it ends.
+func (c *followHistoryCommand) printStream(ctx context.Context, console *Console, replica *client.Replica) (streamErr, printErr error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(streamTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := cluster.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: c.After})
-	for err == nil && stream.Receive() {
+	stream, err := replica.WatchEvents(ctx, &fenmarkv1.WatchEventsRequest{AfterVersion: c.After})
+	if err != nil {
+		return err, nil
+	}
+	for stream.Receive() {
 		response := stream.Msg()
 		if c.After == nil || response.Version > *c.After {
 			watchdog.Reset(streamTimeout)
+			c.advancedAt, c.failureCount = time.Now(), 0
 		}
 		c.After = &response.Version
 		if response.Gap != nil {
@@ -143,9 +179,9 @@ func (c *followHistoryCommand) printStream(ctx context.Context, console *Console
 		}
 		for _, event := range response.Events {
 			if err := c.printResponse(console, event, func(table io.Writer) { printEvent(table, event) }); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return cmp.Or(stream.Err(), io.ErrUnexpectedEOF), nil
 }

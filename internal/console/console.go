@@ -79,6 +79,20 @@ func (s *Service) getModel() (model *grid.Model) {
 	return model
 }
 
+func (s *Service) getVersion() (version uint64) {
+	s.recorder.ReadState(func(current *state.State) { version = current.Version })
+	return version
+}
+
+// checkServing refuses unless the replica proves its view now.
+func (s *Service) checkServing(ctx context.Context) error {
+	cluster, err := s.describeCluster(ctx)
+	if err == nil && !cluster.Serving {
+		err = s.host.ConvertRefusal(replica.RefuseAsStale(int(cluster.Replica)))
+	}
+	return err
+}
+
 func (s *Service) buildRefusal(code fenmarkv1.Refusal_Code, format string, arguments ...any) error {
 	return s.host.ConvertRefusal(supervisor.Refuse(code, format, arguments...))
 }

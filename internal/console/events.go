@@ -21,13 +21,15 @@ const (
 	// maxScannedEvents bounds the work for one filtered page.
 	maxScannedEvents = 100_000
 	maxFilterBytes   = 200
-	defaultPeriod    = 24 * time.Hour
-	maxPeriod        = 3660 * 24 * time.Hour
+	// maxStreamIdleTime is twice the time within which a leader logs an entry.
+	maxStreamIdleTime = 10 * time.Second
+	defaultPeriod     = 24 * time.Hour
+	maxPeriod         = 3660 * 24 * time.Hour
 )
 
 // ListEvents implements the RPC. The history is a record of the past, so a
-// replica answers from what it has even without a majority.
-func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsRequest) (*fenmarkv1.ListEventsResponse, error) {
+// replica answers from what it has even without a majority, and names what it may lack.
+func (s *Service) ListEvents(ctx context.Context, request *fenmarkv1.ListEventsRequest) (*fenmarkv1.ListEventsResponse, error) {
 	topics := make([]history.Topic, 0, 1)
 	if request.Incident != 0 {
 		topics = append(topics, history.GetIncidentTopic(request.Incident))
@@ -47,9 +49,20 @@ func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsReq
 	if len(request.Filter) > maxFilterBytes {
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "filter has %d bytes; expected at most %d", len(request.Filter), maxFilterBytes)
 	}
-	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.ListRetainedGaps()}
+	cluster, err := s.describeCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.recorder.OpenView(ctx, s.getVersion())
+	if err != nil {
+		return nil, err
+	}
+	limit, response := int(cmp.Or(request.Limit, defaultEventLimit)), &fenmarkv1.ListEventsResponse{Gaps: s.recorder.SelectRetainedGaps(view.Gaps)}
+	if next := max(s.getVersion(), view.GetLastVersion()) + 1; !cluster.Serving {
+		response.Gaps = append(response.Gaps, &fenmarkv1.HistoryGap{FirstVersion: next, LastVersion: next, ToUnixMs: time.Now().UnixMilli(), OpenEnded: true})
+	}
 	words, scannedCount, lastVersion := strings.Fields(strings.ToLower(request.Filter)), 0, uint64(0)
-	err := s.recorder.Store.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
+	err = view.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
 		if (len(response.Events) >= limit || scannedCount >= maxScannedEvents) && event.Version != lastVersion {
 			response.NextBeforeVersion = lastVersion
 			return false
@@ -60,6 +73,10 @@ func (s *Service) ListEvents(_ context.Context, request *fenmarkv1.ListEventsReq
 		}
 		return true
 	})
+	// A feeder that has left the model keeps its events.
+	if _, isKnown := s.getModel().FeederByID[request.Feeder]; err == nil && request.Feeder != "" && !isKnown && scannedCount == 0 && request.BeforeVersion == 0 && cluster.Serving {
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_NOT_FOUND, "no feeder has the id %q, in the model or in this replica's history", request.Feeder)
+	}
 	if err == nil && request.Csv {
 		var document strings.Builder
 		err = report.WriteEventsCSV(&document, response.Events)
@@ -82,12 +99,20 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 	if err := s.recorder.Store.CheckAvailable(); err != nil {
 		return err
 	}
-	version := s.recorder.Store.GetLastVersion()
-	if request.AfterVersion != nil {
-		version = *request.AfterVersion
+	version := request.GetAfterVersion()
+	if request.AfterVersion == nil {
+		if err := s.checkServing(ctx); err != nil {
+			return err
+		}
+		version = s.getVersion()
 	}
-	for sentAt := (time.Time{}); ; {
-		batch, found, err := s.recorder.Store.ReadBatch(version, math.MaxUint64, defaultEventLimit)
+	for sentAt, advancedAt := (time.Time{}), time.Now(); ; {
+		batch, found, err := s.recorder.ReadBatch(version, math.MaxUint64, defaultEventLimit)
+		if found {
+			advancedAt = time.Now()
+		} else if err == nil {
+			err = s.checkIdleStream(version, advancedAt)
+		}
 		if err != nil {
 			return err
 		}
@@ -109,9 +134,20 @@ func (s *Service) WatchEvents(ctx context.Context, request *fenmarkv1.WatchEvent
 	}
 }
 
+// checkIdleStream fails if a stream that has nothing after version may lack events, so that its client resumes elsewhere.
+func (s *Service) checkIdleStream(version uint64, advancedAt time.Time) error {
+	if problem := s.recorder.Store.GetProblem(); problem != nil {
+		return s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "this replica's history is not written after version %d: %v", version, problem)
+	}
+	if time.Since(advancedAt) > maxStreamIdleTime {
+		return s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "this replica's history has not passed version %d for %v", version, maxStreamIdleTime)
+	}
+	return nil
+}
+
 // GetReport implements the RPC.
 func (s *Service) GetReport(ctx context.Context, request *fenmarkv1.GetReportRequest) (*fenmarkv1.GetReportResponse, error) {
-	if _, err := s.getFreshSurvey(ctx); err != nil {
+	if err := s.checkServing(ctx); err != nil {
 		return nil, err // A stale state would show restored segments as still out.
 	}
 	now := time.Now().UnixMilli()
@@ -121,7 +157,7 @@ func (s *Service) GetReport(ctx context.Context, request *fenmarkv1.GetReportReq
 		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_INVALID, "the period is %s to %s; expected a start in the past, and an end after it by at most 10 years",
 			from.UTC().Format(time.RFC3339), to.UTC().Format(time.RFC3339))
 	}
-	built, gaps, err := s.recorder.BuildReport(from, to)
+	built, gaps, err := s.recorder.BuildReport(ctx, from, to)
 	if err != nil {
 		return nil, err
 	}

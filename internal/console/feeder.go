@@ -27,7 +27,7 @@ func (s *Service) GetFeeder(ctx context.Context, request *fenmarkv1.GetFeederReq
 	}
 	if id == "" {
 		var err error
-		if id, err = s.findIncidentFeeder(request.Incident); err != nil {
+		if id, err = s.findIncidentFeeder(ctx, request.Incident); err != nil {
 			return nil, err
 		}
 		if id == "" {
@@ -44,8 +44,12 @@ func (s *Service) GetFeeder(ctx context.Context, request *fenmarkv1.GetFeederReq
 }
 
 // findIncidentFeeder returns the feeder of the incident's first event, or "".
-func (s *Service) findIncidentFeeder(incident uint64) (feeder string, err error) {
-	err = s.recorder.Store.ScanBackward(history.GetIncidentTopic(incident), math.MaxUint64, func(event *fenmarkv1.Event) bool {
+func (s *Service) findIncidentFeeder(ctx context.Context, incident uint64) (feeder string, err error) {
+	view, err := s.recorder.OpenView(ctx, s.getVersion())
+	if err != nil {
+		return "", err
+	}
+	err = view.ScanBackward(history.GetIncidentTopic(incident), math.MaxUint64, func(event *fenmarkv1.Event) bool {
 		feeder = event.Feeder
 		return true
 	})

@@ -46,14 +46,14 @@ func (s *Service) getSearchIndex() *searchIndex {
 }
 
 // Search implements the RPC.
-func (s *Service) Search(_ context.Context, request *fenmarkv1.SearchRequest) (*fenmarkv1.SearchResponse, error) {
+func (s *Service) Search(ctx context.Context, request *fenmarkv1.SearchRequest) (*fenmarkv1.SearchResponse, error) {
 	type match = fenmarkv1.SearchResponse_Match
 	prefix, response := strings.ToLower(strings.TrimSpace(request.Query)), &fenmarkv1.SearchResponse{}
 	if prefix == "" {
 		return response, nil
 	}
 	if incident, err := strconv.ParseUint(prefix, 10, 64); err == nil {
-		feeder, err := s.findIncidentFeeder(incident)
+		feeder, err := s.findIncidentFeeder(ctx, incident)
 		if err != nil {
 			return nil, err
 		}

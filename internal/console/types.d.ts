@@ -58,7 +58,7 @@ interface Collector { substation: string; controllerCount: number; silentCount: 
 interface SwitchProblem { switch: string; feeder: string; silentS: number; stuck: boolean; local: boolean; indicatorBad: boolean }
 interface Match { kind: string; id: string; substation: string; feeder: string; segment: string }
 interface HistoryEvent { version: string; sequence: number; action: string; unixMs: string; kind: string; text: string; incident: string; feeder: string; request: string; reason: string }
-interface HistoryGap { firstVersion: string; lastVersion: string; fromUnixMs: string; toUnixMs: string; openEnded: boolean }
+interface HistoryGap { firstVersion: string; openEnded: boolean; lastVersion: string; fromUnixMs: string; toUnixMs: string; openEnded: boolean }
 interface EventPage { events: HistoryEvent[]; nextBeforeVersion: string; csv: string; gaps: HistoryGap[] }
 interface StormReport {
   document: string; incidentCount: number; peakCustomersOut: number; customerMinutes: number; customerMinutesAvoided: number;

@@ -11,7 +11,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,11 +42,7 @@ func limitBatches(source BatchSource, through uint64) BatchSource {
 			if batch.After >= through {
 				return nil
 			}
-			if batch.Through > through {
-				batch.Through, batch.ThroughMS = through, 0
-				batch.Events = slices.DeleteFunc(batch.Events, func(event *fenmarkv1.Event) bool { return event.Version > through })
-			}
-			return visit(batch)
+			return visit(batch.cutAfter(through))
 		})
 	}
 }

@@ -25,7 +25,11 @@ func (c coverage) addRange(added Range) coverage {
 	slices.SortStableFunc(sorted, func(a, b Range) int { return cmp.Compare(a.After, b.After) })
 	merged := sorted[:1]
 	for _, next := range sorted[1:] {
-		switch last := &merged[len(merged)-1]; {
+		last := &merged[len(merged)-1]
+		if next.After == last.After {
+			last.AfterMS = max(last.AfterMS, next.AfterMS)
+		}
+		switch {
 		case next.After > last.Through:
 			merged = append(merged, next)
 		case next.Through > last.Through:
@@ -41,6 +45,15 @@ func (c coverage) removeThrough(version uint64, wallMS int64) coverage {
 	kept := slices.DeleteFunc(slices.Clone(c), func(covered Range) bool { return covered.Through < version })
 	if len(kept) > 0 && kept[0].After < version {
 		kept[0].After, kept[0].AfterMS = version, wallMS
+	}
+	return kept
+}
+
+// removeAfter returns c without the entries above version.
+func (c coverage) removeAfter(version uint64) coverage {
+	kept := slices.DeleteFunc(slices.Clone(c), func(covered Range) bool { return covered.After > version })
+	if last := len(kept) - 1; last >= 0 && kept[last].Through > version {
+		kept[last].Through, kept[last].ThroughMS = version, 0
 	}
 	return kept
 }

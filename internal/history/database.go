@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replication"
 )
 
 // Format is the version of the database and of an archive.
@@ -27,6 +28,8 @@ const (
 	// its own number, and deletes that of the update before. Pebble takes damage to the last record
 	// of its manifest for a torn write, and silently drops a table; these keys reveal that.
 	formatKey, coveragePrefix = "format", "c"
+	// skipsKey holds the skips of the log from which the events come. A database of an earlier release lacks it.
+	skipsKey = "skips"
 )
 
 var errDamaged = errors.New("the history is damaged")
@@ -36,6 +39,7 @@ type database struct {
 	pebble *pebble.DB
 	// coverage is replaced after each write, so it never claims an event that a read would miss.
 	coverage    atomic.Pointer[coverage]
+	skips       atomic.Pointer[[]replication.Skip]
 	updateCount uint64
 	isDamaged   atomic.Bool
 	// mutex keeps a deletion, or the close, from falling between a read of coverage and the read of its events.
@@ -77,6 +81,13 @@ func (d *database) loadMetadata() error {
 	if errors.Is(err, pebble.ErrNotFound) {
 		expectedCount = 0
 	} else if err != nil {
+		return err
+	}
+	err = d.readValue([]byte(skipsKey), func(data []byte) error {
+		d.skips.Store(new([]replication.Skip))
+		return json.Unmarshal(data, d.skips.Load())
+	})
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
 		return err
 	}
 	iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: encodeCoverageKey(0), UpperBound: encodeCoverageKey(math.MaxUint64)})
@@ -190,11 +201,24 @@ func putEvent(update *pebble.Batch, event *fenmarkv1.Event) error {
 	return errors.Join(err, update.Set(encodeKey(eventPrefix, event.Version, event.Sequence), data, nil))
 }
 
+func deleteEvent(update *pebble.Batch, event *fenmarkv1.Event) (err error) {
+	for _, topic := range append(listTopics(event), "") {
+		err = errors.Join(err, update.Delete(encodeKey(topic.getPrefix(), event.Version, event.Sequence), nil))
+	}
+	return err
+}
+
 // scanEvents visits the events of topic from the version first and below the version end,
 // until visit returns false. The caller holds mutex, or is the writer.
 func (d *database) scanEvents(topic Topic, first, end uint64, isBackward bool, visit func(*fenmarkv1.Event) bool) (err error) {
+	defer func() {
+		if err != nil {
+			d.isDamaged.CompareAndSwap(false, errors.Is(err, errDamaged))
+			err = newUnavailableError(err)
+		}
+	}()
 	if d.isClosed {
-		return newUnavailableError(pebble.ErrClosed)
+		return pebble.ErrClosed
 	}
 	prefix := topic.getPrefix()
 	iterator, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: encodeKey(prefix, first, 0), UpperBound: encodeKey(prefix, end, 0)})
@@ -226,7 +250,7 @@ func (d *database) scanBackward(topic Topic, before uint64, visit func(*fenmarkv
 	return d.scanEvents(topic, 0, before, true, visit)
 }
 
-// readBatch implements Store.ReadBatch.
+// readBatch implements Recorder.ReadBatch.
 func (d *database) readBatch(after, through uint64, eventLimit int) (batch Batch, ok bool, err error) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()

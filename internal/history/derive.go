@@ -13,7 +13,6 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/wording"
 )
 
 // derivation turns one log entry into events. It reads only the entry and the
@@ -28,13 +27,18 @@ type derivation struct {
 	events    []*fenmarkv1.Event
 }
 
-func deriveEvents(before *state.State, version uint64, entry *statepb.Entry) []*fenmarkv1.Event {
+func newDerivation(before *state.State, version uint64, entry *statepb.Entry) *derivation {
 	d := &derivation{before: before, model: before.Model, version: version, entry: entry, incidents: map[grid.SegmentIndex]uint64{}}
 	for _, record := range entry.Segments {
 		if record.Incident != 0 {
 			d.incidents[grid.SegmentIndex(record.Index)] = record.Incident
 		}
 	}
+	return d
+}
+
+func deriveEvents(before *state.State, version uint64, entry *statepb.Entry) []*fenmarkv1.Event {
+	d := newDerivation(before, version, entry)
 	for _, receipt := range entry.Receipts {
 		d.compareReceipt(receipt)
 	}
@@ -44,11 +48,13 @@ func deriveEvents(before *state.State, version uint64, entry *statepb.Entry) []*
 		d.compareSwitch(cmp.Or(switches[record.Index], before.Switch(grid.SwitchIndex(record.Index))), record)
 		switches[record.Index] = record
 	}
-	segments := map[int32]*statepb.Segment{}
-	for _, record := range entry.Segments {
+	segments, corrections := map[int32]*statepb.Segment{}, entry.OutageCorrections
+	for i, record := range entry.Segments {
+		corrections = d.addCorrections(corrections, i)
 		d.compareSegment(cmp.Or(segments[record.Index], before.Segment(grid.SegmentIndex(record.Index))), record)
 		segments[record.Index] = record
 	}
+	d.addCorrections(corrections, len(entry.Segments))
 	plans := map[uint64]*statepb.Plan{}
 	for _, plan := range entry.Plans {
 		d.comparePlan(cmp.Or(plans[plan.Id], before.ActivePlan(plan.Id)), plan)
@@ -100,7 +106,10 @@ func (d *derivation) locateSwitch(sw grid.SwitchIndex) location {
 }
 
 func (d *derivation) locatePlan(plan *statepb.Plan) location {
-	var at location
+	if plan.FeederId != "" {
+		return location{incident: plan.Incident, feeder: plan.FeederId}
+	}
+	var at location // Earlier releases logged neither.
 	for _, step := range plan.Steps {
 		if side := d.locateSwitch(grid.SwitchIndex(step.Switch)); at.feeder == "" || side.incident > at.incident {
 			at = side
@@ -160,22 +169,11 @@ var conditionTexts = map[statepb.Condition]string{
 
 func (d *derivation) compareSegment(previous, record *statepb.Segment) {
 	index := grid.SegmentIndex(record.Index)
-	at, segment := d.locateSegment(index), &d.model.Segments[index]
+	at := d.locateSegment(index)
 	at.incident = cmp.Or(record.Incident, previous.Incident)
-	var supply *fenmarkv1.Event
-	switch {
-	case record.Dead && !previous.Dead:
-		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, at, "%s lost supply (%s)", at.element, wording.FormatQuantity(segment.Customers, "customer"))
-	case previous.Dead && !record.Dead:
-		supply = d.addEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, at, "%s has supply again after %.1f s (%s)",
-			at.element, float64(d.entry.WallMs-previous.DeadSinceWallMs)/1000, wording.FormatQuantity(segment.Customers, "customer"))
-		supply.DeadSinceUnixMs, supply.HeldFault = previous.DeadSinceWallMs, hasHeldFault(previous)
-	}
+	d.compareSupply(previous, record)
 	if previous.Dead && !record.Dead && d.isStillTagged(index) {
 		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "DANGER: %s was energized under a do-not-energize tag", at.element)
-	}
-	if supply != nil {
-		supply.Customers, supply.Kw = int32(segment.Customers), segment.KW
 	}
 	if text, ok := conditionTexts[record.Condition]; ok && record.Condition != previous.Condition {
 		d.addEvent(fenmarkv1.Event_KIND_CONDITION, at, text, at.element)
@@ -231,10 +229,13 @@ func (d *derivation) compareTags() {
 		d.addEvent(fenmarkv1.Event_KIND_TAG, at, "tag %d of %s on %s %s", tag.Id, tag.Holder, at.element, change)
 	}
 	for _, tag := range d.entry.Tags {
-		if tag.Confirmed {
+		switch previous := d.before.Tag(tag.Id); {
+		case tag.Confirmed:
 			addChange(tag, "confirmed")
-		} else {
+		case previous == nil:
 			addChange(tag, "placed")
+		default:
+			addChange(tag, "must be confirmed again")
 		}
 	}
 	for _, id := range d.entry.RemovedIds {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
@@ -55,6 +56,15 @@ func encodeKey(prefix string, version uint64, sequence uint32) []byte {
 type Batch struct {
 	Range
 	Events []*fenmarkv1.Event
+}
+
+// cutAfter returns b without the entries above version. It reuses the memory of b.
+func (b Batch) cutAfter(version uint64) Batch {
+	if b.Through > version {
+		b.Through, b.ThroughMS = version, 0
+		b.Events = slices.DeleteFunc(b.Events, func(event *fenmarkv1.Event) bool { return event.Version > version })
+	}
+	return b
 }
 
 func encodeEvent(event *fenmarkv1.Event) ([]byte, error) {

@@ -26,10 +26,23 @@ type fillMessage struct {
 	Format string `json:"format"`
 	encodedBatch
 	IsReply bool `json:"is_reply"`
+	// SkipTerm is the term after the last skip of the requester's log. A replica that has applied no entry of that term may hold events of lost entries.
+	SkipTerm uint64 `json:"skip_term"`
 }
 
-func newRequest(gap *fenmarkv1.HistoryGap) fillMessage {
-	return fillMessage{encodedBatch: encodedBatch{Range: Range{After: gap.FirstVersion - 1, Through: gap.LastVersion}}}
+// getTerms returns the term after the last skip of the log, and that of the last applied entry.
+func (r *Recorder) getTerms() (skipTerm, appliedTerm uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if skips := r.progress.Skips; len(skips) > 0 {
+		skipTerm = skips[len(skips)-1].NextTerm
+	}
+	return skipTerm, r.progress.AppliedTerm
+}
+
+func (f *filler) newRequest(gap *fenmarkv1.HistoryGap) fillMessage {
+	skipTerm, _ := f.getTerms()
+	return fillMessage{SkipTerm: skipTerm, encodedBatch: encodedBatch{Range: Range{After: gap.FirstVersion - 1, Through: gap.LastVersion}}}
 }
 
 // HandlePeerMessage takes a message that another replica's Recorder sent. It does not block.
@@ -56,7 +69,7 @@ func (f *filler) requestGaps() {
 	f.round++
 	peer := (f.Index + 1 + f.round%(f.Count-1)) % f.Count
 	for _, gap := range f.ListRetainedGaps() {
-		f.sendMessage(peer, newRequest(gap))
+		f.sendMessage(peer, f.newRequest(gap))
 	}
 }
 
@@ -76,7 +89,7 @@ func (f *filler) handleMessage(received peerMessage) {
 	case message.IsReply:
 		err = f.storeReply(received.from, message)
 	default:
-		err = f.answerRequest(received.from, message.Range)
+		err = f.answerRequest(received.from, message)
 	}
 	if err != nil {
 		f.Counters.Add("history_fill_failed", 1)
@@ -84,19 +97,25 @@ func (f *filler) handleMessage(received peerMessage) {
 	}
 }
 
-func (f *filler) answerRequest(from int, requested Range) error {
-	batch, ok, err := f.Store.ReadBatch(requested.After, requested.Through, fillEventLimit)
+func (f *filler) answerRequest(from int, request fillMessage) error {
+	if _, appliedTerm := f.getTerms(); appliedTerm < request.SkipTerm {
+		return nil
+	}
+	batch, ok, err := f.ReadBatch(request.After, request.Through, fillEventLimit)
 	if !ok {
 		return err
 	}
 	encoded, err := encodeBatch(batch)
 	if err == nil {
-		f.sendMessage(from, fillMessage{encodedBatch: encoded, IsReply: true})
+		f.sendMessage(from, fillMessage{encodedBatch: encoded, IsReply: true, SkipTerm: request.SkipTerm})
 	}
 	return err
 }
 
 func (f *filler) storeReply(from int, reply fillMessage) error {
+	if skipTerm, _ := f.getTerms(); reply.SkipTerm != skipTerm {
+		return nil
+	}
 	if covered, ok := f.Store.getCoverage().findRange(reply.After); ok && covered.After <= reply.After && covered.Through >= reply.Through {
 		return nil // A duplicate, which must not start a second chain of requests.
 	}
@@ -111,7 +130,7 @@ func (f *filler) storeReply(from int, reply fillMessage) error {
 	f.Counters.Add("history_events_filled", int64(len(batch.Events)))
 	for _, gap := range f.ListRetainedGaps() {
 		if gap.FirstVersion == reply.Through+1 {
-			f.sendMessage(from, newRequest(gap))
+			f.sendMessage(from, f.newRequest(gap))
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -89,10 +90,23 @@ func (f fixture) encodeEntry(entry *statepb.Entry) []byte {
 	return data
 }
 
+func (f fixture) publishEntry(version uint64, entry *statepb.Entry) {
+	f.ObserveEntry(f.Model, version, f.encodeEntry(entry))
+	f.ObserveProgress(replica.Progress{PublishableIndex: version, AppliedTerm: 1})
+}
+
+func (f fixture) scanBackward(topic Topic, visit func(*fenmarkv1.Event) bool) error {
+	view, err := f.OpenView(f.Context(), 0)
+	if err != nil {
+		return err
+	}
+	return view.ScanBackward(topic, math.MaxUint64, visit)
+}
+
 // applyEntries applies the part of the log above the version after.
 func (f fixture) applyEntries(log []*statepb.Entry, after int) {
 	for i := after; i < len(log); i++ {
-		f.ObserveEntry(f.Model, uint64(i+1), f.encodeEntry(log[i]))
+		f.publishEntry(uint64(i+1), log[i])
 	}
 	check(f, f.saveEvents())
 }
@@ -103,10 +117,11 @@ func (f fixture) installSnapshot(log []*statepb.Entry) {
 		current.Apply(0, entry)
 	}
 	f.ObserveSnapshot(f.Model, uint64(len(log)), f.encodeEntry(current.Snapshot()))
+	f.ObserveProgress(replica.Progress{PublishableIndex: uint64(len(log)), AppliedTerm: 1})
 }
 
 func (f fixture) listTexts(topic Topic) (texts []string) {
-	check(f, f.Store.ScanBackward(topic, math.MaxUint64, func(event *fenmarkv1.Event) bool {
+	check(f, f.scanBackward(topic, func(event *fenmarkv1.Event) bool {
 		texts = append(texts, fmt.Sprint(event.Version, " ", event.Text))
 		return true
 	}))
@@ -159,7 +174,7 @@ func TestGapIsReportedAndThenFilledFromTwoPeers(t *testing.T) {
 	group[2].installSnapshot(log[:601])
 	group[2].applyEntries(log, 601)
 	from, to := time.UnixMilli(originMS), time.UnixMilli(log[len(log)-1].WallMs)
-	partial, gaps, err := group[0].BuildReport(from, to)
+	partial, gaps, err := group[0].BuildReport(t.Context(), from, to)
 	check(t, err)
 	if len(gaps) != 1 || gaps[0].FirstVersion != 3 || gaps[0].LastVersion != 1101 || !partial.IsIncomplete {
 		t.Fatalf("gaps are %v and IsIncomplete is %v, expected versions 3 to 1101 and true", gaps, partial.IsIncomplete)
@@ -175,7 +190,7 @@ func TestGapIsReportedAndThenFilledFromTwoPeers(t *testing.T) {
 	}
 	clustertest.WaitUntil(t, "the gap is filled", func() bool { return len(group[0].Store.ListGaps()) == 0 })
 	expectTexts(t, group[0].listTexts(GetFeederTopic("f")), reference.listTexts(""))
-	whole, _, err := group[0].BuildReport(from, to)
+	whole, _, err := group[0].BuildReport(t.Context(), from, to)
 	check(t, err)
 	if whole.IsIncomplete || math.Abs(whole.SAIDI-300*7) > 1e-6 || math.Abs(whole.MAIFI-300*0.3) > 1e-6 {
 		t.Errorf("IsIncomplete, SAIDI and MAIFI are %v, %v and %v, expected false, 2100 and 90", whole.IsIncomplete, whole.SAIDI, whole.MAIFI)
@@ -200,7 +215,7 @@ func TestExpiredEventsAreDeletedAndNotCopiedAgain(t *testing.T) {
 	(&filler{Recorder: f.Recorder, send: func(int, []byte) { t.Error("expired events were requested") }}).requestGaps()
 	end := time.UnixMilli(log[len(log)-1].WallMs)
 	for from, expected := range map[time.Time]bool{time.UnixMilli(originMS): true, end.Add(-f.Retention): false} {
-		if built, _, err := f.BuildReport(from, end); err != nil || built.IsIncomplete != expected {
+		if built, _, err := f.BuildReport(t.Context(), from, end); err != nil || built.IsIncomplete != expected {
 			t.Errorf("from %v, IsIncomplete is %v with error %v, expected %v", from, built.IsIncomplete, err, expected)
 		}
 	}

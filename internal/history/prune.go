@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,8 +26,12 @@ func (r *Recorder) getCutoffMS() int64 {
 
 // ListRetainedGaps returns the Store's gaps, except those whose events have all expired.
 func (r *Recorder) ListRetainedGaps() []*fenmarkv1.HistoryGap {
-	cutoffMS := r.getCutoffMS()
-	return slices.DeleteFunc(r.Store.ListGaps(), func(gap *fenmarkv1.HistoryGap) bool { return gap.ToUnixMs != 0 && gap.ToUnixMs < cutoffMS })
+	return r.SelectRetainedGaps(r.Store.ListGaps())
+}
+
+// SelectRetainedGaps returns gaps, except those whose events have all expired.
+func (r *Recorder) SelectRetainedGaps(gaps []*fenmarkv1.HistoryGap) []*fenmarkv1.HistoryGap {
+	return selectGapsAfter(gaps, r.getCutoffMS())
 }
 
 // pruneEvents deletes some of the oldest expired events. Their entries become a
@@ -68,9 +71,7 @@ func (d *database) deleteOldestEvents(events []*fenmarkv1.Event) error {
 	defer d.mutex.Unlock()
 	return d.updateEvents(func(update *pebble.Batch, covered coverage) (_ coverage, err error) {
 		for _, event := range events {
-			for _, topic := range append(listTopics(event), "") {
-				err = errors.Join(err, update.Delete(encodeKey(topic.getPrefix(), event.Version, event.Sequence), nil))
-			}
+			err = errors.Join(err, deleteEvent(update, event))
 		}
 		last := events[len(events)-1]
 		return covered.removeThrough(last.Version, last.UnixMs), err

@@ -11,12 +11,12 @@ package history
 import (
 	"expvar"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -39,12 +39,13 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// observation is a log entry or a snapshot.
+// observation is a log entry, a snapshot or the progress.
 type observation struct {
 	model      *grid.Model
 	index      uint64
 	data       []byte
 	isSnapshot bool
+	progress   *replica.Progress
 }
 
 // Recorder implements replica.Observer. It is safe for concurrent use.
@@ -59,11 +60,18 @@ type Recorder struct {
 	mirror *state.State
 	wallMS int64
 	trend  trend
-	// unsaved holds the batches that are not yet in the Store.
-	unsaved []Batch
+	// restoredVersion is the index of a restored backup that no dated entry follows yet, or 0.
+	restoredVersion uint64
+	progress        replica.Progress
+	// unpublished holds a batch for each entry above progress.PublishableIndex, and unsaved the earlier ones that are not yet in the Store.
+	unpublished, unsaved []Batch
+	// published is the empty range at the last entry that has left unpublished.
+	published Range
+	// syncVersion is the version at which the Store must be synced, or 0. It belongs to the writer.
+	syncVersion uint64
 
 	inbox chan peerMessage
-	// isSyncDue is set from RequestSync until the Store has been synced.
+	// isSyncDue is set from RequestSync until the writer has noticed.
 	isSyncDue atomic.Bool
 }
 
@@ -74,12 +82,17 @@ func NewRecorder(config Config) *Recorder {
 
 // ObserveEntry implements replica.Observer.
 func (r *Recorder) ObserveEntry(model *grid.Model, index uint64, data []byte) {
-	r.enqueueObservation(observation{model, index, data, false})
+	r.enqueueObservation(observation{model, index, data, false, nil})
 }
 
 // ObserveSnapshot implements replica.Observer.
 func (r *Recorder) ObserveSnapshot(model *grid.Model, index uint64, data []byte) {
-	r.enqueueObservation(observation{model, index, data, true})
+	r.enqueueObservation(observation{model, index, data, true, nil})
+}
+
+// ObserveProgress implements replica.Observer.
+func (r *Recorder) ObserveProgress(progress replica.Progress) {
+	r.enqueueObservation(observation{progress: &progress})
 }
 
 func (r *Recorder) enqueueObservation(observed observation) {
@@ -103,6 +116,10 @@ func (r *Recorder) ReadState(read func(*state.State)) {
 }
 
 func (r *Recorder) applyObservation(observed observation) {
+	if observed.progress != nil {
+		r.applyProgress(*observed.progress)
+		return
+	}
 	entry := &statepb.Entry{}
 	if len(observed.data) > 0 {
 		var err error
@@ -113,14 +130,18 @@ func (r *Recorder) applyObservation(observed observation) {
 	if observed.isSnapshot {
 		r.trend = trend{} // What came before a snapshot is unknown.
 		r.replaceMirror(observed, entry)
+		r.unpublished, r.restoredVersion = nil, 0 // The snapshot's log may lack those entries.
+		if r.endGapAt(observed.index); entry.Policy.GetRestored() {
+			r.restoredVersion = observed.index
+		}
 		return
 	}
 	batch := Batch{Range: Range{After: r.mirror.Version, Through: observed.index, AfterMS: r.wallMS}}
 	switch {
 	case entry.Model != nil: // The entry holds the whole state, converted to a new model.
-		receipts := slices.DeleteFunc(slices.Clone(entry.Receipts), func(receipt *statepb.Receipt) bool { return receipt.Version != observed.index })
-		batch.Events = deriveEvents(r.mirror, observed.index, &statepb.Entry{WallMs: entry.WallMs, Receipts: receipts})
+		before := r.mirror
 		r.replaceMirror(observed, entry)
+		batch.Events = deriveModelEvents(before, r.mirror, observed.index, entry)
 	case len(observed.data) > 0:
 		batch.Events = deriveEvents(r.mirror, observed.index, entry)
 		r.mirror.Apply(0, entry)
@@ -128,12 +149,16 @@ func (r *Recorder) applyObservation(observed observation) {
 		r.trend.addEvents(batch.Events)
 	}
 	r.mirror.Version, batch.ThroughMS = observed.index, r.wallMS
-	if last := len(r.unsaved) - 1; last >= 0 && r.unsaved[last].Through == batch.After {
-		joined := &r.unsaved[last]
-		joined.Through, joined.ThroughMS, joined.Events = batch.Through, batch.ThroughMS, append(joined.Events, batch.Events...)
-	} else {
-		r.unsaved = append(r.unsaved, batch)
+	if r.restoredVersion != 0 && len(observed.data) > 0 { // A backup has the time at which it was taken, but all until now is lost.
+		r.endGapAt(r.restoredVersion)
+		r.restoredVersion = 0
 	}
+	r.unpublished = append(r.unpublished, batch)
+}
+
+// endGapAt records that the entries up to version, if they are missing, precede the present wall time of the log.
+func (r *Recorder) endGapAt(version uint64) {
+	r.unpublished = append(r.unpublished, Batch{Range: Range{After: version, Through: version, AfterMS: r.wallMS, ThroughMS: r.wallMS}})
 }
 
 func (r *Recorder) replaceMirror(observed observation, whole *statepb.Entry) {

@@ -1,12 +1,12 @@
 package history
 
 import (
-	"slices"
+	"cmp"
+	"context"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/report"
-	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
@@ -14,44 +14,95 @@ import (
 // leader, without hiding an interruption from a report.
 const maxClockStep = time.Hour
 
-// BuildReport returns the report of the interruptions that began in a period, and
-// the gaps in which one of them may have ended.
-func (r *Recorder) BuildReport(from, to time.Time) (*report.Report, []*fenmarkv1.HistoryGap, error) {
-	input := report.Input{Origin: from, Duration: to.Sub(from)}
-	addInterruption := func(event *fenmarkv1.Event, isOpen bool) {
-		input.Interruptions = append(input.Interruptions, report.Interruption{
-			Incident: event.Incident, Feeder: event.Feeder, Segment: event.Element, Customers: int(event.Customers), KW: event.Kw,
-			Start: time.UnixMilli(event.DeadSinceUnixMs).Sub(from), End: time.UnixMilli(event.UnixMs).Sub(from),
-			IsOpen: isOpen, HeldFault: event.HeldFault,
-		})
-	}
+// BuildReport returns the report of a period, and the gaps in which one of its interruptions may have ended.
+func (r *Recorder) BuildReport(ctx context.Context, from, to time.Time) (*report.Report, []*fenmarkv1.HistoryGap, error) {
+	c := collector{refutedCounts: map[string]int{}, Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: time.Since(from)}}
 	var version uint64
 	r.ReadState(func(current *state.State) {
-		model := current.Model
-		version, input.Network, input.CustomerCount = current.Version, model.Name, report.CountCustomers(model)
-		for _, index := range current.DeadSegments() {
-			record, segment := current.Segment(index), &model.Segments[index]
-			addInterruption(&fenmarkv1.Event{
-				Incident: record.Incident, Feeder: supervisor.GetFeederID(model, segment.Feeder), Element: model.SegmentID(index),
-				Customers: int32(segment.Customers), Kw: segment.KW, DeadSinceUnixMs: record.DeadSinceWallMs, HeldFault: hasHeldFault(record),
-			}, true)
+		version, c.Network, c.servedCount = current.Version, current.Model.Name, report.CountCustomers(current.Model)
+		c.CustomerCount = c.servedCount
+		for _, event := range listOpenOutages(current) {
+			c.addInterruption(event).IsOpen = true
 		}
 	})
-	// The stored events must reach the state that the open interruptions came from.
-	for deadline := time.Now().Add(10 * writeInterval); r.Store.GetLastVersion() < version && time.Now().Before(deadline); {
-		time.Sleep(writeInterval / 10)
+	view, err := r.OpenView(ctx, version)
+	if err != nil {
+		return nil, nil, err
 	}
-	gaps := r.Store.ListGaps()
-	if last := r.Store.GetLastVersion(); last < version {
-		gaps = append(gaps, &fenmarkv1.HistoryGap{FirstVersion: last + 1, LastVersion: version, ToUnixMs: time.Now().UnixMilli()})
-	}
-	gaps = slices.DeleteFunc(gaps, func(gap *fenmarkv1.HistoryGap) bool { return gap.ToUnixMs < from.UnixMilli() })
-	input.IsIncomplete = len(gaps) > 0
-	err := r.Store.ScanBackward("", version+1, func(event *fenmarkv1.Event) bool {
-		if event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED {
-			addInterruption(event, false)
-		}
-		return event.UnixMs > from.Add(-maxClockStep).UnixMilli()
+	// An interruption that ended shortly before the period can still have avoided minutes in it.
+	earliest := from.Add(-report.ManualSwitchingTime)
+	gaps := selectGapsAfter(view.Gaps, from.UnixMilli())
+	c.IsIncomplete = len(gaps) > 0
+	err = view.ScanBackward("", version+1, func(event *fenmarkv1.Event) bool {
+		c.addEvent(event)
+		return ctx.Err() == nil && event.UnixMs > earliest.Add(-maxClockStep).UnixMilli()
 	})
-	return report.Build(input), gaps, err
+	return report.Build(c.Input), gaps, cmp.Or(err, ctx.Err())
+}
+
+// collector turns events, newest first, into interruptions. A revision divides an interruption into parts, each with the figures of its own model.
+type collector struct {
+	report.Input
+	// servedCount is the number of customers served at the event last taken.
+	servedCount int
+	// refutedCounts holds, by segment, how many of the next restorations are withdrawn.
+	refutedCounts map[string]int
+	// revisionVersion is that of the last revision taken. laterParts indexes, by segment, the Interruptions that continue from it.
+	revisionVersion uint64
+	laterParts      map[string]int
+	// Interruptions from the index firstUncut on may continue from a revision that is still to come.
+	firstUncut int
+}
+
+func (c *collector) convertTime(unixMS int64) time.Duration {
+	return time.UnixMilli(unixMS).Sub(c.Origin)
+}
+
+func (c *collector) addInterruption(event *fenmarkv1.Event) *report.Interruption {
+	c.Interruptions = append(c.Interruptions, report.Interruption{
+		Incident: event.Incident, Feeder: event.Feeder, Segment: event.Element, Customers: int(event.Customers), KW: event.Kw, ServedCount: c.servedCount,
+		Start: c.convertTime(event.DeadSinceUnixMs), End: c.convertTime(cmp.Or(event.RestoredUnixMs, event.UnixMs)), HeldFault: event.HeldFault,
+	})
+	return &c.Interruptions[len(c.Interruptions)-1]
+}
+
+func (c *collector) addEvent(event *fenmarkv1.Event) {
+	switch {
+	case event.Kind == fenmarkv1.Event_KIND_OUTAGE_REFUTED:
+		c.refutedCounts[event.Element]++
+	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && c.refutedCounts[event.Element] > 0:
+		c.refutedCounts[event.Element]--
+	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED:
+		c.addInterruption(event)
+	case event.Kind == fenmarkv1.Event_KIND_OUTAGE_REVISED:
+		c.addEarlierPart(event)
+	case event.EarlierCustomersServed != nil:
+		c.servedCount = int(*event.EarlierCustomersServed)
+		if c.convertTime(event.UnixMs) >= c.Duration {
+			c.CustomerCount = c.servedCount
+		}
+		if event.Version == c.revisionVersion { // The revisions follow the write in their entry.
+			for i := c.firstUncut; i < len(c.Interruptions); i++ {
+				c.Interruptions[i].ServedCount = c.servedCount
+			}
+		}
+	}
+}
+
+func (c *collector) addEarlierPart(event *fenmarkv1.Event) {
+	at := c.convertTime(event.UnixMs)
+	if event.Version != c.revisionVersion {
+		c.laterParts = map[string]int{}
+		for i := c.firstUncut; i < len(c.Interruptions); i++ {
+			if later := &c.Interruptions[i]; later.Start <= at && (later.IsOpen || later.End >= at) {
+				later.IsContinuation, later.EarlierTime, later.Start, c.laterParts[later.Segment] = true, at-later.Start, at, i
+			}
+		}
+		c.revisionVersion, c.firstUncut = event.Version, len(c.Interruptions)
+	}
+	part := c.addInterruption(event)
+	if index, isContinued := c.laterParts[event.Successor]; isContinued {
+		later := &c.Interruptions[index]
+		part.Rest, part.HeldFault = cmp.Or(later.Rest, &report.Rest{End: later.End, IsOpen: later.IsOpen}), part.HeldFault || later.HeldFault
+	}
 }

@@ -3,8 +3,10 @@ package history
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
@@ -46,12 +48,12 @@ func (r *Recorder) Run(ctx context.Context, send func(to int, data []byte)) {
 
 // limitUnsaved drops the unsaved batches if they hold more than maxUnsavedEvents.
 func (r *Recorder) limitUnsaved() {
-	eventCount := 0
-	for _, batch := range r.unsaved {
+	eventCount := len(r.unpublished)
+	for _, batch := range slices.Concat(r.unsaved, r.unpublished) {
 		eventCount += len(batch.Events)
 	}
 	if eventCount > maxUnsavedEvents {
-		r.unsaved = nil
+		r.unsaved, r.unpublished = nil, nil
 		r.Counters.Add("history_events_dropped_queue_full", int64(eventCount))
 	}
 }
@@ -78,25 +80,43 @@ func (r *Recorder) runWriter(ctx context.Context, filler *filler) {
 	}
 }
 
-func (r *Recorder) saveEvents() (err error) {
+func (r *Recorder) saveEvents() error {
 	isSyncDue := r.isSyncDue.Swap(false)
 	var batches []Batch
+	var progress replica.Progress
+	var published Range
 	r.ReadState(func(current *state.State) {
-		batches, r.unsaved = r.unsaved, nil
-		if len(batches) == 0 && r.Store.getCoverage().getLastVersion() < current.Version {
-			// An empty range makes the missing entries a gap, which the peers then fill.
-			batches = []Batch{{Range: Range{After: current.Version, Through: current.Version, AfterMS: r.wallMS, ThroughMS: r.wallMS}}}
+		batches, r.unsaved, progress, published = r.unsaved, nil, r.progress, r.published
+		if isSyncDue {
+			r.syncVersion = current.Version
 		}
 	})
-	if isSyncDue {
+	hasReachedSyncVersion := r.syncVersion != 0 && published.Through >= r.syncVersion
+	err := r.followSkips(progress)
+	if len(batches) == 0 && r.Store.GetLastVersion() < published.Through {
+		batches = []Batch{{Range: published}} // An empty range makes the missing entries a gap, which the peers then fill.
+	}
+	switch {
+	case err != nil:
+	case isSyncDue || hasReachedSyncVersion:
 		err = r.Store.fs.RunDurably(func() error { return r.Store.appendBatches(batches...) })
-	} else if len(batches) > 0 || r.Store.GetProblem() != nil {
+	case len(batches) > 0 || r.Store.GetProblem() != nil:
 		err = r.Store.appendBatches(batches...)
 	}
 	if err != nil {
 		r.Counters.Add("history_write_failed", 1)
 		r.isSyncDue.CompareAndSwap(false, isSyncDue)
-		r.ReadState(func(*state.State) { r.unsaved = append(batches, r.unsaved...) })
+		r.ReadState(func(*state.State) { r.unsaved = append(dropLostEntries(batches, progress, r.progress), r.unsaved...) })
+	} else if hasReachedSyncVersion {
+		r.syncVersion = 0
 	}
 	return err
+}
+
+func (r *Recorder) followSkips(progress replica.Progress) error {
+	d, err := r.Store.getWritable(pruneReserveBytes)
+	if err != nil || progress.AppliedTerm == 0 { // The skips are not known yet.
+		return err
+	}
+	return d.followSkips(progress.Skips)
 }

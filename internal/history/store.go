@@ -165,24 +165,3 @@ func (s *Store) CheckAvailable() error {
 
 // ListGaps returns the entries below the last version whose events are missing.
 func (s *Store) ListGaps() []*fenmarkv1.HistoryGap { return s.getCoverage().listGaps() }
-
-// ScanBackward visits the events of topic with a version below before, newest
-// first, until visit returns false.
-func (s *Store) ScanBackward(topic Topic, before uint64, visit func(*fenmarkv1.Event) bool) error {
-	d, err := s.waitForDatabase()
-	if err != nil {
-		return err
-	}
-	return d.scanBackward(topic, before, visit)
-}
-
-// ReadBatch returns the first stored entries above after and up to through. It
-// stops at a gap, and at the end of the entry with which it reaches eventLimit.
-// The batch's After exceeds after if a gap comes first. ok is false if there is no such entry.
-func (s *Store) ReadBatch(after, through uint64, eventLimit int) (batch Batch, ok bool, err error) {
-	d, err := s.waitForDatabase()
-	if err != nil {
-		return Batch{}, false, err
-	}
-	return d.readBatch(after, through, eventLimit)
-}

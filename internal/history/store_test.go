@@ -61,7 +61,7 @@ func listFiles(t *testing.T, fs vfs.FS, directory, fragment string) []string {
 }
 
 func (f fixture) scanAll() error {
-	return f.Store.ScanBackward(GetFeederTopic("f"), math.MaxUint64, func(*fenmarkv1.Event) bool { return true })
+	return f.scanBackward(GetFeederTopic("f"), func(*fenmarkv1.Event) bool { return true })
 }
 
 // expectCoveredEvents checks that f has exactly the events of reference up to its own last version.
@@ -87,7 +87,7 @@ func TestWriteToAFullDiskIsRetried(t *testing.T) {
 	f, reference, disk := openRecorder(t, config, 0), createRecorder(t, 0), config.FS.(*memoryDisk)
 	reference.applyEntries(log, 0)
 	disk.isFull.Store(true)
-	f.ObserveEntry(f.Model, 1, f.encodeEntry(log[0]))
+	f.publishEntry(1, log[0])
 	if f.saveEvents() == nil {
 		t.Fatal("a write to a full disk succeeded")
 	}
@@ -190,7 +190,7 @@ func TestFailedDiskDoesNotStopTheRecorder(t *testing.T) {
 		observeLog := func() {
 			for _, entry := range log {
 				version++
-				f.ObserveEntry(f.Model, version, f.encodeEntry(entry))
+				f.publishEntry(version, entry)
 			}
 			clustertest.WaitUntil(t, "the queue is drained", func() bool {
 				f.queueMutex.Lock()

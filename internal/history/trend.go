@@ -43,10 +43,10 @@ func (t *trend) addCustomers(wallMS int64, change int32) {
 
 func (t *trend) addEvents(events []*fenmarkv1.Event) {
 	for _, event := range events {
-		switch event.Kind {
-		case fenmarkv1.Event_KIND_SUPPLY_LOST:
+		switch kind := event.Kind; {
+		case kind == fenmarkv1.Event_KIND_SUPPLY_LOST:
 			t.addCustomers(event.UnixMs, event.Customers)
-		case fenmarkv1.Event_KIND_SUPPLY_RESTORED:
+		case kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && event.RestoredUnixMs == 0:
 			t.addCustomers(event.UnixMs, -event.Customers)
 		}
 	}

@@ -14,6 +14,9 @@ import (
 	"fenmark.example/fenmark/internal/wording"
 )
 
+// maxRequestBytes is the length at which Event.request is cut.
+const maxRequestBytes = 2000
+
 // writeArguments has the fields of every write's request, as a receipt holds them.
 type writeArguments struct {
 	Bus, Switch, Feeder, Substation string
@@ -31,9 +34,10 @@ type writeArguments struct {
 }
 
 // compareReceipt adds the audit log's event for one write.
-func (d *derivation) compareReceipt(receipt *statepb.Receipt) {
+func (d *derivation) compareReceipt(receipt *statepb.Receipt) *fenmarkv1.Event {
+	request := cmp.Or(receipt.LongRequest, receipt.Request)
 	var arguments writeArguments
-	_ = json.Unmarshal([]byte(receipt.Request), &arguments) // A field that is absent is left out of the sentence.
+	_ = json.Unmarshal([]byte(request), &arguments) // A field that is absent is left out of the sentence.
 	at := location{feeder: arguments.Feeder}
 	if bus, ok := d.model.BusByID[arguments.Bus]; ok {
 		at = d.locateSegment(d.model.Buses[bus].Segment)
@@ -45,7 +49,9 @@ func (d *derivation) compareReceipt(receipt *statepb.Receipt) {
 		at = d.locateTag(tag)
 	}
 	event := d.addEvent(fenmarkv1.Event_KIND_WRITE, at, "%s %s", receipt.Caller, d.describeWrite(receipt, arguments, nameEquipment(arguments, at)))
-	event.Caller, event.Action, event.Request, event.Reason = receipt.Caller, receipt.Action, receipt.Request, receipt.Reason
+	event.Caller, event.Action, event.Reason = receipt.Caller, receipt.Action, receipt.Reason
+	event.Request = strings.ToValidUTF8(request[:min(len(request), maxRequestBytes)], "")
+	return event
 }
 
 func nameEquipment(arguments writeArguments, at location) string {
@@ -87,7 +93,7 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 	case "ReleaseTag":
 		return d.describeRelease(receipt.Caller, arguments.ID)
 	case "ReportRepair":
-		if arguments.Bus == "" { // The receipt holds only a digest.
+		if arguments.Bus == "" { // An earlier release logged only a digest.
 			equipment = "a list of segments too long to record"
 		}
 		if arguments.ReturnToNormal {

@@ -86,6 +86,8 @@ type Replica struct {
 	inputDelay    time.Duration
 	// suspendedLeader has proposed a change of the model.
 	suspendedLeader *execute.Leader
+	// reportedIndexes are the applied and the publishable index at the last call of Observer.ObserveProgress.
+	reportedIndexes [2]uint64
 }
 
 // New loads the store and starts the replica.
@@ -216,6 +218,7 @@ func (r *Replica) flushNode() error {
 	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {
 		r.stepDown()
 	}
+	r.reportProgress()
 	r.answerSecured()
 	if r.status.Leading && r.supervisor.Leader == nil {
 		r.checkStoredWitnesses() // It can end the term.

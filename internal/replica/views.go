@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
 )
 
@@ -17,6 +18,29 @@ type Observer interface {
 	ObserveEntry(model *grid.Model, index uint64, data []byte)
 	// ObserveSnapshot replaces the whole state with that at index.
 	ObserveSnapshot(model *grid.Model, index uint64, data []byte)
+	// ObserveProgress follows the calls of the other two, and each change of progress.
+	ObserveProgress(progress Progress)
+}
+
+// Progress says how far an Observer can rely on the entries that it has taken.
+type Progress struct {
+	// PublishableIndex is the last index up to which every write, tag and applied plan is secured.
+	PublishableIndex uint64
+	// AppliedTerm and Skips are those of the applied entries. After a skip, the indexes of lost entries are reused.
+	AppliedTerm uint64
+	Skips       []replication.Skip
+}
+
+// reportProgress runs after each flush of the node.
+func (r *Replica) reportProgress() {
+	publishable := r.status.Applied
+	if r.supervisor.Committed.GetReliedVersion() > r.status.SecuredIndex {
+		publishable = r.status.SecuredIndex
+	}
+	if indexes := [2]uint64{r.status.Applied, publishable}; r.config.Observer != nil && indexes != r.reportedIndexes {
+		r.reportedIndexes = indexes
+		r.config.Observer.ObserveProgress(Progress{publishable, r.status.AppliedTerm, r.node.ListAppliedSkips()})
+	}
 }
 
 // DescribeCluster returns this replica's view of the group, in constant time.

@@ -80,3 +80,6 @@ func decodeSkips(encoded []*replicationpb.Skip) (s skipList) {
 	}
 	return s
 }
+
+// ListAppliedSkips returns the skips among the applied entries. The caller may retain the list, but not change it.
+func (n *Node) ListAppliedSkips() []Skip { return n.log.skips.selectThrough(n.log.applied.index) }

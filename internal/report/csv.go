@@ -15,15 +15,14 @@ func (r *Report) WriteCSV(output io.Writer) error {
 		"incident", "feeder", "segment", "start", "end", "duration_s", "class", "still_out", "held_fault", "customers", "kw", "customers_served",
 		"customer_minutes", "customer_minutes_avoided", "saidi_minutes", "saifi", "maifi",
 	}}
-	served := float64(r.CustomerCount)
 	for _, row := range r.Rows {
+		saidi, saifi, maifi := row.computeIndices()
 		records = append(records, []string{
 			strconv.FormatUint(row.Incident, 10), spreadsheet.EscapeFormula(row.Feeder), spreadsheet.EscapeFormula(row.Segment),
 			r.formatTime(row.Start), r.formatTime(row.End), formatNumber((row.End - row.Start).Seconds(), 3),
 			string(row.Class), strconv.FormatBool(row.IsOpen), strconv.FormatBool(row.HeldFault),
-			strconv.Itoa(row.Customers), formatNumber(row.KW, 1), strconv.Itoa(r.CustomerCount),
-			formatNumber(row.CustomerMinutes, 3), formatNumber(row.AvoidedMinutes, 3), formatNumber(divideOrZero(row.SustainedMinutes, served), 9),
-			formatNumber(divideOrZero(float64(row.SustainedCustomers), served), 9), formatNumber(divideOrZero(float64(row.MomentaryCustomers), served), 9),
+			strconv.Itoa(row.Customers), formatNumber(row.KW, 1), strconv.Itoa(row.ServedCount),
+			formatNumber(row.CustomerMinutes, 3), formatNumber(row.AvoidedMinutes, 3), formatNumber(saidi, 9), formatNumber(saifi, 9), formatNumber(maifi, 9),
 		})
 	}
 	return csv.NewWriter(output).WriteAll(records)

@@ -74,7 +74,7 @@ func (r *Report) WriteHTML(output io.Writer) error {
 	for _, incident := range ranked[:min(len(ranked), maxListedIncidents)] {
 		p.Listed = append(p.Listed, incidentRow{
 			Incident: incident, Began: r.formatTick(incident.Start, time.DateTime), Duration: incident.End - incident.Start,
-			Customers: incident.MomentaryCustomers + incident.SustainedCustomers + incident.OngoingCustomers + incident.CarriedCustomers,
+			Customers: incident.countCustomers(),
 		})
 	}
 	return pageTemplate.Execute(output, p)
@@ -117,11 +117,12 @@ func (r *Report) buildHistogram() []bar {
 	labels := []string{"up to 1 s", "1 to 2 s", "2 to 5 s", "5 to 30 s", "30 to 60 s", "1 to 5 min", "5 to 60 min", "over 1 h", "still out"}
 	counts := make([]int, len(labels))
 	for _, row := range r.Rows {
-		index, _ := slices.BinarySearch(limits, row.End-row.Start)
-		if row.IsOpen {
+		whole := r.getWhole(row.Interruption)
+		index, _ := slices.BinarySearch(limits, whole.End-row.Start+row.EarlierTime)
+		if whole.IsOpen || whole.End > r.Duration {
 			index = len(labels) - 1
 		}
-		counts[index] += row.Customers
+		counts[index] += row.countCustomers()
 	}
 	bars, pitch := make([]bar, len(labels)), math.Floor(plotWidth/float64(len(labels)))
 	for i, count := range counts {

@@ -14,8 +14,8 @@ import (
 const (
 	// momentaryLimit is the longest interruption that IEEE 1366 calls momentary.
 	momentaryLimit = 5 * time.Minute
-	// manualSwitchingTime is the assumed time for a crew to locate a fault and switch by hand.
-	manualSwitchingTime = time.Hour
+	// ManualSwitchingTime is the assumed time for a crew to locate a fault and switch by hand.
+	ManualSwitchingTime = time.Hour
 
 	timeLayout = "2006-01-02T15:04:05.000Z"
 )
@@ -32,17 +32,34 @@ type Interruption struct {
 	IsOpen bool
 	// HeldFault means that the segment had to wait for a repair.
 	HeldFault bool
+	// ServedCount is the number of customers served at the time. It defaults to Input.CustomerCount.
+	ServedCount int
+
+	// A change of the model divides an interruption into parts, which count as one.
+	// IsContinuation marks each part but the first, and EarlierTime is the length of those before it.
+	IsContinuation bool
+	EarlierTime    time.Duration
+	// Rest is nil for the last part.
+	Rest *Rest
+}
+
+// Rest is the End and IsOpen of an interruption's last part.
+type Rest struct {
+	End    time.Duration
+	IsOpen bool
 }
 
 // Input is what a report is built from.
 type Input struct {
 	Network string
-	// CustomerCount is the number of customers served.
+	// CustomerCount is the number of customers served at the end of the period.
 	CustomerCount int
 	// Origin is the start of the period; zero for a run, whose times count from its time 0.
 	Origin   time.Time
 	Duration time.Duration
-	// Interruptions that lie wholly outside the period are ignored.
+	// KnownDuration, if it exceeds Duration, is the time from Origin until which the interruptions are known.
+	KnownDuration time.Duration
+	// Interruptions may lie outside the period.
 	Interruptions []Interruption
 	// IsIncomplete means that some interruptions may be missing.
 	IsIncomplete bool
@@ -58,8 +75,8 @@ const (
 	Ongoing   Class = "ongoing"
 )
 
-// Row is an interruption, cut at the end of the period, with its figures. One that began
-// earlier has a negative Start. It adds its minutes within the period, and is not counted again.
+// Row is an interruption, cut at the end of the period, with its figures. Its Class is that of the whole. One that began
+// earlier has a negative Start. It adds its minutes, real or avoided, within the period, and is not counted again.
 type Row struct {
 	Interruption
 	Class Class
@@ -74,6 +91,10 @@ type Totals struct {
 	MomentaryCustomers, SustainedCustomers, OngoingCustomers int
 	// CarriedCustomers were already out when the period began.
 	CarriedCustomers int
+}
+
+func (t *Totals) countCustomers() int {
+	return t.MomentaryCustomers + t.SustainedCustomers + t.OngoingCustomers + t.CarriedCustomers
 }
 
 func (t *Totals) addTotals(other Totals) {
@@ -94,8 +115,6 @@ type Incident struct {
 	IsOpen     bool
 	// FaultedSegments is empty for switching alone, and for a fault that was not located.
 	FaultedSegments []string
-	// repairEnd is when the last faulted segment had supply again.
-	repairEnd time.Duration
 	Totals
 }
 
@@ -123,31 +142,36 @@ func CountCustomers(model *grid.Model) int {
 // Build computes the report.
 func Build(input Input) *Report {
 	r := &Report{Input: input}
+	r.KnownDuration = max(r.KnownDuration, r.Duration)
+	// repairEnds holds, by incident, when the last faulted segment had supply again.
+	repairEnds := map[uint64]time.Duration{}
 	for _, interruption := range input.Interruptions {
-		if interruption.Start < 0 && !interruption.IsOpen && interruption.End <= 0 || interruption.Start > input.Duration {
+		if earlier, exists := repairEnds[interruption.Incident]; interruption.HeldFault && (!exists || r.getWhole(interruption).End > earlier) {
+			repairEnds[interruption.Incident] = r.getWhole(interruption).End
+		}
+	}
+	for _, interruption := range input.Interruptions {
+		// A period of the history excludes its end, which belongs to the next.
+		if interruption.Start > r.Duration || interruption.Start == r.Duration && !r.Origin.IsZero() {
 			continue
 		}
-		if interruption.IsOpen || interruption.End > input.Duration {
-			interruption.End, interruption.IsOpen = input.Duration, true
+		if row := r.buildRow(interruption, repairEnds); !row.hasEndedBefore() || row.AvoidedMinutes > 0 {
+			r.Rows = append(r.Rows, row)
 		}
-		interruption.End = max(interruption.End, interruption.Start) // A wall clock can go back.
-		r.Rows = append(r.Rows, Row{Interruption: interruption})
 	}
 	slices.SortStableFunc(r.Rows, func(a, b Row) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.Segment, b.Segment)) })
 	incidents, sustainedCustomers := r.groupIncidents(), 0
 	for i := range r.Rows {
 		row := &r.Rows[i]
-		incident := incidents[row.Incident]
-		row.computeFigures(incident.repairEnd)
-		incident.addTotals(row.Totals)
+		incidents[row.Incident].addTotals(row.Totals)
 		r.addTotals(row.Totals)
+		saidi, saifi, maifi := row.computeIndices()
+		r.SAIDI, r.SAIFI, r.MAIFI = r.SAIDI+saidi, r.SAIFI+saifi, r.MAIFI+maifi
 		if row.Class == Sustained {
-			sustainedCustomers += row.Customers
+			sustainedCustomers += row.SustainedCustomers + row.CarriedCustomers
 		}
 	}
-	served := float64(input.CustomerCount)
-	r.SAIDI, r.SAIFI = divideOrZero(r.SustainedMinutes, served), divideOrZero(float64(r.SustainedCustomers), served)
-	r.CAIDI, r.MAIFI = divideOrZero(r.SustainedMinutes, float64(sustainedCustomers)), divideOrZero(float64(r.MomentaryCustomers), served)
+	r.CAIDI = divideOrZero(r.SustainedMinutes, float64(sustainedCustomers))
 	r.PeakCustomersOut = slices.Max(r.samplePeaks(1, func(row *Row) time.Duration { return row.End }))
 	return r
 }
@@ -168,32 +192,63 @@ func (r *Report) groupIncidents() map[uint64]*Incident {
 			incidents[row.Incident], r.Incidents = incident, append(r.Incidents, incident)
 		}
 		incident.End, incident.IsOpen = max(incident.End, row.End), incident.IsOpen || row.IsOpen
-		if row.HeldFault {
-			incident.Feeder, incident.repairEnd = row.Feeder, max(incident.repairEnd, row.End)
-			incident.FaultedSegments = append(incident.FaultedSegments, row.Segment)
+		if row.HeldFault && !slices.Contains(incident.FaultedSegments, row.Segment) {
+			incident.Feeder, incident.FaultedSegments = row.Feeder, append(incident.FaultedSegments, row.Segment)
 		}
 	}
 	return incidents
 }
 
-func (row *Row) computeFigures(repairEnd time.Duration) {
-	customers, duration := float64(row.Customers), row.End-row.Start
-	row.BaselineEnd = max(row.End, min(repairEnd, row.Start+manualSwitchingTime))
-	if row.HeldFault {
-		row.BaselineEnd = row.End
+// getWhole returns how the interruption ends of which part is a part. If it is open, End is the present.
+func (r *Report) getWhole(part Interruption) Rest {
+	whole := *cmp.Or(part.Rest, &Rest{part.End, part.IsOpen})
+	if whole.IsOpen {
+		whole.End = r.KnownDuration
 	}
-	row.CustomerMinutes, row.AvoidedMinutes = customers*(row.End-max(0, row.Start)).Minutes(), customers*(row.BaselineEnd-row.End).Minutes()
+	whole.End = max(whole.End, part.Start) // A wall clock can go back.
+	return whole
+}
+
+func (r *Report) buildRow(part Interruption, repairEnds map[uint64]time.Duration) Row {
+	row, whole, wholeStart := Row{Interruption: part}, r.getWhole(part), part.Start-part.EarlierTime
+	row.ServedCount, row.End = cmp.Or(row.ServedCount, r.CustomerCount), max(row.End, row.Start)
+	if part.Rest == nil {
+		row.End = whole.End
+	}
+	row.BaselineEnd = row.End
+	if repairEnd, hasFault := repairEnds[row.Incident]; hasFault && !row.HeldFault && part.Rest == nil {
+		row.BaselineEnd = max(row.End, min(repairEnd, wholeStart+ManualSwitchingTime))
+	}
+	row.IsOpen = row.IsOpen || row.End > r.Duration
+	row.End, row.BaselineEnd = min(row.End, r.Duration), min(row.BaselineEnd, r.Duration)
+	countMinutes := func(from, to time.Duration) float64 {
+		return float64(row.Customers) * (max(0, to) - max(0, from)).Minutes()
+	}
+	row.CustomerMinutes, row.AvoidedMinutes = countMinutes(row.Start, row.End), countMinutes(row.End, row.BaselineEnd)
 	switch {
-	case duration > momentaryLimit:
+	case whole.End-wholeStart > momentaryLimit:
 		row.Class, row.SustainedCustomers, row.SustainedMinutes = Sustained, row.Customers, row.CustomerMinutes
-	case row.IsOpen:
+	case whole.IsOpen:
 		row.Class, row.OngoingCustomers = Ongoing, row.Customers
 	default:
 		row.Class, row.MomentaryCustomers = Momentary, row.Customers
 	}
-	if row.Start < 0 {
-		row.CarriedCustomers, row.SustainedCustomers, row.OngoingCustomers, row.MomentaryCustomers = row.Customers, 0, 0, 0
+	if row.Start < 0 || row.IsContinuation {
+		row.SustainedCustomers, row.OngoingCustomers, row.MomentaryCustomers = 0, 0, 0
 	}
+	if row.Start <= 0 && wholeStart < 0 && !row.hasEndedBefore() {
+		row.CarriedCustomers = row.Customers
+	}
+	return row
+}
+
+// hasEndedBefore reports a row that has only avoided minutes in the period.
+func (row *Row) hasEndedBefore() bool { return row.Start < 0 && row.End <= 0 }
+
+// computeIndices returns what the row adds to each index.
+func (row *Row) computeIndices() (saidi, saifi, maifi float64) {
+	served := float64(row.ServedCount)
+	return divideOrZero(row.SustainedMinutes, served), divideOrZero(float64(row.SustainedCustomers), served), divideOrZero(float64(row.MomentaryCustomers), served)
 }
 
 // samplePeaks divides the period into intervalCount intervals, and returns the peak
@@ -205,8 +260,9 @@ func (r *Report) samplePeaks(intervalCount int, getEnd func(*Row) time.Duration)
 	}
 	var changes []change
 	for i := range r.Rows {
-		row := &r.Rows[i]
-		changes = append(changes, change{row.Start, row.Customers}, change{getEnd(row), -row.Customers})
+		if row := &r.Rows[i]; getEnd(row) > 0 {
+			changes = append(changes, change{row.Start, row.Customers}, change{getEnd(row), -row.Customers})
+		}
 	}
 	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.customers, b.customers)) })
 	peaks, customersOut := make([]int, intervalCount), 0

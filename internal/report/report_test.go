@@ -2,7 +2,10 @@ package report_test
 
 import (
 	"encoding/csv"
+	"fmt"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -36,7 +39,7 @@ func TestFiguresOfAWorkedExample(t *testing.T) {
 		{Incident: 1, Customers: 300, End: 5 * minute},                       // momentary; avoids 55 minutes
 		{Incident: 1, Customers: 50, End: 10 * minute},                       // sustained; avoids 50 minutes
 		{Incident: 2, Customers: 40, Start: 130 * minute, End: 131 * minute}, // a transfer avoids nothing
-		{Incident: 3, Customers: 20, Start: 198 * minute, End: 300 * minute, HeldFault: true},
+		{Incident: 3, Customers: 20, Start: 198 * minute, IsOpen: true, HeldFault: true},
 		{Incident: 3, Customers: 10, Start: 198 * minute, End: 199 * minute}, // avoids the last minute of the period
 		{Incident: 4, Customers: 999, Start: -9 * minute, End: -minute},      // ended before the period
 	}})
@@ -94,5 +97,35 @@ func TestEmptyPeriodHasNoUndefinedFigure(t *testing.T) {
 	check(t, report.Build(report.Input{}).WriteHTML(&page))
 	if text := page.String(); strings.Contains(text, "NaN") || strings.Contains(text, "Inf") {
 		t.Errorf("the page has an undefined figure:\n%s", text)
+	}
+}
+
+func TestAdjacentPeriodsAddUp(t *testing.T) {
+	const minuteCount = 200
+	random, origin := rand.New(rand.NewPCG(1, 0)), time.Unix(1e9, 0)
+	drawTime := func(limit int) time.Duration { return time.Duration(random.IntN(limit)) * time.Minute }
+	var interruptions []report.Interruption
+	for incident := range uint64(40) {
+		start := drawTime(minuteCount+100) - 80*time.Minute
+		for i := range 4 {
+			interruptions = append(interruptions, report.Interruption{
+				Incident: incident, Customers: 1 + random.IntN(100), Start: start, End: start + drawTime([]int{120, 3, 8, 30}[i]), HeldFault: i == 0, IsOpen: random.IntN(10) == 0,
+			})
+		}
+	}
+	listFigures := func(from, to time.Duration) []float64 {
+		shifted := slices.Clone(interruptions)
+		for i := range shifted {
+			shifted[i].Start, shifted[i].End = shifted[i].Start-from, shifted[i].End-from
+		}
+		r := report.Build(report.Input{CustomerCount: 10, Origin: origin.Add(from), Duration: to - from, KnownDuration: 400*time.Minute - from, Interruptions: shifted})
+		return []float64{r.CustomerMinutes, r.AvoidedMinutes, r.SAIDI, r.SAIFI, r.MAIFI}
+	}
+	const end = minuteCount * time.Minute
+	for boundary := time.Minute; boundary < end && !t.Failed(); boundary += time.Minute {
+		first, second := listFigures(0, boundary), listFigures(boundary, end)
+		for i, expected := range listFigures(0, end) {
+			expectClose(t, fmt.Sprintf("with the boundary at %v, the sum of figure %d", boundary, i), first[i]+second[i], expected)
+		}
 	}
 }

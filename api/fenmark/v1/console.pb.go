@@ -92,7 +92,7 @@ const (
 	// A change of the model altered the customers served, or some dead segment. Every dead segment then has
 	// this event. Its fields are those of a restoration, and describe the interruption up to the change.
 	Event_KIND_OUTAGE_REVISED Event_Kind = 9
-	// The segment's own controllers have shown that its last KIND_SUPPLY_LOST, which was inferred, did not happen.
+	// This withdraws the segment's last KIND_SUPPLY_RESTORED that still stands, since the controllers' own records differ.
 	Event_KIND_OUTAGE_REFUTED Event_Kind = 10
 )
 
@@ -2357,7 +2357,7 @@ type Event struct {
 	// For a restoration: when supply was lost, and whether the segment was found to hold a fault.
 	DeadSinceUnixMs int64 `protobuf:"varint,15,opt,name=dead_since_unix_ms,json=deadSinceUnixMs,proto3" json:"dead_since_unix_ms,omitempty"`
 	HeldFault       bool  `protobuf:"varint,16,opt,name=held_fault,json=heldFault,proto3" json:"held_fault,omitempty"`
-	// For a restoration with no earlier KIND_SUPPLY_LOST, since the outage ended before any controller reported it: when it ended.
+	// For a restoration that is added afterwards from the controllers' records, and so has no KIND_SUPPLY_LOST: when supply returned.
 	RestoredUnixMs int64 `protobuf:"varint,17,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
 	// For KIND_OUTAGE_REVISED: the segment of the new model in which the interruption continues, if any.
 	Successor string `protobuf:"bytes,18,opt,name=successor,proto3" json:"successor,omitempty"`

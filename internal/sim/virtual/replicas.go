@@ -64,7 +64,12 @@ func (s *simulation) startReplica(node *replicaNode) {
 	// A process's monotonic clock starts near zero, so stamps of different boots overlap.
 	node.clock.anchor, node.clock.anchorLocal = s.now, s.drawDelay(time.Second)
 	node.disk.SetFull(node.disk.isFull)
+	var observer replica.Observer
+	if node.index == 0 && s.Observers != nil {
+		observer = s.Observers.NewObserver()
+	}
 	core, err := replica.New(replica.Config{
+		Observer:        observer,
 		Index:           node.index,
 		Count:           s.scenario.Replicas,
 		Model:           s.model,

@@ -15,6 +15,7 @@ import (
 	"fenmark.example/fenmark/internal/controller"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/driver"
@@ -61,6 +62,13 @@ type Options struct {
 	LogDatagrams bool
 	// Monitor may be nil.
 	Monitor Monitor
+	// Observers may be nil.
+	Observers ObserverFactory
+}
+
+// ObserverFactory gives each boot of replica 0 its observer.
+type ObserverFactory interface {
+	NewObserver() replica.Observer
 }
 
 // Monitor watches a simulation, and changes nothing in it.

@@ -125,6 +125,20 @@ func (e *Estimate) ListOutages(segment grid.SegmentIndex, after uint32) (outages
 	return outages
 }
 
+// GetMinDeadTime returns a lower bound on the age of the outage in which the records of segment end, or 0.
+func (e *Estimate) GetMinDeadTime(segment grid.SegmentIndex) (deadTime time.Duration) {
+	s := e.getSegment(segment)
+	if !isDeadPhase(s.phase) {
+		return 0
+	}
+	for _, t := range s.terminals {
+		if lost := t.findPhaseStart(s.phase); lost >= 0 {
+			deadTime = max(deadTime, t.CompleteUntil-t.Events[lost].Time)
+		}
+	}
+	return deadTime - fieldlink.GetMaxDrift(deadTime)
+}
+
 // boundDuration returns the most real time from a change to a moment that followed its sensing by `elapsed` on the cabinet clock.
 func (e *Estimate) boundDuration(elapsed time.Duration) time.Duration {
 	return elapsed + fieldlink.GetMaxDrift(elapsed) + e.settings.SenseTime

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -116,9 +117,42 @@ func (d *Draft) UpdatePolicy(update func(*statepb.Policy)) {
 // PutPlan stores plan, which the caller must not change afterwards, and sets its version.
 func (d *Draft) PutPlan(plan *statepb.Plan) {
 	plan.Version = d.Version
+	d.setPlanLocation(plan)
 	d.putPlan(plan)
 	d.entry.Plans = slices.DeleteFunc(d.entry.Plans, func(earlier *statepb.Plan) bool { return earlier.Id == plan.Id })
 	d.entry.Plans = append(d.entry.Plans, plan)
+}
+
+// setPlanLocation gives plan a feeder and an incident, unless it has them. By the time that it ends, its segments are live and show neither.
+func (d *Draft) setPlanLocation(plan *statepb.Plan) {
+	if plan.Incident != 0 {
+		return
+	}
+	segments := ConvertIndexes[grid.SegmentIndex](plan.Segments)
+	var tieSides []grid.SegmentIndex
+	for _, step := range plan.Steps {
+		if device := &d.Model.Switches[step.Switch]; device.NormallyOpen {
+			tieSides = append(tieSides, device.Segments[:]...)
+		} else {
+			segments = append(segments, device.Segments[:]...)
+		}
+	}
+	segments = slices.DeleteFunc(append(segments, tieSides...), func(segment grid.SegmentIndex) bool { return d.Model.Segments[segment].Feeder == grid.None })
+	if len(segments) > 0 {
+		segment := segments[max(0, slices.IndexFunc(segments, d.IsDead))]
+		plan.Incident, plan.FeederId = d.Segment(segment).Incident, cmp.Or(plan.FeederId, d.Model.Feeders[d.Model.Segments[segment].Feeder].ID)
+	}
+}
+
+// AddOutageCorrection logs correction for the history.
+func (d *Draft) AddOutageCorrection(correction statepb.OutageCorrection) {
+	correction.RecordCount = uint32(len(d.entry.Segments))
+	d.entry.OutageCorrections = append(d.entry.OutageCorrections, &correction)
+}
+
+// GetOutageStartMS returns the wall time from which the history counts the outage of a dead segment.
+func GetOutageStartMS(record *statepb.Segment) int64 {
+	return record.DeadSinceWallMs + record.OutageOffsetMs
 }
 
 // PutTag stores tag.

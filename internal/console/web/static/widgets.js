@@ -98,7 +98,8 @@ export function renderTile(summary, route) {
 /** @param {HistoryGap[]} gaps */
 export function renderGaps(gaps) {
   return gaps.map((gap) => node("p.gap", null, renderChip("medium", "Gap"),
-    ` This replica's history lacks versions ${gap.firstVersion} to ${gap.lastVersion}, before ${formatInstant(gap.toUnixMs)}.`));
+    gap.openEnded ? ` This replica cannot prove its view, so its history may lack every version from ${gap.firstVersion} on.`
+      : ` This replica's history lacks versions ${gap.firstVersion} to ${gap.lastVersion}, before ${formatInstant(gap.toUnixMs)}.`));
 }
 
 /** @param {EventPage} page @param {boolean} hasLinks Adds the incident and feeder columns. */

@@ -44,11 +44,13 @@ type Observer struct {
 	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
 	// by then. An anchor bounds the cabinet clock only at later log times, so the first one serves the reports between them.
 	unanchored map[grid.SwitchIndex][]moment
+	// lastOutages gives an outage that is reported late the incident of its feeder's other segments.
+	lastOutages map[grid.FeederIndex]outageStart
 }
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
-	return &Observer{Term: t, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{}}
+	return &Observer{Term: t, lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{}}
 }
 
 // RecordStatus logs whatever the newest status of sw, or its silence, adds to the draft.

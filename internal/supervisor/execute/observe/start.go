@@ -38,6 +38,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		}
 		offsets[side] = number - status.LossCounts[side]
 	}
+	o.keepOutages(sw)
 	var carried state.Findings
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++

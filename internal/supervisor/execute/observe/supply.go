@@ -86,6 +86,7 @@ func hasVoidTest(e *estimate.Estimate, segment grid.SegmentIndex) bool {
 }
 
 func (o *Observer) recordSection(s *sectionSupply) {
+	earlier := o.listChangingRecords(s)
 	for _, segment := range s.ended {
 		o.recordColdLoads(s.estimate, segment, s.segments)
 	}
@@ -99,6 +100,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 		o.recordSupply(s.estimate, segment)
 	}
 	o.recordOrigins(s.origins)
+	for i := range earlier {
+		o.reconcileOutages(s.estimate, &earlier[i])
+	}
 }
 
 // isDead reports that segment has no supply. One that holds a known fault counts as dead until it has outlasted a trip.

@@ -323,7 +323,7 @@ type Entry struct {
 	// In a snapshot: a Bloom filter of the callers and keys of the receipts that are no longer kept.
 	ExpiredKeys []byte `protobuf:"bytes,50,opt,name=expired_keys,json=expiredKeys,proto3" json:"expiredKeys,omitempty"`
 	// Only for the history. They change no state, so no snapshot has them.
-	MissedOutages []*MissedOutage `protobuf:"bytes,51,rep,name=missed_outages,json=missedOutages,proto3" json:"missedOutages,omitempty"`
+	OutageCorrections []*OutageCorrection `protobuf:"bytes,51,rep,name=outage_corrections,json=outageCorrections,proto3" json:"outageCorrections,omitempty"`
 	// The digest of the network that the records' indexes refer to.
 	ModelDigest uint64 `protobuf:"fixed64,20,opt,name=model_digest,json=modelDigest,proto3" json:"modelDigest,omitempty"`
 	// The network in force, unless it is still the initial one. A log entry that has
@@ -458,9 +458,9 @@ func (x *Entry) GetExpiredKeys() []byte {
 	return nil
 }
 
-func (x *Entry) GetMissedOutages() []*MissedOutage {
+func (x *Entry) GetOutageCorrections() []*OutageCorrection {
 	if x != nil {
-		return x.MissedOutages
+		return x.OutageCorrections
 	}
 	return nil
 }
@@ -1318,9 +1318,13 @@ type Segment struct {
 	DeadSinceWallMs int64 `protobuf:"varint,6,opt,name=dead_since_wall_ms,json=deadSinceWallMs,proto3" json:"deadSinceWallMs,omitempty"`
 	// The number of the last outage whose cold load has been logged.
 	OutageCount uint32 `protobuf:"varint,24,opt,name=outage_count,json=outageCount,proto3" json:"outageCount,omitempty"`
-	// While dead: the number of the outage that began that. Otherwise that of the last outage in which `dead` was set.
-	LoggedOutage uint32      `protobuf:"varint,90,opt,name=logged_outage,json=loggedOutage,proto3" json:"loggedOutage,omitempty"`
-	ColdLoads    []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
+	// These three are only for the history. The first counts the times that `dead` was set which no ended outage has matched yet.
+	UnconfirmedOutageCount uint32 `protobuf:"varint,90,opt,name=unconfirmed_outage_count,json=unconfirmedOutageCount,proto3" json:"unconfirmedOutageCount,omitempty"`
+	// The outage has ended, and `dead` stays set until the supply has outlasted a trip.
+	Settling bool `protobuf:"varint,91,opt,name=settling,proto3" json:"settling,omitempty"`
+	// The time from dead_since_wall_ms to the start of the outage, by the switches' records.
+	OutageOffsetMs int64       `protobuf:"zigzag64,92,opt,name=outage_offset_ms,json=outageOffsetMs,proto3" json:"outageOffsetMs,omitempty"`
+	ColdLoads      []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over nominal load, if that was above the forecast; otherwise 0.
 	MeasuredScale float64 `protobuf:"fixed64,50,opt,name=measured_scale,json=measuredScale,proto3" json:"measuredScale,omitempty"`
 	// Formats 1 and 2 logged measured load over the forecast's peak instead. It holds until the next measurement.
@@ -1414,9 +1418,23 @@ func (x *Segment) GetOutageCount() uint32 {
 	return 0
 }
 
-func (x *Segment) GetLoggedOutage() uint32 {
+func (x *Segment) GetUnconfirmedOutageCount() uint32 {
 	if x != nil {
-		return x.LoggedOutage
+		return x.UnconfirmedOutageCount
+	}
+	return 0
+}
+
+func (x *Segment) GetSettling() bool {
+	if x != nil {
+		return x.Settling
+	}
+	return false
+}
+
+func (x *Segment) GetOutageOffsetMs() int64 {
+	if x != nil {
+		return x.OutageOffsetMs
 	}
 	return 0
 }
@@ -2455,45 +2473,63 @@ func (x *Receipt) GetLongRequest() string {
 	return ""
 }
 
-// MissedOutage is an outage that ended before the leader heard of it.
-type MissedOutage struct {
+// OutageCorrection adds an ended outage that Segment.dead did not show as such.
+type OutageCorrection struct {
 	unknownFields []byte
 	Segment       int32  `protobuf:"varint,1,opt,name=segment,proto3" json:"segment,omitempty"`
 	Incident      uint64 `protobuf:"varint,2,opt,name=incident,proto3" json:"incident,omitempty"`
 	StartWallMs   int64  `protobuf:"varint,3,opt,name=start_wall_ms,json=startWallMs,proto3" json:"startWallMs,omitempty"`
 	EndWallMs     int64  `protobuf:"varint,4,opt,name=end_wall_ms,json=endWallMs,proto3" json:"endWallMs,omitempty"`
+	// It withdraws the segment's last ended outage instead.
+	Refutes bool `protobuf:"varint,5,opt,name=refutes,proto3" json:"refutes,omitempty"`
+	// The number of the entry's segment records that precede it.
+	RecordCount uint32 `protobuf:"varint,6,opt,name=record_count,json=recordCount,proto3" json:"recordCount,omitempty"`
 }
 
-func (x *MissedOutage) Reset() {
-	*x = MissedOutage{}
+func (x *OutageCorrection) Reset() {
+	*x = OutageCorrection{}
 }
 
-func (*MissedOutage) ProtoMessage() {}
+func (*OutageCorrection) ProtoMessage() {}
 
-func (x *MissedOutage) GetSegment() int32 {
+func (x *OutageCorrection) GetSegment() int32 {
 	if x != nil {
 		return x.Segment
 	}
 	return 0
 }
 
-func (x *MissedOutage) GetIncident() uint64 {
+func (x *OutageCorrection) GetIncident() uint64 {
 	if x != nil {
 		return x.Incident
 	}
 	return 0
 }
 
-func (x *MissedOutage) GetStartWallMs() int64 {
+func (x *OutageCorrection) GetStartWallMs() int64 {
 	if x != nil {
 		return x.StartWallMs
 	}
 	return 0
 }
 
-func (x *MissedOutage) GetEndWallMs() int64 {
+func (x *OutageCorrection) GetEndWallMs() int64 {
 	if x != nil {
 		return x.EndWallMs
+	}
+	return 0
+}
+
+func (x *OutageCorrection) GetRefutes() bool {
+	if x != nil {
+		return x.Refutes
+	}
+	return false
+}
+
+func (x *OutageCorrection) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
 	}
 	return 0
 }
@@ -2575,7 +2611,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Receipts = protobuf_go_lite.CloneVTSlice(m.Receipts)
 	r.RemovedIds = protobuf_go_lite.CloneSlice(m.RemovedIds)
 	r.ExpiredKeys = protobuf_go_lite.CloneBytes(m.ExpiredKeys)
-	r.MissedOutages = protobuf_go_lite.CloneVTSlice(m.MissedOutages)
+	r.OutageCorrections = protobuf_go_lite.CloneVTSlice(m.OutageCorrections)
 	r.Model = protobuf_go_lite.CloneVTValue(m.Model)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -2849,7 +2885,9 @@ func (m *Segment) CloneVT() *Segment {
 	r.Incident = m.Incident
 	r.DeadSinceWallMs = m.DeadSinceWallMs
 	r.OutageCount = m.OutageCount
-	r.LoggedOutage = m.LoggedOutage
+	r.UnconfirmedOutageCount = m.UnconfirmedOutageCount
+	r.Settling = m.Settling
+	r.OutageOffsetMs = m.OutageOffsetMs
 	r.MeasuredScale = m.MeasuredScale
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
@@ -3177,22 +3215,24 @@ func (m *Receipt) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
-func (m *MissedOutage) CloneVT() *MissedOutage {
+func (m *OutageCorrection) CloneVT() *OutageCorrection {
 	if m == nil {
-		return (*MissedOutage)(nil)
+		return (*OutageCorrection)(nil)
 	}
-	r := new(MissedOutage)
+	r := new(OutageCorrection)
 	r.Segment = m.Segment
 	r.Incident = m.Incident
 	r.StartWallMs = m.StartWallMs
 	r.EndWallMs = m.EndWallMs
+	r.Refutes = m.Refutes
+	r.RecordCount = m.RecordCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
 	return r
 }
 
-func (m *MissedOutage) CloneMessageVT() protobuf_go_lite.CloneMessage {
+func (m *OutageCorrection) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -3242,9 +3282,9 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if len(m.MissedOutages) > 0 {
-		for iNdEx := len(m.MissedOutages) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.MissedOutages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.OutageCorrections) > 0 {
+		for iNdEx := len(m.OutageCorrections) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OutageCorrections[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -4310,8 +4350,22 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if m.LoggedOutage != 0 {
-		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LoggedOutage))
+	if m.OutageOffsetMs != 0 {
+		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.OutageOffsetMs)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.Settling {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Settling)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.UnconfirmedOutageCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.UnconfirmedOutageCount))
 		i--
 		dAtA[i] = 0x5
 		i--
@@ -5488,7 +5542,7 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *MissedOutage) MarshalVT() (dAtA []byte, err error) {
+func (m *OutageCorrection) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -5501,12 +5555,12 @@ func (m *MissedOutage) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *MissedOutage) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutageCorrection) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *MissedOutage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutageCorrection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5516,6 +5570,16 @@ func (m *MissedOutage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.RecordCount != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.RecordCount))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.Refutes {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Refutes)
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.EndWallMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.EndWallMs))
@@ -5641,7 +5705,7 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SecuredVersion)
 	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.ExpiredKeys)
-	for _, e := range m.MissedOutages {
+	for _, e := range m.OutageCorrections {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
@@ -5889,7 +5953,9 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.HeldMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Origin)
-	n += protobuf_go_lite.SizeVarintNonZero(2, m.LoggedOutage)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnconfirmedOutageCount)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Settling)
+	n += protobuf_go_lite.SizeZigzagNonZero(2, m.OutageOffsetMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6168,7 +6234,7 @@ func (m *Receipt) SizeVT() (n int) {
 	return n
 }
 
-func (m *MissedOutage) SizeVT() (n int) {
+func (m *OutageCorrection) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6178,6 +6244,8 @@ func (m *MissedOutage) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.StartWallMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EndWallMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.Refutes)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.RecordCount)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6468,14 +6536,14 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 		case 51:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MissedOutages", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageCorrections", wireType)
 			}
 			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.MissedOutages = append(m.MissedOutages, &MissedOutage{})
-			if err := m.MissedOutages[len(m.MissedOutages)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+			m.OutageCorrections = append(m.OutageCorrections, &OutageCorrection{})
+			if err := m.OutageCorrections[len(m.OutageCorrections)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -8044,13 +8112,35 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 		case 90:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LoggedOutage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedOutageCount", wireType)
 			}
-			m.LoggedOutage = 0
-			m.LoggedOutage, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			m.UnconfirmedOutageCount = 0
+			m.UnconfirmedOutageCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settling", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Settling = bool(v)
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageOffsetMs", wireType)
+			}
+			var v int64
+			var _v64 int64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeSint64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = int64(_v64)
+			m.OutageOffsetMs = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9856,7 +9946,7 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MissedOutage) UnmarshalVT(dAtA []byte) error {
+func (m *OutageCorrection) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	var err error
@@ -9870,10 +9960,10 @@ func (m *MissedOutage) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MissedOutage: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutageCorrection: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MissedOutage: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutageCorrection: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -9909,6 +9999,25 @@ func (m *MissedOutage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EndWallMs = 0
 			m.EndWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refutes", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Refutes = bool(v)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordCount", wireType)
+			}
+			m.RecordCount = 0
+			m.RecordCount, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -1,0 +1,102 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/report"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/wording"
+)
+
+// addSupplyEvent adds the event "SEGMENT predicate (N customers)".
+func (d *derivation) addSupplyEvent(kind fenmarkv1.Event_Kind, index grid.SegmentIndex, incident uint64, predicate string) *fenmarkv1.Event {
+	at, segment := d.locateSegment(index), &d.model.Segments[index]
+	at.incident = incident
+	event := d.addEvent(kind, at, "%s %s (%s)", at.element, predicate, wording.FormatQuantity(segment.Customers, "customer"))
+	event.Customers, event.Kw = int32(segment.Customers), segment.KW
+	return event
+}
+
+// addOutageEnd adds an event that describes the outage of the dead segment's record up to the entry.
+func (d *derivation) addOutageEnd(kind fenmarkv1.Event_Kind, dead *statepb.Segment, predicate string) *fenmarkv1.Event {
+	event := d.addSupplyEvent(kind, grid.SegmentIndex(dead.Index), dead.Incident, predicate)
+	event.DeadSinceUnixMs, event.HeldFault = state.GetOutageStartMS(dead), hasHeldFault(dead)
+	return event
+}
+
+func (d *derivation) compareSupply(previous, record *statepb.Segment) {
+	switch {
+	case record.Dead == previous.Dead:
+	case record.Dead:
+		d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_LOST, grid.SegmentIndex(record.Index), record.Incident, "lost supply")
+	default:
+		d.addOutageEnd(fenmarkv1.Event_KIND_SUPPLY_RESTORED, previous, "has supply again after "+formatSeconds(d.entry.WallMs-state.GetOutageStartMS(previous)))
+	}
+}
+
+// addCorrections adds the first of corrections that follow recordCount segment records, and returns the others.
+func (d *derivation) addCorrections(corrections []*statepb.OutageCorrection, recordCount int) []*statepb.OutageCorrection {
+	for ; len(corrections) > 0 && int(corrections[0].RecordCount) <= recordCount; corrections = corrections[1:] {
+		correction, index := corrections[0], grid.SegmentIndex(corrections[0].Segment)
+		if correction.Refutes {
+			d.addSupplyEvent(fenmarkv1.Event_KIND_OUTAGE_REFUTED, index, d.locateSegment(index).incident, "did not have its last outage as listed, by its controllers' records")
+			continue
+		}
+		event := d.addSupplyEvent(fenmarkv1.Event_KIND_SUPPLY_RESTORED, index, correction.Incident, fmt.Sprintf("had no supply for %s until %s ago, by its controllers' records",
+			formatSeconds(correction.EndWallMs-correction.StartWallMs), formatSeconds(d.entry.WallMs-correction.EndWallMs)))
+		event.DeadSinceUnixMs, event.RestoredUnixMs, event.HeldFault = correction.StartWallMs, correction.EndWallMs, hasHeldFault(d.before.Segment(index))
+	}
+	return corrections
+}
+
+func formatSeconds(milliseconds int64) string {
+	return strconv.FormatFloat(float64(milliseconds)/1000, 'f', 1, 64) + " s"
+}
+
+// listOpenOutages describes the outage of each dead segment so far.
+func listOpenOutages(current *state.State) []*fenmarkv1.Event {
+	d := newDerivation(current, 0, &statepb.Entry{})
+	for _, index := range current.DeadSegments() {
+		d.addOutageEnd(fenmarkv1.Event_KIND_UNSPECIFIED, current.Segment(index), "has no supply")
+	}
+	return d.events
+}
+
+// deriveModelEvents returns the events of the entry that replaces the state before with after, which has a new model.
+func deriveModelEvents(before, after *state.State, version uint64, entry *statepb.Entry) []*fenmarkv1.Event {
+	d, servedCount := newDerivation(before, version, &statepb.Entry{WallMs: entry.WallMs}), report.CountCustomers(before.Model)
+	for _, receipt := range entry.Receipts {
+		if receipt.Version == version {
+			d.compareReceipt(receipt).EarlierCustomersServed = new(int64(servedCount))
+		}
+	}
+	isSame := func(a, b *fenmarkv1.Event) bool { return proto.Equal(a, b) }
+	if servedCount == report.CountCustomers(after.Model) && slices.EqualFunc(listOpenOutages(before), listOpenOutages(after), isSame) {
+		return d.events
+	}
+	for _, index := range before.DeadSegments() {
+		successor, predicate := findDeadSuccessor(before.Model, after, index), "still has no supply at the change of the model"
+		if successor == "" {
+			predicate = "was removed from the model while it had no supply"
+		}
+		d.addOutageEnd(fenmarkv1.Event_KIND_OUTAGE_REVISED, before.Segment(index), predicate).Successor = successor
+	}
+	return d.events
+}
+
+// findDeadSuccessor returns the id of a dead segment of after that has a bus of segment, or "".
+func findDeadSuccessor(model *grid.Model, after *state.State, segment grid.SegmentIndex) string {
+	for _, bus := range model.Segments[segment].Buses {
+		if next, exists := after.Model.BusByID[model.Buses[bus].ID]; exists && after.IsDead(after.Model.Buses[next].Segment) {
+			return after.Model.SegmentID(after.Model.Buses[next].Segment)
+		}
+	}
+	return ""
+}

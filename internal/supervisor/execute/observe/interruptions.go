@@ -1,0 +1,164 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// Segment.dead is what the leader believed at the time. It may be inferred, late, or miss a brief supply. This file compares
+// it with the outages that the segment's own switches record, and logs the differences for the history. No switching depends on it.
+
+// lateReportAge is the age from which a change is dated by its switch's record, and not by its log entry.
+const lateReportAge = time.Second
+
+// outageStart is the incident and the wall time of an outage.
+type outageStart struct {
+	incident uint64
+	startMS  int64
+}
+
+// listChangingRecords returns a copy of the record of each segment of s that reconcileOutages must examine.
+func (o *Observer) listChangingRecords(s *sectionSupply) (records []statepb.Segment) {
+	for _, segment := range s.segments {
+		if record := o.Draft.Segment(segment); record.Dead || record.UnconfirmedOutageCount > 0 || slices.Contains(s.changed, segment) || slices.Contains(s.ended, segment) {
+			records = append(records, *record)
+		}
+	}
+	return records
+}
+
+// reconcileOutages follows the recording of a segment's supply. before is its record until then.
+func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segment) {
+	segment := grid.SegmentIndex(before.Index)
+	record, ended := o.Draft.Segment(segment), e.ListOutages(segment, before.OutageCount)
+	unconfirmedCount, startMS, isSettling := int(before.UnconfirmedOutageCount), state.GetOutageStartMS(record), before.Settling && record.Dead
+	if before.Dead && unconfirmedCount == 0 && !before.Settling { // See keepOutages.
+		unconfirmedCount = min(len(ended), 1)
+	}
+	switch {
+	case record.Dead && !before.Dead:
+		if unconfirmedCount, startMS = unconfirmedCount+1, o.Draft.WallMS(); unconfirmedCount <= len(ended)+1 {
+			startMS = o.dateLoss(e, segment)
+		}
+		o.lastOutages[o.Model.Segments[segment].Feeder] = outageStart{record.Incident, startMS}
+	case before.Settling && (e.IsDead(segment) || len(ended) > 0):
+		unconfirmedCount, isSettling = 1, false
+		if record.Dead && len(ended) == 0 {
+			lostMS := o.dateLoss(e, segment)
+			o.addCorrection(e, segment, statepb.OutageCorrection{Incident: before.Incident, StartWallMs: startMS, EndWallMs: lostMS})
+			startMS = lostMS
+		}
+	}
+	openCount := 0
+	switch last := len(ended) - 1; {
+	case record.Dead && last >= 0 && !e.IsDead(segment):
+		if len(ended) > unconfirmedCount && ended[last].IsBounded {
+			startMS, _ = o.dateOutage(ended[last])
+		}
+		ended, unconfirmedCount, isSettling = ended[:last], max(0, unconfirmedCount-1), true
+	case record.Dead:
+		openCount = min(unconfirmedCount, 1)
+	}
+	closedCount := unconfirmedCount - openCount
+	switch {
+	case !e.IsMeasured(segment):
+		closedCount, openCount = 0, 0
+	case o.needsCorrection(e, before, ended, closedCount):
+		o.replaceOutages(e, before, closedCount, ended)
+		if closedCount = 0; openCount > 0 {
+			startMS = o.dateLoss(e, segment)
+		}
+	default:
+		closedCount = max(0, closedCount-len(ended))
+		if lostMS := o.dateLoss(e, segment); closedCount == 0 && openCount > 0 && lostMS < startMS-lateReportAge.Milliseconds() {
+			startMS = lostMS
+		}
+	}
+	if count := uint32(closedCount + openCount); count != record.UnconfirmedOutageCount || isSettling != record.Settling || startMS != state.GetOutageStartMS(record) {
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			record.UnconfirmedOutageCount, record.Settling, record.OutageOffsetMs = count, isSettling, startMS-record.DeadSinceWallMs
+		})
+	}
+}
+
+// needsCorrection reports that the newly ended outages differ from the last loggedCount that the log has ended.
+func (o *Observer) needsCorrection(e *estimate.Estimate, before *statepb.Segment, ended []estimate.Outage, loggedCount int) bool {
+	segment := grid.SegmentIndex(before.Index)
+	switch {
+	case slices.ContainsFunc(ended, func(outage estimate.Outage) bool { return !outage.IsBounded }):
+		return false
+	case len(ended) < loggedCount:
+		return e.IsMeasuredLive(segment)
+	case len(ended) > 0 && (!before.Dead || !o.Draft.IsDead(segment)): // before has the start of the last one.
+		if startMS, _ := o.dateOutage(ended[len(ended)-1]); !areClose(startMS, state.GetOutageStartMS(before)) {
+			return true
+		}
+	}
+	return len(ended) > loggedCount || slices.ContainsFunc(ended, func(outage estimate.Outage) bool { return outage.MinAge > lateReportAge })
+}
+
+// replaceOutages withdraws the last loggedCount outages of a segment that the log has ended, and adds ended.
+func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment, loggedCount int, ended []estimate.Outage) {
+	segment := grid.SegmentIndex(before.Index)
+	for range loggedCount {
+		o.addCorrection(e, segment, statepb.OutageCorrection{Refutes: true})
+	}
+	for _, outage := range ended {
+		startMS, endMS := o.dateOutage(outage)
+		incident := before.Incident
+		if incident == 0 {
+			incident = o.findIncident(o.Model.Segments[segment].Feeder, startMS)
+		}
+		o.addCorrection(e, segment, statepb.OutageCorrection{Incident: incident, StartWallMs: startMS, EndWallMs: endMS})
+	}
+}
+
+func areClose(aMS, bMS int64) bool { return max(aMS-bMS, bMS-aMS) <= lateReportAge.Milliseconds() }
+
+// findIncident returns the incident of the feeder's last outage if that began at about startMS, or else a new one.
+func (o *Observer) findIncident(feeder grid.FeederIndex, startMS int64) uint64 {
+	if last := o.lastOutages[feeder]; !areClose(startMS, last.startMS) || last.incident == 0 {
+		o.lastOutages[feeder] = outageStart{o.Draft.AllocateID(), startMS}
+	}
+	return o.lastOutages[feeder].incident
+}
+
+// dateLoss returns the wall time at which the present outage of segment began.
+func (o *Observer) dateLoss(e *estimate.Estimate, segment grid.SegmentIndex) int64 {
+	if age := e.GetMinDeadTime(segment); age > lateReportAge {
+		return o.Draft.WallMS() - age.Milliseconds()
+	}
+	return o.Draft.WallMS()
+}
+
+func (o *Observer) dateOutage(outage estimate.Outage) (startMS, endMS int64) {
+	endMS = o.Draft.WallMS() - outage.MinAge.Milliseconds()
+	return endMS - max(outage.MaxDuration-o.Settings.SenseTime, time.Millisecond).Milliseconds(), endMS
+}
+
+// addCorrection logs correction for segment. The first segment of a manual zone that has a sensor also stands for those that have none.
+func (o *Observer) addCorrection(e *estimate.Estimate, segment grid.SegmentIndex, correction statepb.OutageCorrection) {
+	zone := o.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote && o.Draft.IsClosed(sw) }, segment).Segments
+	isFirst := !slices.ContainsFunc(zone, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) })
+	for _, member := range zone {
+		own, other := o.Draft.Segment(segment), o.Draft.Segment(member)
+		if member == segment || isFirst && !e.IsMeasured(member) && other.Dead == own.Dead && other.DeadSinceWallMs == own.DeadSinceWallMs {
+			correction.Segment = int32(member)
+			o.Draft.AddOutageCorrection(correction)
+		}
+	}
+}
+
+// keepOutages exempts the unconfirmed outages at sw from refutation, since its record of them may be lost.
+func (o *Observer) keepOutages(sw grid.SwitchIndex) {
+	for _, side := range o.Model.Switches[sw].Segments {
+		if o.Draft.Segment(side).UnconfirmedOutageCount > 0 {
+			o.Draft.UpdateSegment(side, func(record *statepb.Segment) { record.UnconfirmedOutageCount = 0 })
+		}
+	}
+}
