@@ -594,7 +594,7 @@ func (x *GetStatusResponse) GetHistoryProblem() string {
 	return ""
 }
 
-// With no switch and no feeder, the request covers every switch.
+// With no switch and no feeder, the request covers every switch. A repeated id counts once.
 type GetSwitchStatesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Switches      []string               `protobuf:"bytes,1,rep,name=switches,proto3" json:"switches,omitempty"`
@@ -879,7 +879,9 @@ func (x *PendingReturn) GetSwitches() []string {
 }
 
 type ListTagsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If any are given, only the tags with these ids. No tag has the id 0.
+	Ids           []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -912,6 +914,13 @@ func (x *ListTagsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListTagsRequest.ProtoReflect.Descriptor instead.
 func (*ListTagsRequest) Descriptor() ([]byte, []int) {
 	return file_fenmark_v1_supervisor_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ListTagsRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
 }
 
 type ListTagsResponse struct {
@@ -2169,8 +2178,9 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x0fpending_returns\x18F \x03(\v2\x19.fenmark.v1.PendingReturnR\x0ependingReturns\"C\n" +
 	"\rPendingReturn\x12\x16\n" +
 	"\x06feeder\x18\x01 \x01(\tR\x06feeder\x12\x1a\n" +
-	"\bswitches\x18\x02 \x03(\tR\bswitches\"\x11\n" +
-	"\x0fListTagsRequest\"y\n" +
+	"\bswitches\x18\x02 \x03(\tR\bswitches\"#\n" +
+	"\x0fListTagsRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"y\n" +
 	"\x10ListTagsResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\x04tags\x18\x02 \x03(\v2\x0f.fenmark.v1.TagR\x04tags\x12&\n" +
