@@ -79,6 +79,7 @@ const (
 	ActionReleaseHold    = "release_hold"
 	ActionReportRepair   = "report_repair"
 	ActionReturnToNormal = "return_to_normal"
+	ActionSetForecast    = "set_forecast"
 	ActionMarkSwitch     = "mark_switch"
 )
 

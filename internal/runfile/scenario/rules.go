@@ -61,6 +61,7 @@ var actionRules = map[string]eventRule{
 	ActionReleaseHold:    {required: []string{"bus"}},
 	ActionReportRepair:   {required: []string{"bus"}},
 	ActionReturnToNormal: {optional: []string{"bus", "feeder"}},
+	ActionSetForecast:    {optional: []string{"factor"}},
 	ActionMarkSwitch: {
 		required: []string{"switches", "mode"},
 		keywords: map[string][]string{"mode": {"indicator_bad", "indicator_good", "fixed", "open", "closed"}},

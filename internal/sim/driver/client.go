@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -117,11 +118,20 @@ func (d *Driver) makeOptions(purpose string) *fenmarkv1.WriteOptions {
 
 func (d *Driver) sendForecast() {
 	options := d.makeOptions("forecast")
-	d.callLeader(func() proto.Message {
-		request := &fenmarkv1.SetForecastRequest{Options: options}
-		for _, step := range d.Scenario.Load.Profile {
-			request.Profile = append(request.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: step.AtS - d.now.Seconds(), Scale: step.Scale})
+	d.callLeader(func() proto.Message { return d.buildForecast(options, 1) }, func(result) {})
+}
+
+// buildForecast returns the scenario's profile times factor. With factor 0, it returns
+// only the steps that are still to come, or else the present scale as a step an hour from now.
+func (d *Driver) buildForecast(options *fenmarkv1.WriteOptions, factor float64) *fenmarkv1.SetForecastRequest {
+	request := &fenmarkv1.SetForecastRequest{Options: options}
+	for _, step := range d.Scenario.Load.Profile {
+		if atS := step.AtS - d.now.Seconds(); factor != 0 || atS > 0 {
+			request.Profile = append(request.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: atS, Scale: cmp.Or(factor, 1) * step.Scale})
 		}
-		return request
-	}, func(result) {})
+	}
+	if request.Profile == nil {
+		request.Profile = append(request.Profile, &fenmarkv1.SetForecastRequest_Step{AtS: 3600, Scale: d.Scenario.Load.ScaleAt(d.now)})
+	}
+	return request
 }

@@ -46,6 +46,9 @@ func (d *Driver) startOperation(index int, event *scenario.Event) {
 				handle(result{})
 				return nil
 			}
+			if forecast, isForecast := request.(*fenmarkv1.SetForecastRequest); isForecast {
+				return d.buildForecast(forecast.Options, event.Factor) // Its times count from each attempt.
+			}
 			return request
 		}, handle)
 	}
@@ -80,6 +83,8 @@ func (d *Driver) buildOperation(event *scenario.Event, switchID string, options 
 			request.Feeder = d.Model.Feeders[d.getBusFeeder(bus)].ID
 		}
 		return request
+	case scenario.ActionSetForecast:
+		return d.buildForecast(options, event.Factor)
 	case scenario.ActionMarkSwitch:
 		mark := fenmarkv1.MarkSwitchRequest_Mark(fenmarkv1.MarkSwitchRequest_Mark_value["MARK_"+strings.ToUpper(event.Mode)])
 		return &fenmarkv1.MarkSwitchRequest{Options: options, Switch: switchID, Mark: mark}
