@@ -8,6 +8,13 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
+const (
+	// measurementDelay is the time allowed for heartbeats to report a fall of the load.
+	measurementDelay = 10 * time.Second
+	// maxAdmissionAge is the time allowed from the admission of a close until its switch takes the command.
+	maxAdmissionAge = 3 * time.Second
+)
+
 // coldLoad is the multiplier of one re-energization, which applies until end.
 type coldLoad struct {
 	multiplier float64
@@ -72,12 +79,38 @@ func (r *replay) scheduleLoadChanges() {
 	}
 }
 
+// findWrongForecastPeriod returns when the forecast of a set_forecast event may be in force: until a later one with a present step is accepted.
+func (o *operations) findWrongForecastPeriod(d *runData, index int) interval {
+	period := interval{o.writes[index].sentAt, forever}
+	for _, other := range o.eventsByAction[scenario.ActionSetForecast] {
+		if w := &o.writes[other]; other != index && d.scenario.Events[other].Factor != 0 && w.sentAt >= o.writes[index].answeredAt {
+			period.end = min(period.end, w.getAcceptanceTime())
+		}
+	}
+	return period
+}
+
+// wasForecastWrong reports that a wrong forecast may have been in force at time t, or up to maxAge before it.
+func (r *replay) wasForecastWrong(t, maxAge time.Duration) bool {
+	return slices.ContainsFunc(r.timeline.operations.wrongForecast, func(period interval) bool { return period.start <= t && t-maxAge < period.end })
+}
+
+// getMeasuredScale returns the highest scale above the supervisor's forecast that controllers can have measured on a dead segment
+// before it lost supply. It is 0 for a live segment.
+func (r *replay) getMeasuredScale(segment grid.SegmentIndex) float64 {
+	o, factor := r.segments[segment].outage, r.getUnforecastFactor(segment)
+	if o == nil || factor == 1 && !r.wasForecastWrong(o.start, measurementDelay) {
+		return 0
+	}
+	return factor * r.scenario.Load.PeakScaleFrom(o.start-measurementDelay)
+}
+
 // getUnforecastFactor returns the product of the load increases that a
-// controller can measure on the segment: for a dead one, those at its loss of supply too.
+// controller can measure on the segment: for a dead one, those up to its loss of supply too.
 func (r *replay) getUnforecastFactor(segment grid.SegmentIndex) float64 {
 	state, factor, measuredAt := &r.segments[segment], 1.0, r.now
 	if state.outage != nil {
-		measuredAt = state.outage.start
+		measuredAt = state.outage.start - measurementDelay
 	}
 	for _, index := range state.loadChanges {
 		if f := r.timeline.failures[index]; f.start <= r.now && measuredAt < f.end {
@@ -116,11 +149,11 @@ func (c *loadCase) IsClosed(index grid.SwitchIndex) bool {
 // LoadScale implements powerflow.State.
 func (c *loadCase) LoadScale(segment grid.SegmentIndex) float64 {
 	scale := c.scale
+	if c.withUnforecast {
+		scale = max(scale*c.replay.getUnforecastFactor(segment), c.replay.getMeasuredScale(segment))
+	}
 	if !c.withoutColdLoad {
 		scale *= c.replay.getColdMultiplier(segment, c)
-	}
-	if c.withUnforecast {
-		scale *= c.replay.getUnforecastFactor(segment)
 	}
 	return scale
 }

@@ -46,6 +46,8 @@ type operations struct {
 	// eventsByAction lists the operator events that happened.
 	eventsByAction map[string][]int
 	closingStopped intervalSet
+	// wrongForecast lists when the supervisor's forecast may differ from the profile.
+	wrongForecast intervalSet
 	// notRestored and notSupplying list, for each feeder, when its mode forbids
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
@@ -86,6 +88,8 @@ func (t *timeline) addOperations(d *runData) {
 			}
 		case event.Action == scenario.ActionStopClosing:
 			o.closingStopped = unite(o.closingStopped, []interval{o.addSetting(d, index, scenario.ActionResumeClosing)})
+		case event.Action == scenario.ActionSetForecast && event.Factor != 0 && event.Factor != 1:
+			o.wrongForecast = unite(o.wrongForecast, []interval{o.findWrongForecastPeriod(d, index)})
 		case event.Action == scenario.ActionSetMode && event.Mode != modeAutomatic:
 			t.addMode(d, event, o.addSetting(d, index, scenario.ActionSetMode))
 		}
@@ -216,7 +220,8 @@ func (r *replay) scheduleOperations() {
 				r.handleRepairReport(segment)
 				r.handleRepair(segment, w.sentAt)
 			})
-		case event.Action == scenario.ActionSetMode, event.Action == scenario.ActionStopClosing, event.Action == scenario.ActionResumeClosing:
+		case event.Action == scenario.ActionSetMode, event.Action == scenario.ActionStopClosing, event.Action == scenario.ActionResumeClosing,
+			event.Action == scenario.ActionSetForecast:
 			r.setTimer(w.sentAt, r.notifyAll)
 			r.setTimer(w.getAcceptanceTime(), r.notifyAll)
 		}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
@@ -175,6 +176,9 @@ func (s *pathSearch) checkPrefix(length int) *rejection {
 }
 
 func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejection {
+	if s.wasForecastWrong(s.now, 0) {
+		return &rejection{through: s.pathSwitches[0], err: errors.New("an operator has set a wrong forecast")}
+	}
 	for _, c.loadLevel = range s.listLoadLevels() {
 		switch broken, err := s.findBrokenLimits(source, s.feeder, c, restorationMargin); {
 		case err != nil:

@@ -200,6 +200,10 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 
 // checkRatingsAfterClose checks promise 3 on the close that has just made the energization e.
 func (r *replay) checkRatingsAfterClose(e *episode) {
+	if r.wasForecastWrong(e.record.CommandT, maxAdmissionAge) {
+		r.switches[e.root].isLoadExempt = true
+		return
+	}
 	r.reportHazard(Ratings, e.root, e.record, func(v *variant) *hazard { return r.findOverload(e, r.getPresentLevel(), v) })
 	findLaterOverload := func(v *variant) *hazard {
 		for _, level := range r.listLoadLevels() {
