@@ -34,7 +34,9 @@ const (
 	KindUnconfirmed = "unconfirmed_counterexample"
 	// KindWrongEstimate: the leader's estimate excluded the state of the plant, although no promise broke.
 	KindWrongEstimate = "wrong_estimate"
-	KindRunFailed     = "run_failed"
+	// KindSilentOverload: a rating is exceeded at the end, and the leader has logged no overload.
+	KindSilentOverload = "silent_overload"
+	KindRunFailed      = "run_failed"
 )
 
 // undecidableCounterPrefix and a kind name the counter of the cases that have an undecidable segment of that kind.
@@ -62,7 +64,7 @@ type Outcome struct {
 
 // Run simulates and audits the case. The error is that of ctx.
 func (c *Case) Run(ctx context.Context) (*Outcome, error) {
-	monitor, options := truth.NewMonitor(c.Model), c.Options
+	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
 	options.Monitor = monitor
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
@@ -84,7 +86,7 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	if err := monitor.Check(summary); err != nil && failure == nil {
 		failure = &Failure{KindWrongEstimate, err.Error()}
 	}
-	return &Outcome{result, failure}, nil
+	return &Outcome{result, cmp.Or(failure, monitor.findSilentOverload(c, result.Records))}, nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise

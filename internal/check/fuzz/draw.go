@@ -29,6 +29,9 @@ type feature struct {
 
 var features = []feature{
 	{name: "tight-ratings", probability: 0.5, singleFaultProbability: 0.5, changeNetwork: (*drawer).tightenRatings},
+	{name: "tight-sources", probability: 0.1, changeNetwork: (*drawer).tightenSources},
+	{name: "capacitors", probability: 0.1, changeNetwork: (*drawer).addCapacitors},
+	{name: "generation", probability: 0.1, changeNetwork: (*drawer).addGeneration},
 	{name: "no-line-test", probability: 0.3, singleFaultProbability: 0.6, changeNetwork: (*drawer).removeLineTests},
 	{name: "no-controller", probability: 0.1, singleFaultProbability: 0.15, changeNetwork: (*drawer).removeControllers},
 	{name: "switch-times", probability: 0.15, singleFaultProbability: 0.15, changeNetwork: (*drawer).drawSwitchTimes},
@@ -40,6 +43,9 @@ var features = []feature{
 	{name: "repairs", probability: 0.3, changeScenario: (*drawer).drawRepairs},
 	{name: "tags", probability: 0.25, changeScenario: (*drawer).drawTags},
 	{name: "load", probability: 0.25, changeScenario: (*drawer).drawLoad},
+	{name: "light-load", probability: 0.1, changeScenario: (*drawer).drawLightLoad},
+	{name: "excess-load", probability: 0.1, changeScenario: (*drawer).drawExcessLoad},
+	{name: "forecasts", probability: 0.1, changeScenario: (*drawer).drawForecasts},
 	{name: "timing", probability: 0.15, singleFaultProbability: 0.8, changeScenario: (*drawer).drawTiming},
 	{name: "sensing", probability: 0.6, singleFaultProbability: 0.9, changeScenario: (*drawer).drawSenseTime},
 	{name: "short-travel", probability: 0.5, singleFaultProbability: 0.5, changeScenario: (*drawer).shortenTravels},

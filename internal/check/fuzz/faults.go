@@ -88,8 +88,7 @@ func (d *drawer) drawTags() {
 	}
 }
 
-// drawLoad varies the forecast and the cold load. Load outside the forecast is
-// drawn only downward, since promise 3 covers the forecast alone.
+// drawLoad varies the forecast and the cold load. drawExcessLoad draws load above the forecast.
 func (d *drawer) drawLoad() {
 	load := &d.scenario.Load
 	load.ColdLoad = scenario.ColdLoad{Factor: d.drawUniform(1, 2.5), RampS: seeded.DrawElement(d, 0.0, 2, 20), HoldS: seeded.DrawElement(d, 5.0, 20, 900)}

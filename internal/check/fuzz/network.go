@@ -25,10 +25,8 @@ func (d *drawer) tightenRatings(network *grid.Network) {
 		return // Draw reports it
 	}
 	loadKVA, meanKVA := make([]float64, len(model.Feeders)), 0.0
-	for index, feeder := range model.Feeders {
-		for _, segment := range feeder.Segments {
-			loadKVA[index] += math.Hypot(model.Segments[segment].KW, model.Segments[segment].KVAR)
-		}
+	for index := range model.Feeders {
+		loadKVA[index] = sumFeederKVA(model, grid.FeederIndex(index))
 		meanKVA += loadKVA[index] / float64(len(loadKVA))
 	}
 	for index := range network.Feeders {
