@@ -54,6 +54,7 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 		m.supplyCheckedAt = now
 		for segment := range m.segments {
 			c.checkSupply(grid.SegmentIndex(segment))
+			c.checkColdLoad(grid.SegmentIndex(segment))
 		}
 	}
 }
@@ -159,14 +160,20 @@ func (c comparison) bordersMoveByHand(segment grid.SegmentIndex) bool {
 // checkSupply requires the log to agree with the plant on whether a segment is dead, if a switch in contact has measured that.
 func (c comparison) checkSupply(segment grid.SegmentIndex) {
 	actual, index := &c.segments[segment], c.convertSegment(segment)
-	if actual.isDead == c.leader.Draft.IsDead(index) || !slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
-		events, side := c.leader.Draft.Observation(sw).Events, c.leader.Model.Switches[sw].SideOf(index)
-		// A status from before the segment's latest change has the same voltage only by chance, and a lower count.
-		return !c.leader.Contacts.IsSilent(sw) && c.leader.IsLogged(sw) && c.leader.Links.Link(sw).Status.Live[side] != actual.isDead &&
-			len(events) > 0 && events[len(events)-1].LossCounts[side] >= actual.outageCount
-	}) {
+	if actual.isDead == c.leader.Draft.IsDead(index) || !c.isSupplyReported(segment) {
 		actual.mismatchCount = 0
 	} else if actual.mismatchCount++; actual.mismatchCount > maxMismatchCount {
 		c.fail("segment %q stays logged with dead=%t, against the plant and a switch in contact", c.model.SegmentID(segment), !actual.isDead)
 	}
+}
+
+// isSupplyReported reports that the log has the latest change of segment's supply from a switch in contact.
+func (c comparison) isSupplyReported(segment grid.SegmentIndex) bool {
+	actual, index := &c.segments[segment], c.convertSegment(segment)
+	return slices.ContainsFunc(c.leader.Model.Segments[index].Switches, func(sw grid.SwitchIndex) bool {
+		events, side := c.leader.Draft.Observation(sw).Events, c.leader.Model.Switches[sw].SideOf(index)
+		// A status from before the segment's latest change has the same voltage only by chance, and a lower count.
+		return !c.leader.Contacts.IsSilent(sw) && c.leader.IsLogged(sw) && c.leader.Links.Link(sw).Status.Live[side] != actual.isDead &&
+			len(events) > 0 && events[len(events)-1].LossCounts[side] >= actual.outageCount
+	})
 }

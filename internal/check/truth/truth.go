@@ -42,6 +42,8 @@ type switchState struct {
 type segmentState struct {
 	isDead      bool
 	outageCount uint32
+	// lostAt and restoredAt are the times of the latest loss and return of supply.
+	lostAt, restoredAt time.Duration
 	// mismatchCount counts the consecutive comparisons in which the log contradicted a switch in contact.
 	mismatchCount int
 	// heldMS is the log time of the latest committed hold, and heldOutage the number of its outage, or 0 if that is unknown.
@@ -99,7 +101,7 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		if s.isClosed {
 			s.closeEpoch, s.isCloseUnlogged = max(s.closeEpoch, record.Epoch), s.cause == trace.CauseManual
 		}
-		m.updateSupply()
+		m.updateSupply(record.T)
 	default:
 	}
 }
@@ -132,7 +134,7 @@ func (m *Monitor) listJoined(segments ...grid.SegmentIndex) []grid.SegmentIndex 
 	return segments
 }
 
-func (m *Monitor) updateSupply() {
+func (m *Monitor) updateSupply(at time.Duration) {
 	isLive := make([]bool, len(m.segments))
 	for i := range m.model.Sources {
 		for _, segment := range m.listJoined(m.model.Sources[i].Segment) {
@@ -143,6 +145,9 @@ func (m *Monitor) updateSupply() {
 		s := &m.segments[i]
 		if !s.isDead && !isLive[i] {
 			s.outageCount++
+			s.lostAt = at
+		} else if s.isDead && isLive[i] {
+			s.restoredAt = at
 		}
 		s.isDead = !isLive[i]
 	}
