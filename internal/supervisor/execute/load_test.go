@@ -70,6 +70,15 @@ func TestScaleInForceLastsUntilTheFirstStep(t *testing.T) {
 	f.expectNoPickup()
 }
 
+func TestStepThatHasJustBegunOutlastsANewForecast(t *testing.T) {
+	f := startFixture(t, rateBackup(2200))
+	f.setForecast(120, 1.4)
+	f.advanceTime(120 * time.Second)
+	f.setForecast(6*3600, 1)
+	f.playFault("a3")
+	f.expectNoPickup()
+}
+
 func TestCorrectedForecastAllowsRestoration(t *testing.T) {
 	for _, scale := range []float64{0, 0.01, 100} {
 		t.Run(fmt.Sprint(scale), func(t *testing.T) {

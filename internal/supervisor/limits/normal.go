@@ -65,8 +65,18 @@ func (c *Checker) getNormalSource(m *measurement) grid.SourceIndex {
 
 // conditions select another solution of the checked tree.
 type conditions struct {
-	isWarm, isWorstCase bool
+	load        loadKind
+	isWorstCase bool
 }
+
+// loadKind says what counts as load, besides all that the lower kinds count.
+type loadKind uint8
+
+const (
+	forecastLoad loadKind = iota
+	measuredLoad
+	coldLoad
+)
 
 // variant is a solution under conditions, computed on first use.
 type variant struct {
@@ -87,12 +97,16 @@ func (c *Checker) getVariant(s State, in scope, level loadLevel, under condition
 	v := &c.variants[c.variantCount]
 	c.variantCount++
 	v.buildTree(c.model, s.IsClosed, func(segment grid.SegmentIndex) float64 {
-		if under.isWarm {
+		switch under.load {
+		case forecastLoad:
+			return level.lowestScale
+		case measuredLoad:
 			return level.peakFraction * s.WarmScale(segment)
+		default:
+			return level.peakFraction * s.LoadScale(segment)
 		}
-		return level.peakFraction * s.LoadScale(segment)
 	}, in)
-	if !under.isWarm {
+	if under.load == coldLoad || under.isWorstCase {
 		v.widenLoads(level.lowestScale)
 	}
 	v.conditions, v.hasConverged = under, v.solve(under.isWorstCase)
@@ -118,9 +132,10 @@ func (c *Checker) isExcused(s State, in scope, m *measurement, level loadLevel) 
 	}
 	exactValue, isBroken := normal.exact[m.element]
 	if !isBroken {
-		return isWithin(conditions{true, true}, worstValue) && isWithin(conditions{false, false}, m.limit)
+		return isWithin(conditions{measuredLoad, true}, worstValue) && isWithin(conditions{coldLoad, false}, m.limit)
 	}
-	if !isWithin(conditions{true, true}, worstValue) || !isWithin(conditions{true, false}, exactValue) {
+	if !isWithin(conditions{measuredLoad, true}, worstValue) || !isWithin(conditions{measuredLoad, false}, exactValue) ||
+		c.flow.hasSupport && !isWithin(conditions{forecastLoad, false}, exactValue) {
 		m.limit = exactValue
 		return false
 	}

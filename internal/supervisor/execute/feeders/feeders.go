@@ -21,10 +21,11 @@ const (
 // Reviewer reviews the feeders that are due.
 type Reviewer struct {
 	*term.Term
-	releaser     *release.Releaser
-	notedAmps    []uint32      // by switch
-	measurements []measurement // by feeder
-	reliefPlans  map[grid.FeederIndex]uint64
+	releaser        *release.Releaser
+	notedAmps       []uint32      // by switch
+	measurements    []measurement // by feeder
+	reliefPlans     map[grid.FeederIndex]uint64
+	reliefHistories map[grid.SegmentIndex]reliefHistory
 
 	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.
 	sweepFeeder grid.FeederIndex
@@ -37,6 +38,7 @@ func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 	return &Reviewer{
 		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)),
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
+		reliefHistories: map[grid.SegmentIndex]reliefHistory{},
 	}
 }
 

@@ -99,6 +99,7 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 	if breaker := tree.Parents[0]; slices.Contains(meters, breaker) && v.solveFeeder(feeder) == nil {
 		v.fitSegments(feeder, breaker, tree.Segments)
 	}
+	v.fitCommonFactor(feeder, tree, meters)
 	// Each zone changes the voltage of the others, so a second pass corrects the first.
 	for range 2 {
 		zones, subtrees := map[grid.SegmentIndex][]grid.SegmentIndex{}, map[grid.SegmentIndex][]grid.SegmentIndex{}
@@ -119,6 +120,62 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 	}
 }
 
+// fitCommonFactor multiplies all fitted scales by the factor that best explains all meters together, if capacitors or
+// charging dominate some current. Two loads then give that meter the same current, and only the others tell them apart.
+func (v presentView) fitCommonFactor(feeder grid.FeederIndex, tree topology.Component, meters []grid.SwitchIndex) {
+	const (
+		// The search covers these scales of the most loaded segment, in steps of initialRatio, and then refines the best.
+		lowestScale, highestScale, initialRatio = 0.05, 10, 1.25
+		// minNoLoadShare is the share of a current that must remain with no load.
+		minNoLoadShare = 0.25
+	)
+	applyFactor, highest := v.newScaler(feeder, tree.Segments), 0.0
+	for _, segment := range tree.Segments {
+		highest = max(highest, v.fitted[segment])
+	}
+	sumErrors := func(factor float64) (sum float64) {
+		result := applyFactor(factor)
+		for _, sw := range meters {
+			amps := getAmps(result, sw)
+			sum += math.Abs(v.getTargetAmps(sw, amps) - amps)
+		}
+		return sum
+	}
+	unloaded, best := applyFactor(0), 1.0
+	if len(meters) > 1 && slices.ContainsFunc(meters, func(sw grid.SwitchIndex) bool {
+		return getAmps(unloaded, sw) > minNoLoadShare*float64(v.Links.Link(sw).Status.CurrentA)
+	}) {
+		bestError := sumErrors(best)
+		tryFactor := func(factor float64) {
+			if sum := sumErrors(factor); sum < bestError {
+				best, bestError = factor, sum
+			}
+		}
+		for scale := lowestScale; scale < highestScale && bestError > 0; scale *= initialRatio {
+			tryFactor(scale / highest)
+		}
+		for ratio := math.Sqrt(initialRatio); ratio > 1+fitPrecision && bestError > 0; ratio = math.Sqrt(ratio) {
+			tryFactor(best / ratio)
+			tryFactor(best * ratio)
+		}
+	}
+	applyFactor(best)
+}
+
+// newScaler returns a function that sets the fitted scales of segments to a multiple of their present values, and solves feeder.
+func (v presentView) newScaler(feeder grid.FeederIndex, segments []grid.SegmentIndex) func(factor float64) *powerflow.Result {
+	initial := make([]float64, len(segments))
+	for i, segment := range segments {
+		initial[i] = max(v.fitted[segment], minFittedScale)
+	}
+	return func(factor float64) *powerflow.Result {
+		for i, segment := range segments {
+			v.fitted[segment] = factor * initial[i]
+		}
+		return v.solveFeeder(feeder)
+	}
+}
+
 func (v presentView) hasLoad(segment grid.SegmentIndex) bool {
 	return v.Model.Segments[segment].KW != 0 || v.Model.Segments[segment].KVAR != 0
 }
@@ -130,16 +187,8 @@ func (v presentView) fitSegments(feeder grid.FeederIndex, sw grid.SwitchIndex, s
 	if target == amps {
 		return
 	}
-	initial := make([]float64, len(segments))
-	for i, segment := range segments {
-		initial[i] = max(v.fitted[segment], minFittedScale)
-	}
-	applyFactor := func(factor float64) point {
-		for i, segment := range segments {
-			v.fitted[segment] = factor * initial[i]
-		}
-		return point{factor, getAmps(v.solveFeeder(feeder), sw)/target - 1}
-	}
+	solveScaled := v.newScaler(feeder, segments)
+	applyFactor := func(factor float64) point { return point{factor, getAmps(solveScaled(factor), sw)/target - 1} }
 	near := point{1, amps/target - 1}
 	// Where capacitors or charging dominate, less load draws more current.
 	if isFalling := applyFactor(1+meterTolerance).residual < near.residual; isFalling == (near.residual < 0) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -42,12 +43,13 @@ func (t *Term) RefreshForecast() {
 }
 
 // GetScaleInForce returns the highest forecast scale that may have applied from the local time since until now.
-// A step is logged as starting ExpiryMargin late.
+// A step is logged as starting late, by ExpiryMargin and the drift since the forecast was set, and log time may lag too.
 func (t *Term) GetScaleInForce(since time.Duration) float64 {
 	steps, end := t.Draft.ListForecastSteps(t.Draft.LogTime(since)), t.Draft.LogTime(t.Now)+ExpiryMargin
 	if len(steps) == 0 || FromMS(steps[0].FromMs) > end {
 		return t.Settings.PeakScale
 	}
+	end += minLogTimeJump + 2*fieldlink.GetMaxDrift(end-FromMS(t.Draft.Policy().Forecast[0].FromMs))
 	scale := 0.0
 	for ; len(steps) > 0 && FromMS(steps[0].FromMs) <= end; steps = steps[1:] {
 		scale = max(scale, steps[0].Scale)
