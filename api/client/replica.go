@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"reflect"
 	"time"
@@ -18,9 +19,25 @@ import (
 	"fenmark.example/fenmark/internal/cluster/issuer"
 )
 
-// pingTimeout is both the idle time before an HTTP/2 ping and the time allowed
-// for its answer. It retires connections to a machine that lost power.
-const pingTimeout = 2 * time.Second
+// pingInterval is the idle time before an HTTP/2 ping. A connection on which no byte arrives for twice as long is closed,
+// which retires one to a machine that lost power. The ping's own answer can wait behind a long response.
+const pingInterval = 2 * time.Second
+
+// idleLimitedConnection fails a read that gets no data for twice pingInterval.
+type idleLimitedConnection struct{ net.Conn }
+
+func (c idleLimitedConnection) Read(buffer []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(2 * pingInterval)) // It fails only on a closed connection, as the read then does.
+	return c.Conn.Read(buffer)
+}
+
+func dialReplica(ctx context.Context, network, address string) (net.Conn, error) {
+	connection, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return idleLimitedConnection{connection}, nil
+}
 
 // Replica sends each call once, to one replica.
 type Replica struct {
@@ -41,7 +58,8 @@ func newReplica(index int, profile *Profile, roots *x509.CertPool) *Replica {
 			TLSClientConfig:     &tls.Config{RootCAs: roots, ServerName: ServerName(index), MinVersion: tls.VersionTLS13},
 			TLSHandshakeTimeout: attemptTimeout,
 			ForceAttemptHTTP2:   true,
-			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: time.Hour},
+			DialContext:         dialReplica,
 		},
 	}
 	if check := profile.CheckCertificate; check != nil {

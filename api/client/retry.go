@@ -162,7 +162,11 @@ func (c *call) settleRefusal(ctx context.Context, refusal error) (connect.AnyRes
 	case code == fenmarkv1.Refusal_CODE_FORBIDDEN || code == fenmarkv1.Refusal_CODE_INVALID:
 		return nil, refusal // The role or the key allows no write at all.
 	case err != nil:
-		return nil, c.buildUnknownError(fmt.Sprintf("the last attempt was refused (%v), and an earlier one could not be cancelled (%v)", refusal, err))
+		cause := refusal.Error()
+		if next := GetRefusal(refusal).GetNextAction(); next != nil {
+			cause += "; next: " + next.Text
+		}
+		return nil, c.buildUnknownError(fmt.Sprintf("the last attempt was refused (%s), but the key is not surely barred against any earlier one (%v)", cause, err))
 	}
 	// A write with this key has committed. A repeat returns its response, unless it was another request.
 	response, _, err := c.repeatAttempts(ctx)

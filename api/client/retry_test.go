@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -32,8 +33,8 @@ func startHandlers(t *testing.T, handlers ...http.Handler) *client.Client {
 		listener, err := net.Listen("tcp", replica.GetListenEndpoints().API)
 		clustertest.Check(t, err)
 		server := &httptest.Server{
-			Listener: listener, Config: &http.Server{Handler: handler}, EnableHTTP2: true,
-			TLS: &tls.Config{Certificates: []tls.Certificate{*replica.Identity()}},
+			Listener: trickleListener{listener}, Config: &http.Server{Handler: handler}, EnableHTTP2: true,
+			TLS: &tls.Config{Certificates: []tls.Certificate{*replica.Identity()}, DynamicRecordSizingDisabled: true},
 		}
 		server.StartTLS()
 		t.Cleanup(server.Close)
@@ -170,4 +171,51 @@ func TestTimeoutNamesAWriteThatIsCommittedButNotAcknowledged(t *testing.T) {
 	if expected := `unavailable: in effect ("key")`; err == nil || err.Error() != expected || client.GetRefusal(err) != nil {
 		t.Errorf("the error is %v, expected %s with no refusal", err, expected)
 	}
+}
+
+func TestKeyInTheCallersHeaderIsKept(t *testing.T) {
+	handler := connect.NewUnaryHandler(fenmarkv1connect.SupervisorServicePlaceTagProcedure,
+		func(_ context.Context, call *connect.Request[fenmarkv1.PlaceTagRequest]) (*connect.Response[fenmarkv1.WriteResponse], error) {
+			if key := call.Header().Get(client.IdempotencyKeyHeader); key != "own" {
+				t.Errorf("the header has the key %q, expected own", key)
+			}
+			return connect.NewResponse(&fenmarkv1.WriteResponse{}), nil
+		})
+	ctx, call := connect.NewClientContext(t.Context())
+	call.RequestHeader().Set(client.IdempotencyKeyHeader, "own")
+	_, err := startHandlers(t, handler).PlaceTag(ctx, &fenmarkv1.PlaceTagRequest{})
+	clustertest.Check(t, err)
+}
+
+// trickleListener sends each write above 4,000 bytes in 60 parts, 100 ms apart.
+type trickleListener struct{ net.Listener }
+
+type trickleConnection struct{ net.Conn }
+
+func (l trickleListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return trickleConnection{connection}, err
+}
+
+func (c trickleConnection) Write(data []byte) (int, error) {
+	if len(data) <= 4000 {
+		return c.Conn.Write(data)
+	}
+	for part := range slices.Chunk(data, len(data)/60) {
+		if _, err := c.Conn.Write(part); err != nil {
+			return 0, err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return len(data), nil
+}
+
+func TestAnswerThatTricklesBelowOneFrameEachPingArrives(t *testing.T) {
+	t.Parallel()
+	handler := connect.NewUnaryHandlerSimple(fenmarkv1connect.SupervisorServiceListTagsProcedure,
+		func(context.Context, *fenmarkv1.ListTagsRequest) (*fenmarkv1.ListTagsResponse, error) {
+			return &fenmarkv1.ListTagsResponse{Tags: []*fenmarkv1.Tag{{Reason: strings.Repeat("x", 10_000)}}}, nil
+		}, connect.WithCompressMinBytes(1<<20))
+	_, err := startHandlers(t, handler).Replica(0).ListTags(t.Context(), &fenmarkv1.ListTagsRequest{})
+	clustertest.Check(t, err)
 }

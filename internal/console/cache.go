@@ -13,6 +13,9 @@ func detachContext(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.WithoutCancel(ctx), inspectTimeout)
 }
 
+// maxResultAge is the promised 5 s, less the time for which a survey and a response carry a result.
+const maxResultAge = 4500 * time.Millisecond
+
 // cache shares one result among concurrent and closely spaced callers.
 type cache[T any] struct {
 	mutex     sync.Mutex
@@ -29,7 +32,7 @@ func (c *cache[T]) getValue(ctx context.Context, lifetime time.Duration, compute
 		ctx, cancel := detachContext(ctx)
 		defer cancel()
 		c.value, c.err = compute(ctx)
-		if c.expiresAt = start.Add(lifetime); c.err != nil || time.Now().After(c.expiresAt) {
+		if c.expiresAt = start.Add(lifetime); c.err != nil || time.Now().After(c.expiresAt) && time.Since(start) < maxResultAge-refreshInterval {
 			c.expiresAt = time.Now().Add(min(lifetime, refreshInterval)) // Waiting callers do not each repeat a slow computation.
 		}
 	}
@@ -39,6 +42,7 @@ func (c *cache[T]) getValue(ctx context.Context, lifetime time.Duration, compute
 const (
 	// A background result is reused for backgroundLifetime, or for backgroundCostFactor
 	// times as long as it took if that is longer, which bounds its share of a core.
+	// The next one always begins in time to replace it at maxResultAge.
 	backgroundLifetime   = time.Second
 	backgroundCostFactor = 5
 )
@@ -49,9 +53,11 @@ type backgroundCache[T any] struct {
 	value     T
 	err       error
 	expiresAt time.Time
+	// startedAt is when the computation of value began.
+	startedAt time.Time
 	// done is closed when the running computation ends; nil while none runs.
 	done chan struct{}
-	// isObsolete means that the result had long expired when that computation began.
+	// isObsolete means that the result had long expired, or was too old, when that computation began.
 	isObsolete bool
 }
 
@@ -60,7 +66,7 @@ type backgroundCache[T any] struct {
 func (c *backgroundCache[T]) getValue(ctx context.Context, compute func(context.Context, T) (T, error)) (value T, err error) {
 	c.mutex.Lock()
 	if overdue := time.Since(c.expiresAt); overdue >= 0 && c.done == nil {
-		c.done, c.isObsolete = make(chan struct{}), overdue > 2*refreshInterval
+		c.done, c.isObsolete = make(chan struct{}), overdue > 2*refreshInterval || time.Since(c.startedAt) > maxResultAge
 		go c.refreshValue(ctx, c.value, compute)
 	}
 	done, isObsolete := c.done, c.isObsolete
@@ -83,11 +89,13 @@ func (c *backgroundCache[T]) refreshValue(ctx context.Context, previous T, compu
 	start, lifetime := time.Now(), refreshInterval
 	value, err := recoverPanic(func() (T, error) { return compute(ctx, previous) })
 	if err == nil {
-		lifetime = max(backgroundLifetime, backgroundCostFactor*time.Since(start))
+		cost := time.Since(start)
+		lifetime = max(0, min(max(backgroundLifetime, backgroundCostFactor*cost), maxResultAge-2*cost-2*refreshInterval))
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	close(c.done)
+	c.startedAt = start
 	c.value, c.err, c.expiresAt, c.done, c.isObsolete = value, err, time.Now().Add(lifetime), nil, false
 }
 

@@ -59,7 +59,7 @@ type Service struct {
 	surveys cache[*survey]
 	links   cache[*linkSurvey]
 	feeders sync.Map // feeder id to *cache[*fenmarkv1.GetFeederResponse]
-	ranking backgroundCache[*fenmarkv1.ListRepairsResponse]
+	ranking backgroundCache[ranking]
 	answers backgroundCache[leaderAnswers]
 	// Only the one running computation of ranking uses these.
 	ranker      *repair.Ranker

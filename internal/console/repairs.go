@@ -3,7 +3,9 @@ package console
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -14,73 +16,114 @@ import (
 
 // ListRepairs implements the RPC.
 func (s *Service) ListRepairs(ctx context.Context, _ *fenmarkv1.ListRepairsRequest) (*fenmarkv1.ListRepairsResponse, error) {
-	return s.ranking.getValue(ctx, s.rankRepairs)
+	if err := s.checkServing(ctx); err != nil {
+		return nil, err
+	}
+	return s.getRanking(ctx)
 }
 
-// rankRepairs ranks a copy of the state, so that it holds no lock meanwhile.
-// It fails while the replica cannot prove its view.
-func (s *Service) rankRepairs(ctx context.Context, _ *fenmarkv1.ListRepairsResponse) (*fenmarkv1.ListRepairsResponse, error) {
-	settings, err := s.host.GetSettings(ctx)
+// rankingInput is all that a ranking depends on. It does not refer to the state.
+type rankingInput struct {
+	faults                    [][]grid.SegmentIndex
+	incidents                 []uint64
+	isClosed, isOperable      []bool
+	isBlocked                 map[grid.SegmentIndex]bool
+	loadScale, coldLoadFactor float64
+}
+
+// ranking is the answer for the state at readAt. Its repairs are in the order of the faults until rankRepairs has sorted them.
+type ranking struct {
+	response *fenmarkv1.ListRepairsResponse
+	model    *grid.Model
+	input    rankingInput
+	readAt   time.Time
+}
+
+// getRanking refuses a ranking that is older than maxResultAge, unless its input is still the same.
+func (s *Service) getRanking(ctx context.Context) (*fenmarkv1.ListRepairsResponse, error) {
+	askedAt := time.Now()
+	cached, err := s.ranking.getValue(ctx, s.rankRepairs)
+	if err != nil || askedAt.Sub(cached.readAt) <= maxResultAge {
+		return cached.response, err
+	}
+	present, err := s.readRankingInput(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if present.model != cached.model || !reflect.DeepEqual(present.input, cached.input) {
+		return nil, s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "this replica's ranking is over %v old, and the next is not ready", maxResultAge)
+	}
+	return cached.response, nil
+}
+
+// readRankingInput fails while the replica cannot prove its view.
+func (s *Service) readRankingInput(ctx context.Context) (ranking, error) {
+	result := ranking{response: &fenmarkv1.ListRepairsResponse{}, readAt: time.Now()}
+	settings, err := s.host.GetSettings(ctx)
+	if err != nil {
+		return ranking{}, err
 	}
 	links, err := s.getLinks(ctx)
 	if err != nil {
-		return nil, err
+		return ranking{}, err
 	}
-	var model *grid.Model
-	var input repair.State
-	var faults []*fenmarkv1.Repair
-	response := &fenmarkv1.ListRepairsResponse{}
 	s.recorder.ReadState(func(current *state.State) {
-		model, response.Version, input = current.Model, current.Version, copyRepairState(current, links)
-		for _, fault := range input.Faults {
-			faults = append(faults, describeRepair(current, fault))
+		result.model, result.response.Version, result.input = current.Model, current.Version, copyRepairState(current, links)
+		for _, fault := range result.input.faults {
+			result.response.Repairs = append(result.response.Repairs, describeRepair(current, fault))
 		}
 	})
-	if len(faults) == 0 {
-		return response, nil
+	result.input.loadScale, result.input.coldLoadFactor = settings.PeakScale, settings.ColdLoadFactor
+	return result, nil
+}
+
+// rankRepairs ranks a copy of the state, so that it holds no lock meanwhile.
+func (s *Service) rankRepairs(ctx context.Context, _ ranking) (ranking, error) {
+	result, err := s.readRankingInput(ctx)
+	if err != nil || len(result.input.faults) == 0 {
+		return result, err
 	}
-	if s.rankedModel != model {
-		s.rankedModel, s.ranker = model, repair.NewRanker(model)
+	if s.rankedModel != result.model {
+		s.rankedModel, s.ranker = result.model, repair.NewRanker(result.model)
 	}
-	input.LoadScale, input.ColdLoadFactor = settings.PeakScale, settings.ColdLoadFactor
-	for i, entry := range s.ranker.RankFaults(input) {
+	faults := result.response.Repairs
+	result.response.Repairs = nil
+	for i, entry := range s.ranker.RankFaults(result.input.buildState()) {
 		ranked := faults[entry.Fault]
 		ranked.Rank, ranked.RestoredWeight, ranked.RestoredKw, ranked.RestoredCustomers = int32(i+1), entry.Weight, entry.KW, int32(entry.Customers)
 		if entry.Partner >= 0 {
 			ranked.PairedSegment = faults[entry.Partner].Segments[0]
 		}
-		response.Repairs = append(response.Repairs, ranked)
+		result.response.Repairs = append(result.response.Repairs, ranked)
 	}
-	return response, nil
+	return result, nil
 }
 
-// copyRepairState returns the ranking's input, which does not refer to current.
-func copyRepairState(current *state.State, links *linkSurvey) repair.State {
+func copyRepairState(current *state.State, links *linkSurvey) rankingInput {
 	model, advisor := current.Model, links.newAdvisor(current)
 	faults := advisor.ListFaults()
 	if len(faults) == 0 {
-		return repair.State{}
+		return rankingInput{}
 	}
 	slices.SortStableFunc(faults, func(a, b []grid.SegmentIndex) int {
 		return cmp.Compare(current.Segment(a[0]).DeadSinceWallMs, current.Segment(b[0]).DeadSinceWallMs)
 	})
-	isClosed, isOperable, isBlocked := make([]bool, len(model.Switches)), make([]bool, len(model.Switches)), map[grid.SegmentIndex]bool{}
+	input := rankingInput{faults: faults, isClosed: make([]bool, len(model.Switches)), isOperable: make([]bool, len(model.Switches)), isBlocked: map[grid.SegmentIndex]bool{}}
 	for i := range model.Switches {
-		isClosed[i], isOperable[i] = current.IsClosed(grid.SwitchIndex(i)), advisor.IsOperable(grid.SwitchIndex(i))
+		input.isClosed[i], input.isOperable[i] = current.IsClosed(grid.SwitchIndex(i)), advisor.IsOperable(grid.SwitchIndex(i))
 	}
 	for _, segment := range current.DeadSegments() {
-		isBlocked[segment] = current.IsSegmentTagged(segment) || current.Segment(segment).Held
+		input.isBlocked[segment], input.incidents = advisor.StaysDeadAfterRepair(segment), append(input.incidents, current.Segment(segment).Incident)
 	}
-	for _, segment := range slices.Concat(faults...) {
-		delete(isBlocked, segment) // Its tag is released after the repair.
-	}
+	return input
+}
+
+func (input rankingInput) buildState() repair.State {
 	return repair.State{
-		Faults:     faults,
-		IsClosed:   func(sw grid.SwitchIndex) bool { return isClosed[sw] },
-		IsOperable: func(sw grid.SwitchIndex) bool { return isOperable[sw] },
-		IsTagged:   func(segment grid.SegmentIndex) bool { return isBlocked[segment] },
+		Faults: input.faults, LoadScale: input.loadScale, ColdLoadFactor: input.coldLoadFactor,
+		IsClosed:   func(sw grid.SwitchIndex) bool { return input.isClosed[sw] },
+		IsOperable: func(sw grid.SwitchIndex) bool { return input.isOperable[sw] },
+		IsTagged:   func(segment grid.SegmentIndex) bool { return input.isBlocked[segment] },
 	}
 }
 

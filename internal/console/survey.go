@@ -60,7 +60,7 @@ func (s *Service) getSurvey(ctx context.Context) (*survey, error) {
 		optional, cancel := context.WithTimeout(ctx, optionalInputTimeout)
 		defer cancel()
 		input.answers, _ = s.answers.getValue(optional, s.queryLeader)
-		input.ranking, _ = s.ranking.getValue(optional, s.rankRepairs)
+		input.ranking, _ = s.getRanking(optional)
 		if s.host.ListAlarms != nil {
 			input.hostAlarms = s.host.ListAlarms()
 		}

@@ -237,3 +237,12 @@ func TestRefusedCloseDoesNotRunWhenItsFirstAttemptArrives(t *testing.T) {
 	})
 	expectMatch(t, u.runCommand("plans"), `^PLAN[^\n]*\n[^\n]*sa3 open[^\n]*\n$`)
 }
+
+func TestRepairIsNotCreditedWithLoadThatItsModeKeepsDead(t *testing.T) {
+	u := startLine(t, `, "remote": false`)
+	u.injectFault("a1")
+	u.waitForOutput(`sa2 +open`, "switches")
+	u.waitForOutput(`"restoredCustomers": ?300\b`, "repairs", "--json")
+	u.runCommand("mode", "supply-only", "--feeder", "fa")
+	u.waitForOutput(`"restoredCustomers": ?0\b`, "repairs", "--json")
+}

@@ -29,8 +29,9 @@ type writeArguments struct {
 		AtS   float64 `json:"at_s"`
 		Scale float64
 	}
-	Digest          string
-	DifferenceCount *int `json:"difference_count"`
+	MayHaveCommitted bool `json:"may_have_committed"`
+	Digest           string
+	DifferenceCount  *int `json:"difference_count"`
 }
 
 // compareReceipt adds the audit log's event for one write.
@@ -130,6 +131,9 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 	case "MarkSwitch":
 		return fmt.Sprintf(markFormats[arguments.Mark], equipment)
 	case "CancelWrite":
+		if arguments.MayHaveCommitted {
+			return "barred the repeat of a write that may have taken effect long ago"
+		}
 		return "cancelled a write before it took effect"
 	case "ChangeModel":
 		if count := arguments.DifferenceCount; count != nil && *count == 0 {

@@ -70,6 +70,11 @@ func (r *Replica) answerUnsecured(held unsecuredResponse) {
 
 func (r *Replica) refuseUnsecured(held unsecuredResponse) {
 	r.supervisor.Counters["write_unsecured"]++
+	if response, _ := held.Message.(*fenmarkv1.WriteResponse); response.GetCancelled() {
+		r.respond(held.ID, nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
+			"no write with this key has taken effect, but its cancellation is NOT yet acknowledged: %s, then cancel it again", r.describeUnsecuredCause()))
+		return
+	}
 	refusal := supervisor.Refuse(fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN,
 		"the write is committed and in effect at version %d, but NOT yet acknowledged, since the loss of one disk could undo it: %s, "+
 			"then repeat the write with the same idempotency key", held.version, r.describeUnsecuredCause())

@@ -252,3 +252,12 @@ func TestEveryReplicaRecoversWithoutAQuorumOfWitnesses(t *testing.T) {
 		t.Error("the acknowledged stop is lost")
 	}
 }
+
+func TestUnacknowledgedCancellationIsNotReportedAsAWrite(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.setFieldCutOff(true)
+	refusal := r.awaitResponse(&fenmarkv1.CancelWriteRequest{Options: &fenmarkv1.WriteOptions{IdempotencyKey: "unused"}}).Refusal
+	if refusal.GetCode() != fenmarkv1.Refusal_CODE_OUTCOME_UNKNOWN || refusal.CommittedVersion != 0 || strings.Contains(refusal.Reason, "in effect") {
+		t.Errorf("the refusal is %v, expected OUTCOME_UNKNOWN with no write in effect", refusal)
+	}
+}

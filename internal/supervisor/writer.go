@@ -173,6 +173,9 @@ func (w writer) operateSwitch(r *fenmarkv1.OperateSwitchRequest) (action, *fenma
 		return nil, refuseInvalid("position is %v; expected open or closed", r.GetPosition())
 	}
 	if err := w.leader.CheckOperation(sw, closing); err != nil {
+		if w.draft.Model.Switches[sw].Remote && w.leader.Contacts.IsSilent(sw) {
+			w.advisor.MarkSilent(sw)
+		}
 		return nil, refuseUnsafe(w.advisor.AdviseOnRefusedMove(sw, closing), "switch %s: %v", r.GetSwitch(), err)
 	}
 	return func() uint64 { return w.leader.OperateSwitch(sw, closing) }, nil

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/supervisor/advice"
 	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -22,7 +23,7 @@ const (
 	maxReasonBytes   = 2000
 	maxForecastSteps = 10_000
 	maxForecastS     = 1e9
-	// A receipt holds only the digest of a longer request.
+	// Only the log entry holds a longer request, and the state its digest.
 	maxRequestBytes  = 2000
 	maxRepairedBuses = 1000
 	maxTags          = 100_000
@@ -30,6 +31,9 @@ const (
 
 // cancelWriteAction is the action of a receipt that bars its idempotency key.
 const cancelWriteAction = "CancelWrite"
+
+// uncertainCancellation is the request of such a receipt if the key may also be that of a write whose receipt has expired.
+const uncertainCancellation = `{"may_have_committed":true}`
 
 // Caller is an authenticated API user.
 type Caller struct {
@@ -103,8 +107,11 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 		receipt.Effects = append(receipt.Effects, &statepb.Effect{Text: effect.Text, Warning: effect.Warning})
 	}
 	receipt.Id, receipt.Version = perform(), s.Leader.Draft().Version
+	if receipt.Action == cancelWriteAction && s.Leader.Draft().MayHaveExpiredReceipt(caller.Name, receipt.IdempotencyKey) {
+		receipt.Request = uncertainCancellation
+	}
 	s.Leader.RecordReceipt(receipt)
-	return buildResponse(receipt), nil
+	return answerRepeat(receipt, receipt)
 }
 
 func buildResponse(receipt *statepb.Receipt) *fenmarkv1.WriteResponse {
@@ -118,11 +125,16 @@ func buildResponse(receipt *statepb.Receipt) *fenmarkv1.WriteResponse {
 // answerRepeat answers a write whose caller and idempotency key are those of an earlier one.
 func answerRepeat(earlier, repeat *statepb.Receipt) (*fenmarkv1.WriteResponse, *fenmarkv1.Refusal) {
 	switch {
+	case earlier.Request == uncertainCancellation:
+		return nil, refuseUnsafe(advice.Advise("Look for the write in the audit log."),
+			"the write with idempotency_key %q can no longer take effect, but may have committed before those whose responses are kept", repeat.IdempotencyKey)
 	case repeat.Action == cancelWriteAction:
 	case earlier.Action == cancelWriteAction:
 		return nil, refuseInvalid("the write with idempotency_key %q was cancelled; use a new key", repeat.IdempotencyKey)
 	case earlier.Action != repeat.Action || earlier.Request != repeat.Request:
 		return nil, refuseInvalid("idempotency_key %q was already used for %s %s", repeat.IdempotencyKey, earlier.Action, earlier.Request)
+	case strings.TrimSpace(earlier.Reason) != repeat.Reason:
+		return nil, refuseInvalid("idempotency_key %q was already used with the reason %q", repeat.IdempotencyKey, earlier.Reason)
 	}
 	return buildResponse(earlier), nil
 }
@@ -148,13 +160,15 @@ func newReceipt(caller Caller, request WriteRequest) (*statepb.Receipt, error) {
 	if err := json.Compact(&compact, encoded); err != nil {
 		return nil, err
 	}
+	var longRequest string
 	if compact.Len() > maxRequestBytes {
+		longRequest = compact.String()
 		digest := sha256.Sum256(compact.Bytes())
 		compact.Reset()
 		fmt.Fprintf(&compact, `{"sha256":"%x"}`, digest)
 	}
 	return &statepb.Receipt{
 		Caller: caller.Name, IdempotencyKey: request.GetOptions().GetIdempotencyKey(), Reason: strings.TrimSpace(request.GetOptions().GetReason()),
-		Action: strings.TrimSuffix(string(arguments.Descriptor().Name()), "Request"), Request: compact.String(),
+		Action: strings.TrimSuffix(string(arguments.Descriptor().Name()), "Request"), Request: compact.String(), LongRequest: longRequest,
 	}, nil
 }

@@ -53,6 +53,12 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 	}
 }
 
+// MarkSilent has sw count as silent. The leader stops trusting a controller before operators are shown that.
+func (a *Advisor) MarkSilent(sw grid.SwitchIndex) {
+	isSilent := a.isSilent
+	a.isSilent = func(other grid.SwitchIndex) bool { return other == sw || isSilent(other) }
+}
+
 // Reason says why a segment is dead, or why a switch cannot be used.
 type Reason struct {
 	// Cause is one of the keywords in docs/operating.md.

@@ -40,7 +40,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 	c.Entry = &statepb.Entry{
 		Format: state.Format, LogTimeMs: snapshot.LogTimeMs, WallMs: snapshot.WallMs, LastId: snapshot.LastId,
 		PrunedVersion: snapshot.PrunedVersion, SecuredVersion: snapshot.SecuredVersion, Receipts: slices.Clone(snapshot.Receipts), TimeAnchor: snapshot.TimeAnchor,
-		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest,
+		Model: c.Next.Record, ModelDigest: c.Next.Record.Digest, ExpiredKeys: snapshot.ExpiredKeys,
 	}
 	c.collectFindings(carryFindings)
 	c.convertSwitches()

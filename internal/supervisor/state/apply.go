@@ -64,6 +64,9 @@ func (s *State) Apply(now time.Duration, entry *statepb.Entry) {
 	for _, id := range entry.RemovedIds {
 		s.remove(id)
 	}
+	if len(entry.ExpiredKeys) > 0 {
+		s.expiredKeys = slices.Clone(entry.ExpiredKeys)
+	}
 	for _, receipt := range entry.Receipts {
 		s.putReceipt(receipt)
 	}
@@ -167,10 +170,16 @@ func (s *State) putReceipt(receipt *statepb.Receipt) {
 	if receipt.IdempotencyKey == "" {
 		return
 	}
+	if receipt.LongRequest != "" {
+		receipt = receipt.CloneVT()
+		receipt.LongRequest = ""
+	}
 	s.receipts = append(s.receipts, receipt)
 	s.receiptByKey[receiptKey{receipt.Caller, receipt.IdempotencyKey}] = receipt
 	if len(s.receipts) > maxReceipts {
-		delete(s.receiptByKey, receiptKey{s.receipts[0].Caller, s.receipts[0].IdempotencyKey})
+		expired := receiptKey{s.receipts[0].Caller, s.receipts[0].IdempotencyKey}
+		delete(s.receiptByKey, expired)
+		s.expiredKeys.addKey(expired)
 		s.receipts = s.receipts[1:]
 	}
 }

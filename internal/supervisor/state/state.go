@@ -60,6 +60,7 @@ type State struct {
 	tags          map[uint64]*statepb.Tag
 	failedTests   map[uint64]*statepb.FailedTest
 	receipts      []*statepb.Receipt
+	expiredKeys   keyFilter
 
 	// Indexes derived from the records above.
 	maxFeederGrantVersion uint64
@@ -115,7 +116,7 @@ func (s *State) clone(pool workers.Pool) *State {
 	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), slices.Clone(s.planBySwitch)
 	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
 	c.segmentTags, c.switchTags = maps.Clone(s.segmentTags), maps.Clone(s.switchTags)
-	c.receiptByKey = maps.Clone(s.receiptByKey)
+	c.receiptByKey, c.expiredKeys = maps.Clone(s.receiptByKey), slices.Clone(s.expiredKeys)
 	return &c
 }
 

@@ -1,0 +1,34 @@
+package console
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestCachesReturnNothingFromBeforeAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pause time.Duration
+		readClock := func(context.Context) (time.Time, error) {
+			start, duration := time.Now(), pause
+			pause = 0
+			time.Sleep(duration)
+			return start, nil
+		}
+		var plain cache[time.Time]
+		var background backgroundCache[time.Time]
+		for name, getValue := range map[string]func() (time.Time, error){
+			"cache": func() (time.Time, error) { return plain.getValue(t.Context(), refreshInterval, readClock) },
+			"backgroundCache": func() (time.Time, error) {
+				return background.getValue(t.Context(), func(ctx context.Context, _ time.Time) (time.Time, error) { return readClock(ctx) })
+			},
+		} {
+			pause = 6 * time.Second
+			_, _ = getValue()
+			if value, err := getValue(); err != nil || time.Since(value) > 0 {
+				t.Errorf("%s returned a result of the age %v and the error %v, expected a new one", name, time.Since(value), err)
+			}
+		}
+	})
+}
