@@ -67,8 +67,19 @@ func (r *replay) holdSwitch(index grid.SwitchIndex, h *hold, lost []grid.Segment
 		r.timeline.editSwitch(index).beginManualOpen(r.now)
 	}
 	r.updateOperability(index)
-	if loss, behind := r.findLossThrough(index); loss != nil && r.now-loss.record.T <= getSimultaneityWindow(r.scenario) {
-		r.holdSegments(behind, hold{reportedAt: h.reportedAt, isUncertain: true})
+	holdUnordered := func(loss *episode, behind []grid.SegmentIndex) {
+		if loss != nil && r.now-loss.record.T <= getSimultaneityWindow(r.scenario) {
+			r.holdSegments(behind, hold{reportedAt: h.reportedAt, isUncertain: true})
+		}
+	}
+	holdUnordered(r.findLossThrough(index))
+	// An open further out may seem to follow this one. A reported trip cannot, since it needs a supply.
+	for _, segment := range lost {
+		for _, outer := range r.model.Segments[segment].Switches {
+			if loss, behind := r.findLossThrough(outer); loss != nil && (loss.trip == nil || !r.model.Switches[outer].Remote) {
+				holdUnordered(loss, behind)
+			}
+		}
 	}
 }
 

@@ -40,6 +40,8 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 		{"trip after a failed open", []string{"a1", "a3", "a4"}, story{events: makeOperation(3, openBreaker), script: "3.1 operator 0 id=7\n8 plan 7 failed cbA=open" + isolation}},
 		{"open by hand sensed with the trip", nil, story{script: "10 fault a1\n10.1 trip cbA\n10.15 manual sA2 open\n10.3 grant sA1"}},
 		{"open by hand sensed after the trip", []string{"a4"}, story{script: "10 fault a1\n10.1 trip cbA\n10.2 manual sA2 open\n10.3 grant sA1"}},
+		{"open by hand sensed with a transfer's open", nil, story{script: "10 open sA3\n10.01 manual cbA open"}},
+		{"open by hand sensed after a transfer's open", []string{"a4"}, story{script: "10 open sA3\n10.1 manual cbA open"}},
 		{"trip during a refused open", []string{"a1", "a3", "a4"}, story{events: makeOperation(10, openBreaker), script: isolation + "10.5 operator 0 refused"}},
 		{"automatic supply leaves an operator's switch held", nil, story{events: openTie,
 			script: "1 open sA3\n2 close tieB\n2.5 open cbB\n3.1 operator 0\n3.5 open tieB\n4 close cbB\n5 close sA3" + isolation + "10.9 close cbA"}},
