@@ -5,4 +5,4 @@
 - **Cause.** The hold needed the switch's own report of the loss.
 - **Fix.** As in [manual-switch-open-not-held](manual-switch-open-not-held.md). A command also says that an operator asked for it, so an outage behind it waits for its result even beside a trip.
 - **Cost.** That load stays dead while the controller is silent and nothing proves the position.
-- **Test.** `TestOperatorOpenWithSilentNeighboursIsNotBackfed` in `internal/supervisor/execute/holds_test.go`.
+- **Test.** `TestOperatorOpenWithSilentNeighboursIsNotBackfed` and `TestOperatorOpenThatIsReportedWithItsCloseIsNotBackfed` in `internal/supervisor/execute/holds_test.go`.

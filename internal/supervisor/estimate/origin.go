@@ -173,10 +173,10 @@ func (e *Estimate) hasPersonOpen(b *border) bool {
 	return cause == switchio.CauseManual || b.IsHeldByOperator && (isLatest || b.hasUndatedPersonOpen() && b.Sighting != nil)
 }
 
-// hasAutomaticOpen reports that a plan's command opened the switch of b at its loss.
+// hasAutomaticOpen reports that a plan's command opened the switch of b at its loss. A later close erases whether an operator asked for that.
 func (e *Estimate) hasAutomaticOpen(b *border) bool {
-	cause, _ := e.findOpen(b)
-	return !b.IsHeld && (cause == switchio.CauseCommand || b.mayHaveOpenedUnreported() && b.Sighting != nil && b.Sighting.IsByCommand)
+	cause, isLatest := e.findOpen(b)
+	return !b.IsHeld && (cause == switchio.CauseCommand && isLatest || b.mayHaveOpenedUnreported() && b.Sighting != nil && b.Sighting.IsByCommand)
 }
 
 // mayHaveOpenedUnreported reports a switch that may have been closed until the loss, and that has not reported all that came with it.

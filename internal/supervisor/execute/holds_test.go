@@ -261,3 +261,35 @@ func TestOperatorOpenWithSilentNeighboursIsNotBackfed(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.expectHeld("a2 a3 a4")
 }
+
+func TestInferredSupplyEndsNoHold(t *testing.T) {
+	f := startFixture(t)
+	f.openSwitch("a-cb")
+	restoreRadio := f.cutRadio("a34", "ab", "ac")
+	f.moveByHand("a34", scenario.PositionOpen)
+	f.moveByHand("a-cb", scenario.PositionClosed)
+	f.advanceTime(settleTime)
+	f.openSwitch("a23")
+	f.moveByHand("a23", scenario.PositionClosed)
+	f.advanceTime(settleTime)
+	f.expectDead("")
+	restoreRadio()
+	f.advanceTime(settleTime)
+	f.expectHeld("a4")
+}
+
+func TestOperatorOpenThatIsReportedWithItsCloseIsNotBackfed(t *testing.T) {
+	f := startFixture(t)
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a-cb", Position: fenmarkv1.Position_POSITION_OPEN}, "")
+	f.waitUntil(func() bool { return f.getSwitch("a-cb").Pending != nil })
+	restoreBreaker := f.beginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: []string{"a-cb"}, Direction: "up"})
+	restoreOthers := f.cutRadio("a12", "a23", "a34", "ab", "ac")
+	f.advanceTime(time.Second)
+	f.moveByHand("a23", scenario.PositionOpen)
+	f.moveByHand("a-cb", scenario.PositionClosed)
+	restoreBreaker()
+	f.advanceTime(5 * time.Second)
+	restoreOthers()
+	f.advanceTime(settleTime)
+	f.expectDead("a3 a4")
+}

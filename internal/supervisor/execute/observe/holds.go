@@ -52,7 +52,11 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 
 // isOriginSettled reports a hold or its release. No event of the same outage changes either.
 func isOriginSettled(record *statepb.Segment) bool {
-	return record.Held || record.Origin == statepb.Origin_ORIGIN_RELEASED
+	return record.Held || record.Origin == statepb.Origin_ORIGIN_RELEASED || isHoldSuspended(record)
+}
+
+func isHoldSuspended(record *statepb.Segment) bool {
+	return record.Origin == statepb.Origin_ORIGIN_HOLD_SUSPENDED
 }
 
 func (o *Observer) recordOrigins(changes []originChange) {
@@ -92,11 +96,17 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 	o.WakeSwitch(sw)
 }
 
-// endOperatorHolds follows the return of supply to a held segment, which only a person can cause. A switch that an operator
+// canEndHold reports a suspended hold whose segment has supply by its own switches or, if none has a controller, by the marked positions.
+func canEndHold(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	return isHoldSuspended(t.Draft.Segment(segment)) && (e.IsMeasuredLive(segment) || !e.IsMeasured(segment))
+}
+
+// endSuspendedHold follows the return of supply to a held segment, which only a person can cause. A switch that an operator
 // opened under load becomes an ordinary open point once both sides are live. One that was opened by hand stays held, since a crew may be at it.
-func (o *Observer) endOperatorHolds(segment grid.SegmentIndex) {
+func (o *Observer) endSuspendedHold(segment grid.SegmentIndex) {
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Origin, record.HeldMs = statepb.Origin_ORIGIN_UNSPECIFIED, 0 })
 	for _, sw := range o.Model.Segments[segment].Switches {
-		if o.Draft.Switch(sw).HeldUnderLoad && !o.Draft.IsDead(o.Model.Switches[sw].Across(segment)) {
+		if far := o.Draft.Segment(o.Model.Switches[sw].Across(segment)); o.Draft.Switch(sw).HeldUnderLoad && !far.Dead && !isHoldSuspended(far) {
 			o.ReleaseSwitch(sw)
 		}
 	}

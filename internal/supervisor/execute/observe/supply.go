@@ -57,7 +57,7 @@ func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
 		switch dead, wasDead := isDead(t, e, segment), t.Draft.IsDead(segment); {
 		case dead && wasDead:
 			s.stillDead, s.lossTimes = append(s.stillDead, segment), append(s.lossTimes, t.BoundLossTime(e, segment))
-		case dead || wasDead || hasLiveTest(t, segment):
+		case dead || wasDead || hasLiveTest(t, segment) || canEndHold(t, e, segment):
 			s.changed = append(s.changed, segment)
 		}
 	}
@@ -121,6 +121,9 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 	default:
 		o.removeVoidTests(e, segment)
 	}
+	if canEndHold(o.Term, e, segment) {
+		o.endSuspendedHold(segment)
+	}
 }
 
 func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
@@ -133,6 +136,9 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Incident, record.DeadSinceWallMs = true, incident, o.Draft.WallMS()
+		if isHoldSuspended(record) {
+			record.Held, record.Origin = true, statepb.Origin_ORIGIN_UNSPECIFIED
+		}
 	})
 	o.Times[segment].ChangedBefore = o.Now
 	o.WakeSegment(segment)
@@ -146,10 +152,13 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsMeasuredLive(segment) {
 		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
 	}
-	wasHeld := o.Draft.NeedsRelease(segment)
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident = false, false, 0
-		record.Held, record.HeldMs, record.Origin = false, 0, statepb.Origin_ORIGIN_UNSPECIFIED
+		if record.Held {
+			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED
+		} else {
+			record.HeldMs, record.Origin = 0, statepb.Origin_ORIGIN_UNSPECIFIED
+		}
 		// The supply may yet end in a trip, so the estimator decides when a numbered finding ends.
 		if record.Condition = statepb.Condition_CONDITION_NONE; e.IsSettled(segment) || record.Finding.GetFirstOutage() == 0 {
 			record.Finding = nil
@@ -157,9 +166,6 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	})
 	o.Times[segment] = term.SegmentTimes{LostAfter: state.Never, ChangedBefore: o.Now}
 	o.removeVoidTests(e, segment)
-	if wasHeld {
-		o.endOperatorHolds(segment)
-	}
 	for _, id := range o.Draft.PlansServing(segment) {
 		o.DuePlans.Schedule(id, o.Now)
 	}

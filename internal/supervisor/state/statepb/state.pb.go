@@ -76,6 +76,8 @@ const (
 	Origin_ORIGIN_UNEXPLAINED Origin = 2
 	// An operator has released it, whatever began it.
 	Origin_ORIGIN_RELEASED Origin = 3
+	// It was held, and is logged as live although none of its switches has shown that. The hold returns if it proves dead.
+	Origin_ORIGIN_HOLD_SUSPENDED Origin = 4
 )
 
 // Enum value maps for Origin.
@@ -85,12 +87,14 @@ var (
 		1: "ORIGIN_COMMAND",
 		2: "ORIGIN_UNEXPLAINED",
 		3: "ORIGIN_RELEASED",
+		4: "ORIGIN_HOLD_SUSPENDED",
 	}
 	Origin_value = map[string]int32{
-		"ORIGIN_UNSPECIFIED": 0,
-		"ORIGIN_COMMAND":     1,
-		"ORIGIN_UNEXPLAINED": 2,
-		"ORIGIN_RELEASED":    3,
+		"ORIGIN_UNSPECIFIED":    0,
+		"ORIGIN_COMMAND":        1,
+		"ORIGIN_UNEXPLAINED":    2,
+		"ORIGIN_RELEASED":       3,
+		"ORIGIN_HOLD_SUSPENDED": 4,
 	}
 )
 
