@@ -11,6 +11,7 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 	actual := &c.segments[segment]
 	switch record := c.leader.Committed.Segment(c.convertSegment(segment)); {
 	case record.Held && record.HeldMs == actual.heldMS:
+	case record.Origin == statepb.Origin_ORIGIN_HOLD_SUSPENDED && !record.Dead: // No close is admitted onto a live segment.
 	case record.Held:
 		if actual.heldMS, actual.heldOutage = record.HeldMs, 0; !c.hasUnloggedOutage(segment) && c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs == record.HeldMs {
 			actual.heldOutage = actual.outageCount
