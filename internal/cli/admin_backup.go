@@ -21,7 +21,7 @@ type backupCommand struct {
 func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 	return c.useClient(ctx, func(timeout context.Context, api *client.Client) error {
 		// A linearizable read finds the leader, and a version that the backup must reach.
-		tags, err := api.ListTags(timeout, &fenmarkv1.ListTagsRequest{})
+		version, err := readLeaderVersion(timeout, api)
 		if err != nil {
 			return err
 		}
@@ -34,7 +34,7 @@ func (c *backupCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		if backup.Index < tags.Version {
+		if backup.Index < version {
 			return errors.New("the replica lost state during the backup; try again")
 		}
 		err = saveBackup(console, c.Output, data, func(path string) ([]*fenmarkv1.HistoryGap, error) {

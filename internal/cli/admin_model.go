@@ -33,7 +33,7 @@ func (f *modelFlags) useModelSession(ctx context.Context, console *Console, use 
 
 // selectLeader directs the next call to the leader, with a linearizable read. A follower may lack the last change, and would refuse one only after its upload.
 func (s *adminSession) selectLeader(ctx context.Context) error {
-	_, err := s.api.ListTags(ctx, &fenmarkv1.ListTagsRequest{})
+	_, err := readLeaderVersion(ctx, s.api)
 	return err
 }
 

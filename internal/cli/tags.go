@@ -87,10 +87,16 @@ func (c *placeTagCommand) Run(ctx context.Context, console *Console) error {
 	})
 }
 
+// readLeaderVersion makes a linearizable read with an empty answer, which also directs the client's next call to the leader.
+func readLeaderVersion(ctx context.Context, api *client.Client) (uint64, error) {
+	response, err := api.ListTags(ctx, &fenmarkv1.ListTagsRequest{Ids: []uint64{0}})
+	return response.GetVersion(), err
+}
+
 // waitForTag returns the tag with that id once isReady holds for it.
 func waitForTag(ctx context.Context, api *client.Client, id uint64, isReady func(*fenmarkv1.Tag) bool) (*fenmarkv1.Tag, error) {
 	for {
-		response, err := api.ListTags(ctx, &fenmarkv1.ListTagsRequest{})
+		response, err := api.ListTags(ctx, &fenmarkv1.ListTagsRequest{Ids: []uint64{id}})
 		if err != nil {
 			return nil, err
 		}

@@ -45,8 +45,7 @@ func (r *Replica) handleForwarded(from int, kind byte, data []byte) {
 	case err != nil:
 		r.supervisor.Counters["peer_message_malformed"]++
 	case kind == kindForwardedRead:
-		r.AwaitView(r.now, func(now time.Duration) {
-			answer, refusal := r.ServeRead(now, message)
+		r.startRead(message, func(answer proto.Message, refusal *fenmarkv1.Refusal) {
 			if refusal != nil {
 				answer = refusal
 			}

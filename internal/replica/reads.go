@@ -3,6 +3,9 @@ package replica
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/planted"
 )
 
@@ -27,6 +30,7 @@ type waitingRead struct {
 // That proof rests on the order of messages, and not on the rate of any clock.
 type reads struct {
 	waiting []waitingRead // ascending by stamp
+	outages []outageRead
 	// unprovedStamp is that of the last read that got no proof.
 	unprovedStamp time.Duration
 }
@@ -36,6 +40,17 @@ type reads struct {
 func (r *Replica) AwaitView(now time.Duration, serve func(now time.Duration)) {
 	r.now = now
 	r.reads.waiting = append(r.reads.waiting, waitingRead{r.node.RequestProof(now), serve})
+}
+
+// EstimateRowCount returns the cost of serving a read here. See supervisor.EstimateRowCount.
+func (r *Replica) EstimateRowCount(request proto.Message) int {
+	switch request.(type) {
+	case *fenmarkv1.ListTagsRequest, *fenmarkv1.ListOutagesRequest:
+		if !r.status.Leading && !r.canForwardRead() {
+			return 0 // It is refused.
+		}
+	}
+	return r.supervisor.EstimateRowCount(request)
 }
 
 func (r *Replica) serveReads() {
@@ -48,6 +63,7 @@ func (r *Replica) serveReads() {
 		}
 		read.serve(r.now)
 	}
+	r.serveOutageReads()
 }
 
 func (r *Replica) getReadDeadline() time.Duration {

@@ -237,7 +237,7 @@ func (r *Replica) stepDown() {
 
 // NextDeadline returns when Flush is next due. It may be now.
 func (r *Replica) NextDeadline() time.Duration {
-	if r.inputsPending || r.keysChanged {
+	if r.inputsPending || len(r.reads.outages) > 0 || r.keysChanged {
 		return r.now
 	}
 	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,

@@ -110,7 +110,7 @@ func (r *Replica) serveRequests() {
 
 func (r *Replica) serveRequest(q request) {
 	write, isWrite := q.message.(supervisor.WriteRequest)
-	_, isListTags := q.message.(*fenmarkv1.ListTagsRequest)
+	listTags, isListTags := q.message.(*fenmarkv1.ListTagsRequest)
 	_, isStatus := q.message.(*fenmarkv1.GetStatusRequest)
 	switch {
 	case q.caller.Role < fenmarkv1.Role_ROLE_VIEWER || isWrite && q.caller.Role < fenmarkv1.Role_ROLE_OPERATOR:
@@ -120,14 +120,11 @@ func (r *Replica) serveRequest(q request) {
 	case !isWrite && !isListTags && r.canForwardRead():
 		r.forwardRead(q)
 	case !isWrite && !isListTags:
-		r.AwaitView(r.now, func(now time.Duration) {
-			message, refusal := r.ServeRead(now, q.message)
-			r.respond(q.id, message, refusal)
-		})
+		r.startRead(q.message, func(message proto.Message, refusal *fenmarkv1.Refusal) { r.respond(q.id, message, refusal) })
 	case r.GetActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
-		r.deferResponse(q.id, readRequest, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now)} })
+		r.deferResponse(q.id, readRequest, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now, listTags.Ids...)} })
 	default:
 		r.serveWrite(waitingWrite{q.id, &supervisor.Write{Caller: q.caller, Request: write}})
 	}
@@ -184,10 +181,7 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 	case *fenmarkv1.GetSettingsRequest:
 		return r.supervisor.GetSettings(r.now), nil
 	case *fenmarkv1.ListOutagesRequest:
-		if r.supervisor.Leader == nil {
-			return nil, r.refuseAsFollower()
-		}
-		return r.supervisor.ListOutages(r.now, read)
+		return r.listOutages(&supervisor.OutageQuery{Request: read})
 	}
 	return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "unknown request %s", message.ProtoReflect().Descriptor().Name())
 }

@@ -29,7 +29,8 @@ func (s *Server) mountConsole() {
 			return err
 		},
 	}, s.recorder)
-	path, handler := fenmarkv1connect.NewConsoleServiceHandler(service, handlerOptions, connect.WithCodec(&overviewJSON{strictJSON: "json"}))
+	path, handler := fenmarkv1connect.NewConsoleServiceHandler(service, handlerOptions, connect.WithCodec(&overviewJSON{strictJSON: "json"}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.limitHistoryScans)))
 	s.mountHandler(path, fenmarkv1.Role_ROLE_VIEWER, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), requestKey{}, request)))
 	}))

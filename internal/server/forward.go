@@ -83,7 +83,7 @@ func (s *Server) buildProxy(index int) *httputil.ReverseProxy {
 
 // isWriteProcedure reports whether the RPC at path, such as /fenmark.v1.SupervisorService/PlaceTag, takes WriteOptions.
 func isWriteProcedure(path string) bool {
-	name := strings.ReplaceAll(strings.TrimPrefix(path, "/"), "/", ".")
+	name := strings.ReplaceAll(strings.TrimPrefix(strings.TrimPrefix(path, leaderPrefix), "/"), "/", ".")
 	descriptor, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
 	method, isMethod := descriptor.(protoreflect.MethodDescriptor)
 	return isMethod && method.Input().Fields().ByName("options") != nil

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,8 +13,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/api/fenmark/v1/fenmarkv1connect"
@@ -92,7 +89,11 @@ func (s *Server) mountHandler(pattern string, role fenmarkv1.Role, handler http.
 			return
 		}
 		s.limiter.MarkAuthenticated(request, caller.Name)
-		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+		if request.Context().Value(meteredCallKey{}) != nil { // It came through leaderPrefix.
+			handler.ServeHTTP(writer, request)
+		} else if err := s.serveMetered(handler, writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller))); err != nil {
+			_ = errorWriter.Write(writer, request, err)
+		}
 	})
 }
 
@@ -133,20 +134,7 @@ func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role)
 var handlerOptions = connect.WithHandlerOptions(
 	connect.WithReadMaxBytes(maxRequestBytes),
 	connect.WithCompressMinBytes(compressMinBytes),
+	connect.WithCodec(binaryCodec{}),
 	connect.WithCodec(strictJSON("json")),
 	connect.WithCodec(strictJSON("json; charset=utf-8")),
 )
-
-// strictJSON replaces Connect's JSON codec of that name, which ignores unknown
-// fields: a misspelled dry_run would make a real write.
-type strictJSON string
-
-func (c strictJSON) Name() string { return string(c) }
-
-func (strictJSON) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
-}
-
-func (strictJSON) Unmarshal(data []byte, message any) error {
-	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), message.(proto.Message))
-}

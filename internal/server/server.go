@@ -61,6 +61,7 @@ type Server struct {
 	apiListener net.Listener
 	mux         *http.ServeMux
 	limiter     *httplimit.Limiter
+	admission   *admission
 	// writes and reads hold the work that API calls queue for the event loop.
 	writes, reads chan task
 	pending       pendingRequests
@@ -72,7 +73,7 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 	s := &Server{
 		directory: directory, fileSystem: fileSystem, logger: logger, store: store, start: time.Now(), mux: http.NewServeMux(),
 		saver:  saver{updates: make(chan replication.Update, 1), results: make(chan error, 1)},
-		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity),
+		writes: make(chan task, taskCapacity), reads: make(chan task, taskCapacity), admission: newAdmission(),
 	}
 	s.metrics = newMetrics(s)
 	s.createRecorder()

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"time"
 
@@ -36,33 +37,44 @@ func (s *Server) mountSupervisorService() {
 	mountMethod[fenmarkv1.MarkSwitchRequest, fenmarkv1.WriteResponse](s, fenmarkv1connect.SupervisorServiceMarkSwitchProcedure)
 }
 
-// mountMethod serves one unary method from the core, which checks the caller's
-// role against the request.
+// mountMethod serves one unary method from the core.
 func mountMethod[Request, Response any](s *Server, procedure string) {
 	method := procedure[strings.LastIndex(procedure, "/")+1:]
+	role := fenmarkv1.Role_ROLE_VIEWER
+	_, isWrite := any(new(Request)).(writeRequest)
+	if isWrite {
+		role = fenmarkv1.Role_ROLE_OPERATOR
+	}
 	handle := func(ctx context.Context, call *connect.Request[Request]) (*connect.Response[Response], error) {
 		start := time.Now()
 		request := any(call.Msg).(proto.Message)
-		_, isWrite := request.(writeRequest)
 		if isWrite {
 			setDefaultIdempotencyKey(request, call.Header().Get(client.IdempotencyKeyHeader))
 		}
 		caller := getCaller(ctx)
-		response, err := s.Call(ctx, caller, request)
+		response, err := s.callWithinLimits(ctx, request)
 		outcome := "ok"
 		if err != nil {
 			outcome = connect.CodeOf(err).String()
 		}
 		s.metrics.requestSeconds.WithLabelValues(method, outcome).Observe(time.Since(start).Seconds())
 		if isWrite {
-			s.logger.Info("write", "method", method, "caller", caller.Name, "outcome", outcome, "request", request, "response", response, "error", err)
+			s.logger.Info("write", "method", method, "caller", caller.Name, "outcome", outcome, "request", abbreviateRequest(request), "response", response, "error", err)
 		}
 		if err != nil {
 			return nil, err
 		}
 		return connect.NewResponse(any(response).(*Response)), nil
 	}
-	s.mountHandler(procedure, fenmarkv1.Role_ROLE_VIEWER, connect.NewUnaryHandler(procedure, handle, handlerOptions))
+	s.mountHandler(procedure, role, connect.NewUnaryHandler(procedure, handle, handlerOptions))
+}
+
+// abbreviateRequest returns what the log holds of a write.
+func abbreviateRequest(request proto.Message) any {
+	if size := proto.Size(request); size > maxSmallWriteBytes {
+		return fmt.Sprintf("%d bytes", size)
+	}
+	return request
 }
 
 // setDefaultIdempotencyKey also creates the request's options if it has none.

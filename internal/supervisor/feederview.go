@@ -119,7 +119,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 		described.Unknown = !s.isProvedDead(now, advisor, index)
 	}
 	if record.Dead {
-		reason := s.explainSegment(advisor, index)
+		reason := s.explainSegment(now, advisor, index)
 		described.DeadSinceUnixMs, described.NextAction = record.DeadSinceWallMs, reason.NextAction
 		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
 		described.FaultSegments = advisor.ListIDs(advisor.FindFault(index))

@@ -7,6 +7,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/execute"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
@@ -28,24 +29,59 @@ func (s *Supervisor) isSilent(now time.Duration, sw grid.SwitchIndex) bool {
 }
 
 // explainSegment returns why a dead segment is dead. On a follower, Cause may be empty.
-func (s *Supervisor) explainSegment(advisor *advice.Advisor, segment grid.SegmentIndex) advice.Reason {
+// It reuses the planner's explanation if that was valid at the time validAt.
+func (s *Supervisor) explainSegment(validAt time.Duration, advisor *advice.Advisor, segment grid.SegmentIndex) advice.Reason {
 	reason := advisor.ExplainSegment(segment)
 	if reason.NeedsLeader && s.Leader != nil && s.Leader.Draft().IsDead(segment) {
-		return advisor.CompleteReason(segment, reason, s.Leader.Explain(segment))
+		planned, isCached := s.Leader.FindExplanation(segment, validAt)
+		if !isCached {
+			planned = s.Leader.Explain(segment)
+		}
+		return advisor.CompleteReason(segment, reason, planned)
 	}
 	return reason
 }
 
+// OutageQuery is a ListOutagesRequest with the progress of PrepareOutages.
+type OutageQuery struct {
+	Request *fenmarkv1.ListOutagesRequest
+	// leader began the preparation at startedAt, and has not yet reached remaining.
+	leader    *execute.Leader
+	startedAt time.Duration
+	remaining []grid.SegmentIndex
+}
+
+// PrepareOutages has the planner explain at most maxAreaCount of the dead areas of query, and returns their number.
+// Once that is below maxAreaCount, ListOutages needs a search only for an area that has changed since. Only the leader can.
+func (s *Supervisor) PrepareOutages(now time.Duration, query *OutageQuery, maxAreaCount int) (areaCount int) {
+	draft, advisor := s.Leader.Draft(), s.newAdvisor(now, s.Leader.Draft())
+	if query.leader != s.Leader {
+		query.leader, query.startedAt = s.Leader, now
+		query.remaining, _ = selectDeadSegments(draft, query.Request.GetBuses()) // ListOutages returns the refusal.
+	}
+	for ; len(query.remaining) > 0 && areaCount < maxAreaCount; query.remaining = query.remaining[1:] {
+		segment := query.remaining[0]
+		if _, isCached := s.Leader.FindExplanation(segment, query.startedAt); !isCached && draft.IsDead(segment) && advisor.ExplainSegment(segment).NeedsLeader {
+			s.Leader.Explain(segment)
+			areaCount++
+		}
+	}
+	return areaCount
+}
+
 // ListOutages returns the dead segments with their reasons. Only the leader can.
-func (s *Supervisor) ListOutages(now time.Duration, request *fenmarkv1.ListOutagesRequest) (*fenmarkv1.ListOutagesResponse, *fenmarkv1.Refusal) {
-	draft := s.Leader.Draft()
+func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmarkv1.ListOutagesResponse, *fenmarkv1.Refusal) {
+	draft, request, validAt := s.Leader.Draft(), query.Request, now
+	if query.leader == s.Leader {
+		validAt = query.startedAt
+	}
 	segments, refusal := selectDeadSegments(draft, request.GetBuses())
 	if refusal != nil {
 		return nil, refusal
 	}
 	advisor, response := s.newLeaderAdvisor(now), &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
 	for _, index := range segments {
-		segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(advisor, index)
+		segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(validAt, advisor, index)
 		response.Segments = append(response.Segments, &fenmarkv1.DeadSegment{
 			Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
 			DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident, Held: record.Held, Unknown: s.isUnobserved(now, advisor, index),

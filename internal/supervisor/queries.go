@@ -117,7 +117,11 @@ func DescribePlan(model *grid.Model, plan *statepb.Plan) *fenmarkv1.Plan {
 // describePlan is DescribePlan with the customers that an unfinished plan restores.
 func (s *Supervisor) describePlan(advisor *advice.Advisor, plan *statepb.Plan) *fenmarkv1.Plan {
 	described := DescribePlan(s.Committed.Model, plan)
-	described.Restores = advisor.CountCustomers(advisor.ListRestored(plan))
+	var restored []grid.SegmentIndex
+	if plan.State < statepb.PlanState_PLAN_STATE_APPLIED {
+		restored = advisor.ListRestored(plan)
+	}
+	described.Restores = advisor.CountCustomers(restored)
 	return described
 }
 
@@ -134,8 +138,8 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 	return response
 }
 
-// ListTags returns the committed tags.
-func (s *Supervisor) ListTags(now time.Duration) *fenmarkv1.ListTagsResponse {
+// ListTags returns the committed tags that have one of ids, or with no ids, all of them.
+func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) *fenmarkv1.ListTagsResponse {
 	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
 	advisor := s.newAdvisor(now, s.Committed)
 	provedDead := map[grid.SegmentIndex]bool{}
@@ -145,7 +149,16 @@ func (s *Supervisor) ListTags(now time.Duration) *fenmarkv1.ListTagsResponse {
 		}
 		return provedDead[segment]
 	}
-	for _, tag := range s.Committed.Tags() {
+	var tags []*statepb.Tag
+	if len(ids) == 0 {
+		tags = s.Committed.Tags()
+	}
+	for _, id := range ids {
+		if tag := s.Committed.Tag(id); tag != nil {
+			tags = append(tags, tag)
+		}
+	}
+	for _, tag := range tags {
 		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, advisor, tag, isProvedDead))
 	}
 	return response

@@ -26,7 +26,7 @@ func refuseUnsafe(next *fenmarkv1.NextAction, format string, arguments ...any) *
 func findElement[Index ~int32](byID map[string]Index, kind, id string) (Index, *fenmarkv1.Refusal) {
 	index, ok := byID[id]
 	if !ok {
-		return grid.None, Refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no %s has the id %q", kind, id)
+		return grid.None, Refuse(fenmarkv1.Refusal_CODE_NOT_FOUND, "no %s has the id %.256q", kind, id)
 	}
 	return index, nil
 }

@@ -72,9 +72,6 @@ func (w writer) findSegment(busID string) (grid.SegmentIndex, *fenmarkv1.Refusal
 
 // findRepaired returns the distinct segments that a repair report names.
 func (w writer) findRepaired(r *fenmarkv1.ReportRepairRequest) (segments []grid.SegmentIndex, refusal *fenmarkv1.Refusal) {
-	if count := len(r.GetMoreBuses()); count > maxRepairedBuses {
-		return nil, refuseInvalid("more_buses has %d ids; expected at most %d", count, maxRepairedBuses)
-	}
 	for _, bus := range append([]string{r.GetBus()}, r.GetMoreBuses()...) {
 		segment, refusal := w.findSegment(bus)
 		if refusal != nil {
@@ -110,6 +107,8 @@ func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refus
 		refusal = refuseInvalid("set exactly one of bus and switch")
 	case w.draft.TagCount() >= maxTags:
 		refusal = refuseInvalid("the limit of %d tags is reached", maxTags)
+	case w.receipt.Reason != "" && w.draft.CountTagReasonBytes()+len(w.receipt.Reason) > maxTagReasonBytes:
+		refusal = refuseInvalid("the reasons of all tags are limited to %d bytes together; release other tags, or give no reason", maxTagReasonBytes)
 	case r.GetBus() != "":
 		bus, refusal = findElement(w.draft.Model.BusByID, "bus", r.GetBus())
 	default:
@@ -133,9 +132,6 @@ func (w writer) releaseTag(r *fenmarkv1.ReleaseTagRequest) (action, *fenmarkv1.R
 }
 
 func (w writer) setForecast(r *fenmarkv1.SetForecastRequest) (action, *fenmarkv1.Refusal) {
-	if count := len(r.GetProfile()); count == 0 || count > maxForecastSteps {
-		return nil, refuseInvalid("profile has %d steps; expected 1 to %d", count, maxForecastSteps)
-	}
 	var steps []execute.ForecastStep
 	for i, step := range r.GetProfile() {
 		if !(step.GetScale() >= 0) || math.IsInf(step.GetScale(), 0) || !(math.Abs(step.GetAtS()) <= maxForecastS) ||

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -76,7 +77,7 @@ func (s *Supervisor) TryWrite(now time.Duration, write *Write) (*fenmarkv1.Write
 		return nil, nil
 	}
 	caller, request, options := write.Caller, write.Request, write.Request.GetOptions()
-	if refusal := checkOptions(options); refusal != nil {
+	if refusal := cmp.Or(checkOptions(options), CheckSize(request)); refusal != nil {
 		return nil, refusal
 	}
 	receipt, err := newReceipt(caller, request)

@@ -7,8 +7,8 @@ import (
 	"strings"
 )
 
-// maxListedNames bounds the length of a sentence.
-const maxListedNames = 8
+// MaxListedNames bounds the length of a sentence.
+const MaxListedNames = 8
 
 // FormatCount separates the thousands of a count of at least 0.
 func FormatCount(count int) string {
@@ -27,13 +27,13 @@ func FormatQuantity(count int, noun string) string {
 	return FormatCount(count) + " " + noun + "s"
 }
 
-// JoinNames returns "a", "a and b" or "a, b and c". Past maxListedNames, it counts the rest.
+// JoinNames returns "a", "a and b" or "a, b and c". Past MaxListedNames, it counts the rest.
 func JoinNames(names []string) string {
 	switch last := len(names) - 1; {
 	case last < 1:
 		return strings.Join(names, "")
-	case last < maxListedNames:
+	case last < MaxListedNames:
 		return strings.Join(names[:last], ", ") + " and " + names[last]
 	}
-	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:MaxListedNames], ", "), len(names)-MaxListedNames)
 }

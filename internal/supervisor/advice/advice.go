@@ -40,8 +40,6 @@ type Advisor struct {
 	joinReasons    map[grid.SegmentIndex]*Reason
 	regionReasons  map[grid.SegmentIndex]*Reason
 	closeConflicts map[grid.SourceIndex]map[grid.SwitchIndex]error
-	segmentTags    map[grid.SegmentIndex][]*statepb.Tag
-	switchTags     map[grid.SwitchIndex][]*statepb.Tag
 }
 
 // New returns an Advisor. isSilent is called only for switches that have a controller.

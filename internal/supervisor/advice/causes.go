@@ -133,7 +133,7 @@ func (a *Advisor) findOwnObstacle(segment grid.SegmentIndex) *Reason {
 	case a.holdsFault(segment):
 		return &Reason{Cause: CauseFaulted, Detail: faultDetails[record.Condition], NextAction: a.AdviseRepair(a.FindFault(segment)...)}
 	case a.current.IsSegmentTagged(segment):
-		tags := a.listSegmentTags(segment)
+		tags := a.current.ListSegmentTags(segment)
 		return &Reason{Cause: CauseTagged, Detail: "it carries do-not-energize " + nameTags(tags), NextAction: adviseRelease(tags[0])}
 	case record.Held:
 		return &Reason{Cause: CauseHeld, Detail: "it is held, since a person opened its switch or rejected its plan",

@@ -2,7 +2,6 @@ package advice
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -39,8 +38,8 @@ func (a *Advisor) describeLiveness(segment grid.SegmentIndex) string {
 
 // ListLiveTagged returns the segments that have supply under a do-not-energize tag.
 func (a *Advisor) ListLiveTagged() (dangers []Danger) {
-	a.indexTags()
-	for segment, tags := range a.segmentTags {
+	for _, segment := range a.current.ListTaggedSegments() {
+		tags := a.current.ListSegmentTags(segment)
 		if !a.MayBeLive(segment) {
 			continue
 		}
@@ -52,16 +51,14 @@ func (a *Advisor) ListLiveTagged() (dangers []Danger) {
 		text := fmt.Sprintf("Segment %s %s under %s", a.model.SegmentID(segment), a.describeLiveness(segment), nameTags(tags))
 		dangers = append(dangers, Danger{segment, grid.None, text, action})
 	}
-	slices.SortFunc(dangers, func(x, y Danger) int { return int(x.Segment - y.Segment) })
 	return dangers
 }
 
 // ListUnobservedTagged returns the tagged segments that are logged as dead, and whose controllers are all silent.
 func (a *Advisor) ListUnobservedTagged() (dangers []Danger) {
-	a.indexTags()
-	for _, segment := range slices.Sorted(maps.Keys(a.segmentTags)) {
+	for _, segment := range a.current.ListTaggedSegments() {
 		if !a.IsObserved(segment, a.isReporting) && !a.MayBeLive(segment) && len(a.ListSensors(segment)) > 0 {
-			text := fmt.Sprintf("No controller reports the voltage of segment %s, which is under %s", a.model.SegmentID(segment), nameTags(a.segmentTags[segment]))
+			text := fmt.Sprintf("No controller reports the voltage of segment %s, which is under %s", a.model.SegmentID(segment), nameTags(a.current.ListSegmentTags(segment)))
 			dangers = append(dangers, Danger{segment, grid.None, text, Advise("Tell the crew to treat it as live until they have tested it. Restore the radio.")})
 		}
 	}

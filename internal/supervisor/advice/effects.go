@@ -61,9 +61,9 @@ func DescribeProtection(tag *fenmarkv1.Tag) Effects {
 
 // PredictRelease returns the effects of releasing tag.
 func (a *Advisor) PredictRelease(tag *statepb.Tag) Effects {
-	tags, outcome := a.listSwitchTags(grid.SwitchIndex(tag.Switch)), "operated"
+	tags, outcome := a.current.ListSwitchTags(grid.SwitchIndex(tag.Switch)), "operated"
 	if tag.Bus != grid.None {
-		tags, outcome = a.listSegmentTags(a.model.Buses[tag.Bus].Segment), "energized"
+		tags, outcome = a.current.ListSegmentTags(a.model.Buses[tag.Bus].Segment), "energized"
 	}
 	element, effects := NameTaggedElement(a.model, tag), buildNote("This releases %s.", NameTag(tag))
 	others := slices.DeleteFunc(slices.Clone(tags), func(other *statepb.Tag) bool { return other.Id == tag.Id })
@@ -177,7 +177,7 @@ func (a *Advisor) PredictRepair(isReturning bool, segments ...grid.SegmentIndex)
 	if len(tagged) > 0 {
 		var tags []*statepb.Tag
 		for _, segment := range tagged {
-			tags = append(tags, a.listSegmentTags(segment)...)
+			tags = append(tags, a.current.ListSegmentTags(segment)...)
 		}
 		effects = append(effects, buildNote("No close energizes %s under %s.", a.NameSegments(tagged), nameTags(tags))...)
 	}

@@ -115,7 +115,7 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 			effects = append(effects, buildWarning("A command to close it would be refused: %v.", err)...)
 		}
 	}
-	if tags := a.listSwitchTags(sw); len(tags) > 0 {
+	if tags := a.current.ListSwitchTags(sw); len(tags) > 0 {
 		effects = append(effects, buildWarning("DANGER: %s carries do-not-operate %s.", id, nameTags(tags))...)
 	}
 	return effects

@@ -37,7 +37,7 @@ func (a *Advisor) AdviseOnRefusedMove(sw grid.SwitchIndex, closing bool) *fenmar
 	}
 	energized := a.findUnsuppliedSide(sw)
 	if index := slices.IndexFunc(energized, a.current.IsSegmentTagged); index >= 0 {
-		return adviseRelease(a.listSegmentTags(energized[index])[0])
+		return adviseRelease(a.current.ListSegmentTags(energized[index])[0])
 	}
 	for _, segment := range energized {
 		if a.holdsFault(segment) {
@@ -53,7 +53,7 @@ func (a *Advisor) AdviseOnRefusedProbe(segment grid.SegmentIndex) *fenmarkv1.Nex
 	case !a.holdsFault(segment):
 		return Advise("Select a faulted segment.")
 	case a.current.IsSegmentTagged(segment):
-		return adviseRelease(a.listSegmentTags(segment)[0])
+		return adviseRelease(a.current.ListSegmentTags(segment)[0])
 	}
 	if reason := a.ExplainIsolation([]grid.SegmentIndex{segment}); reason != nil {
 		return reason.NextAction

@@ -13,7 +13,7 @@ import (
 func (a *Advisor) findCommandObstacle(sw grid.SwitchIndex, closing bool) *Reason {
 	switch isRemote := a.model.Switches[sw].Remote; {
 	case a.current.IsSwitchTagged(sw):
-		tags := a.listSwitchTags(sw)
+		tags := a.current.ListSwitchTags(sw)
 		return &Reason{Detail: "it carries do-not-operate " + nameTags(tags), NextAction: adviseRelease(tags[0])}
 	case !isRemote && closing:
 		return &Reason{Detail: "it has no controller"}

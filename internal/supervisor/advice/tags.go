@@ -35,36 +35,10 @@ func NameTaggedElement(model *grid.Model, tag *statepb.Tag) string {
 
 func nameTags(tags []*statepb.Tag) string {
 	names := make([]string, len(tags))
-	for i, tag := range tags {
+	for i, tag := range tags[:min(len(tags), wording.MaxListedNames)] {
 		names[i] = NameTag(tag)
 	}
 	return wording.JoinNames(names)
-}
-
-// indexTags scans the tags once, when the first tagged element is met.
-func (a *Advisor) indexTags() {
-	if a.segmentTags != nil {
-		return
-	}
-	a.segmentTags, a.switchTags = map[grid.SegmentIndex][]*statepb.Tag{}, map[grid.SwitchIndex][]*statepb.Tag{}
-	for _, tag := range a.current.Tags() {
-		if sw := grid.SwitchIndex(tag.Switch); tag.Bus == grid.None {
-			a.switchTags[sw] = append(a.switchTags[sw], tag)
-		} else {
-			segment := a.model.Buses[tag.Bus].Segment
-			a.segmentTags[segment] = append(a.segmentTags[segment], tag)
-		}
-	}
-}
-
-func (a *Advisor) listSegmentTags(segment grid.SegmentIndex) []*statepb.Tag {
-	a.indexTags()
-	return a.segmentTags[segment]
-}
-
-func (a *Advisor) listSwitchTags(sw grid.SwitchIndex) []*statepb.Tag {
-	a.indexTags()
-	return a.switchTags[sw]
 }
 
 func adviseRelease(tag *statepb.Tag) *fenmarkv1.NextAction {

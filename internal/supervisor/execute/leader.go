@@ -148,5 +148,10 @@ func (l *Leader) NextDeadline() time.Duration {
 // Explain returns why a dead segment is dead.
 func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason { return l.restorer.Explain(segment) }
 
+// FindExplanation is restore.Restorer.FindExplanation.
+func (l *Leader) FindExplanation(segment grid.SegmentIndex, validAt time.Duration) (plan.Reason, bool) {
+	return l.restorer.FindExplanation(segment, validAt)
+}
+
 // RequestReturn asks for feeder to be brought back to its normal configuration.
 func (l *Leader) RequestReturn(feeder grid.FeederIndex) { l.releaser.RequestReturn(feeder) }

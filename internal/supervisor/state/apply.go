@@ -137,15 +137,8 @@ func (s *State) putPlan(plan *statepb.Plan) {
 func (s *State) putTag(tag *statepb.Tag) {
 	s.remove(tag.Id)
 	s.tags[tag.Id], s.reliedVersion = tag, max(s.reliedVersion, tag.Version)
-	s.countTag(tag, 1)
-}
-
-func (s *State) countTag(tag *statepb.Tag, change int) {
-	if tag.Bus != grid.None {
-		s.segmentTags[s.Model.Buses[tag.Bus].Segment] += change
-	} else {
-		s.switchTags[grid.SwitchIndex(tag.Switch)] += change
-	}
+	s.updateTagLists(tag, tagList.addTag)
+	s.tagReasonBytes += len(tag.Reason)
 }
 
 func (s *State) putFailedTest(test *statepb.FailedTest) {
@@ -156,7 +149,8 @@ func (s *State) putFailedTest(test *statepb.FailedTest) {
 
 func (s *State) remove(id uint64) {
 	if tag := s.tags[id]; tag != nil {
-		s.countTag(tag, -1)
+		s.updateTagLists(tag, tagList.removeTag)
+		s.tagReasonBytes -= len(tag.Reason)
 		delete(s.tags, id)
 	}
 	if test := s.failedTests[id]; test != nil {

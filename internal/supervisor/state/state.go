@@ -68,8 +68,10 @@ type State struct {
 	planBySwitch          []uint64
 	plansBySegment        map[grid.SegmentIndex][]uint64
 	testsBySegment        map[grid.SegmentIndex][]uint64
-	segmentTags           map[grid.SegmentIndex]int
-	switchTags            map[grid.SwitchIndex]int
+	segmentTags           map[grid.SegmentIndex]tagList
+	switchTags            map[grid.SwitchIndex]tagList
+	sortedTags            tagList
+	tagReasonBytes        int
 	receiptByKey          map[receiptKey]*statepb.Receipt
 }
 
@@ -90,8 +92,8 @@ func New(model *grid.Model, now time.Duration) *State {
 		planBySwitch:   make([]uint64, len(model.Switches)),
 		plansBySegment: map[grid.SegmentIndex][]uint64{},
 		testsBySegment: map[grid.SegmentIndex][]uint64{},
-		segmentTags:    map[grid.SegmentIndex]int{},
-		switchTags:     map[grid.SwitchIndex]int{},
+		segmentTags:    map[grid.SegmentIndex]tagList{},
+		switchTags:     map[grid.SwitchIndex]tagList{},
 		receiptByKey:   map[receiptKey]*statepb.Receipt{},
 	}
 	for i := range s.switches {
@@ -115,8 +117,8 @@ func (s *State) clone(pool workers.Pool) *State {
 	c.activePlans, c.tags, c.failedTests = maps.Clone(s.activePlans), maps.Clone(s.tags), maps.Clone(s.failedTests)
 	c.deadSegments, c.planBySwitch = maps.Clone(s.deadSegments), slices.Clone(s.planBySwitch)
 	c.plansBySegment, c.testsBySegment = maps.Clone(s.plansBySegment), maps.Clone(s.testsBySegment)
-	c.segmentTags, c.switchTags = maps.Clone(s.segmentTags), maps.Clone(s.switchTags)
 	c.receiptByKey, c.expiredKeys = maps.Clone(s.receiptByKey), slices.Clone(s.expiredKeys)
+	c.sortedTags, c.segmentTags, c.switchTags = slices.Clone(s.sortedTags), cloneTagLists(s.segmentTags), cloneTagLists(s.switchTags)
 	return &c
 }
 
@@ -185,11 +187,16 @@ func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
 // DeadSegments returns the dead segments in ascending order.
 func (s *State) DeadSegments() []grid.SegmentIndex { return slices.Sorted(maps.Keys(s.deadSegments)) }
 
+// CountDeadSegments returns the number of dead segments.
+func (s *State) CountDeadSegments() int { return len(s.deadSegments) }
+
 // IsSegmentTagged reports whether a do-not-energize tag covers segment.
-func (s *State) IsSegmentTagged(segment grid.SegmentIndex) bool { return s.segmentTags[segment] > 0 }
+func (s *State) IsSegmentTagged(segment grid.SegmentIndex) bool {
+	return len(s.segmentTags[segment]) > 0
+}
 
 // IsSwitchTagged reports whether sw carries a do-not-operate tag.
-func (s *State) IsSwitchTagged(sw grid.SwitchIndex) bool { return s.switchTags[sw] > 0 }
+func (s *State) IsSwitchTagged(sw grid.SwitchIndex) bool { return len(s.switchTags[sw]) > 0 }
 
 // Tag returns the tag with that id, or nil.
 func (s *State) Tag(id uint64) *statepb.Tag { return s.tags[id] }
@@ -198,13 +205,16 @@ func (s *State) Tag(id uint64) *statepb.Tag { return s.tags[id] }
 func (s *State) TagCount() int { return len(s.tags) }
 
 // Tags returns all tags in order of id.
-func (s *State) Tags() []*statepb.Tag { return sortValues(s.tags) }
+func (s *State) Tags() []*statepb.Tag { return append([]*statepb.Tag{}, s.sortedTags...) }
 
 // ActivePlan returns the unfinished plan with that id, or nil.
 func (s *State) ActivePlan(id uint64) *statepb.Plan { return s.activePlans[id] }
 
 // ActivePlans returns the unfinished plans in order of id.
 func (s *State) ActivePlans() []*statepb.Plan { return sortValues(s.activePlans) }
+
+// CountActivePlans returns the number of unfinished plans.
+func (s *State) CountActivePlans() int { return len(s.activePlans) }
 
 // FinishedPlans returns the retained finished plans whose version exceeds afterVersion.
 func (s *State) FinishedPlans(afterVersion uint64) []*statepb.Plan {

@@ -62,8 +62,8 @@ type explanation struct {
 // Explain returns why a dead segment is dead. The answer is kept until the
 // area is next planned, so that many consoles cost no more than one.
 func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
-	if cached, ok := r.explanations[segment]; ok && r.Now < cached.validTo {
-		return cached.reason
+	if reason, isCached := r.FindExplanation(segment, r.Now); isCached {
+		return reason
 	}
 	v := r.newPlanView(r.findArea([]grid.SegmentIndex{segment}))
 	v.allowsApproval, v.avoidsStuck = true, true
@@ -85,6 +85,12 @@ func (r *Restorer) Explain(segment grid.SegmentIndex) plan.Reason {
 		r.explanations[member] = explanation{reason, r.Now + term.TransferInterval}
 	}
 	return r.explanations[segment].reason
+}
+
+// FindExplanation returns the cached result of Explain, unless it had expired by the time validAt or the segment's area has changed.
+func (r *Restorer) FindExplanation(segment grid.SegmentIndex, validAt time.Duration) (plan.Reason, bool) {
+	cached, exists := r.explanations[segment]
+	return cached.reason, exists && validAt < cached.validTo
 }
 
 // findRefusal describes a close into the dead section of segment that admission has just refused, or returns "".

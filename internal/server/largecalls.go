@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+const (
+	// A read above maxSmallRowCount, or a write above maxSmallWriteBytes, is large: a turn of the event loop serves at most one of each.
+	maxSmallRowCount   = 256
+	maxSmallWriteBytes = 4 << 10
+	// After a large read, the next one waits for pausePerRow, which is about the time that it took.
+	pausePerRow = time.Microsecond
+)
+
+// callWithinLimits is Call for the request of a client, which may have any size.
+func (s *Server) callWithinLimits(ctx context.Context, request proto.Message) (proto.Message, error) {
+	if refusal := supervisor.CheckSize(request); refusal != nil {
+		proto.Reset(request) // It may be 35 times as large as its encoding, and Connect retains it until the refusal is sent.
+		return nil, convertRefusal(refusal)
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	if _, isWrite := request.(writeRequest); !isWrite {
+		return s.callRead(ctx, request)
+	}
+	if proto.Size(request) > maxSmallWriteBytes {
+		if err := s.acquireSlot(ctx, s.admission.largeWrites); err != nil {
+			return nil, err
+		}
+		defer s.admission.largeWrites.Release()
+	}
+	return s.Call(ctx, getCaller(ctx), request)
+}
+
+// callRead serves a small read at once. Only the event loop knows the size, so a large one visits it twice.
+func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Message, error) {
+	supervisor.RemoveRepeatedIDs(request)
+	caller, rowCount := getCaller(ctx), 0
+	response, err := s.awaitResponse(ctx, s.reads, func(now time.Duration, id uint64) {
+		if rowCount = s.core.EstimateRowCount(request); rowCount > maxSmallRowCount {
+			s.pending.complete(replica.Response{ID: id})
+		} else {
+			s.core.HandleRequest(now, id, caller, request)
+		}
+	})
+	if err != nil || response != nil {
+		return response, err
+	}
+	if err := s.beginLargeAnswer(ctx, s.admission.stateAnswers); err != nil {
+		return nil, err
+	}
+	if err := s.acquireSlot(ctx, s.admission.largeReads); err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(time.Duration(rowCount)*pausePerRow, s.admission.largeReads.Release)
+	return s.Call(ctx, caller, request)
+}
+
+// limitHistoryScans gives a slot to each call that may read much of the history.
+func (s *Server) limitHistoryScans(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, call connect.AnyRequest) (connect.AnyResponse, error) {
+		list, _ := call.Any().(*fenmarkv1.ListEventsRequest)
+		if _, isReport := call.Any().(*fenmarkv1.GetReportRequest); isReport || list.GetLimit() > maxSmallRowCount || list.GetFilter() != "" {
+			if err := s.beginLargeAnswer(ctx, s.admission.historyAnswers); err != nil {
+				return nil, err
+			}
+		}
+		return next(ctx, call)
+	}
+}
