@@ -78,9 +78,10 @@ func (c *releaseHoldCommand) Run(ctx context.Context, console *Console) error {
 
 type returnToNormalCommand struct {
 	writeFlags
-	Feeder string `arg:"" help:"The feeder's id."`
+	Feeder   string `arg:"" help:"The feeder's id."`
+	Withdraw bool   `help:"End the feeder's pending return instead."`
 }
 
 func (c *returnToNormalCommand) Run(ctx context.Context, console *Console) error {
-	return c.runWrite(ctx, console, &fenmarkv1.ReturnToNormalRequest{Options: c.buildOptions(), Feeder: c.Feeder})
+	return c.runWrite(ctx, console, &fenmarkv1.ReturnToNormalRequest{Options: c.buildOptions(), Feeder: c.Feeder, Withdraw: c.Withdraw})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 
@@ -37,6 +38,9 @@ func (c *listPlansCommand) Run(ctx context.Context, console *Console) error {
 			}
 			printRow(table, plan.Id, plan.Version, formatTime(plan.CreatedUnixMs), formatEnum(plan.Purpose), formatEnum(plan.State),
 				advice.NameCustomers(plan.Restores), strings.Join(steps, ", "))
+		}
+		for _, pending := range response.PendingReturns {
+			printRow(table, fmt.Sprintf("A return to normal of feeder %s is pending, and may move %s.", pending.Feeder, strings.Join(pending.Switches, ", ")))
 		}
 	})
 }

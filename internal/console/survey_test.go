@@ -149,12 +149,12 @@ func checkAdviceOnWrites(t *testing.T, current *state.State, advisor *advice.Adv
 	}
 	for i := range current.Model.Segments {
 		segment := grid.SegmentIndex(i)
-		texts = append(texts, advisor.PredictTag(segment)[0].Text, advisor.PredictRepair(false, segment)[0].Text,
+		texts = append(texts, advisor.PredictTag(segment)[0].Text, advisor.PredictRepair(segment)[0].Text,
 			advisor.PredictHoldRelease(segment, nil, nil)[0].Text,
 			advisor.PredictHoldRelease(segment, current.DeadSegments(), current.Model.Segments[i].Switches)[0].Text, advisor.AdviseOnRefusedProbe(segment).Text)
 	}
 	for _, active := range current.ActivePlans() {
-		texts = append(texts, advisor.PredictApproval(active)[0].Text, advisor.PredictCancellation(active, state.ConvertIndexes[grid.SegmentIndex](active.Segments))[0].Text)
+		texts = append(texts, advisor.PredictApproval(active)[0].Text, advisor.PredictCancellation(active, state.ConvertIndexes[grid.SegmentIndex](active.Segments), grid.None)[0].Text)
 	}
 	for _, text := range texts {
 		if !strings.HasSuffix(text, ".") || strings.Contains(text, "%!") {

@@ -18,7 +18,11 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 		return w.advisor.PredictRelease(w.draft.Tag(r.GetId()))
 	case *fenmarkv1.ReportRepairRequest:
 		segments, _ := w.findRepaired(r)
-		return w.advisor.PredictRepair(r.GetReturnToNormal(), segments...)
+		effects := w.advisor.PredictRepair(segments...)
+		for _, feeder := range w.listReturnedFeeders(r, segments) {
+			effects = append(effects, w.advisor.PredictReturn(feeder, w.leader.ListReturnScope(feeder))...)
+		}
+		return effects
 	case *fenmarkv1.ReleaseHoldRequest:
 		segment := model.GetSegmentOfBus(r.GetBus())
 		segments, switches := w.leader.ListReleased(segment)
@@ -30,7 +34,7 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 		if r.GetDecision() == fenmarkv1.DecidePlanRequest_DECISION_APPROVE {
 			return w.advisor.PredictApproval(active)
 		}
-		return w.advisor.PredictCancellation(active, w.leader.ListHeldByAbort(active))
+		return w.advisor.PredictCancellation(active, w.leader.ListHeldByAbort(active), w.leader.FindSwitchHeldByAbort(active))
 	case *fenmarkv1.MarkSwitchRequest:
 		sw, mark := model.SwitchByID[r.GetSwitch()], r.GetMark()
 		if mark == fenmarkv1.MarkSwitchRequest_MARK_OPEN || mark == fenmarkv1.MarkSwitchRequest_MARK_CLOSED {
@@ -40,7 +44,11 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.ProbeSegmentRequest:
 		return w.advisor.PredictProbe(model.GetSegmentOfBus(r.GetBus()))
 	case *fenmarkv1.ReturnToNormalRequest:
-		return w.advisor.PredictReturn(model.FeederByID[r.GetFeeder()])
+		feeder := model.FeederByID[r.GetFeeder()]
+		if r.GetWithdraw() {
+			return w.advisor.PredictReturnWithdrawal(feeder)
+		}
+		return w.advisor.PredictReturn(feeder, w.leader.ListReturnScope(feeder))
 	case *fenmarkv1.SetModeRequest:
 		return w.advisor.PredictMode(r)
 	case *fenmarkv1.SetClosingStoppedRequest:

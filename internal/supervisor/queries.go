@@ -134,6 +134,16 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 			response.Plans = append(response.Plans, s.describePlan(advisor, plan))
 		}
 	}
+	model := s.Committed.Model
+	for feeder := range grid.FeederIndex(len(model.Feeders)) {
+		if s.Committed.Feeder(feeder).ReturnRequested {
+			pending := &fenmarkv1.PendingReturn{Feeder: model.Feeders[feeder].ID}
+			for _, sw := range s.Committed.ListReturning(feeder) {
+				pending.Switches = append(pending.Switches, model.Switches[sw].ID)
+			}
+			response.PendingReturns = append(response.PendingReturns, pending)
+		}
+	}
 	slices.SortFunc(response.Plans, func(a, b *fenmarkv1.Plan) int { return cmp.Compare(a.Id, b.Id) })
 	return response
 }

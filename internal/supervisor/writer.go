@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,9 @@ func (w writer) check(request WriteRequest) (action, *fenmarkv1.Refusal) {
 		return w.reportRepair(r)
 	case *fenmarkv1.ReturnToNormalRequest:
 		feeder, refusal := findElement(model.FeederByID, "feeder", r.GetFeeder())
+		if r.GetWithdraw() {
+			return withoutID(func() { w.leader.WithdrawReturn(feeder) }), refusal
+		}
 		return withoutID(func() { w.leader.RequestReturn(feeder) }), refusal
 	case *fenmarkv1.SetForecastRequest:
 		return w.setForecast(r)
@@ -91,12 +95,20 @@ func (w writer) reportRepair(r *fenmarkv1.ReportRepairRequest) (action, *fenmark
 		for _, segment := range w.leader.RecordRepair(w.repair) {
 			w.receipt.UnclearedBuses = append(w.receipt.UnclearedBuses, w.draft.Model.SegmentID(segment))
 		}
-		for _, segment := range segments {
-			if feeder := w.draft.Model.Segments[segment].Feeder; r.GetReturnToNormal() && feeder != grid.None {
-				w.leader.RequestReturn(feeder)
-			}
+		for _, feeder := range w.listReturnedFeeders(r, segments) {
+			w.leader.RequestReturn(feeder)
 		}
 	}), refusal
+}
+
+// listReturnedFeeders returns the feeders whose return to normal a repair report for segments requests.
+func (w writer) listReturnedFeeders(r *fenmarkv1.ReportRepairRequest, segments []grid.SegmentIndex) (feeders []grid.FeederIndex) {
+	for _, segment := range segments {
+		if feeder := w.draft.Model.Segments[segment].Feeder; r.GetReturnToNormal() && feeder != grid.None && !slices.Contains(feeders, feeder) {
+			feeders = append(feeders, feeder)
+		}
+	}
+	return feeders
 }
 
 func (w writer) placeTag(r *fenmarkv1.PlaceTagRequest) (action, *fenmarkv1.Refusal) {

@@ -1469,7 +1469,7 @@ func (x *ReportRepairRequest) GetIncident() uint64 {
 	return 0
 }
 
-// Covers the feeder's switches that are off normal now, and those that automation has moved on its backups.
+// Covers the feeder's switches that are open against normal now, the ties that supply it, and the transfers that automation has made on those backups.
 type ReturnToNormalRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Options *WriteOptions          `protobuf:"bytes,1,opt,name=options,proto3" json:"options,omitempty"`

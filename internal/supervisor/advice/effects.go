@@ -115,10 +115,13 @@ func (a *Advisor) PredictApproval(proposed *statepb.Plan) Effects {
 }
 
 // PredictCancellation returns the effects of rejecting or aborting a plan, which holds the segments held.
-func (a *Advisor) PredictCancellation(active *statepb.Plan, held []grid.SegmentIndex) Effects {
+func (a *Advisor) PredictCancellation(active *statepb.Plan, held []grid.SegmentIndex, heldSwitch grid.SwitchIndex) Effects {
 	effects := append(buildNote("Plan %d releases no further close.", active.Id), a.warnOfReleasedSteps(active)...)
 	if held = slices.DeleteFunc(slices.Clone(held), a.MayGainSupply); len(held) > 0 {
 		effects = append(effects, buildWarning("This holds %s out of supply until the hold is released.", a.nameLoad(held))...)
+	}
+	if heldSwitch != grid.None {
+		effects = append(effects, buildWarning("This holds switch %s open. Automation may supply the load that the plan interrupts through another switch at once.", a.model.Switches[heldSwitch].ID)...)
 	}
 	return effects
 }
@@ -147,8 +150,8 @@ func (a *Advisor) warnOfReleasedSteps(active *statepb.Plan) (effects Effects) {
 	return effects
 }
 
-// PredictRepair returns the effects of a repair report. With isReturning, it also requests a return to normal.
-func (a *Advisor) PredictRepair(isReturning bool, segments ...grid.SegmentIndex) (effects Effects) {
+// PredictRepair returns the effects of a repair report.
+func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects) {
 	var left, live, tagged, held, free []grid.SegmentIndex
 	for _, segment := range segments {
 		left = append(left, a.FindFault(segment)...)
@@ -157,7 +160,7 @@ func (a *Advisor) PredictRepair(isReturning bool, segments ...grid.SegmentIndex)
 			live = append(live, segment)
 		case a.current.IsSegmentTagged(segment):
 			tagged = append(tagged, segment)
-		case a.current.Segment(segment).Held && !isReturning: // A return may close a switch that an operator opened.
+		case a.current.Segment(segment).Held:
 			held = append(held, segment)
 		default:
 			free = append(free, segment)

@@ -49,6 +49,9 @@ func (a *Advisor) FindRestoringPlan(segment grid.SegmentIndex) *statepb.Plan {
 
 // ListRestored returns the dead segments to which the remaining steps of an unfinished plan give supply.
 func (a *Advisor) ListRestored(active *statepb.Plan) []grid.SegmentIndex {
+	if active.NeedsApproval { // What an operator reviews belongs to the plan's version.
+		return slices.DeleteFunc(state.ConvertIndexes[grid.SegmentIndex](active.Pickups), func(segment grid.SegmentIndex) bool { return !a.current.IsDead(segment) })
+	}
 	isRestored := func(segment grid.SegmentIndex) bool {
 		return a.current.IsDead(segment) && a.FindRestoringPlan(segment).GetId() == active.Id
 	}

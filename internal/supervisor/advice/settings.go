@@ -47,21 +47,40 @@ func PredictForecast(request *fenmarkv1.SetForecastRequest) Effects {
 	return buildNote("This replaces the forecast with %s, from %g to %g times nominal load.", wording.FormatQuantity(len(scales), "step"), slices.Min(scales), slices.Max(scales))
 }
 
-// PredictReturn returns the effects of requesting the return of feeder to normal.
-func (a *Advisor) PredictReturn(feeder grid.FeederIndex) Effects {
-	var ids []string
+// PredictReturn returns the effects of a request to return feeder to normal, which covers the switches of scope.
+func (a *Advisor) PredictReturn(feeder grid.FeederIndex, scope []grid.SwitchIndex) (effects Effects) {
+	var covered, others []string
+	for _, sw := range scope {
+		covered = append(covered, a.model.Switches[sw].ID)
+	}
 	for _, segment := range a.model.Feeders[feeder].Segments {
 		for _, sw := range a.model.Segments[segment].Switches {
-			if device := &a.model.Switches[sw]; a.current.IsClosed(sw) == device.NormallyOpen && !slices.Contains(ids, device.ID) {
-				ids = append(ids, device.ID)
+			if device := &a.model.Switches[sw]; a.current.IsClosed(sw) == device.NormallyOpen && !slices.Contains(scope, sw) && !slices.Contains(others, device.ID) {
+				others = append(others, device.ID)
 			}
 		}
 	}
-	if len(ids) == 0 {
-		return buildNote("Every switch of feeder %s is in its normal position.", a.model.Feeders[feeder].ID)
+	id := a.model.Feeders[feeder].ID
+	if len(covered)+len(others) == 0 {
+		return buildNote("Every switch of feeder %s is in its normal position.", id)
 	}
-	return buildWarning("Off normal at feeder %s: %s. They move back only as faults, tags, holds, modes and limits allow. That may energize dead segments, and briefly interrupts the customers of each tie.",
-		a.model.Feeders[feeder].ID, wording.JoinNames(ids))
+	if len(covered) > 0 {
+		effects = buildWarning("The return of feeder %s covers %s. They move back only as faults, tags, holds, modes and limits allow. That may energize dead segments, and briefly interrupts the customers of each tie.",
+			id, wording.JoinNames(covered))
+	}
+	if len(others) > 0 {
+		effects = append(effects, buildNote("The return of feeder %s does not cover %s. A switch with no controller needs a crew, and a tie that supplies another feeder needs the return of that feeder.",
+			id, wording.JoinNames(others))...)
+	}
+	return effects
+}
+
+// PredictReturnWithdrawal returns the effects of withdrawing the return to normal of feeder.
+func (a *Advisor) PredictReturnWithdrawal(feeder grid.FeederIndex) Effects {
+	if !a.current.Feeder(feeder).ReturnRequested {
+		return buildNote("No return to normal of feeder %s is pending.", a.model.Feeders[feeder].ID)
+	}
+	return buildNote("The return of feeder %s starts no further transfer. One that has interrupted customers is completed.", a.model.Feeders[feeder].ID)
 }
 
 // PredictProbe returns the effects of an admitted line test of segment.

@@ -152,6 +152,3 @@ func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason { return l.resto
 func (l *Leader) FindExplanation(segment grid.SegmentIndex, validAt time.Duration) (plan.Reason, bool) {
 	return l.restorer.FindExplanation(segment, validAt)
 }
-
-// RequestReturn asks for feeder to be brought back to its normal configuration.
-func (l *Leader) RequestReturn(feeder grid.FeederIndex) { l.releaser.RequestReturn(feeder) }

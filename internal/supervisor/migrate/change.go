@@ -228,13 +228,3 @@ func (c *Change) listSuccessors(segments []int32) (converted []int32) {
 	}
 	return converted
 }
-
-// listKeptSwitches converts the switch indexes of a record, and drops those of removed switches.
-func (c *Change) listKeptSwitches(switches []int32) (converted []int32) {
-	for _, sw := range switches {
-		if later := c.switches[sw]; later != grid.None {
-			converted = append(converted, int32(later))
-		}
-	}
-	return converted
-}

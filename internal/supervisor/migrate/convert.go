@@ -165,7 +165,7 @@ func (c *conversion) convertModes() {
 		if earlier, exists := c.base.FeederByID[feeder.ID]; exists {
 			record = c.current.Feeder(earlier).CloneVT()
 		}
-		record.Index, record.ReturnSwitches = int32(i), c.listKeptSwitches(record.ReturnSwitches)
+		record.Index = int32(i)
 		if inherited := c.findStrictestMode(feeder); inherited > max(state.Mode(record.Mode), state.Automatic) {
 			record.Mode = int32(inherited)
 			c.addNote("feeder %q takes the more restrictive mode of segments that it gains", feeder.ID)

@@ -115,7 +115,7 @@ func buildBusyRecords() *statepb.Entry {
 			{Index: segmentC, Dead: true, Held: true, Incident: 2},
 		},
 		Observations: []*statepb.Observation{{Switch: switchS1, Events: []*statepb.Event{{Sequence: 7}}}},
-		Feeders:      []*statepb.Feeder{{Index: 0, Mode: int32(state.Advisory), ReturnRequested: true, ReturnSwitches: []int32{switchS1}}},
+		Feeders:      []*statepb.Feeder{{Index: 0, Mode: int32(state.Advisory), ReturnRequested: true}},
 		Policy:       &statepb.Policy{SubstationModes: []int32{0, int32(state.Disabled)}, ClosingStopped: true},
 		Plans: []*statepb.Plan{
 			{Id: 1, State: statepb.PlanState_PLAN_STATE_APPLIED, Steps: []*statepb.Step{{Switch: switchS1}}},
@@ -140,7 +140,6 @@ func TestReorderKeepsEveryRecordByID(t *testing.T) {
 	expectEqual(t, "the pending close's segments", reversed.Switch(tie).Pending.Energizes, []int32{int32(c)})
 	expectEqual(t, "the last event of s1", reversed.Observation(model.SwitchByID["s1"]).Events[0].Sequence, uint64(7))
 	expectEqual(t, "the plan is reserving the tie", reversed.IsReserved(tie), true)
-	expectEqual(t, "the return's switches", reversed.Feeder(model.FeederByID["f1"]).ReturnSwitches, []int32{int32(model.SwitchByID["s1"])})
 	expectEqual(t, "the plan's pickups", reversed.Snapshot().Plans[1].Pickups, []int32{int32(min(b, c)), int32(max(b, c))})
 	expectEqual(t, "the plan's approved pickups", reversed.Snapshot().Plans[1].ApprovedPickups, []int32{int32(c)})
 	expectEqual(t, "b is tagged", reversed.IsSegmentTagged(b), true)
@@ -304,7 +303,7 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 21, &statepb.Switch{}: 21, &statepb.Command{}: 15, &statepb.Segment{}: 19, &statepb.Feeder{}: 6,
+		&statepb.Entry{}: 21, &statepb.Switch{}: 22, &statepb.Command{}: 15, &statepb.Segment{}: 19, &statepb.Feeder{}: 5,
 		&statepb.Plan{}: 15, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 11, &statepb.Policy{}: 20,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.

@@ -14,9 +14,9 @@ import (
 // returnFeeder starts the next break-before-make exchange, working outward from the source.
 func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 	switches := r.Model.Feeders[feeder].Switches
-	isAbnormalOpen := func(sw grid.SwitchIndex) bool { return !r.Model.Switches[sw].NormallyOpen && !r.Draft.IsClosed(sw) }
+	isAbnormalOpen := func(sw grid.SwitchIndex) bool { return !r.Model.Switches[sw].NormallyOpen && r.Draft.IsReturning(sw) }
 	if !slices.ContainsFunc(switches, isAbnormalOpen) {
-		r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
+		r.releaser.EndReturn(feeder)
 		return
 	}
 	r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)
@@ -44,11 +44,15 @@ func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 func (r *Reviewer) startReturn(closed grid.SwitchIndex, segment grid.SegmentIndex) bool {
 	path := r.Walker.FindSupplyPath(r.Draft.IsClosed, segment)
 	index := slices.IndexFunc(path, func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].NormallyOpen })
+	if index >= 0 && !r.Draft.IsReturning(path[index]) { // The tie closed after the request.
+		r.releaser.SetReturning(closed, false)
+		r.DueFeeders.Schedule(r.Model.Switches[closed].Feeder, r.Now)
+		return false
+	}
 	if index < 0 || !r.releaser.CanTransfer(path[index], closed, release.ReturnRequested) {
 		return false
 	}
 	tie := path[index]
 	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETURN_TO_NORMAL, []plan.Step{{Switch: tie, UnderLoad: true}, {Switch: closed, Close: true}}, nil)
-	r.releaser.RequestReturnsBeside(tie)
 	return true
 }

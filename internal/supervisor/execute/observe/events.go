@@ -133,6 +133,8 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 		record.HeldByOperator = !isClosed && cause != switchio.CauseManual && (isOpenRequested || record.HeldByOperator)
 		record.HeldUnderLoad = record.HeldByOperator && (record.HeldUnderLoad || isOpenRequested && !o.IsDeadSwitch(sw))
 		record.Held = record.HeldByOperator || !isClosed && cause == switchio.CauseManual
+		isAutomatic := cause == switchio.CauseProtection || cause == switchio.CauseGrant || cause != switchio.CauseManual && pending != nil && !pending.ByOperator
+		record.MovedByAutomation, record.Returning = isAutomatic && !record.Held, false
 	})
 	if isClosed && cause == switchio.CauseManual {
 		o.discardMeasuredFactors(sw)

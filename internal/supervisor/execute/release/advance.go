@@ -20,9 +20,10 @@ func (r *Releaser) advancePlan(id uint64) {
 	r.requestMissingReports(active)
 	switch {
 	case active.Purpose != statepb.Purpose_PURPOSE_RESTORATION:
-		r.advanceSequence(active)
+		r.expireRequest(active)
+		r.advanceSequence(r.Draft.ActivePlan(id))
 	case !slices.ContainsFunc(active.Segments, func(segment int32) bool { return r.IsStale(grid.SegmentIndex(segment)) }):
-		r.advanceRestoration(active)
+		r.advanceRestoration(r.updateApproval(active))
 	case slices.ContainsFunc(active.Steps, state.IsUnfinished):
 		return // The planning of its area, or the end of the outage, has it advanced.
 	}
@@ -83,6 +84,8 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 	switch {
 	case isFailed(step) || active.Cancelled || len(active.Steps) > 1 && r.IsStalled(active):
 		r.cancelSequence(active, "an earlier step failed, or a controller is silent")
+	case r.isReturnWithdrawn(active):
+		r.cancelSequence(active, "the return to normal no longer covers the switches")
 	case !IsWaiting(step):
 	case step.Close && r.Draft.IsClosed(sw) || !step.Close && !r.Draft.MayBeClosed(sw):
 		r.setStepState(sw, statepb.StepState_STEP_STATE_DONE, "")
@@ -109,9 +112,7 @@ func (r *Releaser) cancelSequence(active *statepb.Plan, reason string) {
 	if !isDone(active.Steps[0]) {
 		return
 	}
-	for _, step := range active.Steps {
-		r.CancelReturn(grid.SwitchIndex(step.Switch))
-	}
+	r.WithdrawReturnsAt(active)
 	if active.Purpose == statepb.Purpose_PURPOSE_TRANSFER {
 		r.FailedTransfers = append(r.FailedTransfers, state.ConvertIndexes[grid.SegmentIndex](active.Segments)...)
 	}

@@ -79,7 +79,7 @@ func (r *Releaser) addMoves(ids []uint64, proposal Proposal) {
 	var carrier *statepb.Plan
 	for _, id := range ids {
 		active := r.Draft.ActivePlan(id)
-		if carrier == nil && !isEnding(active) && active.NeedsApproval == proposal.NeedsApproval && r.servesOnly(active, proposal.Served) &&
+		if carrier == nil && !isEnding(active) && !active.Aborted && active.NeedsApproval == proposal.NeedsApproval && r.servesOnly(active, proposal.Served) &&
 			!slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
 				return slices.ContainsFunc(proposal.Moves, func(move plan.Step) bool { return grid.SwitchIndex(step.Switch) == move.Switch })
 			}) {

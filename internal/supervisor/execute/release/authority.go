@@ -62,18 +62,40 @@ func checkSegmentModes(draft *state.Draft, segments []grid.SegmentIndex, authori
 	return nil
 }
 
-// CheckSwitchModes returns an error unless a step with that authority may move sw. A supply-only
-// feeder may pick up the load of others, and hand it back in a return to normal.
+// CheckSwitchModes returns an error unless a step with that authority may move sw. A mode binds every feeder that carries the
+// load which the move changes. A supply-only feeder may pick up the load of others, and hand it back in a return to normal.
 func (r *Releaser) CheckSwitchModes(sw grid.SwitchIndex, closing bool, authority Authority) error {
-	for _, side := range r.Model.Switches[sw].Segments {
-		mode := r.Draft.SegmentMode(side)
+	sides, changesLoad := r.Model.Switches[sw].Segments, closing || !r.IsDeadSwitch(sw)
+	modes := []state.Mode{r.Draft.SegmentMode(sides[grid.From]), r.Draft.SegmentMode(sides[grid.To])}
+	if changesLoad {
+		modes = append(modes, r.ListSupplyModes(sw)...)
+	}
+	for _, mode := range modes {
 		isBackup := mode == state.SupplyOnly && (closing || authority == ReturnRequested)
 		if mode > authority.getModeLimit() && !isBackup {
 			return errMode
 		}
 	}
-	if closing || r.IsDeadSwitch(sw) {
+	if !changesLoad {
 		return nil
 	}
 	return checkSegmentModes(r.Draft, r.FindInterrupted(sw), authority)
+}
+
+// ListSupplyModes returns the modes, other than Automatic, of the feeders through which supply reaches either side of sw.
+func (r *Releaser) ListSupplyModes(sw grid.SwitchIndex) (modes []state.Mode) {
+	for _, side := range r.Model.Switches[sw].Segments {
+		// A dead side gets its supply from closes that are under way.
+		conducts := func(other grid.SwitchIndex) bool {
+			return other != sw && (r.Draft.IsClosed(other) || r.Draft.Switch(other).Pending.GetClose())
+		}
+		for _, passed := range r.Walker.FindSupplyPath(conducts, side) {
+			for _, segment := range r.Model.Switches[passed].Segments {
+				if mode := r.Draft.SegmentMode(segment); mode != state.Automatic && !slices.Contains(modes, mode) {
+					modes = append(modes, mode)
+				}
+			}
+		}
+	}
+	return modes
 }

@@ -139,6 +139,9 @@ func (r *Releaser) admitClose(active *statepb.Plan, step *statepb.Step, command 
 	if slices.ContainsFunc(energized, r.IsStale) {
 		return errAwaitingStatus
 	}
+	if step.Approved && !arePickupsApproved(active, state.ConvertIndexes[int32](energized)) {
+		return errNotApproved
+	}
 	command.Energizes, command.SupplySide = state.ConvertIndexes[int32](energized), int32(device.SideOf(energized[0]).Opposite())
 	for _, segment := range energized {
 		if command.Probe {

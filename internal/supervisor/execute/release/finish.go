@@ -37,6 +37,7 @@ func (r *Releaser) finishPlan(active *statepb.Plan) {
 	}
 	r.putFinishedPlan(finished)
 	delete(r.blockedSince, finished.Id)
+	delete(r.requestDeadlines, finished.Id)
 	r.WakeSegments(finished.Segments)
 }
 

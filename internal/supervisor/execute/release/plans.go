@@ -37,6 +37,9 @@ func (r *Releaser) StartSequence(purpose statepb.Purpose, moves []plan.Step, ser
 	for _, move := range moves {
 		sequence.Steps = append(sequence.Steps, r.newStep(move))
 	}
+	if getAuthority(sequence, nil) >= ByOperator {
+		r.requestDeadlines[sequence.Id] = r.Now + r.getRequestTimeout()
+	}
 	r.putPlan(sequence)
 	return sequence.Id
 }
@@ -58,16 +61,6 @@ func getActiveState(active *statepb.Plan) statepb.PlanState {
 		return statepb.PlanState_PLAN_STATE_PROPOSED
 	}
 	return statepb.PlanState_PLAN_STATE_RUNNING
-}
-
-// ApprovePlan approves the plan's present steps. Each close is still admitted when it is released.
-func (r *Releaser) ApprovePlan(active *statepb.Plan) {
-	approved := active.CloneVT()
-	for _, step := range approved.Steps {
-		step.Approved = true
-	}
-	r.putPlan(approved)
-	r.WakeSegments(approved.Segments)
 }
 
 // updateStep changes the unfinished step that moves sw.
@@ -133,4 +126,11 @@ func (r *Releaser) CancelPlan(id uint64, reason string) {
 		}
 	}
 	r.putPlan(cancelled)
+}
+
+// MarkAborted keeps a plan from gaining steps.
+func (r *Releaser) MarkAborted(id uint64) {
+	aborted := r.Draft.ActivePlan(id).CloneVT()
+	aborted.Aborted = true
+	r.putPlan(aborted)
 }

@@ -20,6 +20,8 @@ type Releaser struct {
 	*term.Term
 	blockedSince map[uint64]time.Duration // by plan
 	stepFailures map[grid.SwitchIndex]stepFailure
+	// requestDeadlines holds, for each operator's plan that this leader accepted, the last time at which its command may be released.
+	requestDeadlines map[uint64]time.Duration
 	// failedPlans holds, for each switch, the latest finished plan in which its step failed.
 	failedPlans map[grid.SwitchIndex]*statepb.Plan
 }
@@ -38,7 +40,7 @@ type stepFailure struct {
 // New returns the Releaser of a term.
 func New(t *term.Term) *Releaser {
 	return &Releaser{
-		Term: t, blockedSince: map[uint64]time.Duration{},
+		Term: t, blockedSince: map[uint64]time.Duration{}, requestDeadlines: map[uint64]time.Duration{},
 		stepFailures: map[grid.SwitchIndex]stepFailure{}, failedPlans: map[grid.SwitchIndex]*statepb.Plan{},
 	}
 }
@@ -100,15 +102,7 @@ func (r *Releaser) HandleOutcome(outcome observe.Outcome) {
 	case hasFailed:
 		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, failure)
 		r.avoidSwitch(sw)
-	case r.isStaleRequest(sw, command):
-		r.setStepState(sw, statepb.StepState_STEP_STATE_FAILED, "the command expired while the controller was out of contact; request it again")
 	default:
 		r.retryStep(sw, command)
 	}
-}
-
-// isStaleRequest reports an operator's command that ended so late that nobody expects its switch to move any more.
-func (r *Releaser) isStaleRequest(sw grid.SwitchIndex, command *statepb.Command) bool {
-	active, step := r.Draft.FindStep(sw)
-	return active != nil && getAuthority(active, step) >= ByOperator && r.Now > r.ToLocalTime(command.ReleasedMs)+r.GetSettleDelay(0)+term.BlockedTimeout
 }

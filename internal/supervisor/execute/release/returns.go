@@ -1,43 +1,120 @@
 package release
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// RequestReturn asks for feeder to be brought back to its normal configuration,
-// as far as the remaining faults and the limits allow, and further as they clear.
-func (r *Releaser) RequestReturn(feeder grid.FeederIndex) {
-	if !r.Draft.Feeder(feeder).ReturnRequested {
-		r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = true })
+// A return to normal covers the switches that are marked as returning at its request. Any move ends a switch's
+// mark, so the request never covers a position that a person, or a later restoration, has chosen since.
+
+// ListReturnScope returns the switches that a request to return feeder to normal would cover now: its open switches and the
+// ties that supply it. A backup may have shed live load to make room, so the transfers that automation made there are covered too.
+func (r *Releaser) ListReturnScope(feeder grid.FeederIndex) (scope []grid.SwitchIndex) {
+	for index, feeders := 0, []grid.FeederIndex{feeder}; index < len(feeders); index++ {
+		isCovered := func(sw grid.SwitchIndex) bool {
+			device := &r.Model.Switches[sw]
+			return device.Remote && r.Draft.IsClosed(sw) == device.NormallyOpen && !slices.Contains(scope, sw) &&
+				(index == 0 || r.Draft.Switch(sw).MovedByAutomation && !slices.ContainsFunc(device.Segments[:], r.Draft.IsDead))
+		}
+		earlierCount := len(scope)
+		for _, sw := range r.Model.Feeders[feeders[index]].Switches {
+			if !r.Model.Switches[sw].NormallyOpen && isCovered(sw) {
+				scope = append(scope, sw)
+			}
+		}
+		if len(scope) == earlierCount {
+			continue
+		}
+		for _, supply := range r.listSupplyingTies(feeders[index]) {
+			if !isCovered(supply.tie) {
+				continue
+			}
+			if scope = append(scope, supply.tie); supply.backup != grid.None && !slices.Contains(feeders, supply.backup) {
+				feeders = append(feeders, supply.backup)
+			}
+		}
 	}
-	r.DueFeeders.Schedule(feeder, r.Now)
+	return scope
 }
 
-// RequestReturnsBeside is RequestReturn for both feeders of a tie, since the backup may have shed live load to make room.
-func (r *Releaser) RequestReturnsBeside(tie grid.SwitchIndex) {
-	for _, side := range r.Model.Switches[tie].Segments {
-		if feeder := r.Model.Segments[side].Feeder; feeder != grid.None && !r.Draft.Feeder(feeder).ReturnRequested {
-			r.RequestReturn(feeder)
+// supplyingTie is a closed tie, and the normal feeder of its supplying side.
+type supplyingTie struct {
+	tie    grid.SwitchIndex
+	backup grid.FeederIndex
+}
+
+// listSupplyingTies returns the closed ties of feeder, apart from those through which it supplies others.
+func (r *Releaser) listSupplyingTies(feeder grid.FeederIndex) (ties []supplyingTie) {
+	for _, segment := range r.Model.Feeders[feeder].Segments {
+		for _, sw := range r.Model.Segments[segment].Switches {
+			far := r.Model.Switches[sw].Across(segment)
+			if r.Model.Switches[sw].NormallyOpen && r.Draft.IsClosed(sw) && !slices.Contains(r.Walker.FindSupplyPath(r.Draft.IsClosed, far), sw) {
+				ties = append(ties, supplyingTie{sw, r.Model.Segments[far].Feeder})
+			}
+		}
+	}
+	return ties
+}
+
+// RequestReturn has the switches of scope brought back to their normal positions,
+// as far as the remaining faults and the limits allow, and further as they clear.
+func (r *Releaser) RequestReturn(scope []grid.SwitchIndex) {
+	for _, sw := range scope {
+		r.SetReturning(sw, true)
+		r.WakeSwitch(sw)
+		if device := &r.Model.Switches[sw]; !device.NormallyOpen {
+			r.Draft.UpdateFeeder(device.Feeder, func(record *statepb.Feeder) { record.ReturnRequested = true })
+			r.DueFeeders.Schedule(device.Feeder, r.Now)
 		}
 	}
 }
 
-// CancelReturn withdraws the request to return the feeder of sw to normal.
-func (r *Releaser) CancelReturn(sw grid.SwitchIndex) {
-	if feeder := r.Model.Switches[sw].Feeder; feeder != grid.None && r.Draft.Feeder(feeder).ReturnRequested {
-		r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
+// SetReturning sets whether a return to normal may move sw.
+func (r *Releaser) SetReturning(sw grid.SwitchIndex, isReturning bool) {
+	if r.Draft.Switch(sw).Returning != isReturning {
+		r.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Returning = isReturning })
 	}
 }
 
-// UpdateReturns follows the start of a transfer for an outage. A return to normal would undo
-// the transfer before the pickup, and so is cancelled, unless the transfer is one of its steps.
-func (r *Releaser) UpdateReturns(opened, closed grid.SwitchIndex) {
-	device := &r.Model.Switches[closed]
-	if r.Model.Switches[opened].NormallyOpen && !device.NormallyOpen && device.Feeder != grid.None && r.Draft.Feeder(device.Feeder).ReturnRequested {
-		r.RequestReturnsBeside(opened)
+// EndReturn ends the return to normal of feeder alone.
+func (r *Releaser) EndReturn(feeder grid.FeederIndex) {
+	r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
+	for _, sw := range r.Model.Feeders[feeder].Switches {
+		if !r.Model.Switches[sw].NormallyOpen {
+			r.SetReturning(sw, false)
+		}
+	}
+	for _, supply := range r.listSupplyingTies(feeder) {
+		r.SetReturning(supply.tie, false)
+	}
+}
+
+// WithdrawReturn ends the return to normal of feeder, which may be grid.None, and of the backups that it covers.
+func (r *Releaser) WithdrawReturn(feeder grid.FeederIndex) {
+	if feeder == grid.None || !r.Draft.Feeder(feeder).ReturnRequested {
 		return
 	}
-	r.CancelReturn(opened)
-	r.CancelReturn(closed)
+	covered := slices.DeleteFunc(r.listSupplyingTies(feeder), func(supply supplyingTie) bool { return !r.Draft.IsReturning(supply.tie) })
+	r.EndReturn(feeder)
+	for _, supply := range covered {
+		r.WithdrawReturn(supply.backup)
+	}
+}
+
+// WithdrawReturnsAt calls WithdrawReturn for each feeder beside a step of active.
+func (r *Releaser) WithdrawReturnsAt(active *statepb.Plan) {
+	for _, step := range active.Steps {
+		for _, side := range r.Model.Switches[step.Switch].Segments {
+			r.WithdrawReturn(r.Model.Segments[side].Feeder)
+		}
+	}
+}
+
+// isReturnWithdrawn reports a plan of a return to normal that has interrupted nobody yet, and that its request no longer covers.
+func (r *Releaser) isReturnWithdrawn(active *statepb.Plan) bool {
+	return active.Purpose == statepb.Purpose_PURPOSE_RETURN_TO_NORMAL && IsWaiting(active.Steps[0]) &&
+		slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool { return !r.Draft.IsReturning(grid.SwitchIndex(step.Switch)) })
 }

@@ -48,11 +48,12 @@ func (h *Handler) AbortPlan(active *statepb.Plan, reason string) {
 	for _, segment := range h.listWaitingSegments(active) {
 		h.observer.HoldSegment(segment)
 	}
-	if active.Purpose != statepb.Purpose_PURPOSE_RETURN_TO_NORMAL {
-		return
+	h.releaser.MarkAborted(active.Id)
+	if active.Purpose == statepb.Purpose_PURPOSE_RETURN_TO_NORMAL {
+		h.releaser.WithdrawReturnsAt(active)
 	}
-	for _, step := range active.Steps {
-		h.releaser.CancelReturn(grid.SwitchIndex(step.Switch))
+	if sw := h.FindSwitchHeldByAbort(active); sw != grid.None {
+		h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.HeldByOperator = true, true })
 	}
 }
 

@@ -63,7 +63,17 @@ func (d *decision) addPickups(makePlan func() plan.Result) plan.Result {
 }
 
 func (v *planView) bordersAdvisoryFeeder(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(v.Model.Segments[segment].Switches, v.touchesAdvisoryFeeder)
+	return slices.ContainsFunc(v.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return v.touchesAdvisoryFeeder(sw) || slices.Contains(v.listSupplyModes(sw), state.Advisory)
+	})
+}
+
+// listSupplyModes is that of the releaser for a switch with a live side. Each path into the area begins at one.
+func (v *planView) listSupplyModes(sw grid.SwitchIndex) []state.Mode {
+	if v.IsDeadSwitch(sw) {
+		return nil
+	}
+	return v.releaser.ListSupplyModes(sw)
 }
 
 func (v *planView) touchesAdvisoryFeeder(sw grid.SwitchIndex) bool {

@@ -252,14 +252,17 @@ func (v *planView) CanOpen(sw grid.SwitchIndex) bool {
 func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 	segments := v.Model.Switches[sw].Segments
 	return !v.Draft.IsDead(segments[grid.From]) && !v.Draft.IsDead(segments[grid.To]) &&
-		v.isAvailable(sw) && !v.Draft.Switch(sw).Stuck && v.Draft.SwitchMode(sw) == state.Automatic
+		v.isAvailable(sw) && !v.Draft.Switch(sw).Stuck && v.Draft.SwitchMode(sw) == state.Automatic && len(v.listSupplyModes(sw)) == 0
 }
 
 // CanClose implements plan.View.
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
-		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw)
+		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) &&
+		!slices.ContainsFunc(v.listSupplyModes(sw), func(mode state.Mode) bool {
+			return mode == state.Disabled || mode == state.Advisory && !v.allowsApproval
+		})
 }
 
 // CanEnergize implements plan.View.

@@ -102,7 +102,6 @@ func (r *Restorer) startTransfer(d *decision) {
 			continue
 		}
 		r.releaser.StartSequence(statepb.Purpose_PURPOSE_TRANSFER, pair, d.area)
-		r.releaser.UpdateReturns(pair[0].Switch, pair[1].Switch)
 		if next = r.getPace(next.count+1, maxTransfersPerOutage); next.count >= maxTransfersPerOutage {
 			break
 		}

@@ -574,6 +574,8 @@ type Switch struct {
 	HeldUnderLoad bool `protobuf:"varint,72,opt,name=held_under_load,json=heldUnderLoad,proto3" json:"heldUnderLoad,omitempty"`
 	// The last move was by protection, a grant or an automatic plan.
 	MovedByAutomation bool `protobuf:"varint,70,opt,name=moved_by_automation,json=movedByAutomation,proto3" json:"movedByAutomation,omitempty"`
+	// A return to normal was requested since the last move, and covers this switch.
+	Returning bool `protobuf:"varint,80,opt,name=returning,proto3" json:"returning,omitempty"`
 	// The last move was a protection trip.
 	Tripped bool `protobuf:"varint,10,opt,name=tripped,proto3" json:"tripped,omitempty"`
 	// The electronics whose events are logged, or 0, and the sequence number of the last of them.
@@ -679,6 +681,13 @@ func (x *Switch) GetHeldUnderLoad() bool {
 func (x *Switch) GetMovedByAutomation() bool {
 	if x != nil {
 		return x.MovedByAutomation
+	}
+	return false
+}
+
+func (x *Switch) GetReturning() bool {
+	if x != nil {
+		return x.Returning
 	}
 	return false
 }
@@ -1481,13 +1490,11 @@ func (x *Segment) GetProbed() bool {
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
 type Feeder struct {
 	unknownFields   []byte
-	Index           int32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Mode            int32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	ReturnRequested bool  `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
-	// The switches that the requested return to normal may still move.
-	ReturnSwitches []int32   `protobuf:"varint,70,rep,packed,name=return_switches,json=returnSwitches,proto3" json:"returnSwitches,omitempty"`
-	GrantVersion   uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	Overload       *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
+	Index           int32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Mode            int32     `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	ReturnRequested bool      `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
+	GrantVersion    uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	Overload        *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 }
 
 func (x *Feeder) Reset() {
@@ -1515,13 +1522,6 @@ func (x *Feeder) GetReturnRequested() bool {
 		return x.ReturnRequested
 	}
 	return false
-}
-
-func (x *Feeder) GetReturnSwitches() []int32 {
-	if x != nil {
-		return x.ReturnSwitches
-	}
-	return nil
 }
 
 func (x *Feeder) GetGrantVersion() uint64 {
@@ -1699,7 +1699,7 @@ type Plan struct {
 	FailedMs uint64 `protobuf:"varint,10,opt,name=failed_ms,json=failedMs,proto3" json:"failedMs,omitempty"`
 	// An operator rejected or aborted it, so it gains no step.
 	Aborted bool `protobuf:"varint,70,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	// With needs_approval: the segments that its waiting closes would energize, and those that an operator has approved. Both are sorted.
+	// With needs_approval: the segments that its unfinished closes would energize, and those that an operator has approved. Both are sorted.
 	Pickups         []int32 `protobuf:"varint,71,rep,packed,name=pickups,proto3" json:"pickups,omitempty"`
 	ApprovedPickups []int32 `protobuf:"varint,72,rep,packed,name=approved_pickups,json=approvedPickups,proto3" json:"approvedPickups,omitempty"`
 }
@@ -2664,6 +2664,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.HeldByOperator = m.HeldByOperator
 	r.HeldUnderLoad = m.HeldUnderLoad
 	r.MovedByAutomation = m.MovedByAutomation
+	r.Returning = m.Returning
 	r.Tripped = m.Tripped
 	r.Cabinet = m.Cabinet
 	r.Sequence = m.Sequence
@@ -2917,7 +2918,6 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.Mode = m.Mode
 	r.ReturnRequested = m.ReturnRequested
 	r.GrantVersion = m.GrantVersion
-	r.ReturnSwitches = protobuf_go_lite.CloneSlice(m.ReturnSwitches)
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
@@ -3586,6 +3586,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Returning {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Returning)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HeldUnderLoad {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldUnderLoad)
@@ -4510,13 +4517,6 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
-	}
-	if len(m.ReturnSwitches) > 0 {
-		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.ReturnSwitches)
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb2
 	}
 	if m.Overload != nil {
 		size, err := m.Overload.MarshalToSizedBufferVT(dAtA[:i])
@@ -5771,6 +5771,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MovedByAutomation)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldUnderLoad)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.Returning)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5978,7 +5979,6 @@ func (m *Feeder) SizeVT() (n int) {
 		l = m.Overload.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
-	n += protobuf_go_lite.SizeVarintPacked(2, m.ReturnSwitches)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6967,6 +6967,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HeldUnderLoad = bool(v)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Returning", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Returning = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8239,36 +8249,6 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 70:
-			if wireType == 0 {
-				var v int32
-				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				m.ReturnSwitches = append(m.ReturnSwitches, v)
-			} else if wireType == 2 {
-				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
-				if err != nil {
-					return err
-				}
-				iNdEx = packedStart
-				var elementCount int
-				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
-				if elementCount != 0 && len(m.ReturnSwitches) == 0 {
-					m.ReturnSwitches = make([]int32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v int32
-					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
-					if err != nil {
-						return err
-					}
-					m.ReturnSwitches = append(m.ReturnSwitches, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReturnSwitches", wireType)
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

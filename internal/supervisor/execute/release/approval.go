@@ -1,0 +1,78 @@
+package release
+
+import (
+	"errors"
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// An approval covers the steps of one version of a plan, and the segments that its closes would energize at that version.
+
+var errNotApproved = errors.New("the close would energize a segment that its approval does not cover")
+
+// ApprovePlan approves the plan's present steps and pickups. Each close is still admitted when it is released.
+func (r *Releaser) ApprovePlan(active *statepb.Plan) {
+	approved := active.CloneVT()
+	approved.ApprovedPickups = approved.Pickups
+	for _, step := range approved.Steps {
+		step.Approved = true
+	}
+	r.putPlan(approved)
+	r.WakeSegments(approved.Segments)
+}
+
+// updateApproval logs a change of the pickups of a plan that needs an approval, which gives it a new version.
+// If they exceed the approved ones, its closes wait for another approval. It returns the plan as logged.
+func (r *Releaser) updateApproval(active *statepb.Plan) *statepb.Plan {
+	if !active.NeedsApproval || isEnding(active) {
+		return active
+	}
+	if pickups := r.listPickups(active); !slices.Equal(pickups, active.Pickups) {
+		active = active.CloneVT()
+		active.Pickups = pickups
+		for _, step := range active.Steps {
+			step.Approved = step.Approved && (!step.Close || !IsWaiting(step) || arePickupsApproved(active, pickups))
+		}
+		r.putPlan(active)
+	}
+	// The request for a return to normal is the approval of the moves that it covers.
+	if active.State == statepb.PlanState_PLAN_STATE_PROPOSED && !active.Aborted && !slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
+		sw := grid.SwitchIndex(step.Switch)
+		return IsAwaitingApproval(active, step) && (!r.Draft.IsReturning(sw) || step.Close == r.Model.Switches[sw].NormallyOpen)
+	}) {
+		r.ApprovePlan(active)
+	}
+	return r.Draft.ActivePlan(active.Id)
+}
+
+func arePickupsApproved(active *statepb.Plan, pickups []int32) bool {
+	return !slices.ContainsFunc(pickups, func(segment int32) bool {
+		_, isApproved := slices.BinarySearch(active.ApprovedPickups, segment)
+		return !isApproved
+	})
+}
+
+// listPickups returns, in ascending order, the dead segments that have no supply without the unfinished closes of active, once all other steps are done.
+func (r *Releaser) listPickups(active *statepb.Plan) (pickups []int32) {
+	willBeClosed := func(sw grid.SwitchIndex) bool {
+		if owner, step := r.Draft.FindStep(sw); step != nil {
+			return step.Close && owner.Id != active.Id
+		}
+		return r.Draft.IsClosed(sw) || r.Draft.MayBeClosed(sw) && r.Contacts.IsSilent(sw) && r.IsDeadSwitch(sw)
+	}
+	for _, step := range active.Steps {
+		for _, side := range r.Model.Switches[step.Switch].Segments {
+			if !step.Close || !state.IsUnfinished(step) || !r.Draft.IsDead(side) {
+				continue
+			}
+			if component := r.Walker.WalkClosed(willBeClosed, side); !component.IsSupplied() {
+				pickups = append(pickups, state.ConvertIndexes[int32](component.Segments)...)
+			}
+		}
+	}
+	slices.Sort(pickups)
+	return slices.Compact(pickups)
+}

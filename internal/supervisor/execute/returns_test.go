@@ -1,0 +1,121 @@
+package execute_test
+
+import (
+	"errors"
+	"testing"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+// addTap adds the bus "lateral" behind the switch "tap".
+func addTap(from string) func(*grid.Network) {
+	return func(network *grid.Network) {
+		network.Buses = append(network.Buses, grid.BusRecord{ID: "lateral", KW: 100})
+		network.Switches = append(network.Switches, grid.SwitchRecord{ID: "tap", From: from, To: "lateral"})
+	}
+}
+
+func (f *fixture) repairAndReturn(bus string) {
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: bus, ReturnToNormal: true}, "")
+	f.advanceTime(3 * settleTime)
+}
+
+func (f *fixture) transferByOperator(opened, closed string) {
+	f.openSwitch(opened)
+	f.closeSwitch(closed, "")
+	f.advanceTime(3 * settleTime)
+}
+
+func TestPendingReturnLeavesALaterTransfer(t *testing.T) {
+	f := startFixture(t, chainFeeders, addTap("a1"))
+	removeLateralFault := f.playFault("lateral")
+	f.playFault("a3")()
+	f.repairAndReturn("a3")
+	f.expectOffNormal("tap")
+	f.transferByOperator("a34", "ab")
+	f.expectOffNormal("a34 ab tap")
+	removeLateralFault()
+	f.reportRepair("lateral")
+	f.expectOffNormal("a34 ab")
+	expectEqual(t, "whether the return is pending", f.getTerm().Draft.Feeder(0).ReturnRequested, false)
+}
+
+func TestReturnLeavesAnOperatorsTransferOnTheBackup(t *testing.T) {
+	f := startFixture(t, chainFeeders, changeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }))
+	f.transferByOperator("b12", "bc")
+	f.playFault("a3")()
+	f.repairAndReturn("a3")
+	f.expectOffNormal("b12 bc")
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "b"}, "")
+	f.advanceTime(settleTime)
+	f.expectOffNormal("")
+}
+
+func TestWithdrawnReturnMovesNothing(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.transferByOperator("a34", "ab")
+	f.setFeederMode("a", fenmarkv1.Mode_MODE_DISABLED)
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
+	expectEqual(t, "the number of covered switches", len(f.getTerm().Draft.ListReturning(0)), 2)
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a", Withdraw: true}, "")
+	f.setFeederMode("a", fenmarkv1.Mode_MODE_AUTOMATIC)
+	f.expectOffNormal("a34 ab")
+	expectEqual(t, "the number of covered switches", len(f.getTerm().Draft.ListReturning(0)), 0)
+}
+
+func TestReturnNeedsNoApprovalInAdvisoryMode(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.playFault("a3")()
+	f.setFeederMode("", fenmarkv1.Mode_MODE_ADVISORY)
+	f.repairAndReturn("a3")
+	f.expectOffNormal("")
+}
+
+func makeFuse(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) }
+
+func TestReturnCarriesAFusedLateral(t *testing.T) {
+	for name, changes := range map[string][]func(*grid.Network){
+		"lateral":               {addTap("a4"), changeSwitch("tap", makeFuse)},
+		"lateral, no line test": {addTap("a4"), changeSwitch("tap", makeFuse), removeLineTests},
+		"in series":             {changeSwitch("a34", makeFuse)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, append(changes, chainFeeders)...)
+			f.playFault("a2")()
+			f.expectDead("a2")
+			f.repairAndReturn("a2")
+			f.expectOffNormal("")
+		})
+	}
+}
+
+func TestReturnWithNoLineTestCrossesAFuse(t *testing.T) {
+	f := startFixture(t, chainFeeders, changeSwitch("a34", makeFuse), removeLineTests)
+	f.playFault("a2")()
+	f.expectDead("a2")
+	f.repairAndReturn("a2")
+	knownbug.ExpectFailure(t, "return-fails-across-fuse", func() error {
+		if f.getSwitch("ab").Closed {
+			return errors.New("the tie ab is still closed")
+		}
+		return nil
+	})
+}
+
+func TestAbortedReturnDoesNotCloseItsSwitch(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.transferByOperator("a34", "ab")
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
+	f.waitUntil(func() bool { return f.getSwitch("ab").Pending != nil })
+	aborted := f.getOnlyActivePlan()
+	expectEqual(t, "the plan's purpose", aborted.Purpose, statepb.Purpose_PURPOSE_RETURN_TO_NORMAL)
+	f.sendWrite(&fenmarkv1.DecidePlanRequest{Id: aborted.Id, Decision: fenmarkv1.DecidePlanRequest_DECISION_ABORT}, "")
+	f.advanceTime(3 * settleTime)
+	f.expectOffNormal("a34 ab")
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
+	f.advanceTime(settleTime)
+	f.expectOffNormal("")
+}

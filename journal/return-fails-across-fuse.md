@@ -1,0 +1,7 @@
+# A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test
+
+Found by a tester (a model). The tie opens, admission refuses the close, and the tie closes again after about 2 s. The return is withdrawn.
+
+**Cause.** The estimate does not clear the segment behind the fuse, although a command began its outage. The check before the open does not foresee that.
+
+**Open.** `TestReturnWithNoLineTestCrossesAFuse` in `internal/supervisor/execute` is expected to fail.
