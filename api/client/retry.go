@@ -21,21 +21,20 @@ import (
 // attemptKey is the context key of an *attempt.
 type attemptKey struct{}
 
-// attempt is one request to one replica. watchdog cancels it after timeout without data.
+// attempt is one request to one replica. watchdog cancels it after a time without data.
 type attempt struct {
 	target   int
-	timeout  time.Duration
 	watchdog *time.Timer
 }
 
-// progressReader is the body of an attempt's response.
+// progressReader is the body of an attempt's response. On a slow link, one TLS record of it takes longer than attemptTimeout.
 type progressReader struct {
 	io.ReadCloser
 	attempt *attempt
 }
 
 func (r progressReader) Read(buffer []byte) (int, error) {
-	r.attempt.watchdog.Reset(r.attempt.timeout)
+	r.attempt.watchdog.Reset(maxAttemptTimeout)
 	return r.ReadCloser.Read(buffer)
 }
 
@@ -96,7 +95,7 @@ func (c *call) sendAttempt(ctx context.Context, target int) (connect.AnyResponse
 	if strings.HasPrefix(c.request.Spec().Procedure, "/"+fenmarkv1connect.ModelServiceName) {
 		timeout = modelAttemptTimeout
 	}
-	current := &attempt{target: target, timeout: timeout, watchdog: time.AfterFunc(timeout, cancel)}
+	current := &attempt{target: target, watchdog: time.AfterFunc(timeout, cancel)}
 	response, err := c.send(context.WithValue(ctx, attemptKey{}, current), c.request)
 	if hasExpired := !current.watchdog.Stop(); hasExpired && err != nil && !connect.IsWireError(err) {
 		c.timeouts[target] = min(2*timeout, maxAttemptTimeout)
