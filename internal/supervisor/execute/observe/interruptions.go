@@ -93,7 +93,10 @@ func (o *Observer) needsCorrection(e *estimate.Estimate, before *statepb.Segment
 	case slices.ContainsFunc(ended, func(outage estimate.Outage) bool { return !outage.IsBounded }):
 		return false
 	case len(ended) < loggedCount:
-		return e.IsMeasuredLive(segment)
+		return e.IsMeasuredLive(segment) || o.Draft.IsDead(segment) && e.GetMinDeadTime(segment) > 0 && (len(ended) > 0 ||
+			slices.ContainsFunc(o.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+				return o.Links.Link(sw).IsHeard() && o.IsLogged(sw) && o.Links.Link(sw).SampledAfter > o.Times[segment].ChangedBefore
+			}))
 	case len(ended) > 0 && (!before.Dead || !o.Draft.IsDead(segment)): // before has the start of the last one.
 		if startMS, _ := o.dateOutage(ended[len(ended)-1]); !areClose(startMS, state.GetOutageStartMS(before)) {
 			return true
