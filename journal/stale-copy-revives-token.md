@@ -9,7 +9,7 @@ replicas' manifests, and adopts the one in force. A directory that has diverged 
 and that the manifest in force lacks, is superseded, or that replica could never agree again. The manifest holds the field keys, so fetching it needs a
 signature of the authority, and not only a token.
 
-**What no fix covers.** `admin restore` from an older copy has no replica to ask. The manual says to take a survivor's `manifest.json` first.
+`admin restore` from an older copy has no replica to ask: see [restore-revives-revoked-token](restore-revives-revoked-token.md).
 
 **Cost.** One more round of requests for each command, and 24 bytes of manifest for each change.
 

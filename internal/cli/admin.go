@@ -67,9 +67,11 @@ func (s *adminSession) connect(token string) error {
 		return usageError("%w", err)
 	}
 	profile.Token, profile.CheckCertificate, profile.AcceptsExpired = cmp.Or(token, profile.Token), s.CheckCertificate, true
-	if s.api, err = client.New(profile); err != nil {
+	api, err := client.New(profile)
+	if err != nil {
 		return usageError("%s: %w", s.ProfilePath(cluster.AdminName), err)
 	}
+	s.api = api
 	return nil
 }
 

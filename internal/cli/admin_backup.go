@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -65,7 +66,8 @@ func downloadBackup(ctx context.Context, replica *client.Replica) (data []byte, 
 
 type restoreCommand struct {
 	clusterFlag
-	File string `arg:"" help:"The backup."`
+	File         string `arg:"" help:"The backup."`
+	RevokeTokens bool   `help:"Revoke every token, and write a new profile for the administrator. This also accepts a manifest that is older than the backup."`
 }
 
 func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
@@ -81,14 +83,27 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		return input.Errorf(c.File, "%v", err)
 	}
 	return c.useSession(console, func(session *adminSession) error {
-		for index, result := range getStatuses(ctx, session.api) {
-			if result.err == nil {
+		for index, member := range session.Manifest.Replicas {
+			if isReplicaListening(ctx, index, member.Endpoints.API) {
 				return usageError("replica %d still runs: stop every replica before a restore", index)
 			}
+		}
+		isManifestOld := session.Manifest.LacksChangesOf(backup.Manifest)
+		if isManifestOld && !c.RevokeTokens {
+			return usageError("the backup was taken under manifest version %d, whose changes this directory's version %d lacks, so a restore would revive revoked credentials. "+
+				"Copy manifest.json from a replica's directory into %s, or if none is left, add --revoke-tokens", backup.Manifest.Version, session.Manifest.Version, c.Dir)
 		}
 		model, err := session.prepareRestoredModel(backup)
 		if err != nil {
 			return err
+		}
+		if c.RevokeTokens {
+			if err := session.ResetTokens(); err != nil {
+				return err
+			}
+		}
+		if isManifestOld {
+			fmt.Fprintln(console.Out, "The field keys are those of the older manifest. Repeat every later `admin key` and `admin authority` change, and provision the controllers again.")
 		}
 		err = session.Restore(backup, func() error {
 			session.restoreHistory(findHistoryPath(c.File, data), backup.Index)
@@ -100,8 +115,24 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}
-		_, err = fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. Tags, holds, modes and marks set after %s are LOST: set them again, then run `fenmark closing resume`.\n",
+		_, err = fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. Tags, holds, modes, marks, forecasts and model changes made after %s are LOST, as is any later revocation that this directory lacks: make them again, then run `fenmark closing resume`.\n",
 			backup.Created.Local().Format(time.DateTime))
 		return err
 	})
+}
+
+const handshakeTimeout = 2 * time.Second
+
+// isReplicaListening reports that address presents a certificate in the name of that replica. It verifies nothing
+// and sends no token, since the cluster directory may be too old to know the certificate, its authority or a valid token.
+func isReplicaListening(ctx context.Context, index int, address string) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), handshakeTimeout)
+	defer cancel()
+	dialer := tls.Dialer{Config: &tls.Config{InsecureSkipVerify: true, MinVersion: tls.VersionTLS13}}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return false
+	}
+	defer connection.Close()
+	return connection.(*tls.Conn).ConnectionState().PeerCertificates[0].VerifyHostname(client.ServerName(index)) == nil
 }

@@ -63,6 +63,10 @@ func (s *adminSession) reconcileManifest(ctx context.Context, discardsStaged boo
 	if err = s.Reconcile(held, discardsStaged); errors.Is(err, cluster.ErrDiverged) {
 		err = fmt.Errorf("%w. Run `fenmark admin sync --discard-staged`, then repeat every change that did not succeed from this directory", err)
 	}
+	if err == nil { // The manifest may now revoke a replica that is connected, or name other addresses.
+		defer s.api.Close()
+		err = s.connect("")
+	}
 	return held, fetchErr, err
 }
 

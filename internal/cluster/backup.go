@@ -22,7 +22,9 @@ type Backup struct {
 	Index         uint64    `json:"index"`
 	Term          uint64    `json:"term"`
 	NetworkSHA256 string    `json:"network_sha256"`
-	Data          []byte    `json:"-"`
+	// Manifest identifies the replica's manifest. Earlier releases omit it.
+	Manifest *Lineage `json:"manifest,omitempty"`
+	Data     []byte   `json:"-"`
 }
 
 func hashNetwork(model *grid.Model) string {
@@ -30,9 +32,10 @@ func hashNetwork(model *grid.Model) string {
 }
 
 // EncodeBackup returns the contents of a backup file.
-func EncodeBackup(snapshot replication.Snapshot, model *grid.Model, created time.Time) []byte {
+func EncodeBackup(snapshot replication.Snapshot, replica *Replica, created time.Time) []byte {
 	header, _ := json.Marshal(Backup{ // every field is encodable
-		Format: backupFormat, Created: created.UTC(), Index: snapshot.Index, Term: snapshot.Term, NetworkSHA256: hashNetwork(model),
+		Format: backupFormat, Created: created.UTC(), Index: snapshot.Index, Term: snapshot.Term, NetworkSHA256: hashNetwork(replica.Model),
+		Manifest: replica.Manifest().getLineage(),
 	})
 	data := append(append(header, '\n'), snapshot.Data...)
 	checksum := sha256.Sum256(data)

@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"net"
+	"strconv"
 	"time"
 
 	"fenmark.example/fenmark/api/client"
@@ -62,13 +63,14 @@ func createAuthority() ([]byte, error) {
 }
 
 // issueIdentity also names the host of apiAddress, which curl and browsers check.
-func issueIdentity(authority *tls.Certificate, replica int, apiAddress string) (identity []byte, serial string, err error) {
+// The serial number of its subject is manifestVersion, that of the last manifest which cannot list it.
+func issueIdentity(authority *tls.Certificate, replica int, apiAddress string, manifestVersion uint64) (identity []byte, serial string, err error) {
 	host, _, err := net.SplitHostPort(apiAddress)
 	if err != nil {
 		return nil, "", err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: client.ServerName(replica)},
+		Subject:     pkix.Name{CommonName: client.ServerName(replica), SerialNumber: strconv.FormatUint(manifestVersion, 10)},
 		DNSNames:    []string{client.ServerName(replica)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},

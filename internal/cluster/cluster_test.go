@@ -63,8 +63,8 @@ func TestExistingDataIsNeverReplaced(t *testing.T) {
 	_, err := cluster.Initialize(directory.Path, cluster.Spec{})
 	expectInputError(t, err, "not empty")
 	expectInputError(t, directory.ReplaceReplica(0, cluster.Endpoints{}), "replica-0", "exists")
-	model := clustertest.Load(t, directory, 0).Model
-	backup, err := cluster.ParseBackup("backup", cluster.EncodeBackup(replication.Snapshot{Index: 1, Term: 1}, model, time.Now()))
+	replica := clustertest.Load(t, directory, 0)
+	backup, err := cluster.ParseBackup("backup", cluster.EncodeBackup(replication.Snapshot{Index: 1, Term: 1}, replica, time.Now()))
 	check(t, err)
 	expectInputError(t, directory.Restore(backup), "replica-0", "exists")
 }
@@ -121,8 +121,8 @@ func TestTokenNameCannotLeaveTheProfileDirectory(t *testing.T) {
 }
 
 func TestDamagedBackupIsRefused(t *testing.T) {
-	model := clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0).Model
-	data := cluster.EncodeBackup(replication.Snapshot{Index: 7, Term: 2, Data: []byte("a\nb")}, model, time.Now())
+	replica := clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0)
+	data := cluster.EncodeBackup(replication.Snapshot{Index: 7, Term: 2, Data: []byte("a\nb")}, replica, time.Now())
 	if backup, err := cluster.ParseBackup("backup", data); err != nil || backup.Index != 7 || string(backup.Data) != "a\nb" {
 		t.Fatalf("ParseBackup returned %+v, %v", backup, err)
 	}
@@ -146,4 +146,11 @@ func TestReservedPortRefusesConnectionsUntilBound(t *testing.T) {
 		check(t, err)
 		check(t, listener.Close())
 	}
+}
+
+func TestReplacementCannotTakeAnotherReplicasAddress(t *testing.T) {
+	directory := clustertest.Initialize(t, 3, "")
+	check(t, os.RemoveAll(directory.ReplicaDirectory(0)))
+	expectInputError(t, directory.ReplaceReplica(0, directory.Manifest.Replicas[1].Endpoints), "replica 1")
+	check(t, directory.ReplaceReplica(0, directory.Manifest.Replicas[0].Endpoints))
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"fenmark.example/fenmark/api/client"
 	"fenmark.example/fenmark/internal/input"
@@ -95,10 +96,21 @@ func (d *Directory) RevokeTokens(name string, keepNewest bool) error {
 	return nil
 }
 
-// CheckCertificate returns an error if the manifest does not accept certificate.
+// ResetTokens replaces all tokens with a new one named AdminName, and saves the manifest.
+func (d *Directory) ResetTokens() error {
+	d.Manifest.Tokens = nil
+	if err := d.AddToken(AdminName, "administrator"); err != nil {
+		return err
+	}
+	return d.Save()
+}
+
+// CheckCertificate returns an error if the manifest does not accept certificate, unless a later manifest introduced it.
+// An older copy of the directory could otherwise never read the manifest in force.
 func (d *Directory) CheckCertificate(certificate *x509.Certificate) error {
-	if _, ok := d.Manifest.FindReplica(certificate); !ok {
-		return fmt.Errorf("certificate %s is revoked, or is newer than this directory's manifest.json", FormatSerial(certificate))
+	issuedAfter, err := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64)
+	if _, ok := d.Manifest.FindReplica(certificate); !ok && (err != nil || issuedAfter < d.Manifest.Version) {
+		return fmt.Errorf("certificate %s is revoked, or this directory's manifest.json is not the one in force; in that case, replace it with a running replica's", FormatSerial(certificate))
 	}
 	return nil
 }
@@ -137,7 +149,7 @@ func (d *Directory) AddCertificate(index int) ([]byte, error) {
 		return nil, input.Errorf(d.Path, "%v", err)
 	}
 	member := &d.Manifest.Replicas[index]
-	identity, serial, err := issueIdentity(d.authority, index, member.Endpoints.API)
+	identity, serial, err := issueIdentity(d.authority, index, member.Endpoints.API, d.Manifest.Version)
 	if err != nil {
 		return nil, err
 	}

@@ -31,8 +31,7 @@ func (m *Manifest) IsEqual(other *Manifest) bool { return bytes.Equal(m.Signatur
 
 // Includes reports whether m is other, or descends from it.
 func (m *Manifest) Includes(other *Manifest) bool {
-	return m.IsEqual(other) || slices.Contains(m.Ancestors, other.computeDigest()) ||
-		other.Format == firstManifestFormat && other.Version < m.getLineageStart()
+	return m.IsEqual(other) || m.getLineage().includes(other.getLineage())
 }
 
 // getLineageStart returns the version below which the ancestors of m are known only by their numbers.
@@ -41,6 +40,33 @@ func (m *Manifest) getLineageStart() uint64 {
 		return m.Version
 	}
 	return m.LineageStart
+}
+
+// Lineage identifies a manifest and its ancestors, and holds no secret.
+type Lineage struct {
+	Version uint64 `json:"version"`
+	Digest  string `json:"digest"`
+	// Ancestors and Start are those of the manifest. Start equals Version for one of the first format.
+	Ancestors []string `json:"ancestors,omitempty"`
+	Start     uint64   `json:"start,omitempty"`
+}
+
+func (m *Manifest) getLineage() *Lineage {
+	return &Lineage{Version: m.Version, Digest: m.computeDigest(), Ancestors: m.Ancestors, Start: m.getLineageStart()}
+}
+
+func (l *Lineage) hasDigest(digest string) bool {
+	return l.Digest == digest || slices.Contains(l.Ancestors, digest)
+}
+
+func (l *Lineage) includes(other *Lineage) bool {
+	return l.hasDigest(other.Digest) || other.Start == other.Version && other.Version < l.Start
+}
+
+// LacksChangesOf reports that other, which may be nil, is of the same cluster as m, and that m does not descend from it.
+func (m *Manifest) LacksChangesOf(other *Lineage) bool {
+	own := m.getLineage()
+	return other != nil && !own.includes(other) && (slices.ContainsFunc(other.Ancestors, own.hasDigest) || own.Start > 0 && other.Start > 0)
 }
 
 // findManifestInForce returns the newest of the replicas' manifests that includes those of a majority, or nil.

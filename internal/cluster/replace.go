@@ -28,6 +28,11 @@ func (d *Directory) ReplaceReplica(index int, endpoints Endpoints) error {
 		return err
 	}
 	if endpoints != (Endpoints{}) {
+		for other, member := range d.Manifest.Replicas {
+			if other != index && member.Endpoints.API == endpoints.API {
+				return input.Errorf("address", "%s is the address of replica %d", endpoints.API, other)
+			}
+		}
 		d.Manifest.Replicas[index].Endpoints = endpoints
 	}
 	return d.stageReplicas([]*Config{config}, func() error { return nil })
