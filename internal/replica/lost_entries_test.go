@@ -91,3 +91,13 @@ func TestAnswerThatRestsOnAnUnacknowledgedWriteSaysSo(t *testing.T) {
 		t.Error("the list keeps its caveat")
 	}
 }
+
+func TestIDOfALostTagIsNotReused(t *testing.T) {
+	r := prepareRollback(t, 0)
+	r.commitUnsecuredWrite(&fenmarkv1.PlaceTagRequest{Bus: "b2"})
+	lostID := r.listTags()[0].Id
+	r.setFieldCutOff(false)
+	if r.loseEntries(); r.acknowledgeWrite(&fenmarkv1.PlaceTagRequest{Bus: "b4"}).Id <= lostID {
+		t.Errorf("the tags are %v, expected an id above %d", r.listTags(), lostID)
+	}
+}

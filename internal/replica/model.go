@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -53,6 +54,7 @@ func (r *Replica) changeModel(q modelRequest) *fenmarkv1.Refusal {
 	} else if leader == nil {
 		return r.refuseAsFollower()
 	}
+	q.IsReplicaMissing = slices.ContainsFunc(r.health.listReplicas(), func(peer *fenmarkv1.ReplicaHealth) bool { return !peer.Reachable || peer.DiskFull })
 	entry, response, refusal := r.supervisor.ChangeModel(r.now, q.caller, q.ModelRequest, r.node.NextIndex())
 	if entry == nil {
 		// The answer rests on uncommitted state, so it waits for the entry that the next Flush proposes.

@@ -5,7 +5,10 @@ import (
 	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+	"fenmark.example/fenmark/internal/witnessset"
 )
 
 // GetSecuredPlanState returns the state to show for plan. An applied plan keeps its earlier state while its entry is above securedVersion.
@@ -42,4 +45,12 @@ func (s *Supervisor) HasUnsecuredPlanThrough(version uint64) bool {
 		}
 	}
 	return false
+}
+
+// losesWitnessQuorum reports that next leaves too few members of a logged set of witnesses for a recovery.
+func (s *Supervisor) losesWitnessQuorum(next *grid.Model) bool {
+	draft := s.Leader.Draft()
+	return slices.ContainsFunc([][]uint32{draft.ListWitnesses(s.initialWitnesses), draft.Policy().PreviousWitnesses.GetAddresses()}, func(members []uint32) bool {
+		return witnessset.CountPresent(next, members) < min(witnessset.CountPresent(draft.Model, members), replication.GetRecoveryQuorum(len(members)))
+	})
 }

@@ -66,3 +66,13 @@ func ChooseNext(model *grid.Model, members []uint32, hasFailed func(grid.SwitchI
 	slices.Sort(addresses)
 	return addresses
 }
+
+// CountPresent returns how many of members are controllers of model.
+func CountPresent(model *grid.Model, members []uint32) (count int) {
+	for _, address := range members {
+		if sw := model.FindSwitchAt(int(address)); sw != grid.None && model.Switches[sw].Remote {
+			count++
+		}
+	}
+	return count
+}

@@ -60,7 +60,7 @@ func NewLeader(config Config, now time.Duration) *Leader {
 	return &Leader{
 		Handler: request.New(t, observer, releaser), Term: config.Number, shared: t, proposedAt: now,
 		observer: observer, restorer: restore.New(t, observer, releaser), reviewer: feeders.New(t, releaser), releaser: releaser,
-		securer: &securer{Term: t, reviewAt: now + firstReviewDelay},
+		securer: newSecurer(t, now),
 	}
 }
 
@@ -129,7 +129,7 @@ func (l *Leader) Step(force bool, propose func(data []byte) error) error {
 	l.reissueReusedGrants()
 	l.ConfirmTags()
 	l.Contacts.Flush()
-	if !force && !l.shared.Draft.HasChanges() && l.Now < l.getProposalDeadline() {
+	if !force && !l.securer.needsEntry() && !l.shared.Draft.HasChanges() && l.Now < l.getProposalDeadline() {
 		return nil
 	}
 	l.proposedAt = l.Now

@@ -32,6 +32,17 @@ type securer struct {
 	retirementVersion uint64
 }
 
+func newSecurer(t *term.Term, now time.Duration) *securer {
+	s := &securer{Term: t, reviewAt: now + firstReviewDelay}
+	if members := t.Committed.ListWitnesses(t.InitialWitnesses); witnessset.CountPresent(t.Model, members) < len(members) {
+		s.reviewAt = now
+	}
+	return s
+}
+
+// needsEntry reports that a change of the set waits for the draft's entry.
+func (s *securer) needsEntry() bool { return s.retirementVersion == s.Draft.Version }
+
 // getUnsecuredVersion returns the last committed index that must be secured and is not, or 0.
 func (s *securer) getUnsecuredVersion() uint64 {
 	required := max(s.Committed.GetReliedVersion(), s.Progress.SkipIndex)
@@ -69,7 +80,7 @@ func (s *securer) retirePreviousSet() {
 	case s.retirementVersion == 0:
 		s.retirementVersion = s.Draft.Version
 	case s.Progress.SecuredIndex >= s.retirementVersion:
-		s.retirementVersion = 0
+		s.retirementVersion, s.reviewAt = 0, s.Now // The model may have changed again.
 		s.Draft.UpdatePolicy(func(policy *statepb.Policy) { policy.PreviousWitnesses = nil })
 	}
 }

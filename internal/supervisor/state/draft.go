@@ -77,6 +77,9 @@ func (d *Draft) AllocateID() uint64 {
 	return d.lastID
 }
 
+// SkipIDs leaves the next count ids unused.
+func (d *Draft) SkipIDs(count uint64) { d.lastID += count }
+
 // UpdateSwitch changes the record of sw. update may replace, but not mutate, nested messages.
 func (d *Draft) UpdateSwitch(sw grid.SwitchIndex, update func(*statepb.Switch)) {
 	record := d.switches[sw]

@@ -8,9 +8,13 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
+// unprovedIDGap exceeds the ids of tags, plans and incidents that lost entries can have given out.
+const unprovedIDGap = 100_000
+
 // recordUnprovedElection logs that entries may be missing, and that any open switch may therefore be closed.
 // An entry is lost only if it was proposed before the restart of a voter, so its command expires counting from then.
 func (o *Observer) recordUnprovedElection() {
+	o.Draft.SkipIDs(unprovedIDGap)
 	hadUnverified := false
 	for i := range o.Model.Switches {
 		sw := grid.SwitchIndex(i)
