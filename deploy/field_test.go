@@ -32,9 +32,7 @@ type field struct {
 func startField(t *testing.T) *field {
 	gateways := clustertest.Reserve(t).Field + "," + clustertest.Reserve(t).Field
 	f := &field{deployment: startDeployment(t, gateways), gatewayList: gateways, controllers: map[int]*exec.Cmd{}}
-	for address := range strings.SplitSeq(gateways, ",") {
-		f.gateways = append(f.gateways, f.startProcess("fenmark-gateway", "--listen", address, "--replicas", f.run("fenmark admin field-addresses")))
-	}
+	f.startGateways()
 	var err error
 	f.model, err = grid.Load(f.joinPath("network.json"))
 	check(t, err)
@@ -53,6 +51,13 @@ func startField(t *testing.T) *field {
 	f.installKeys("keys")
 	f.runBlock("deployment.md", "Run the controllers", 1)
 	return f
+}
+
+func (f *field) startGateways() {
+	f.gateways = nil
+	for address := range strings.SplitSeq(f.gatewayList, ",") {
+		f.gateways = append(f.gateways, f.startProcess("fenmark-gateway", "--listen", address, "--replicas", f.run("fenmark admin field-addresses")))
+	}
 }
 
 func (f *field) serveSwitch(connection net.Conn) {
