@@ -1,6 +1,7 @@
 package deploy_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"strings"
@@ -10,17 +11,43 @@ import (
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 )
 
-// These tests open what the first release stored when it was stopped in a storm.
-// testdata/first-release/record.sh describes the state of each feeder.
+// These tests open what each earlier release stored when it was stopped in a storm.
+// testdata/first-release/record.sh recorded both fixtures, and describes the state of each feeder.
+
+// release holds what differs between the fixtures.
+type release struct {
+	name string
+	// firstPlans are those of feeders a and b.
+	firstPlans []string
+	// backupVersion is that of storm.backup, whose history has eventCount events.
+	backupVersion uint64
+	eventCount    int
+}
+
+// upgrade is a deployment with the fixture of a release.
+type upgrade struct {
+	*deployment
+	release
+}
+
+func runForEachRelease(t *testing.T, test func(upgrade)) {
+	t.Parallel()
+	for _, earlier := range []release{
+		{"first-release", []string{" 5=STATE_APPLIED", " 7=STATE_FAILED"}, 1886843502067799, 84},
+		{"second-release", []string{" 4=STATE_APPLIED", " 8=STATE_FAILED"}, 1886892828131417, 81},
+	} {
+		t.Run(earlier.name, func(t *testing.T) { test(upgrade{extractRelease(t, earlier.name), earlier}) })
+	}
+}
 
 const listOutages = `fenmark outages --json | jq -r '"[" + ([.segments[] | "\(.id)=\(.cause)"] | sort | join(" ")) + "]"'`
 
 // storedOutages lists the dead segments of every feeder but i, whose fault followed the backup.
 const storedOutages = "[a2=faulted b2=faulted b3=faulted c2=faulted c3=faulted d3=held e3=tagged f1=awaiting_approval f2=faulted f3=awaiting_approval g2=faulted"
 
-func extractFirstRelease(t *testing.T) *deployment {
+func extractRelease(t *testing.T, name string) *deployment {
 	d := newDeployment(t, "up/cluster")
-	archive, err := os.ReadFile("testdata/first-release/fixture.tar.gz")
+	archive, err := os.ReadFile("testdata/" + name + "/fixture.tar.gz")
 	check(t, err)
 	check(t, os.WriteFile(d.joinPath("fixture.tar.gz"), archive, 0o600))
 	d.run("tar --no-same-owner -xzf fixture.tar.gz")
@@ -36,13 +63,13 @@ func (d *deployment) resumeUtility() *exec.Cmd {
 }
 
 // expectStoredState checks all that both the backup and the replicas' logs hold.
-func (d *deployment) expectStoredState() {
+func (d upgrade) expectStoredState() {
 	d.t.Helper()
 	d.waitForOutput(listOutages, storedOutages)
 	d.waitForOutput(`fenmark tags --json | jq -c '[.tags[] | [.id, .bus + .switch, .holder, .reason, .confirmed]]'`,
 		`[["10","e3","ana","crew 7 on the line",true],["1000011","e-1","admin","cracked insulator",true]]`)
 	d.run(`fenmark plans --json | jq -r '.plans[] | " \(.id)=\(.state)"'`,
-		" 1=STATE_APPLIED", " 2=STATE_APPLIED", " 5=STATE_APPLIED", " 7=STATE_FAILED", " 1000015=STATE_FAILED")
+		append([]string{" 1=STATE_APPLIED", " 2=STATE_APPLIED", " 1000015=STATE_FAILED"}, d.firstPlans...)...)
 	d.waitForOutput(`fenmark plans --json | jq -r '.plans[] | select(.id == "1000018").state'`, "STATE_APPLIED")
 	d.run("fenmark mode | tr -s ' '; fenmark forecast", "f advisory", "h disabled", "0.8")
 	d.run("fenmark switches --switch h-1", "bad indicator")
@@ -53,8 +80,8 @@ func (d *deployment) expectStoredState() {
 	d.expect("fenmark switches open e-1", 3, "failed_precondition")
 	// history.json also has the events of the two entries that followed the backup.
 	d.waitForOutput(`fenmark history --json --limit 10000 | jq -c --slurpfile stored history.json \
-		'($stored[0].events | map(select((.version | tonumber) <= 1886843502067799))) as $old | ($old[0] | keys) as $fields |
-		[($old | length), $old - [.events[] | with_entries(select(.key | IN($fields[])))]]'`, "[84,[]]")
+		'($stored[0].events | map(select((.version | tonumber) <= `+fmt.Sprint(d.backupVersion)+`))) as $old | ($old[0] | keys) as $fields |
+		[($old | length), $old - [.events[] | with_entries(select(.key | IN($fields[])))]]'`, fmt.Sprintf("[%d,[]]", d.eventCount))
 }
 
 // expectWorkContinues ends the stored tag, hold, proposal and one fault, and stops the utility.
@@ -89,14 +116,15 @@ func (d *deployment) expectInterruptedPlanFinished(utility *exec.Cmd) {
 	d.expect("grep line_test_failed up/trace-local.jsonl", 1)
 }
 
-func TestFirstReleaseUtilityResumes(t *testing.T) {
-	d := extractFirstRelease(t)
-	d.run("fenmark-replica --dir up/cluster/replica-0 --check; fenmark admin token list", "is valid", "ana")
-	utility := d.resumeUtility()
-	d.expectStoredState()
-	// A restore cancels unfinished plans and makes new ones, but a restart keeps them.
-	d.run(`fenmark plans --json | jq -r '.plans[] | select(.id == "1000013").state'`, "STATE_PROPOSED")
-	d.expectInterruptedPlanFinished(utility)
+func TestEarlierReleaseUtilityResumes(t *testing.T) {
+	runForEachRelease(t, func(d upgrade) {
+		d.run("fenmark-replica --dir up/cluster/replica-0 --check; fenmark admin token list", "is valid", "ana")
+		utility := d.resumeUtility()
+		d.expectStoredState()
+		// A restore cancels unfinished plans and makes new ones, but a restart keeps them.
+		d.run(`fenmark plans --json | jq -r '.plans[] | select(.id == "1000013").state'`, "STATE_PROPOSED")
+		d.expectInterruptedPlanFinished(utility)
+	})
 }
 
 func (d *deployment) restoreUtility(backup string) *exec.Cmd {
@@ -109,17 +137,19 @@ func (d *deployment) restoreUtility(backup string) *exec.Cmd {
 	return utility
 }
 
-func TestFirstReleaseBackupIsRestored(t *testing.T) {
-	d := extractFirstRelease(t)
-	utility := d.restoreUtility("storm.backup")
-	d.expectStoredState()
-	d.expectWorkContinues(utility)
+func TestEarlierReleaseBackupIsRestored(t *testing.T) {
+	runForEachRelease(t, func(d upgrade) {
+		utility := d.restoreUtility("storm.backup")
+		d.expectStoredState()
+		d.expectWorkContinues(utility)
+	})
 }
 
-func TestFirstReleaseLogIsBackedUpOffline(t *testing.T) {
-	d := extractFirstRelease(t)
-	d.run("fenmark admin offline-backup --dir up/cluster/replica-1 -o offline.backup")
-	utility := d.restoreUtility("offline.backup")
-	d.expectStoredState()
-	d.expectInterruptedPlanFinished(utility)
+func TestEarlierReleaseLogIsBackedUpOffline(t *testing.T) {
+	runForEachRelease(t, func(d upgrade) {
+		d.run("fenmark admin offline-backup --dir up/cluster/replica-1 -o offline.backup")
+		utility := d.restoreUtility("offline.backup")
+		d.expectStoredState()
+		d.expectInterruptedPlanFinished(utility)
+	})
 }
