@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -14,7 +13,13 @@ type modelRequest struct {
 	id     uint64
 	caller Caller
 	supervisor.ModelRequest
+	// probeIndex, unless it is 0, is an entry that every replica must take before deadline.
+	probeIndex uint64
+	deadline   time.Duration
 }
+
+// replicaProbeTimeout is shorter than a client's attempt.
+const replicaProbeTimeout = 1500 * time.Millisecond
 
 // GetModelVersion returns the committed model, and whether this replica can prove it fresh.
 func (r *Replica) GetModelVersion(now time.Duration) (version migrate.Version, isFresh bool) {
@@ -25,7 +30,7 @@ func (r *Replica) GetModelVersion(now time.Duration) (version migrate.Version, i
 // HandleModelRequest is HandleRequest for a change of the model.
 func (r *Replica) HandleModelRequest(now time.Duration, id uint64, caller Caller, request supervisor.ModelRequest) {
 	r.now, r.inputsPending = now, true
-	r.requests.models = append(r.requests.models, modelRequest{id, caller, request})
+	r.requests.models = append(r.requests.models, modelRequest{id: id, caller: caller, ModelRequest: request})
 }
 
 // GetActiveLeader returns nil unless this replica leads and may propose. A Leader
@@ -39,12 +44,27 @@ func (r *Replica) GetActiveLeader() *execute.Leader {
 
 // serveModelRequests follows the leader's Step, so that a model gets an entry to itself.
 func (r *Replica) serveModelRequests() {
-	for _, queued := range r.requests.models {
-		if refusal := r.changeModel(queued); refusal != nil {
+	requests := r.requests.models
+	r.requests.models = nil
+	for _, queued := range requests {
+		if r.awaitEveryReplica(&queued) {
+			r.requests.models = append(r.requests.models, queued)
+		} else if refusal := r.changeModel(queued); refusal != nil {
 			r.respond(queued.id, nil, refusal)
 		}
 	}
-	r.requests.models = nil
+}
+
+// awaitEveryReplica reports whether q must wait. Only every replica together can replace the witnesses that a change removes.
+func (r *Replica) awaitEveryReplica(q *modelRequest) bool {
+	if r.GetActiveLeader() == nil || !r.supervisor.LosesWitnessQuorum(q.Change.Next.Model) {
+		return false
+	}
+	if q.probeIndex == 0 {
+		q.probeIndex, q.deadline, r.inputsPending = r.node.NextIndex(), r.now+replicaProbeTimeout, true
+	}
+	q.StrandsWitnesses = r.status.MinMatch < q.probeIndex
+	return q.StrandsWitnesses && r.now < q.deadline
 }
 
 func (r *Replica) changeModel(q modelRequest) *fenmarkv1.Refusal {
@@ -54,7 +74,6 @@ func (r *Replica) changeModel(q modelRequest) *fenmarkv1.Refusal {
 	} else if leader == nil {
 		return r.refuseAsFollower()
 	}
-	q.IsReplicaMissing = slices.ContainsFunc(r.health.listReplicas(), func(peer *fenmarkv1.ReplicaHealth) bool { return !peer.Reachable || peer.DiskFull })
 	entry, response, refusal := r.supervisor.ChangeModel(r.now, q.caller, q.ModelRequest, r.node.NextIndex())
 	if entry == nil {
 		// The answer rests on uncommitted state, so it waits for the entry that the next Flush proposes.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -88,7 +89,8 @@ func (q *requests) getRetryDeadline() time.Duration {
 }
 
 func (q *requests) needsEntry(nextIndex uint64) bool {
-	return len(q.deferred) > 0 && q.deferred[len(q.deferred)-1].index == nextIndex
+	return len(q.deferred) > 0 && q.deferred[len(q.deferred)-1].index == nextIndex ||
+		slices.ContainsFunc(q.models, func(queued modelRequest) bool { return queued.probeIndex == nextIndex })
 }
 
 // HandleRequest takes an API request. A later Flush returns its Response.

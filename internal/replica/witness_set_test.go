@@ -28,7 +28,6 @@ func (g *modelGroup) submitModelWithOneController() uint64 {
 
 func TestWitnessesAreRemovedOnlyWithEveryReplica(t *testing.T) {
 	r := prepareRollback(t, 0)
-	r.advanceTime(time.Second)
 	r.expectCode(r.submitModelWithOneController(), fenmarkv1.Refusal_CODE_UNSAFE)
 	r.suspended = -1
 	r.restartReplica(r.lagging)

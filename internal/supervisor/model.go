@@ -28,8 +28,8 @@ type ModelRequest struct {
 	ExpectedDigest string
 	Gateways       map[string]string
 	Change         *migrate.Change
-	// IsReplicaMissing is set by the leader if a replica cannot take entries.
-	IsReplicaMissing bool
+	// StrandsWitnesses is set by the leader if LosesWitnessQuorum holds while a replica takes no entries.
+	StrandsWitnesses bool
 }
 
 // GetModelVersion returns the committed model.
@@ -66,7 +66,7 @@ func (s *Supervisor) ChangeModel(now time.Duration, caller Caller, request Model
 			"the model in force has digest %s, expected %.32s; review the difference again", response.BaseDigest, expected)
 	}
 	outcome := change.Convert(draft, index, s.Leader.CarryFindings)
-	if request.IsReplicaMissing && s.losesWitnessQuorum(change.Next.Model) {
+	if request.StrandsWitnesses {
 		outcome.Obstacles = append(outcome.Obstacles, "the change removes too many witness controllers, which only every replica together can replace; start the missing replicas first")
 	}
 	response.Notes, response.Obstacles = outcome.Notes, outcome.Obstacles

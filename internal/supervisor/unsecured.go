@@ -47,8 +47,8 @@ func (s *Supervisor) HasUnsecuredPlanThrough(version uint64) bool {
 	return false
 }
 
-// losesWitnessQuorum reports that next leaves too few members of a logged set of witnesses for a recovery.
-func (s *Supervisor) losesWitnessQuorum(next *grid.Model) bool {
+// LosesWitnessQuorum reports that next leaves too few members of a logged set of witnesses for a recovery.
+func (s *Supervisor) LosesWitnessQuorum(next *grid.Model) bool {
 	draft := s.Leader.Draft()
 	return slices.ContainsFunc([][]uint32{draft.ListWitnesses(s.initialWitnesses), draft.Policy().PreviousWitnesses.GetAddresses()}, func(members []uint32) bool {
 		return witnessset.CountPresent(next, members) < min(witnessset.CountPresent(draft.Model, members), replication.GetRecoveryQuorum(len(members)))
