@@ -90,12 +90,14 @@ type majoritySweep struct {
 	// majority that is not among them. They cannot rule out an old disk, so they do not count for time limits.
 	unwitnessed  replicaSet
 	fieldSilence intervalSet
+	// witnessSilence replaces fieldSilence for a group that lacks a replica.
+	witnessSilence intervalSet
 }
 
-func computeMajority(replicaCount int, failures []failure, fieldSilence intervalSet) majority {
+func computeMajority(replicaCount int, failures []failure, fieldSilence, witnessSilence intervalSet) majority {
 	all := replicaSet(1)<<replicaCount - 1
 	sweep := majoritySweep{
-		replicaCount: replicaCount, fieldSilence: fieldSilence,
+		replicaCount: replicaCount, fieldSilence: fieldSilence, witnessSilence: witnessSilence,
 		counting: all, intact: all, countsAt: slices.Repeat([]time.Duration{forever}, replicaCount),
 	}
 	for _, f := range failures {
@@ -134,8 +136,10 @@ func (s *majoritySweep) isMajority(set replicaSet) bool { return 2*set.count() >
 
 func (s *majoritySweep) findNextChange(now time.Duration) time.Duration {
 	next := slices.Min(s.countsAt)
-	if silence := s.fieldSilence.getSuffix(now); len(silence) > 0 {
-		next = min(next, silence[0].end)
+	for _, silence := range []intervalSet{s.fieldSilence.getSuffix(now), s.witnessSilence.getSuffix(now)} {
+		if len(silence) > 0 {
+			next = min(next, silence[0].end)
+		}
 	}
 	for _, f := range s.failures {
 		if f.start > now {
@@ -160,7 +164,11 @@ func (s *majoritySweep) advance(now time.Duration) (phase replicaPhase, members 
 		if group &= phase.writers; group&s.intact != 0 {
 			s.intact |= group
 		}
-		if !s.fieldSilence.contains(now) || s.isMajority(group&s.counting&^s.unwitnessed) {
+		silence := s.witnessSilence
+		if group.count() == s.replicaCount {
+			silence = s.fieldSilence
+		}
+		if !silence.contains(now) || s.isMajority(group&s.counting&^s.unwitnessed) {
 			s.unwitnessed &^= group
 		}
 		if timely := s.findTimelyMembers(&phase, group&s.counting&^phase.slowDisks&^s.unwitnessed); timely != 0 {

@@ -137,7 +137,7 @@ func (p *planEvidence) checkAppliedInTime(d *runData) {
 			abandonedAt = min(abandonedAt, sighting.T)
 		}
 	}
-	deadline := d.timeline.majority.unreachable.findGapEnd(reachedAt, appliedLimit)
+	deadline := d.timeline.unsecured.findGapEnd(reachedAt, appliedLimit)
 	if abandonedAt < reachedAt || appliedAt <= deadline || deadline >= d.end {
 		return
 	}

@@ -132,6 +132,9 @@ func TestPromise4AppliedMeansDone(t *testing.T) {
 		{"plan not seen in the last seconds", "", story{script: "96 open sA3 plan=1"}},
 		{"move outside the plan", "no such step", story{script: moved + "11.5 close cbA plan=1\n12 plan 1 applied" + steps}},
 		{"applied late", "within 5 s", story{script: moved + "16.1 plan 1 applied" + steps}},
+		{"late with a replica and four of eight witnesses down", "", story{events: cutWitnesses(`, "sA1"`), script: moved + "11 failure_start 0 2\n11 failure_start 1\n36 plan 1 applied" + steps}},
+		{"late with a replica and three witnesses down", "within 5 s", story{events: cutWitnesses(""), script: moved + "11 failure_start 0 2\n11 failure_start 1\n36 plan 1 applied" + steps}},
+		{"late with only witnesses down", "within 5 s", story{events: cutWitnesses(`, "sA1"`), script: moved + "11 failure_start 1\n36 plan 1 applied" + steps}},
 		{"first seen late", "within 5 s", story{script: "5 open sA3 plan=1\n11 plan 1 applied sA3=open"}},
 		{"never applied", "last seen as running", story{script: moved}},
 		{"run ends first", "", story{script: moved + "15 end"}},
@@ -178,4 +181,9 @@ func TestPromise5NoMajorityNoClose(t *testing.T) {
 		{"empty disks reach an intact replica", "", story{events: killReplicas("empty"), script: lost + "30 failure_end 0 0 1\n30.5 close tieB"}},
 		{"empty disks alone", "majority was lost", story{events: killReplicas("empty") + "," + killReplicas("kept"), script: lost + "20 failure_start 1 2\n30 failure_end 0 0 1\n40 close tieB"}},
 	})
+}
+
+// cutWitnesses returns the kill of a replica, and a radio outage of three controllers and those in moreIDs.
+func cutWitnesses(moreIDs string) string {
+	return `{"at_s": 200, "type": "replica_kill", "replicas": [2]}, {"at_s": 200, "type": "radio_down", "switches": ["cbB", "cbC", "tieC"` + moreIDs + `]}`
 }

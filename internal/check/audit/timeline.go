@@ -54,6 +54,7 @@ type timeline struct {
 	switches     []*switchConditions
 	noConditions *switchConditions
 	majority     majority
+	unsecured    intervalSet
 	operations   operations
 }
 
@@ -70,7 +71,9 @@ func buildTimeline(d *runData) *timeline {
 			t.editSwitch(index).addControllerLoss(interval{-forever, forever})
 		}
 	}
-	t.majority = computeMajority(d.scenario.Replicas, t.failures, t.findFieldSilence())
+	silenceForWrite, silenceForRecovery := t.findWitnessSilence(d.model)
+	t.majority = computeMajority(d.scenario.Replicas, t.failures, t.findFieldSilence(), silenceForRecovery)
+	t.unsecured = t.majority.findUnsecured(silenceForWrite)
 	t.addOperations(d)
 	for index := range grid.SwitchIndex(len(t.switches)) {
 		c := t.switches[index]
