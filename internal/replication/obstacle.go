@@ -29,7 +29,7 @@ func (n *Node) FindObstacle() Obstacle {
 	r, members := &n.recovery, n.listWitnesses()
 	_, longest, _ := n.summarizeReports()
 	longest.advanceTo(n.log.getLast())
-	switch heardCount := r.countAnswers(members); {
+	switch heardCount := n.countAnswers(members); {
 	case n.now-n.contradictedAt < WitnessWindow:
 		return Obstacle{Kind: HasDiverged}
 	case r.isTrusted || n.now-max(r.phaseStartedAt, n.election.leaderHeardAt) < WitnessWindow:

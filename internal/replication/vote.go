@@ -33,7 +33,7 @@ func (n *Node) mayVoteFor(c candidate) bool {
 		return true
 	case r.isBoundByPeers && !c.last.isBehind(r.reportedFloor) && !slices.ContainsFunc(r.reportedCommits, func(p position) bool { return !c.holdsCommitted(p) }):
 		return true
-	case r.countWitnesses(c.witnesses, c.holdsCommitted) >= GetRecoveryQuorum(len(c.witnesses)):
+	case r.countWitnesses(c.witnesses, c.last, c.holdsCommitted) >= GetRecoveryQuorum(len(c.witnesses)):
 		return true
 	}
 	r.provedFrom, r.pollUntil = never, n.now+WitnessWindow

@@ -92,7 +92,7 @@ func (n *Node) closeWitnessWindow() {
 	if r.witnessPhase != witnessesCollecting || r.witnesses == nil || n.now < r.witnessDeadline {
 		return
 	}
-	if members := n.listWitnesses(); !r.hasJoined && n.hasEveryReport() || r.countAnswers(members) >= GetRecoveryQuorum(len(members)) {
+	if members := n.listWitnesses(); !r.hasJoined && n.hasEveryReport() || n.countAnswers(members) >= GetRecoveryQuorum(len(members)) {
 		r.witnessPhase = witnessesCollected
 	}
 }
@@ -104,18 +104,25 @@ func (n *Node) listWitnesses() []uint32 {
 	return n.config.ListWitnesses()
 }
 
-// countAnswers returns how many of members have answered since this boot.
-func (r *recovery) countAnswers(members []uint32) int {
-	return r.countWitnesses(members, func(position) bool { return true })
+// countAnswers returns how many of members count toward a recovery quorum, whatever positions they have witnessed.
+func (n *Node) countAnswers(members []uint32) int {
+	return n.recovery.countWitnesses(members, n.log.getLast(), func(position) bool { return true })
 }
 
-func (r *recovery) countWitnesses(members []uint32, isCounted func(position) bool) (count int) {
+// countWitnesses counts the answers since this boot for a log that ends at last. Unless that log is empty, a controller
+// that has heard no leader may have lost its disk, and a quorum allows for only one of those.
+func (r *recovery) countWitnesses(members []uint32, last position, isCounted func(position) bool) (count int) {
+	blankCount := 0
 	for _, address := range members {
-		if witnessed, isHeard := r.witnesses[address]; isHeard && isCounted(witnessed) {
+		switch witnessed, isHeard := r.witnesses[address]; {
+		case !isHeard || !isCounted(witnessed):
+		case witnessed.index == 0 && last.index > 0:
+			blankCount = 1
+		default:
 			count++
 		}
 	}
-	return count
+	return count + blankCount
 }
 
 // Conflict is the last known entry of one term that the log lacks, although it may have been committed.

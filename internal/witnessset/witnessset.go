@@ -13,6 +13,8 @@ const MaxSize = 9
 
 // nominee is a controller with the keys by which it is chosen. Lower ones come first.
 type nominee struct {
+	// tier is 0 for a working controller, and otherwise its cost.
+	tier int
 	// round is its rank within its substation.
 	round int
 	// cost is 0 for a working member, 1 for another working controller, and 2 or 3 for those that have failed.
@@ -23,7 +25,7 @@ type nominee struct {
 }
 
 func compareNominees(a, b nominee) int {
-	return cmp.Or(cmp.Compare(a.round, b.round), cmp.Compare(a.cost, b.cost), cmp.Compare(a.feederRank, b.feederRank), cmp.Compare(a.address, b.address))
+	return cmp.Or(cmp.Compare(a.tier, b.tier), cmp.Compare(a.round, b.round), cmp.Compare(a.cost, b.cost), cmp.Compare(a.feederRank, b.feederRank), cmp.Compare(a.address, b.address))
 }
 
 // ChooseInitial returns the set of a log that begins with model.
@@ -32,7 +34,8 @@ func ChooseInitial(model *grid.Model) []uint32 {
 }
 
 // ChooseNext returns the ascending addresses of the set that follows members. Radios fail by substation or by feeder,
-// so it spreads evenly over the substations, and then over the feeders. Within that, it avoids failed controllers and keeps members.
+// so it spreads the working controllers evenly over the substations, and then over the feeders. Within that, it keeps members.
+// A failed controller joins only a set that would otherwise have no other.
 func ChooseNext(model *grid.Model, members []uint32, hasFailed func(grid.SwitchIndex) bool) (addresses []uint32) {
 	var chosen, nominees []nominee
 	feederCounts := map[grid.FeederIndex]int{}
@@ -49,6 +52,7 @@ func ChooseNext(model *grid.Model, members []uint32, hasFailed func(grid.SwitchI
 			}
 			if hasFailed(sw) {
 				next.cost += 2
+				next.tier = next.cost
 			}
 			feederCounts[device.Feeder]++
 			nominees = append(nominees, next)
@@ -61,7 +65,9 @@ func ChooseNext(model *grid.Model, members []uint32, hasFailed func(grid.SwitchI
 	}
 	slices.SortFunc(chosen, compareNominees)
 	for _, next := range chosen[:min(len(chosen), MaxSize)] {
-		addresses = append(addresses, next.address)
+		if next.tier == chosen[0].tier || slices.Contains(members, next.address) {
+			addresses = append(addresses, next.address)
+		}
 	}
 	slices.Sort(addresses)
 	return addresses

@@ -92,9 +92,15 @@ func (s *securer) reviewSet() {
 	}
 	s.reviewAt = s.Now + reviewInterval
 	members := s.Draft.ListWitnesses(s.InitialWitnesses)
-	hasFailed := func(sw grid.SwitchIndex) bool { return s.Contacts.IsSilentFor(sw, witnessFailureTime) }
+	hasFailed := func(sw grid.SwitchIndex) bool {
+		if slices.Contains(members, uint32(s.Model.GetAddress(sw))) {
+			return s.Contacts.IsSilentFor(sw, witnessFailureTime)
+		}
+		return !s.Links.Link(sw).IsHeard() || s.Contacts.IsSilent(sw) // It may not be installed yet.
+	}
 	if s.Draft.Policy().PreviousWitnesses != nil ||
-		s.Draft.ModelRecord() == nil && !slices.ContainsFunc(members, func(address uint32) bool { return hasFailed(s.Model.FindSwitchAt(int(address))) }) {
+		s.Draft.ModelRecord() == nil && s.Draft.Policy().Witnesses == nil &&
+			!slices.ContainsFunc(members, func(address uint32) bool { return hasFailed(s.Model.FindSwitchAt(int(address))) }) {
 		return
 	}
 	if next := witnessset.ChooseNext(s.Model, members, hasFailed); !slices.Equal(next, members) {
