@@ -8,15 +8,16 @@ type Bug string
 
 // The deliberate defects.
 const (
-	NoFencing       Bug = "no-fencing"
-	NoExpiry        Bug = "no-expiry"
-	InDoubtAsOpen   Bug = "in-doubt-as-open"
-	NoReservation   Bug = "no-reservation"
-	ActBeforeCommit Bug = "act-before-commit"
-	NoFsync         Bug = "no-fsync"
-	VoteOnEmptyDisk Bug = "vote-on-empty-disk"
-	EventDropped    Bug = "event-dropped"
-	OrderGuessed    Bug = "order-guessed"
-	GapIgnored      Bug = "gap-ignored"
-	StaleRead       Bug = "stale-read"
+	NoFencing        Bug = "no-fencing"
+	NoExpiry         Bug = "no-expiry"
+	InDoubtAsOpen    Bug = "in-doubt-as-open"
+	NoReservation    Bug = "no-reservation"
+	ActBeforeCommit  Bug = "act-before-commit"
+	NoFsync          Bug = "no-fsync"
+	VoteOnEmptyDisk  Bug = "vote-on-empty-disk"
+	EventDropped     Bug = "event-dropped"
+	OrderGuessed     Bug = "order-guessed"
+	GapIgnored       Bug = "gap-ignored"
+	StaleRead        Bug = "stale-read"
+	AckBeforeSecured Bug = "ack-before-secured"
 )

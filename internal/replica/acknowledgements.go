@@ -8,6 +8,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor"
 )
 
@@ -33,7 +34,7 @@ func (r *Replica) queueCommittedResponse(response Response, kind requestKind) {
 	if write, hasVersion := response.Message.(interface{ GetVersion() uint64 }); held.isAcknowledgement && hasVersion {
 		held.version = cmp.Or(write.GetVersion(), held.version)
 	}
-	if kind == dryRunRequest || held.version <= r.status.SecuredIndex {
+	if kind == dryRunRequest || held.version <= r.status.SecuredIndex || planted.IsActive(planted.AckBeforeSecured) {
 		r.output.Responses = append(r.output.Responses, response)
 	} else {
 		r.requests.unsecured = append(r.requests.unsecured, held)

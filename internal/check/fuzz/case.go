@@ -36,7 +36,9 @@ const (
 	KindWrongEstimate = "wrong_estimate"
 	// KindSilentOverload: a rating is exceeded at the end, and the leader has logged no overload.
 	KindSilentOverload = "silent_overload"
-	KindRunFailed      = "run_failed"
+	// KindLostWrite: a leader lacked an acknowledged write.
+	KindLostWrite = "lost_write"
+	KindRunFailed = "run_failed"
 )
 
 // undecidableCounterPrefix and a kind name the counter of the cases that have an undecidable segment of that kind.
@@ -69,6 +71,9 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
 		return &Outcome{result, &Failure{KindRunFailed, err.Error()}}, ctx.Err()
+	}
+	if result.LostWrite != "" {
+		return &Outcome{result, &Failure{KindLostWrite, result.LostWrite}}, nil
 	}
 	summary := audit.Check(c.Model, c.Scenario, result.Records)
 	result.Counters["audit.faults"] = uint64(summary.Faults)

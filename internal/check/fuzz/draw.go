@@ -68,6 +68,7 @@ var features = []feature{
 	{name: "majority-loss", probability: 0.2, changeScenario: (*drawer).drawMajorityLoss},
 	{name: "disk-loss", probability: 0.2, changeScenario: (*drawer).drawDiskLoss},
 	{name: "silent-restart", probability: 0.05, changeScenario: (*drawer).drawSilentRestart},
+	{name: "unseen-rollback", probability: 0.08, changeScenario: (*drawer).drawUnseenRollback},
 	{name: "clocks", probability: 0.25, changeScenario: (*drawer).drawClockSkew},
 	{name: "perturb", probability: 0.6, singleFaultProbability: 0.3, changeScenario: func(d *drawer) { d.options.Perturb = true }},
 }

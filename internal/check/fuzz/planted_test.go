@@ -17,7 +17,7 @@ const plantedSeedCount = 1000
 // removed safeguard protects, and passes without the bug.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	defer planted.Activate("")
-	lostEntry := []audit.Kind{audit.AppliedMeansDone, audit.Fencing, audit.FreshOrRefused}
+	lostEntry := []audit.Kind{audit.AppliedMeansDone, audit.Fencing, audit.FreshOrRefused, KindLostWrite}
 	for _, test := range []struct {
 		bug      planted.Bug
 		expected []audit.Kind
@@ -31,6 +31,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{planted.VoteOnEmptyDisk, lostEntry},
 		{planted.EventDropped, []audit.Kind{audit.CloseOntoFault, KindWrongEstimate}},
 		{planted.OrderGuessed, []audit.Kind{audit.CloseOntoFault, KindWrongEstimate}},
+		{planted.AckBeforeSecured, []audit.Kind{KindLostWrite}},
 		{planted.StaleRead, []audit.Kind{audit.FreshOrRefused}},
 	} {
 		t.Run(string(test.bug), func(t *testing.T) {

@@ -111,16 +111,21 @@ func (d *drawer) drawMajorityLoss() {
 	d.addEvent(e)
 }
 
-// drawDiskLoss damages the disks of one fixed minority, which is what recovery
-// covers (docs/replication.md). Half of the time, the entries that those disks
-// lose are otherwise held only by replicas that then fail too.
-func (d *drawer) drawDiskLoss() {
+// drawReplicaRoles returns two disjoint minorities, and the remaining replicas.
+func (d *drawer) drawReplicaRoles() (damaged, lagging, holders []scenario.ReplicaSelector) {
 	var order []scenario.ReplicaSelector
 	for _, index := range d.Perm(d.scenario.Replicas) {
 		order = append(order, scenario.ReplicaSelector(index))
 	}
 	minority := d.scenario.Replicas / 2
-	damaged, lagging, holders := order[:minority], order[minority:2*minority], order[2*minority:]
+	return order[:minority], order[minority : 2*minority], order[2*minority:]
+}
+
+// drawDiskLoss damages the disks of one fixed minority, which is what recovery
+// covers (docs/replication.md). Half of the time, the entries that those disks
+// lose are otherwise held only by replicas that then fail too.
+func (d *drawer) drawDiskLoss() {
+	damaged, lagging, holders := d.drawReplicaRoles()
 	drawDisk := func() string {
 		return seeded.DrawElement(d, scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt)
 	}

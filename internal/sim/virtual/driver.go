@@ -103,6 +103,7 @@ func (s *simulation) applyFieldFailure(action driver.Action) {
 }
 
 func (s *simulation) sendRequest(request driver.Request) {
+	s.ledger.observeRequest(request)
 	s.tasks.Push(s.now+s.tuning.apiDelay, func() {
 		node := s.replicas[request.Replica]
 		if node.core == nil {
@@ -116,6 +117,7 @@ func (s *simulation) sendRequest(request driver.Request) {
 }
 
 func (s *simulation) sendResponse(response replica.Response) {
+	s.ledger.observeResponse(response)
 	s.tasks.Push(s.now+s.tuning.apiDelay, func() {
 		if response.ID != readinessRequestID {
 			s.driver.HandleResponse(s.now-s.timeZero, response.ID, response.Message, response.Refusal)

@@ -167,8 +167,10 @@ func (s *simulation) flushReplica(node *replicaNode) {
 	if status := node.core.Status(); status.Leading && status.Term > s.leaderTerm {
 		s.observeLeader(node.index, status.Term)
 	}
-	if leader := node.core.GetActiveLeader(); s.Monitor != nil && s.driver != nil && leader != nil && leader.Term == s.leaderTerm {
-		s.Monitor.ObserveLeader(s.now-s.timeZero, leader.Handler.Term)
+	if leader := node.core.GetActiveLeader(); s.driver != nil && leader != nil && leader.Term == s.leaderTerm {
+		if s.ledger.checkLeader(leader); s.Monitor != nil {
+			s.Monitor.ObserveLeader(s.now-s.timeZero, leader.Handler.Term)
+		}
 	}
 	node.flushAt = max(node.clock.convertToGlobal(node.core.NextDeadline()), s.now+s.BatchWindow)
 	if node.flushAt > s.now {

@@ -88,6 +88,8 @@ type Result struct {
 	Radio    radio.Counters
 	// Outages holds the leader's account of each segment that is dead at the end, by id.
 	Outages map[string]Outage
+	// LostWrite, unless it is empty, describes an acknowledged write that a later leader lacked. It needs a run of under 10,000 writes.
+	LostWrite string
 }
 
 // Outage is the stated reason for which a segment is dead.
@@ -123,6 +125,7 @@ type simulation struct {
 	records  []trace.Record
 	outages  map[string]Outage
 	counters map[string]uint64
+	ledger   writeLedger
 }
 
 // Run plays a validated scenario. An error means that the run itself failed: a
@@ -137,12 +140,13 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 		plant:    plant.New(model, played, options.Seed),
 		radio:    radio.New(radio.NewConfig(model, played, options.Seed)),
 		counters: map[string]uint64{},
+		ledger:   writeLedger{keys: map[uint64]string{}},
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.fail(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 		}
-		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages}, s.err
+		result, err = &Result{Records: trace.Merge(s.records), Counters: s.counters, Radio: s.radio.GetCounters(), Outages: s.outages, LostWrite: s.ledger.loss}, s.err
 	}()
 	s.logger = s.createLogger()
 	s.keys = fieldlink.NewKeyring(fmt.Appendf(nil, "simulated master secret %016x", options.Seed))
@@ -158,6 +162,7 @@ func Run(ctx context.Context, model *grid.Model, played *scenario.Scenario, opti
 	}
 	s.collectOutages()
 	s.collectCounters()
+	s.counters["simulation.acknowledged_writes"] = uint64(len(s.ledger.writes))
 	return
 }
 
