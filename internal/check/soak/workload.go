@@ -12,6 +12,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/generate"
 	"fenmark.example/fenmark/internal/sim/launch"
 	"fenmark.example/fenmark/internal/sim/seeded"
+	"fenmark.example/fenmark/internal/witnessset"
 )
 
 const (
@@ -50,7 +51,7 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 		return workload, err
 	}
 	b := &scenarioBuilder{
-		Random: seeded.NewRandom(options.Seed, 0), model: workload.Model, replicaCount: options.ReplicaCount,
+		Random: seeded.NewRandom(options.Seed, 0), witnessRandom: seeded.NewRandom(options.Seed, math.MaxUint64), model: workload.Model, replicaCount: options.ReplicaCount,
 		endS: options.Duration.Seconds(), freeAtS: map[grid.SegmentIndex]float64{}, deviceFailureRate: options.DeviceFailureRate,
 	}
 	for start := time.Duration(0); start < options.Duration; start += waveDuration {
@@ -75,6 +76,8 @@ func listFaults(s *scenario.Scenario) []scenario.Event {
 
 type scenarioBuilder struct {
 	seeded.Random
+	// witnessRandom is a stream of its own, so its draws shift no other failure.
+	witnessRandom     seeded.Random
 	model             *grid.Model
 	replicaCount      int
 	endS              float64
@@ -145,7 +148,11 @@ func (b *scenarioBuilder) addReplicaFailures() {
 		b.addMinorityFailure, b.addMinorityFailure, b.addMinorityFailure, b.addOverlappingFailures,
 		b.addMajorityFailure, b.addDiskLoss, b.addDiskLossWithLaggingReplica, b.addPartialFailures,
 	}
-	for nowS := float64(startDelayS); nowS < b.endS; nowS += quietS {
+	startS := float64(startDelayS)
+	if b.endS >= waveDuration.Seconds() {
+		startS = b.addUnseenRollback()
+	}
+	for nowS := startS; nowS < b.endS; nowS += quietS {
 		for _, index := range b.Perm(len(episodes)) {
 			nowS = episodes[index](nowS + b.DrawUniform(0.2, 4))
 		}
@@ -229,9 +236,31 @@ func (b *scenarioBuilder) addDiskLoss(startS float64) float64 {
 func (b *scenarioBuilder) addDiskLossWithLaggingReplica(startS float64) float64 {
 	replicas, minority, lagS := b.shuffleReplicas(), b.getMinority(), b.DrawUniform(1, 4)
 	lossS := b.addEvent(scenario.Event{AtS: startS, ForS: lagS + 0.01, Type: scenario.ReplicaPartition, Replicas: replicas[:minority]}) - 0.01
+	b.cutWitnessesAround(startS, lossS)
 	holdersReturnS := b.addEvent(scenario.Event{
 		AtS: lossS, ForS: b.DrawUniform(2, 8), Replicas: replicas[2*minority:],
 		Type: seeded.DrawElement(b.Random, scenario.ReplicaKill, scenario.ReplicaPartition),
 	})
 	return max(holdersReturnS+catchUpS, b.loseDisks(lossS, replicas[minority:2*minority]))
+}
+
+// addUnseenRollback starts at time 0, so that no replica remembers the writes that the old disks lack. Only the witnesses show them.
+func (b *scenarioBuilder) addUnseenRollback() float64 {
+	replicas, minority, lossS := b.shuffleReplicas(), b.getMinority(), startDelayS+b.DrawUniform(2, 6)
+	b.events = append(b.events, scenario.Event{ForS: lossS + 0.1, Type: scenario.ReplicaKill, Replicas: replicas[:minority]})
+	b.cutWitnessesAround(startDelayS, lossS)
+	b.addEvent(scenario.Event{AtS: lossS, ForS: 0.5, Type: scenario.ReplicaKill, Replicas: replicas[minority : 2*minority], Disk: scenario.DiskOld})
+	return catchUpS + b.addEvent(scenario.Event{AtS: lossS, ForS: b.DrawUniform(5, 8), Type: scenario.ReplicaKill, Replicas: replicas[2*minority:]})
+}
+
+// cutWitnessesAround cuts off up to five witness controllers from startS to lossS, and as many others for 3 s from then on.
+func (b *scenarioBuilder) cutWitnessesAround(startS, lossS float64) {
+	members := witnessset.ChooseInitial(b.model)
+	var ids []string
+	for _, index := range b.witnessRandom.Perm(len(members)) {
+		ids = append(ids, b.model.Switches[b.model.FindSwitchAt(int(members[index]))].ID)
+	}
+	count := 1 + b.witnessRandom.IntN(len(ids)/2+1)
+	b.addEvent(scenario.Event{AtS: startS, ForS: max(lossS-startS, 0.001), Type: scenario.RadioDown, Switches: ids[:count]})
+	b.addEvent(scenario.Event{AtS: lossS, ForS: 3, Type: scenario.RadioDown, Switches: ids[len(ids)-count:]})
 }
