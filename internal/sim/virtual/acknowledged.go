@@ -2,12 +2,16 @@ package virtual
 
 import (
 	"fmt"
+	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/driver"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
+	"fenmark.example/fenmark/internal/witnessset"
 )
 
 // acknowledgedWrite is a write that a replica has acknowledged at version.
@@ -23,6 +27,9 @@ type writeLedger struct {
 	// The leader of checkedTerm holds the first checkedCount writes.
 	checkedTerm  uint64
 	checkedCount int
+	// lostWitnesses holds the witness controllers that have lost their disks. hasOldWitness means that one got an old copy.
+	lostWitnesses []grid.SwitchIndex
+	hasOldWitness bool
 	// loss describes the first write that a leader lacked.
 	loss string
 }
@@ -39,8 +46,19 @@ func (l *writeLedger) observeResponse(response replica.Response) {
 	}
 }
 
+func (l *writeLedger) observeControllerRestart(model *grid.Model, sw grid.SwitchIndex, disk string) {
+	if (disk == scenario.DiskOld || disk == scenario.DiskEmpty || disk == scenario.DiskCorrupt) && slices.Contains(witnessset.ChooseInitial(model), uint32(model.GetAddress(sw))) {
+		if l.hasOldWitness = l.hasOldWitness || disk == scenario.DiskOld; !slices.Contains(l.lostWitnesses, sw) {
+			l.lostWitnesses = append(l.lostWitnesses, sw)
+		}
+	}
+}
+
 // checkLeader takes the leader of the highest term so far.
 func (l *writeLedger) checkLeader(leader *execute.Leader) {
+	if l.hasOldWitness && len(l.lostWitnesses) > 1 { // The guarantee assumes otherwise.
+		return
+	}
 	if leader.Term != l.checkedTerm {
 		l.checkedTerm, l.checkedCount = leader.Term, 0
 	}

@@ -207,6 +207,7 @@ func (s *simulation) killController(index grid.SwitchIndex, disk string) {
 
 func (s *simulation) restartController(index grid.SwitchIndex, disk string) {
 	s.stopController(index)
+	s.ledger.observeControllerRestart(s.model, index, disk)
 	switch d := &s.controllers[index].disk; {
 	case disk == scenario.DiskEmpty:
 		d.record = nil
