@@ -8,7 +8,7 @@ work_directory="$(mktemp -d)"
 trap 'rm -rf "$work_directory"' EXIT
 export model_directory work_directory
 
-# Each line gives the model, the macro to define, the property that must then fail, and how many commands that takes.
+# Each line gives the model, the macro to define, the property that must then fail, and how many commands or replicas that takes.
 counterexamples="
 close WITHOUT_LOG_BEFORE_ACT RATING 2
 close WITHOUT_LOG_BEFORE_ACT MAJORITY 2
@@ -41,12 +41,23 @@ dead ALL_SAFEGUARDS ALL 4
 dead WITHOUT_RESERVATION SUPPLY 2
 dead WITHOUT_DEAD_CLOSE_WAIT SUPPLY 2
 dead WITHOUT_TRAVEL_MARGIN SUPPLY 2
-dead ALL_SAFEGUARDS REACHABILITY 2"
+dead ALL_SAFEGUARDS REACHABILITY 2
+secure ALL_SAFEGUARDS ALL 3
+secure WITHOUT_WITNESSES DURABILITY 3
+secure WITHOUT_SECOND_WITNESS DURABILITY 3
+secure WITHOUT_FRESH_WITNESSES DURABILITY 3
+secure WITHOUT_CONFIRMING_ROUND DURABILITY 3
+secure WITHOUT_FLOOR DURABILITY 3
+secure ALL_SAFEGUARDS REACHABILITY 3
+secure ALL_SAFEGUARDS RECOVERABILITY 3
+secure ALL_SAFEGUARDS ALL 5
+secure WITHOUT_INCARNATIONS DURABILITY 5
+secure ALL_SAFEGUARDS REACHABILITY 5"
 
-# check_variant MODEL MACRO PROPERTY COMMAND_COUNT: with the property ALL, no error is expected.
+# check_variant MODEL MACRO PROPERTY COUNT: with the property ALL, no error is expected.
 check_variant() {
-	local model="$model_directory/$1.pml" macro="$2" property="$3" directory="$work_directory/$1-$2-$3"
-	local defines=("-D$macro" "-DCOMMAND_COUNT=$4") optimization=-O2 hash_bits=25 expected='errors: 0' verdict=holds
+	local model="$model_directory/$1.pml" macro="$2" property="$3" directory="$work_directory/$1-$2-$3-$4"
+	local defines=("-D$macro" "-DCOMMAND_COUNT=$4" "-DREPLICA_COUNT=$4") optimization=-O2 hash_bits=25 expected='errors: 0' verdict=holds
 	if [[ "$property" != ALL ]]; then
 		defines+=("-DONLY=$property")
 		optimization=-O1 hash_bits=22 expected='assertion violated' verdict='has a counterexample'
