@@ -22,7 +22,7 @@ func (s *Server) listAlarms() []*fenmarkv1.Alarm {
 	for _, address := range s.field.ListSilentGateways() {
 		alarms = append(alarms, &fenmarkv1.Alarm{
 			Id: fmt.Sprint("gateway/", address), Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: "gateway_silent",
-			Text:       fmt.Sprintf("The gateway at %s is silent, so a substation depends on its other gateway.", address),
+			Text:       fmt.Sprintf("The gateway at %s is silent or delayed, so a substation depends on its other gateway.", address),
 			NextAction: advice.Advise("Restart that gateway, or repair its network."),
 		})
 	}

@@ -35,16 +35,39 @@ type substationRoute struct {
 	lastDeliveryAt atomic.Int64
 	// behindSince is when the other first delivered one after this gateway's last, or 0.
 	behindSince [cluster.MaxGateways]atomic.Int64
+	// delayedSince is when this gateway's copies began to arrive over failoverLag after the other's, or 0.
+	delayedSince [cluster.MaxGateways]atomic.Int64
 	// acceptsBundles is whether this gateway's last delivery was in a bundle.
 	acceptsBundles [cluster.MaxGateways]atomic.Bool
 }
 
 // getLag returns for how long only the other gateway has delivered.
 func (r *substationRoute) getLag(index int) time.Duration {
-	if since := r.behindSince[index].Load(); since != 0 {
-		return time.Duration(r.lastDeliveryAt.Load() - since)
+	return r.measureSince(r.behindSince[index].Load())
+}
+
+// isFailing reports that a gateway has been silent or delayed for alarmLag.
+func (r *substationRoute) isFailing(index int) bool {
+	return max(r.getLag(index), r.measureSince(r.delayedSince[index].Load())) > alarmLag
+}
+
+// measureSince returns the time from since to the last delivery, or 0 if since is 0.
+func (r *substationRoute) measureSince(since int64) time.Duration {
+	if since == 0 {
+		return 0
 	}
-	return 0
+	return time.Duration(r.lastDeliveryAt.Load() - since)
+}
+
+// recordTrailingDelivery notes that a gateway delivered a datagram after the other had delivered the same or a newer one.
+func (r *substationRoute) recordTrailingDelivery(now time.Duration, index int, isDelayed bool) {
+	r.behindSince[index].Store(0)
+	r.delayedSince[1-index].Store(0)
+	if isDelayed {
+		r.delayedSince[index].CompareAndSwap(0, int64(now))
+	} else {
+		r.delayedSince[index].Store(0)
+	}
 }
 
 // controllerRoute chooses among the gateways of a controller's substation.
@@ -52,33 +75,40 @@ type controllerRoute struct {
 	substation *substationRoute
 	// deliverers holds the gateways that delivered the controller's last datagram, and so know its address.
 	deliverers atomic.Uint32
-	// lastHash is that datagram's. It belongs to the receiving goroutine.
-	lastHash uint64
+	// That datagram's timestamp, hash and first arrival belong to the receiving goroutine.
+	lastTimeMS    uint32
+	lastHash      uint64
+	lastArrivalAt time.Duration
 	// The gateways of the last urgent and routine datagrams belong to the sending goroutine.
 	urgentGateway, routineGateway uint8
 }
 
 // recordSecondCopy reports whether data is the controller's last datagram, from the
 // gateway that had not yet delivered it. If so, it records that delivery.
-func (r *controllerRoute) recordSecondCopy(index int, data []byte, isBundled bool) bool {
+func (r *controllerRoute) recordSecondCopy(now time.Duration, index int, data []byte, isBundled bool) bool {
 	if r.deliverers.Load() != bothGateways&^(1<<index) || maphash.Bytes(hashSeed, data) != r.lastHash {
 		return false
 	}
 	r.deliverers.Store(bothGateways)
-	r.substation.behindSince[index].Store(0)
+	r.substation.recordTrailingDelivery(now, index, now-r.lastArrivalAt > failoverLag)
 	r.substation.acceptsBundles[index].Store(isBundled)
 	return true
 }
 
-// recordDelivery notes that the gateway with that index delivered an authentic datagram.
-func (r *controllerRoute) recordDelivery(now time.Duration, index int, data []byte, isBundled bool) {
+// recordDelivery notes that the gateway with that index delivered an authentic datagram with the timestamp timeMS.
+func (r *controllerRoute) recordDelivery(now time.Duration, index int, data []byte, timeMS uint32, isBundled bool) {
 	if accepts := &r.substation.acceptsBundles[index]; accepts.Load() != isBundled {
 		accepts.Store(isBundled)
 	}
 	if len(r.substation.addresses) == 1 {
 		return
 	}
-	r.lastHash = maphash.Bytes(hashSeed, data)
+	// If this gateway has delivered the newer datagram too, the radio has reordered them, or the cabinet's clock has restarted.
+	if r.deliverers.Load() == bothGateways&^(1<<index) && int32(timeMS-r.lastTimeMS) < 0 {
+		r.substation.recordTrailingDelivery(now, index, now-r.lastArrivalAt+time.Duration(r.lastTimeMS-timeMS)*time.Millisecond > failoverLag)
+		return
+	}
+	r.lastTimeMS, r.lastHash, r.lastArrivalAt = timeMS, maphash.Bytes(hashSeed, data), now
 	r.deliverers.Store(1 << index)
 	r.substation.behindSince[index].Store(0)
 	r.substation.behindSince[1-index].CompareAndSwap(0, int64(now))
@@ -93,11 +123,16 @@ func (r *controllerRoute) chooseGateway(now time.Duration, isUrgent bool) int {
 	}
 	usable := bothGateways
 	if now-time.Duration(r.substation.lastDeliveryAt.Load()) < maxEvidenceAge {
+		var delayed gatewaySet
 		for index := range r.substation.addresses {
 			if r.substation.getLag(index) > failoverLag {
 				usable &^= 1 << index
 			}
+			if r.substation.delayedSince[index].Load() != 0 {
+				delayed |= 1 << index
+			}
 		}
+		usable = cmp.Or(usable&^delayed, usable)
 		usable = cmp.Or(usable&r.deliverers.Load(), usable)
 	}
 	last := &r.routineGateway

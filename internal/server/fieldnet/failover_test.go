@@ -77,3 +77,36 @@ func TestBundlesGoOnlyToAGatewayThatSendsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayedGatewayIsAvoidedAndReported(t *testing.T) {
+	const step, heartbeatInterval = 100 * time.Millisecond, time.Second
+	for _, delay := range []time.Duration{step, 8*time.Second + step} {
+		prompt, late := netip.MustParseAddrPort(clustertest.Reserve(t).Field), netip.MustParseAddrPort(clustertest.Reserve(t).Field)
+		socket, err := Listen(clustertest.Load(t, clustertest.Initialize(t, 1, prompt.String()+","+late.String()), 0), new(expvar.Map))
+		check(t, err)
+		defer socket.udp.Close()
+		now, route := time.Minute, socket.getRoute(fieldlink.ControllerAddress(0))
+		expectAfterTraffic := func(delays map[netip.AddrPort]time.Duration, expectedUsed gatewaySet, expectedReported ...netip.AddrPort) {
+			t.Helper()
+			var used gatewaySet
+			for end := now + 20*time.Second; now < end; now += step {
+				for _, source := range []netip.AddrPort{prompt, late} {
+					if delay, isRunning := delays[source]; isRunning && (now-delay)%heartbeatInterval == 0 {
+						data := fieldlinktest.SealHeartbeat(t, socket.replica.Manifest().FieldKeys, 0, 0, uint64((now - delay).Milliseconds()))
+						socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data, fieldlink.ControllerAddress(0)})
+					}
+				}
+				if end-now < 10*time.Second {
+					used |= 1 << route.chooseGateway(now, true)
+				}
+			}
+			slices.SortFunc(expectedReported, netip.AddrPort.Compare)
+			if reported := socket.ListSilentGateways(); used != expectedUsed || !slices.Equal(reported, expectedReported) {
+				t.Errorf("with the delays %v, commands take the gateways %02b and %v are reported, expected %02b and %v", delays, used, reported, expectedUsed, expectedReported)
+			}
+		}
+		expectAfterTraffic(map[netip.AddrPort]time.Duration{prompt: 0, late: delay}, 0b01, late)
+		expectAfterTraffic(map[netip.AddrPort]time.Duration{late: delay}, 0b10, prompt, late)
+		expectAfterTraffic(map[netip.AddrPort]time.Duration{prompt: 0, late: 0}, 0b11)
+	}
+}

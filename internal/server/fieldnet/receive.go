@@ -98,7 +98,7 @@ func (s *Socket) filterDatagram(now time.Duration, l *lane, datagram receivedDat
 	if route != nil {
 		gatewayIndex = slices.Index(route.substation.addresses, datagram.packet.Source)
 	}
-	if gatewayIndex >= 0 && route.recordSecondCopy(gatewayIndex, datagram.data, isBundled) {
+	if gatewayIndex >= 0 && route.recordSecondCopy(now, gatewayIndex, datagram.data, isBundled) {
 		return ""
 	}
 	report, urgent, dropReason := s.filter.classifyDatagram(now, datagram.data)
@@ -106,7 +106,8 @@ func (s *Socket) filterDatagram(now time.Duration, l *lane, datagram receivedDat
 		return dropReason
 	}
 	if gatewayIndex >= 0 {
-		route.recordDelivery(now, gatewayIndex, datagram.data, isBundled)
+		_, timeMS, _ := fieldlink.PeekReport(report.Payload)
+		route.recordDelivery(now, gatewayIndex, datagram.data, timeMS, isBundled)
 	}
 	if urgent {
 		l.urgent.AddReport(report)

@@ -83,11 +83,11 @@ func (s *Socket) getRoute(address fieldlink.Address) *controllerRoute {
 }
 
 // ListSilentGateways returns, in order, the gateways that have for some seconds delivered
-// none of the datagrams of a substation whose other gateway has.
+// none of a substation's datagrams, or delivered them late, compared with its other gateway.
 func (s *Socket) ListSilentGateways() (silent []netip.AddrPort) {
 	for _, route := range s.routes.Load().substations {
 		for index, address := range route.addresses {
-			if route.getLag(index) > alarmLag {
+			if route.isFailing(index) {
 				silent = append(silent, address)
 			}
 		}
