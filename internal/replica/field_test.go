@@ -14,6 +14,8 @@ type fieldController struct {
 	record   []byte
 	reading  switchio.Reading
 	isCutOff bool
+	// moveCount counts the moves that the controller has requested.
+	moveCount int
 }
 
 func (c *fieldController) Load() ([]byte, error) { return c.record, nil }
@@ -25,7 +27,7 @@ func (c *fieldController) Save(record []byte) error {
 
 // startField gives each remote switch of the initial model a controller.
 func (g *modelGroup) startField() {
-	g.field = map[int]*fieldController{}
+	g.field, g.cutLinks = map[int]*fieldController{}, map[fieldLink]bool{}
 	for index, device := range g.initial.Switches {
 		if device.Remote {
 			g.field[index] = &fieldController{}
@@ -59,7 +61,8 @@ func (g *modelGroup) setFieldCutOff(isCutOff bool) {
 
 func (g *modelGroup) deliverToField(datagrams []fieldlink.Datagram) {
 	for _, datagram := range datagrams {
-		if c := g.field[datagram.To.Index()]; c != nil && !c.isCutOff {
+		from, _, _ := fieldlink.ParseHeader(datagram.Data)
+		if c := g.field[datagram.To.Index()]; c != nil && !c.isCutOff && !g.cutLinks[g.getFieldLink(from.Index(), datagram.To.Index(), false)] {
 			c.HandleDatagram(g.now, datagram.Data)
 		}
 	}
@@ -73,7 +76,7 @@ func (g *modelGroup) flushField() {
 		}
 		output := c.Flush(g.now)
 		for _, datagram := range output.Datagrams {
-			if to := datagram.To.Index(); datagram.To.IsReplica() && !c.isCutOff && to != g.suspended {
+			if to := datagram.To.Index(); datagram.To.IsReplica() && !c.isCutOff && to != g.suspended && !g.cutLinks[g.getFieldLink(to, index, true)] {
 				g.replicas[to].HandleDatagram(g.readClock(to), datagram.Data)
 			}
 		}
@@ -81,6 +84,8 @@ func (g *modelGroup) flushField() {
 			if request.WritesInhibit {
 				c.reading.InhibitVersion = request.InhibitVersion
 				c.HandleReading(g.now, c.reading)
+			} else {
+				c.moveCount++
 			}
 		}
 	}

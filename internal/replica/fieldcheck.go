@@ -97,6 +97,7 @@ func (c *fieldCheck) runChecks() {
 	}
 	if c.now >= c.reviewAt {
 		c.reviewAt = c.now + reviewInterval
+		c.routes.reviewRoutes()
 		c.reviewLinks()
 	}
 	if c.isActive() && c.now >= c.getProbeDeadline(c.getPace()) {

@@ -19,6 +19,7 @@ type gateway struct {
 // outbox holds the datagrams of one shard until the end of a Flush.
 type outbox struct {
 	datagrams []fieldlink.Datagram
+	routed    []routedDownlink
 	// requestCount counts the shard's messages that ask for a reply.
 	requestCount int
 	_            cpu.CacheLinePad
@@ -37,6 +38,10 @@ func (g *gateway) collectDatagrams() {
 	for index := range g.outboxes {
 		box := &g.outboxes[index]
 		g.output.Datagrams, box.datagrams = append(g.output.Datagrams, box.datagrams...), box.datagrams[:0]
+		if len(box.routed) > 0 {
+			g.sendRouted(box.routed)
+			box.routed = nil
+		}
 		for ; box.requestCount > 0; box.requestCount-- {
 			g.fieldCheck.observeRequest()
 		}
@@ -45,11 +50,38 @@ func (g *gateway) collectDatagrams() {
 
 // Send implements contact.Field.
 func (g *gateway) Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...contact.Detour) {
+	via := g.config.Index
+	if route := g.routes.getRoute(sw); route != nil {
+		via = route.Via
+	}
+	g.sendVia(via, sw, message, detours)
+}
+
+// sendVia has the replica with the index via transmit a message of this one.
+func (g *gateway) sendVia(via int, sw grid.SwitchIndex, message *fieldlink.Downlink, detours []contact.Detour) {
 	message.Clock, message.Stamp = g.supervisor.Links.Clocks.Local, g.now
 	message.Schedule.ReachableReplicas = g.relay.getReachableMask() &^ g.health.impairedLinks
+	if route := g.routes.getRoute(sw); route != nil && route.Via == via && isUrgent(message) {
+		route.observeRequest(g.now)
+	}
+	if via == g.config.Index {
+		g.transmit(sw, message, detours)
+		return
+	}
+	message.Schedule.ReachableReplicas &^= 1 << g.config.Index
+	box := &g.outboxes[g.supervisor.Links.GetShard(sw)]
+	box.routed = append(box.routed, routedDownlink{via, g.encodeDownlink(sw, message, detours)})
+}
+
+// isUrgent excludes a grant, which always carries a poll: a new key or model sends one to every controller.
+func isUrgent(message *fieldlink.Downlink) bool {
+	return message.Command.Epoch != 0 || message.Poll && message.Grant == nil
+}
+
+// transmit seals message and its copies, and queues them for the field.
+func (g *gateway) transmit(sw grid.SwitchIndex, message *fieldlink.Downlink, detours []contact.Detour) {
 	if datagram := g.endpoint.Seal(g.getAddress(sw), message); datagram.Data != nil {
-		// A grant always carries a poll, and a new key or model sends one to every controller.
-		datagram.IsUrgent = message.Command.Epoch != 0 || message.Poll && message.Grant == nil
+		datagram.IsUrgent = isUrgent(message)
 		box := &g.outboxes[g.supervisor.Links.GetShard(sw)]
 		if datagram.IsUrgent {
 			box.requestCount++
@@ -84,5 +116,5 @@ func (g *gateway) getAddress(sw grid.SwitchIndex) fieldlink.Address {
 
 // sendLeaderlessPoll asks for a reply to this replica, and changes nothing at the controller.
 func (g *gateway) sendLeaderlessPoll(sw grid.SwitchIndex) {
-	g.Send(sw, &fieldlink.Downlink{Poll: true})
+	g.sendVia(g.config.Index, sw, &fieldlink.Downlink{Poll: true}, nil)
 }

@@ -55,29 +55,31 @@ func (r *Replica) HandleDatagram(now time.Duration, data []byte) {
 	}
 	r.intake.payloads = append(r.intake.payloads, report.Payload...)
 	report.Payload = r.intake.payloads[len(r.intake.payloads)-len(report.Payload):]
-	r.queueReport(report, false)
+	r.queueReport(report, r.config.Index)
 }
 
 // HandleReports takes datagrams from the field that the runtime has authenticated. It retains batch until the next Flush.
 func (r *Replica) HandleReports(now time.Duration, batch fieldlink.ReportBatch) {
 	r.now = now
-	r.queueReports(batch, false)
+	r.queueReports(batch, r.config.Index)
 }
 
-func (r *Replica) queueReports(batch fieldlink.ReportBatch, isRelayed bool) {
+func (r *Replica) queueReports(batch fieldlink.ReportBatch, receiver int) {
 	for report := range batch.SplitReports() {
-		r.queueReport(report, isRelayed)
+		r.queueReport(report, receiver)
 	}
 }
 
-func (r *Replica) queueReport(report fieldlink.BatchedReport, isRelayed bool) {
+// queueReport takes a report that the replica with the index receiver got from the field.
+func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
 	if sw == grid.None {
 		r.supervisor.Counters["datagram_invalid_status"]++
 		return
 	}
-	if !isRelayed {
-		if flags, _, _ := fieldlink.PeekReport(report.Payload); flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour) {
+	isRelayed := receiver != r.config.Index
+	if flags, _, _ := fieldlink.PeekReport(report.Payload); flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour) {
+		if r.routes.observeReply(sw, receiver); !isRelayed {
 			r.fieldCheck.observeReply(report.SenderIndex, flags, report.Payload)
 		}
 	}

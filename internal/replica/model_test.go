@@ -33,6 +33,7 @@ type modelGroup struct {
 	suspended int
 	isolated  int
 	field     map[int]*fieldController
+	cutLinks  map[fieldLink]bool
 	lastID    uint64
 	responses map[uint64]replica.Response
 }

@@ -20,6 +20,7 @@ const (
 	kindUrgentRelay
 	kindForwardedRead
 	kindForwardedAnswer
+	kindDownlinks
 )
 
 // ClassifyPeerMessage reports whether data holds relayed statuses, which a runtime
@@ -62,7 +63,7 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 	case data[last] == kindRaft:
 		r.node.HandleMessage(now, from, data[:last])
 	case data[last] == kindRoutineRelay || data[last] == kindUrgentRelay:
-		r.queueReports(data[:last], true)
+		r.queueReports(data[:last], from)
 	case data[last] == kindRelayControl:
 		r.relay.handleMessage(from, data[:last])
 	case data[last] == kindHealth:
@@ -71,6 +72,8 @@ func (r *Replica) HandlePeer(now time.Duration, from int, data []byte) {
 		r.fieldCheck.handleMessage(from, data[:last])
 	case data[last] == kindForwardedRead || data[last] == kindForwardedAnswer:
 		r.handleForwarded(from, data[last], data[:last])
+	case data[last] == kindDownlinks:
+		r.gateway.handleRouted(data[:last])
 	case data[last] == kindBusy:
 		r.node.ObserveBusy(now, from)
 	default:

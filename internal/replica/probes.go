@@ -37,9 +37,9 @@ type prober struct {
 	history linkscore.History
 	term    uint64
 	leader  int
-	// drawCount rotates the choice of controllers, and numbers the probes.
-	drawCount uint64
-	probedAt  time.Duration
+	// drawCount rotates the choice of controllers.
+	drawCount, lastSequence uint64
+	probedAt                time.Duration
 	// roundTrip is a moving average over the collectors that are probed.
 	roundTrip time.Duration
 	// byteTime is the air time of one byte at the collector that was probed last.
@@ -52,7 +52,7 @@ type prober struct {
 
 func (p *prober) followLeader(leader int, term uint64) {
 	if p.term != term {
-		p.leader, p.term, p.history, p.answers.Sequences = leader, term, nil, nil
+		p.leader, p.term, p.history, p.answers = leader, term, nil, relaypb.Probes{}
 	}
 }
 
@@ -69,10 +69,16 @@ func (p *prober) startProbe() {
 		return
 	}
 	p.roundTrip += (p.supervisor.Links.RoundTrip(sw) - p.roundTrip) / time.Duration(min(len(p.history)+1, 16))
-	address, asked := uint32(p.Model().GetAddress(sw)), p.health.getListenerMask()
 	p.byteTime = p.supervisor.Links.GetByteTime(sw, p.config.Settings.CollectorKbitS)
-	p.sendProbe(linkscore.Probe{Sequence: p.drawCount, Address: address, Polled: asked})
-	p.sendToPeers(asked, kindProbes, &relaypb.Probes{Term: p.term, Sequences: []uint64{p.drawCount}, Addresses: []uint32{address}})
+	p.requestProbe(sw, &p.history)
+}
+
+// requestProbe has every replica poll the controller of sw, and adds that probe to history.
+func (p *prober) requestProbe(sw grid.SwitchIndex, history *linkscore.History) {
+	address, asked := uint32(p.Model().GetAddress(sw)), p.health.getListenerMask()
+	p.lastSequence++
+	p.sendProbe(history, linkscore.Probe{Sequence: p.lastSequence, Address: address, Polled: asked})
+	p.sendToPeers(asked, kindProbes, &relaypb.Probes{Term: p.term, Sequences: []uint64{p.lastSequence}, Addresses: []uint32{address}})
 }
 
 // chooseTarget rotates over the substations. It skips a controller whose last probe may still be answered.
@@ -85,9 +91,7 @@ func (p *prober) chooseTarget() grid.SwitchIndex {
 		if len(switches) == 0 {
 			continue
 		}
-		// Multiples of the golden ratio spread evenly over any range.
-		_, fraction := math.Modf(float64(p.drawCount/substationCount) * math.Phi)
-		sw := switches[int(fraction*float64(len(switches)))]
+		sw := drawSwitch(switches, p.drawCount/substationCount)
 		if model.Switches[sw].Remote && p.findProbeOf(uint32(model.GetAddress(sw)), 2*p.roundTrip) == nil {
 			return sw
 		}
@@ -95,14 +99,29 @@ func (p *prober) chooseTarget() grid.SwitchIndex {
 	return grid.None
 }
 
+// drawSwitch returns the element for a draw's number. Multiples of the golden ratio spread evenly over any range.
+func drawSwitch(switches []grid.SwitchIndex, number uint64) grid.SwitchIndex {
+	_, fraction := math.Modf(float64(number) * math.Phi)
+	return switches[int(fraction*float64(len(switches)))]
+}
+
+// findProbe is linkscore.History.FindProbe over the probes of the whole link, and those of the route to address.
+func (p *prober) findProbe(address uint32, since time.Duration, matches func(*linkscore.Probe) bool) *linkscore.Probe {
+	probe := p.history.FindProbe(since, matches)
+	if route := p.routes.getRoute(p.Model().FindSwitchAt(int(address))); probe == nil && route != nil {
+		return route.probes.FindProbe(since, matches)
+	}
+	return probe
+}
+
 func (p *prober) findProbeOf(address uint32, maxAge time.Duration) *linkscore.Probe {
 	return p.history.FindProbe(p.now-maxAge, func(probe *linkscore.Probe) bool { return probe.Address == address })
 }
 
-func (p *prober) sendProbe(probe linkscore.Probe) {
+func (p *prober) sendProbe(history *linkscore.History, probe linkscore.Probe) {
 	if sw := p.Model().FindSwitchAt(int(probe.Address)); sw != grid.None {
 		probe.SentAt = p.now
-		p.history.AddProbe(probe)
+		history.AddProbe(probe)
 		p.supervisor.Counters["field_probe_sent"]++
 		p.gateway.sendLeaderlessPoll(sw)
 	}
@@ -113,12 +132,12 @@ func (p *prober) matchReply(address uint32, payload []byte) {
 	if p.reply.Decode(payload, &fieldlink.Status{}) != nil || p.reply.Clock != p.supervisor.Links.Clocks.Local {
 		return
 	}
-	probe := p.history.FindProbe(p.reply.Stamp-1, func(probe *linkscore.Probe) bool {
+	probe := p.findProbe(address, p.reply.Stamp-1, func(probe *linkscore.Probe) bool {
 		return probe.Address == address && probe.SentAt.Truncate(time.Millisecond) == p.reply.Stamp
 	})
 	if own := uint32(1) << p.config.Index; probe != nil && probe.Answered&own == 0 {
 		if probe.Answered |= own; p.leader != p.config.Index {
-			p.answers.Sequences = append(p.answers.Sequences, probe.Sequence)
+			p.answers.Sequences, p.answers.AnsweredAddresses = append(p.answers.Sequences, probe.Sequence), append(p.answers.AnsweredAddresses, address)
 		}
 	}
 }
@@ -127,7 +146,7 @@ func (p *prober) sendAnswers() {
 	if len(p.answers.Sequences) > 0 {
 		p.answers.Term = p.term
 		p.sendToPeers(1<<p.leader, kindProbes, &p.answers)
-		p.answers.Sequences = p.answers.Sequences[:0]
+		p.answers = relaypb.Probes{}
 	}
 }
 
@@ -137,15 +156,19 @@ func (p *prober) handleMessage(from int, data []byte) {
 	case err != nil || len(message.Addresses) > len(message.Sequences):
 		p.supervisor.Counters["peer_message_malformed"]++
 	case p.status.Leading && message.Term == p.term:
-		for _, sequence := range message.Sequences {
-			if probe := p.history.FindProbe(p.now-probeLifetime, func(probe *linkscore.Probe) bool { return probe.Sequence == sequence }); probe != nil {
+		for i, sequence := range message.Sequences {
+			var address uint32 // An older release sends none.
+			if i < len(message.AnsweredAddresses) {
+				address = message.AnsweredAddresses[i]
+			}
+			if probe := p.findProbe(address, p.now-probeLifetime, func(probe *linkscore.Probe) bool { return probe.Sequence == sequence }); probe != nil {
 				probe.Answered |= 1 << from
 			}
 		}
 	case !p.status.Leading && len(message.Addresses) > 0:
 		p.followLeader(from, message.Term)
 		for i, address := range message.Addresses {
-			p.sendProbe(linkscore.Probe{Sequence: message.Sequences[i], Address: address})
+			p.sendProbe(&p.history, linkscore.Probe{Sequence: message.Sequences[i], Address: address})
 		}
 	}
 }

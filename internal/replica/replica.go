@@ -68,6 +68,7 @@ type Replica struct {
 	gateway      *gateway
 	relay        *relay
 	fieldCheck   *fieldCheck
+	routes       *routeTable
 	health       *healthExchange
 	intake       intake
 	requests     requests
@@ -101,6 +102,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 		MinRecoveryTime: replication.WitnessWindow, Workers: config.Workers,
 	}, now)
 	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}
+	r.routes = &routeTable{Replica: r}
 	r.health = &healthExchange{Replica: r, peers: make([]*relaypb.Health, config.Count), delays: make([]peerDelay, config.Count)}
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
@@ -188,6 +190,7 @@ func (r *Replica) flushInputs(now time.Duration) error {
 	r.discardMisdatedState()
 	err := r.flushNode()
 	r.gateway.reserveShards()
+	r.routes.resetIfOutdated()
 	return err
 }
 

@@ -117,6 +117,8 @@ type Probes struct {
 	Sequences []uint64 `protobuf:"varint,2,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	// In a request, the address of the controller for each sequence number.
 	Addresses []uint32 `protobuf:"varint,3,rep,packed,name=addresses,proto3" json:"addresses,omitempty"`
+	// The same in a result.
+	AnsweredAddresses []uint32 `protobuf:"varint,4,rep,packed,name=answered_addresses,json=answeredAddresses,proto3" json:"answeredAddresses,omitempty"`
 }
 
 func (x *Probes) Reset() {
@@ -142,6 +144,13 @@ func (x *Probes) GetSequences() []uint64 {
 func (x *Probes) GetAddresses() []uint32 {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Probes) GetAnsweredAddresses() []uint32 {
+	if x != nil {
+		return x.AnsweredAddresses
 	}
 	return nil
 }
@@ -259,6 +268,11 @@ func (m *Probes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.AnsweredAddresses) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.AnsweredAddresses)
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Addresses) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Addresses)
 		i--
@@ -306,6 +320,7 @@ func (m *Probes) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Term)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Sequences)
 	n += protobuf_go_lite.SizeVarintPacked(1, m.Addresses)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.AnsweredAddresses)
 	n += len(m.unknownFields)
 	return n
 }
@@ -555,6 +570,36 @@ func (m *Probes) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Addresses", wireType)
+			}
+		case 4:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.AnsweredAddresses = append(m.AnsweredAddresses, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.AnsweredAddresses) == 0 {
+					m.AnsweredAddresses = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.AnsweredAddresses = append(m.AnsweredAddresses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnsweredAddresses", wireType)
 			}
 		default:
 			iNdEx = preIndex
