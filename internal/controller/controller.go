@@ -222,7 +222,7 @@ func (c *Controller) handleDownlink(now time.Duration, replica int, m *fieldlink
 	if c.followLeader(now, replica, m) && !hasCommand {
 		c.isolation.isGrantUnchecked = false
 	}
-	isNewGrant, isNewCommand := m.Grant != nil && c.acceptGrant(now, m.Grant), m.Command.Boot == c.boot && m.Command.Epoch > c.durable.epoch
+	isNewGrant, isNewCommand := m.Grant != nil && c.acceptGrant(now, m), m.Command.Boot == c.boot && m.Command.Epoch > c.durable.epoch
 	if hasCommand {
 		c.handleCommand(now, &m.Command)
 	}

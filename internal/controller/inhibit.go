@@ -10,6 +10,8 @@ type inhibit struct {
 	effectiveVersion uint64
 	// requestedVersion is the grant version for which this boot last wrote the register.
 	requestedVersion uint64
+	// foreignVersion is a value of the register that the leader's log never issued, until it has been overwritten.
+	foreignVersion uint64
 }
 
 // isInhibited reports whether the switch knows of a revocation that is newer than the stored grant.
@@ -21,7 +23,7 @@ func (c *Controller) isIsolationGranted() bool {
 	return c.isolation.sides[fromSide].mayIsolate || c.isolation.sides[toSide].mayIsolate
 }
 
-// updateInhibit writes the register if it disagrees with the stored grant, and is not newer.
+// updateInhibit writes the register if it disagrees with the stored grant, and is either not newer or foreign.
 func (c *Controller) updateInhibit() {
 	version := c.durable.grant.GetVersion()
 	expected := version
@@ -29,8 +31,8 @@ func (c *Controller) updateInhibit() {
 		expected = 0
 	}
 	switch {
-	case c.isInhibited() || c.sensor.InhibitVersion == expected:
-		c.inhibit.effectiveVersion = version
+	case c.isInhibited() && c.sensor.InhibitVersion != c.inhibit.foreignVersion || c.sensor.InhibitVersion == expected:
+		c.inhibit.effectiveVersion, c.inhibit.foreignVersion = version, 0
 	case c.inhibit.requestedVersion != version:
 		c.inhibit.requestedVersion = version
 		c.output.Requests = append(c.output.Requests, switchio.Request{WritesInhibit: true, InhibitVersion: expected})

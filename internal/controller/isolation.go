@@ -71,9 +71,17 @@ type evidence struct {
 	lostBy time.Duration
 }
 
-// acceptGrant reports whether the grant replaced the stored one.
-func (c *Controller) acceptGrant(now time.Duration, grant *fieldpb.Grant) bool {
-	if grant.Version <= c.durable.grant.GetVersion() {
+// replacesForeignVersion reports that the grant of m may replace the higher version that the controller or its switch holds.
+// The boot and the witness exclude a delayed message, which could otherwise undo a later revocation.
+func (c *Controller) replacesForeignVersion(m *fieldlink.Downlink) bool {
+	foreign := m.Grant.Replaces
+	return foreign.GetBoot() == c.boot && foreign.Version == max(c.durable.grant.GetVersion(), c.sensor.InhibitVersion) && m.WitnessIndex >= c.durable.witnessIndex
+}
+
+// acceptGrant reports whether the grant of m replaced the stored one.
+func (c *Controller) acceptGrant(now time.Duration, m *fieldlink.Downlink) bool {
+	grant, isReplacement := m.Grant, c.replacesForeignVersion(m)
+	if grant.Version <= c.durable.grant.GetVersion() && !isReplacement {
 		return false
 	}
 	if err := c.endpoint.SetPeers(grant); err != nil {
@@ -81,7 +89,10 @@ func (c *Controller) acceptGrant(now time.Duration, grant *fieldpb.Grant) bool {
 		c.logger.Warn("grant rejected", "version", grant.Version, "error", err)
 		return false
 	}
-	c.durable.grant = grant
+	if isReplacement {
+		c.inhibit = inhibit{foreignVersion: c.sensor.InhibitVersion}
+	}
+	grant.Replaces, c.durable.grant = nil, grant
 	c.storage.saveAt = now
 	c.resetIsolation(now)
 	return true

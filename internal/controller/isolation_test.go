@@ -209,6 +209,29 @@ func TestRevocationIsReportedOnlyOnceTheSwitchHoldsIt(t *testing.T) {
 	}
 }
 
+func TestOnlyCurrentMessageReplacesHigherGrantVersion(t *testing.T) {
+	const foreignVersion, witnessIndex = 900, 20
+	for name, c := range map[string]struct {
+		bootOffset                      uint32
+		version, witnessIndex, expected uint64
+	}{
+		"current":         {0, foreignVersion, witnessIndex, 0},
+		"another boot":    {1, foreignVersion, witnessIndex, foreignVersion},
+		"another version": {0, foreignVersion - 1, witnessIndex, foreignVersion},
+		"delayed":         {0, foreignVersion, witnessIndex - 1, foreignVersion},
+	} {
+		f := createFixture(t, 0, true)
+		f.sendDownlink(&fieldlink.Downlink{WitnessIndex: witnessIndex, Grant: &fieldpb.Grant{Version: foreignVersion}})
+		f.changeReading(func(*switchio.Reading) {})
+		f.sendDownlink(&fieldlink.Downlink{WitnessIndex: c.witnessIndex, Grant: &fieldpb.Grant{
+			Version: 5, To: &fieldpb.GrantSide{Segment: 1, Isolate: true}, Replaces: &fieldpb.ForeignVersion{Version: c.version, Boot: f.boot + c.bootOffset},
+		}})
+		if actual := f.reading.InhibitVersion; actual != c.expected {
+			t.Errorf("%s: the inhibit register is %d, expected %d", name, actual, c.expected)
+		}
+	}
+}
+
 func TestAuthorityEnds(t *testing.T) {
 	for name, end := range map[string]func(*fixture){
 		"voltage return": (*fixture).restoreVoltage,

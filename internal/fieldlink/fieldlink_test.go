@@ -223,3 +223,21 @@ func TestHMACDoesNotAllocate(t *testing.T) {
 		t.Errorf("computeSum made %v allocations, expected 0", count)
 	}
 }
+
+func TestPeerKeyHasEarlierFormatIfHolderHasItsGeneration(t *testing.T) {
+	keys, holder, peer := NewKeyring([]byte("first")), ControllerAddress(0), ControllerAddress(1)
+	keys.RevokeController(peer)
+	keys.AddGeneration([]byte("second"))
+	replica := NewReplicaEndpoint(0, keys)
+	controller, err := NewControllerEndpoint(holder, keys.ControllerKey(holder))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := replica.Open(controller.SealReport(0, &Report{}).Data); err != nil {
+		t.Fatal(err)
+	}
+	wrapped := replica.WrapPeerKey(holder, peer)
+	if _, err := controller.key.unwrapPeerKey(peer, wrapped); err != nil || len(wrapped) != 1+peerKeyBytes {
+		t.Errorf("the wrapped key has %d bytes and the error %v, expected %d bytes and no error", len(wrapped), err, 1+peerKeyBytes)
+	}
+}

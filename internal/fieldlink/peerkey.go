@@ -16,7 +16,7 @@ const peerKeyBytes = 16
 var errWrappedKey = errors.New("wrapped peer key is malformed or of a generation that this controller lacks")
 
 // WrapPeerKey returns the key of the link between two controllers, encrypted
-// for holder. It is deterministic, and nil if either controller is revoked.
+// for holder. It is nil if either controller is revoked.
 func (e *ReplicaEndpoint) WrapPeerKey(holder, peer Address) []byte {
 	generation := e.keys.findOldestGeneration(holder, peer)
 	if generation == 0 {
@@ -25,6 +25,9 @@ func (e *ReplicaEndpoint) WrapPeerKey(holder, peer Address) []byte {
 	key := deriveKey(e.keys.getSaltedSecret(max(holder, peer), generation), "peer", uint32(min(holder, peer)), uint32(max(holder, peer)))
 	wrapped := binary.AppendUvarint(make([]byte, 0, 1+peerKeyBytes), uint64(generation))
 	own := GenerationKey{Generation: e.keys.findOldestGeneration(holder, holder)} // Every valid key file has it.
+	if e.getLinkKey(holder).generation >= generation {                            // The holder has that generation too. Earlier releases unwrap under no other.
+		own.Generation = generation
+	}
 	own.Secret = e.keys.deriveControllerSecret(holder, own.Generation)
 	wrapped = append(wrapped, own.applyPad(peer, generation, key[:peerKeyBytes])...)
 	if own.Generation != generation {

@@ -83,6 +83,11 @@ type GrantConflict struct {
 	SenseUS uint32
 }
 
+// GetHighestGrantVersion returns the higher of the grant's version and the switch's inhibit register.
+func (s *Status) GetHighestGrantVersion() uint64 {
+	return max(s.GrantVersion, s.GrantConflict.InhibitVersion)
+}
+
 // IsAfter reports whether s was sampled after other, a status of the same cabinet.
 func (s *Status) IsAfter(other *Status) bool {
 	return s.BootNumber > other.BootNumber || s.BootNumber == other.BootNumber && s.Boot == other.Boot && s.Time > other.Time

@@ -12,8 +12,9 @@ import (
 // gateway authenticates the field datagrams of a Replica.
 type gateway struct {
 	*Replica
-	endpoint *fieldlink.ReplicaEndpoint
-	outboxes []outbox // by telemetry shard
+	endpoint      *fieldlink.ReplicaEndpoint
+	keyringDigest uint64
+	outboxes      []outbox // by telemetry shard
 }
 
 // outbox holds the datagrams of one shard until the end of a Flush.
@@ -109,6 +110,9 @@ func (g *gateway) GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer {
 	address := g.getAddress(peer)
 	return &fieldpb.Peer{Address: uint32(address), WrappedKey: g.endpoint.WrapPeerKey(g.getAddress(holder), address)}
 }
+
+// GetKeyringDigest implements contact.Field.
+func (g *gateway) GetKeyringDigest() uint64 { return g.keyringDigest }
 
 func (g *gateway) getAddress(sw grid.SwitchIndex) fieldlink.Address {
 	return fieldlink.ControllerAddress(g.Model().GetAddress(sw))

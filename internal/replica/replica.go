@@ -82,7 +82,6 @@ type Replica struct {
 	output, released Output
 	// failure is the first error of the replicated state machine, which is fatal.
 	failure       error
-	keysChanged   bool
 	inputsPending bool
 	inputDelay    time.Duration
 	// suspendedLeader has proposed a change of the model.
@@ -96,7 +95,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Index)))
 	r := &Replica{config: config, now: now, bootedAt: now, random: random}
-	r.gateway = &gateway{Replica: r, endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(config.Index), config.Keys)}
+	r.gateway = &gateway{Replica: r, endpoint: fieldlink.NewReplicaEndpoint(fieldlink.ReplicaAddress(config.Index), config.Keys), keyringDigest: config.Keys.ComputeDigest()}
 	r.supervisor = supervisor.New(supervisor.Config{
 		Model: config.Model, Settings: config.Settings, Clock: max(1, random.Uint32()), Field: r.gateway, Logger: config.Logger,
 		MinRecoveryTime: replication.WitnessWindow, Workers: config.Workers,
@@ -143,11 +142,8 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, DivergedIndex: r.status.DivergedIndex,
 			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay,
 		})
-		if r.keysChanged {
-			leader.ReissueAllGrants()
-		}
 	}
-	r.keysChanged, r.inputsPending = false, false
+	r.inputsPending = false
 	r.serveRequests()
 	r.serveReads()
 	r.expireForwardedReads()
@@ -240,7 +236,7 @@ func (r *Replica) stepDown() {
 
 // NextDeadline returns when Flush is next due. It may be now.
 func (r *Replica) NextDeadline() time.Duration {
-	if r.inputsPending || len(r.reads.outages) > 0 || r.keysChanged {
+	if r.inputsPending || len(r.reads.outages) > 0 {
 		return r.now
 	}
 	deadline := min(r.node.NextDeadline(), r.relay.getDeadline(), r.getReadDeadline(), r.getForwardDeadline(), r.fieldCheck.getDeadline(), r.health.sendAt,
@@ -271,10 +267,10 @@ func (r *Replica) Counters() map[string]uint64 {
 	return counters
 }
 
-// SetKeys replaces the field keyring. The leader reissues the grants, which hold peer keys.
+// SetKeys replaces the field keyring. A leader whose keyring differs from the logged one reissues the grants, which hold peer keys.
 func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
 	r.gateway.endpoint.SetKeys(keys)
-	r.keysChanged = true
+	r.gateway.keyringDigest, r.inputsPending = keys.ComputeDigest(), true
 }
 
 // Backup returns a snapshot of the committed state, or false if this replica cannot prove it fresh.

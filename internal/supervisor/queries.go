@@ -193,7 +193,9 @@ func DescribeTag(model *grid.Model, advisor *advice.Advisor, tag *statepb.Tag, i
 // grantCount caches a scan of every switch, which takes about 35 ns for each.
 type grantCount struct {
 	controllers, heard, granted int32
-	expiresAt                   time.Duration
+	// The counts hold until expiresAt, or until the highest grant version is no longer maxGrantVersion.
+	expiresAt       time.Duration
+	maxGrantVersion uint64
 }
 
 // grantCountLifetimePerSwitch keeps those scans under 1% of the time, at any rate of requests.
@@ -201,17 +203,19 @@ const grantCountLifetimePerSwitch = 4 * time.Microsecond
 
 // FillStatus sets the fields of status that describe the controllers and the policy.
 func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusResponse) {
-	if switches := s.Committed.Model.Switches; now >= s.grants.expiresAt {
-		s.grants = grantCount{expiresAt: now + time.Duration(len(switches))*grantCountLifetimePerSwitch}
+	if switches := s.Committed.Model.Switches; now >= s.grants.expiresAt || s.grants.maxGrantVersion != s.Committed.GetMaxGrantVersion() {
+		s.grants = grantCount{expiresAt: now + time.Duration(len(switches))*grantCountLifetimePerSwitch, maxGrantVersion: s.Committed.GetMaxGrantVersion()}
 		s.config.Workers.RunRanges(len(switches), func(start, end int) {
 			var count grantCount
 			for sw := grid.SwitchIndex(start); int(sw) < end; sw++ {
 				if link := s.Links.Link(sw); switches[sw].Remote {
 					count.controllers++
-					if link.IsHeard() && !s.isSilent(now, sw) {
-						count.heard++
+					if !link.IsHeard() || s.isSilent(now, sw) {
+						continue
 					}
-					if version := link.Status.GrantVersion; version >= contact.GetGrantVersion(s.Committed, sw) && !s.Committed.IsIndexReused(version) {
+					count.heard++
+					if version := link.Status.GrantVersion; version == contact.GetGrantVersion(s.Committed, sw) && !s.Committed.IsIndexReused(version) &&
+						link.Status.GrantConflict.InhibitVersion == 0 {
 						count.granted++
 					}
 				}
@@ -223,6 +227,6 @@ func (s *Supervisor) FillStatus(now time.Duration, status *fenmarkv1.GetStatusRe
 	}
 	status.ControllerCount, status.ControllersGranted = s.grants.controllers, s.grants.granted
 	status.ControllersHeard = s.grants.heard
-	status.Ready = s.Leader != nil && status.ControllersGranted == status.ControllerCount
+	status.Ready = s.Leader != nil && status.ControllersGranted == status.ControllerCount && s.Committed.Policy().KeyringDigest == s.config.Field.GetKeyringDigest()
 	status.Mode, status.ClosingStopped = fenmarkv1.Mode(s.Committed.SystemMode()), s.Committed.Policy().ClosingStopped
 }

@@ -102,6 +102,8 @@ func (f *fixture) GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer {
 	return &fieldpb.Peer{Address: uint32(address), WrappedKey: f.endpoint.WrapPeerKey(fieldlink.ControllerAddress(int(holder)), address)}
 }
 
+func (f *fixture) GetKeyringDigest() uint64 { return f.Committed.Policy().KeyringDigest }
+
 func (f *fixture) advanceTime(duration time.Duration) {
 	for end := f.clock + duration; f.clock < end; f.clock += 2 * time.Millisecond {
 		f.runField()

@@ -6,6 +6,7 @@ import (
 	"fenmark.example/fenmark/internal/fieldlink/fieldpb"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // maxGrantPeers bounds one side of a grant, so that a grant fits in a datagram.
@@ -31,13 +32,76 @@ func IsGrantOfLog(s *state.State, sw grid.SwitchIndex, version uint64) bool {
 	return version <= GetGrantVersion(s, sw) && !s.IsIndexReused(version)
 }
 
-// isGrantMissing reports that the controller holds an older grant than the committed one.
-func (m *Manager) isGrantMissing(sw grid.SwitchIndex) bool {
-	c, link := &m.contacts[sw], m.Links.Link(sw)
+// higherVersion is a reported version above that of the committed grant. It comes from another cluster, from lost
+// entries, or from a later leader. A commit of the entry at nextIndex, which follows the report, excludes the last.
+type higherVersion struct {
+	version, nextIndex uint64
+	boot               uint32
+}
+
+func (m *Manager) getCommittedGrantVersion(sw grid.SwitchIndex) uint64 {
+	c := &m.contacts[sw]
 	if highest := m.Committed.GetMaxGrantVersion(); c.maxGrantVersion != highest {
 		c.grantVersion, c.maxGrantVersion = GetGrantVersion(m.Committed, sw), highest
 	}
-	return link.IsHeard() && link.Status.GrantVersion < c.grantVersion
+	return c.grantVersion
+}
+
+// observeGrantVersion compares the newest status of sw with the committed grant.
+func (m *Manager) observeGrantVersion(sw grid.SwitchIndex) {
+	c, status := &m.contacts[sw], &m.Links.Link(sw).Status
+	switch version := status.GetHighestGrantVersion(); {
+	case version <= m.getCommittedGrantVersion(sw):
+		c.higherVersion = nil
+	case c.higherVersion == nil || c.higherVersion.version != version || c.higherVersion.boot != status.Boot:
+		c.higherVersion = &higherVersion{version: version, nextIndex: m.Draft.Version, boot: status.Boot}
+	}
+	m.scheduleGrant(sw)
+}
+
+// hasForeignVersion reports that the controller holds a version that this log provably never issued.
+// While entries are known to be lost, that version is kept, since it may stand for a lost tag.
+func (m *Manager) hasForeignVersion(sw grid.SwitchIndex) bool {
+	higher := m.contacts[sw].higherVersion
+	return higher != nil && m.Committed.Version >= higher.nextIndex && higher.version > m.getCommittedGrantVersion(sw) && !m.Draft.Policy().EntriesLost
+}
+
+// isGrantMissing reports that the controller lacks the committed grant, and that this replica has the keyring to build it.
+func (m *Manager) isGrantMissing(sw grid.SwitchIndex) bool {
+	link := m.Links.Link(sw)
+	return link.IsHeard() && (link.Status.GrantVersion < m.getCommittedGrantVersion(sw) || m.hasForeignVersion(sw)) &&
+		m.Committed.Policy().KeyringDigest == m.Field.GetKeyringDigest()
+}
+
+// announceGrants schedules the grants whose version entry raises.
+func (m *Manager) announceGrants(entry *statepb.Entry) {
+	previous := m.announcedGrantVersion
+	if m.announcedGrantVersion = m.Committed.GetMaxGrantVersion(); m.announcedGrantVersion == previous {
+		return
+	}
+	if entry.Policy.GetGrantVersion() > previous {
+		for sw := range grid.SwitchIndex(len(m.contacts)) {
+			m.scheduleGrant(sw)
+		}
+		return
+	}
+	for _, feeder := range entry.Feeders {
+		if feeder.GrantVersion <= previous {
+			continue
+		}
+		for _, segment := range m.Model.Feeders[feeder.Index].Segments {
+			for _, sw := range m.Model.Segments[segment].Switches {
+				m.scheduleGrant(sw)
+			}
+		}
+	}
+}
+
+// scheduleGrant has the next sweep poll a controller that has not been sent its committed grant. Each poll carries it.
+func (m *Manager) scheduleGrant(sw grid.SwitchIndex) {
+	if m.isGrantMissing(sw) && m.contacts[sw].sentGrantVersion != m.getCommittedGrantVersion(sw) {
+		m.overdueAt[sw] = min(m.overdueAt[sw], m.now)
+	}
 }
 
 // buildMissingGrant returns the committed grant if the controller lacks it, or nil.
@@ -45,7 +109,14 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	if !m.isGrantMissing(sw) {
 		return nil
 	}
-	return &fieldpb.Grant{Version: GetGrantVersion(m.Committed, sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To), ReportsIsolation: true}
+	grant := &fieldpb.Grant{
+		Version: m.getCommittedGrantVersion(sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To),
+		SenseUs: new(uint32(m.Settings.SenseTime.Microseconds())), ReportsIsolation: true,
+	}
+	if higher := m.contacts[sw].higherVersion; m.hasForeignVersion(sw) {
+		grant.Replaces = &fieldpb.ForeignVersion{Version: higher.version, Boot: higher.boot}
+	}
+	return grant
 }
 
 func (m *Manager) buildGrantSide(sw grid.SwitchIndex, side grid.Side) *fieldpb.GrantSide {

@@ -50,6 +50,7 @@ func (m *Manager) takeStatus(sw grid.SwitchIndex) {
 	}
 	m.checkAnswer(sw)
 	m.observeAcceptance(sw)
+	m.observeGrantVersion(sw)
 	if hasChanged || link.Status.Sequence != record.Sequence {
 		m.markDue(sw)
 	}

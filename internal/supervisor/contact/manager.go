@@ -30,6 +30,8 @@ type Field interface {
 	Send(sw grid.SwitchIndex, message *fieldlink.Downlink, detours ...Detour)
 	// GetPeer returns how holder addresses and authenticates peer.
 	GetPeer(holder, peer grid.SwitchIndex) *fieldpb.Peer
+	// GetKeyringDigest identifies the keyring from which GetPeer derives its keys.
+	GetKeyringDigest() uint64
 }
 
 // Settings describes the field equipment.
@@ -98,6 +100,10 @@ type contact struct {
 	savedWitness uint64
 	// grantVersion is that of the committed grant for as long as the highest of all is maxGrantVersion.
 	grantVersion, maxGrantVersion uint64
+	// sentGrantVersion is that of the last grant sent.
+	sentGrantVersion uint64
+	// higherVersion is nil unless the controller reports a version above that of the committed grant.
+	higherVersion *higherVersion
 	// answeredSequence is the sequence of the last acknowledgement.
 	answeredSequence uint64
 	// epoch is the command being sent, and cancelledEpoch the last that was cancelled.
@@ -114,6 +120,8 @@ type Manager struct {
 	resumedAt                 time.Duration
 	commitLatency, inputDelay time.Duration
 	minMatch                  uint64
+	// announcedGrantVersion is the highest committed grant version whose controllers have been scheduled for a poll.
+	announcedGrantVersion uint64
 
 	contacts []contact
 	// overdueAt holds when each controller's next heartbeat counts as lost. It is dense, since sweeps scan it.
@@ -131,7 +139,7 @@ type Manager struct {
 func NewManager(config Config, now time.Duration) *Manager {
 	count := len(config.Model.Switches)
 	m := &Manager{
-		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now,
+		Config: config, now: now, since: now, resumedAt: state.Never, sweepAt: now, announcedGrantVersion: config.Committed.GetMaxGrantVersion(),
 		contacts: make([]contact, count), overdueAt: make([]time.Duration, count), collectors: newCollectors(config.Model, now),
 	}
 	m.shards = slices.Repeat([]shard{{drainAt: noDeadline}}, config.Links.ShardCount)
@@ -159,6 +167,7 @@ func (m *Manager) startContact(sw grid.SwitchIndex) {
 		c.isSilent, c.silentSince, m.overdueAt[sw] = true, state.Never, noDeadline
 	case link.IsHeard():
 		m.overdueAt[sw] = link.ReceivedAt + m.getHeartbeatGap(sw)
+		m.scheduleGrant(sw)
 		if link.Status.Cabinet != record.Cabinet || link.Status.Sequence > record.Sequence || record.Pending != nil {
 			m.addUpdate(sw)
 			m.markDue(sw)
@@ -189,11 +198,12 @@ func (m *Manager) HandleStatus(sw grid.SwitchIndex) {
 	}
 }
 
-// HandleCommit has the commands that entry releases sent, and the events that it logs acknowledged.
+// HandleCommit has the commands that entry releases and the grants that it changes sent, and the events that it logs acknowledged.
 func (m *Manager) HandleCommit(entry *statepb.Entry) {
 	for _, record := range entry.Switches {
 		m.markDue(grid.SwitchIndex(record.Index))
 	}
+	m.announceGrants(entry)
 }
 
 // Begin takes in the statuses and the timeouts since the last call. It returns the switches about which

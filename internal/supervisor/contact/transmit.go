@@ -46,6 +46,7 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, BurstTime: m.GetBurstTime(sw), DetourCount: uint8(m.getDetourCount(sw)),
 		}
 		byteCount += message.Grant.SizeVT()
+		c.sentGrantVersion = max(c.sentGrantVersion, message.Grant.GetVersion())
 	}
 	if isAttemptDue {
 		message.SaveWitness, c.needsWitness = c.needsWitness, false

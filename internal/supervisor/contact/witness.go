@@ -81,5 +81,5 @@ func (m *Manager) addWitness(sw grid.SwitchIndex, message *fieldlink.Downlink) {
 // was confirmed, its controller took a grant that forbids isolation. So an earlier grant, or one that allows isolation, rules that out.
 func (m *Manager) MayHaveLostTag(s *state.State, sw grid.SwitchIndex) bool {
 	policy, status := s.Policy(), &m.Links.Link(sw).Status
-	return policy.EntriesLost && !status.MayIsolate && (status.GrantVersion == 0 || max(status.GrantVersion, status.GrantConflict.InhibitVersion) >= policy.LostFrom)
+	return policy.EntriesLost && !status.MayIsolate && (status.GrantVersion == 0 || status.GetHighestGrantVersion() >= policy.LostFrom)
 }

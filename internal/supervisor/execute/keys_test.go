@@ -26,3 +26,14 @@ func TestControllerReturnsToEarlierKeyFile(t *testing.T) {
 	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a34", Position: fenmarkv1.Position_POSITION_OPEN}, "")
 	f.waitUntil(func() bool { return !f.getSwitch("a34").Closed })
 }
+
+func TestKeyChangeWithNoLeaderReissuesGrants(t *testing.T) {
+	f := startFixture(t)
+	sw := f.model.SwitchByID["a23"]
+	f.keys = f.addKeyGeneration()
+	f.keys.RevokedThrough = map[fieldlink.Address]uint32{fieldlink.ControllerAddress(int(sw)): 1}
+	f.restartReplica()
+	f.startController(sw)
+	f.advanceTime(settleTime)
+	f.expectLocalIsolation()
+}

@@ -96,6 +96,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 			l.DuePlans.Schedule(active.Id, now)
 		}
 	}
+	l.recordKeyring()
 	for _, conflict := range progress.Conflicts {
 		l.recordConflict(conflict)
 	}

@@ -62,7 +62,7 @@ func (h *Handler) confirmTag(id uint64) {
 // that no loss of replicas' disks can erase it unnoticed.
 func (h *Handler) isTagEffective(tag *statepb.Tag) bool {
 	if tag.Bus == grid.None {
-		// The controller's grant could still open the switch.
+		// The controller's grant could still open the switch, also if another log gave it a higher version.
 		sw := grid.SwitchIndex(tag.Switch)
 		if version := h.Links.Link(sw).Status.GrantVersion; h.Model.Switches[sw].Remote && (version < tag.Version || !contact.IsGrantOfLog(h.Draft.State, sw, version)) {
 			h.Contacts.RequestStatus(sw, 0, false)

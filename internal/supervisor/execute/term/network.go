@@ -67,8 +67,7 @@ func (t *Term) IsUnderWay(sw grid.SwitchIndex) bool {
 	return t.Draft.Switch(sw).Pending != nil && t.Now < t.GetSettledTime(sw)
 }
 
-// ReissueGrants raises the grant version of the feeders at sw. Each controller gets
-// its new grant with the answer to its next heartbeat.
+// ReissueGrants raises the grant version of the feeders at sw. Their controllers are sent the new grants when that commits.
 func (t *Term) ReissueGrants(sw grid.SwitchIndex) {
 	for _, segment := range t.Model.Switches[sw].Segments {
 		if feeder := t.Model.Segments[segment].Feeder; feeder != grid.None {

@@ -1,0 +1,64 @@
+package execute_test
+
+import (
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+func (f *fixture) getStatus() *fenmarkv1.GetStatusResponse {
+	f.lastID++
+	id := f.lastID
+	f.replica.HandleRequest(f.now, id, administrator, &fenmarkv1.GetStatusRequest{})
+	f.waitUntil(func() bool { return f.response.ID == id })
+	return f.response.Message.(*fenmarkv1.GetStatusResponse)
+}
+
+// expectLocalIsolation requires a ready status, and that both controllers around a2 open under their grants for a fault there.
+func (f *fixture) expectLocalIsolation() {
+	f.t.Helper()
+	expectEqual(f.t, "ready", f.getStatus().Ready, true)
+	f.playFault("a2")
+	expectEqual(f.t, "the number of opens under a grant", f.countRecords(isGrantOpen), 2)
+}
+
+func isGrantOpen(record trace.Record) bool { return record.Cause == trace.CauseGrant }
+
+func TestGrantReplacesInhibitOfEarlierCluster(t *testing.T) {
+	f := startFixture(t)
+	for sw := range grid.SwitchIndex(len(f.model.Switches)) {
+		f.plant.Request(f.now, sw, switchio.Request{WritesInhibit: true, InhibitVersion: 1 << 40})
+		f.runTick()
+		f.startController(sw)
+	}
+	f.advanceTime(2 * settleTime)
+	f.expectLocalIsolation()
+}
+
+func TestGrantsLeaveAtCommit(t *testing.T) {
+	for _, feeder := range []string{"", "a"} {
+		for _, bus := range []string{"a2", "a3"} {
+			f := startFixture(t)
+			f.sendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_DISABLED, Feeder: feeder}, "")
+			f.advanceTime(300 * time.Millisecond) // A tenth of a heartbeat period.
+			f.playFault(bus)
+			expectEqual(t, "the number of opens under a grant", f.countRecords(isGrantOpen), 0)
+		}
+	}
+}
+
+func TestSilentControllerIsNotGranted(t *testing.T) {
+	f := startFixture(t)
+	restoreRadio := f.cutRadio("a23")
+	f.advanceTime(2 * settleTime)
+	status := f.getStatus()
+	expectEqual(t, "ready", status.Ready, false)
+	expectEqual(t, "controllers_granted", status.ControllersGranted, status.ControllerCount-1)
+	restoreRadio()
+	f.advanceTime(settleTime)
+	f.expectLocalIsolation()
+}
