@@ -183,7 +183,18 @@ func (v *planView) isUnexplained(sw grid.SwitchIndex) bool {
 	if planted.IsActive(planted.InDoubtAsOpen) && !v.Draft.IsClosed(sw) {
 		return false
 	}
-	return v.Draft.MayBeClosed(sw) && v.Draft.IsDead(segments[grid.From]) != v.Draft.IsDead(segments[grid.To])
+	return v.Draft.MayBeClosed(sw) && v.Draft.IsDead(segments[grid.From]) != v.Draft.IsDead(segments[grid.To]) && !v.awaitsVoltage(sw)
+}
+
+// awaitsVoltage reports a commanded close so recent that sw may have yet to sense the voltage that it supplies. Its load still counts.
+func (v *planView) awaitsVoltage(sw grid.SwitchIndex) bool {
+	observation := v.Draft.Observation(sw)
+	if len(observation.Events) == 0 || !v.Draft.IsClosed(sw) || v.Contacts.IsSilent(sw) {
+		return false
+	}
+	last, sides := &observation.Events[len(observation.Events)-1], v.Model.Switches[sw].Segments
+	return last.Closed && last.Epoch != 0 && observation.CompleteUntil-last.Time <= v.Settings.SenseTime &&
+		last.Live == [2]bool{!v.Draft.IsDead(sides[grid.From]), !v.Draft.IsDead(sides[grid.To])}
 }
 
 // getReservedPosition returns the target of a step that this view may not change.

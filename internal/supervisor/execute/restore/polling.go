@@ -48,7 +48,7 @@ func (d *decision) choosePolls() time.Duration {
 			case d.Contacts.IsSilent(sw):
 				d.addPoll(sw, 0, false)
 				wakeIfLater(d.Contacts.GetUnreachableTime(sw))
-			case !d.estimate.IsCurrent(sw, segment) || d.isUnexplained(sw) && d.Draft.Switch(sw).Pending == nil:
+			case !d.estimate.IsCurrent(sw, segment) || (d.isUnexplained(sw) || d.awaitsVoltage(sw)) && d.Draft.Switch(sw).Pending == nil:
 				d.pollEvidence(sw, segment, d.isUnexplained(sw) || !d.IsDeadSwitch(sw))
 			}
 		}
