@@ -52,6 +52,9 @@ type Lineage struct {
 }
 
 func (m *Manifest) getLineage() *Lineage {
+	if m == nil {
+		return nil
+	}
 	return &Lineage{Version: m.Version, Digest: m.computeDigest(), Ancestors: m.Ancestors, Start: m.getLineageStart()}
 }
 

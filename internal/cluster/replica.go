@@ -68,11 +68,17 @@ func LoadReplica(path string) (*Replica, error) {
 	return r, nil
 }
 
-// LoadStoppedReplica reads only the network of the replica directory at path, so
-// that its data can be saved whatever the state of its credentials and configuration.
+// LoadStoppedReplica needs only the network of the replica directory at path, so
+// that its data can be saved whatever the state of its credentials and configuration. An unreadable manifest is left nil.
 func LoadStoppedReplica(path string) (*Replica, error) {
 	model, err := grid.Load(filepath.Join(path, networkFile))
-	return &Replica{Path: path, Model: model}, err
+	r := &Replica{Path: path, Model: model}
+	if authorities, err := loadAuthorities(path); err == nil {
+		if manifest, err := loadManifest(filepath.Join(path, manifestFile), authorities); err == nil {
+			r.manifest.Store(manifest)
+		}
+	}
+	return r, err
 }
 
 // DataDirectory returns the path of the Raft log and snapshot.

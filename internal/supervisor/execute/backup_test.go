@@ -124,5 +124,6 @@ func TestFaultIsIsolatedAfterARestoreThatLostOnlyGrants(t *testing.T) {
 	f.restoreBackup(backup)
 	f.playFault("a2")
 	expectEqual(t, "the number of moves of a12", f.countMovesOf("a12"), 1)
+	expectEqual(t, "the number of moves of a23", f.countMovesOf("a23"), 1)
 	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "c-cb", Position: fenmarkv1.Position_POSITION_OPEN}, "")
 }
