@@ -31,6 +31,8 @@ type Health struct {
 	Reachable uint32 `protobuf:"varint,9,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// What its recovery or its acknowledgements wait for, and the way out.
 	RecoveryObstacle string `protobuf:"bytes,20,opt,name=recovery_obstacle,json=recoveryObstacle,proto3" json:"recoveryObstacle,omitempty"`
+	// Its configured settings, as an encoded fenmark.state.v1.Settings.
+	Settings []byte `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 }
 
 func (x *Health) Reset() {
@@ -109,6 +111,13 @@ func (x *Health) GetRecoveryObstacle() string {
 	return ""
 }
 
+func (x *Health) GetSettings() []byte {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // Probes carries the leader's requests to probe the field, or a follower's results.
 type Probes struct {
 	unknownFields []byte
@@ -183,6 +192,13 @@ func (m *Health) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Settings) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Settings)
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if len(m.RecoveryObstacle) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.RecoveryObstacle)
@@ -307,6 +323,7 @@ func (m *Health) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.QuorumRoundTripMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Reachable)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.RecoveryObstacle)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.Settings)
 	n += len(m.unknownFields)
 	return n
 }
@@ -460,6 +477,14 @@ func (m *Health) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			m.RecoveryObstacle = v
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
+			}
+			m.Settings, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, false)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -1311,6 +1311,41 @@ func (x *TimeAnchor) GetClocks() []*ClockReading {
 	return nil
 }
 
+// Backoff counts the attempts for one incident, and gives the log time before which no other starts.
+type Backoff struct {
+	unknownFields []byte
+	Incident      uint64 `protobuf:"varint,1,opt,name=incident,proto3" json:"incident,omitempty"`
+	Count         uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	NotBeforeMs   uint64 `protobuf:"varint,3,opt,name=not_before_ms,json=notBeforeMs,proto3" json:"notBeforeMs,omitempty"`
+}
+
+func (x *Backoff) Reset() {
+	*x = Backoff{}
+}
+
+func (*Backoff) ProtoMessage() {}
+
+func (x *Backoff) GetIncident() uint64 {
+	if x != nil {
+		return x.Incident
+	}
+	return 0
+}
+
+func (x *Backoff) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Backoff) GetNotBeforeMs() uint64 {
+	if x != nil {
+		return x.NotBeforeMs
+	}
+	return 0
+}
+
 type Segment struct {
 	unknownFields []byte
 	Index         int32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1346,6 +1381,9 @@ type Segment struct {
 	RepairedMs uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
+	// The interruptions of live customers for this segment's outage, by transfers and by retests.
+	Transfers *Backoff `protobuf:"bytes,100,opt,name=transfers,proto3" json:"transfers,omitempty"`
+	Retests   *Backoff `protobuf:"bytes,101,opt,name=retests,proto3" json:"retests,omitempty"`
 }
 
 func (x *Segment) Reset() {
@@ -1485,6 +1523,20 @@ func (x *Segment) GetProbed() bool {
 		return x.Probed
 	}
 	return false
+}
+
+func (x *Segment) GetTransfers() *Backoff {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *Segment) GetRetests() *Backoff {
+	if x != nil {
+		return x.Retests
+	}
+	return nil
 }
 
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
@@ -2060,8 +2112,8 @@ type Policy struct {
 	KeyringDigest uint64 `protobuf:"fixed64,100,opt,name=keyring_digest,json=keyringDigest,proto3" json:"keyringDigest,omitempty"`
 	// The configured settings of each replica, by index, as last heard. One that was never heard has an empty record.
 	ReplicaSettings []*Settings `protobuf:"bytes,101,rep,name=replica_settings,json=replicaSettings,proto3" json:"replicaSettings,omitempty"`
-	// The controllers whose own sensing delay exceeds that of every replica, ascending by address.
-	ControllerSenses []*ControllerSense `protobuf:"bytes,102,rep,name=controller_senses,json=controllerSenses,proto3" json:"controllerSenses,omitempty"`
+	// The controller with the longest sensing delay, if that exceeds every replica's.
+	SlowestController *ControllerSense `protobuf:"bytes,102,opt,name=slowest_controller,json=slowestController,proto3" json:"slowestController,omitempty"`
 }
 
 func (x *Policy) Reset() {
@@ -2203,9 +2255,9 @@ func (x *Policy) GetReplicaSettings() []*Settings {
 	return nil
 }
 
-func (x *Policy) GetControllerSenses() []*ControllerSense {
+func (x *Policy) GetSlowestController() *ControllerSense {
 	if x != nil {
-		return x.ControllerSenses
+		return x.SlowestController
 	}
 	return nil
 }
@@ -2875,6 +2927,24 @@ func (m *TimeAnchor) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
+func (m *Backoff) CloneVT() *Backoff {
+	if m == nil {
+		return (*Backoff)(nil)
+	}
+	r := new(Backoff)
+	r.Incident = m.Incident
+	r.Count = m.Count
+	r.NotBeforeMs = m.NotBeforeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *Backoff) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
 func (m *Segment) CloneVT() *Segment {
 	if m == nil {
 		return (*Segment)(nil)
@@ -2899,6 +2969,8 @@ func (m *Segment) CloneVT() *Segment {
 	r.Probed = m.Probed
 	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
+	r.Transfers = protobuf_go_lite.CloneVTValue(m.Transfers)
+	r.Retests = protobuf_go_lite.CloneVTValue(m.Retests)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3093,7 +3165,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.LostPositions = protobuf_go_lite.CloneVTSlice(m.LostPositions)
 	r.AddressSalts = protobuf_go_lite.CloneVTSlice(m.AddressSalts)
 	r.ReplicaSettings = protobuf_go_lite.CloneVTSlice(m.ReplicaSettings)
-	r.ControllerSenses = protobuf_go_lite.CloneVTSlice(m.ControllerSenses)
+	r.SlowestController = protobuf_go_lite.CloneVTValue(m.SlowestController)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4332,6 +4404,53 @@ func (m *TimeAnchor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Backoff) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Backoff) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Backoff) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.NotBeforeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.NotBeforeMs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Count != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Count))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Incident != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Incident))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Segment) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4360,6 +4479,30 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Retests != nil {
+		size, err := m.Retests.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xaa
+	}
+	if m.Transfers != nil {
+		size, err := m.Transfers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.OutageOffsetMs != 0 {
 		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.OutageOffsetMs)
@@ -5046,19 +5189,17 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
-	if len(m.ControllerSenses) > 0 {
-		for iNdEx := len(m.ControllerSenses) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ControllerSenses[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x6
-			i--
-			dAtA[i] = 0xb2
+	if m.SlowestController != nil {
+		size, err := m.SlowestController.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.ReplicaSettings) > 0 {
 		for iNdEx := len(m.ReplicaSettings) - 1; iNdEx >= 0; iNdEx-- {
@@ -5930,6 +6071,19 @@ func (m *TimeAnchor) SizeVT() (n int) {
 	return n
 }
 
+func (m *Backoff) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Incident)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.Count)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.NotBeforeMs)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Segment) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5961,6 +6115,14 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnconfirmedOutageCount)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Settling)
 	n += protobuf_go_lite.SizeZigzagNonZero(2, m.OutageOffsetMs)
+	if m.Transfers != nil {
+		l = m.Transfers.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	if m.Retests != nil {
+		l = m.Retests.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6142,8 +6304,8 @@ func (m *Policy) SizeVT() (n int) {
 		l = e.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
-	for _, e := range m.ControllerSenses {
-		l = e.SizeVT()
+	if m.SlowestController != nil {
+		l = m.SlowestController.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += len(m.unknownFields)
@@ -7935,6 +8097,75 @@ func (m *TimeAnchor) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Backoff) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Backoff: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Backoff: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incident", wireType)
+			}
+			m.Incident = 0
+			m.Incident, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Count", wireType)
+			}
+			m.Count = 0
+			m.Count, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NotBeforeMs", wireType)
+			}
+			m.NotBeforeMs = 0
+			m.NotBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Segment) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -8155,6 +8386,36 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int64(_v64)
 			m.OutageOffsetMs = v
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transfers", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Transfers == nil {
+				m.Transfers = &Backoff{}
+			}
+			if err := m.Transfers.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retests", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Retests == nil {
+				m.Retests = &Backoff{}
+			}
+			if err := m.Retests.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9383,14 +9644,16 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 102:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ControllerSenses", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestController", wireType)
 			}
 			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
-			m.ControllerSenses = append(m.ControllerSenses, &ControllerSense{})
-			if err := m.ControllerSenses[len(m.ControllerSenses)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+			if m.SlowestController == nil {
+				m.SlowestController = &ControllerSense{}
+			}
+			if err := m.SlowestController.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
