@@ -89,6 +89,9 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
 				lives, liveJoints := e.listEquipotential(other, s)
 				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
+				if s.Command == nil && e.mayHaveUnmarkedOpen(series[1:], dead, phase) {
+					continue
+				}
 				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
 				if e.followsLastCloses(series, end) && (e.isSource(other) || slices.ContainsFunc(lives, func(live *segmentState) bool { return e.wasLiveBetween(series, live, start, end) })) {
 					return true
@@ -97,6 +100,12 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 		}
 	}
 	return false
+}
+
+// mayHaveUnmarkedOpen reports that one of joints has no controller, and that no trip explains the start of a dead phase.
+func (e *Estimate) mayHaveUnmarkedOpen(joints []*switchState, dead *segmentState, phase int) bool {
+	return slices.ContainsFunc(joints, func(joint *switchState) bool { return !joint.device.Remote }) &&
+		slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool { return l.phase == phase && !e.isTrip(l) })
 }
 
 // followsLastCloses reports that no switch of series can have closed after a moment.
@@ -177,14 +186,14 @@ func (e *Estimate) isOnlyCut(s *switchState) bool {
 	return false
 }
 
-// findOnlyCut returns the one switch that may have cut the supply at l, or nil.
+// findOnlyCut returns the one switch that may have cut the supply at l, or nil. With no sign of a trip, that may be an unmarked open.
 func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 	for _, path := range e.listSupplyPaths(l) {
 		if e.mayExtendBeyond(l, path[len(path)-1]) {
 			return nil
 		}
 		for index, b := range path {
-			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1
+			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1 || b.isUnmatched && !b.device.Remote && !e.isTrip(l)
 			if isPlausible && only != nil && only != b.switchState {
 				return nil
 			}

@@ -202,16 +202,6 @@ func (e *Estimate) IsMeasuredLive(segment grid.SegmentIndex) bool {
 	return e.getMatchedSegment(segment).isMeasuredLive()
 }
 
-// HasCutSupply reports that the latest outage of segment began as sw opened.
-func (e *Estimate) HasCutSupply(sw grid.SwitchIndex, segment grid.SegmentIndex) bool {
-	losses := e.getMatchedSegment(segment).losses
-	if len(losses) == 0 || e.model.Switches[sw].Across(segment) == segment {
-		return false
-	}
-	b := losses[len(losses)-1].findBorder(sw)
-	return b.hasCutSupply || b.isUnmatched && !b.isKnownClosed() && !e.IsDead(b.getFarSegment())
-}
-
 // misalignmentMargin is how long after a change a switch must still lack it to count as misaligned.
 const misalignmentMargin = time.Second
 
@@ -231,30 +221,8 @@ func (e *Estimate) IsMisaligned(sw grid.SwitchIndex) bool {
 	return false
 }
 
-// ListOpenedAtLoss returns the switches toward the source that reported opening as segment last lost voltage.
-func (e *Estimate) ListOpenedAtLoss(segment grid.SegmentIndex) (opened []grid.SwitchIndex) {
-	if losses := e.getMatchedSegment(segment).losses; len(losses) > 0 {
-		for _, b := range slices.Concat(e.listSupplyPaths(losses[len(losses)-1])...) {
-			if b.hasOpened {
-				opened = append(opened, b.index)
-			}
-		}
-	}
-	return opened
-}
-
 // HasHadBriefSupply reports that the last supply of a dead segment ended in a trip too soon to prove it healthy, and that no repair has followed.
 func (e *Estimate) HasHadBriefSupply(segment grid.SegmentIndex) bool {
 	losses := e.getMatchedSegment(segment).losses
 	return len(losses) > 1 && !losses[len(losses)-2].isProved && !e.isRepaired(losses[len(losses)-1]) && e.mayBeTrip(losses[len(losses)-1])
-}
-
-// HasSagAtLoss reports that a switch sensed a fault's sag with the latest loss of voltage of segment.
-func (e *Estimate) HasSagAtLoss(segment grid.SegmentIndex) bool {
-	losses := e.getMatchedSegment(segment).losses
-	if len(losses) == 0 {
-		return false
-	}
-	trip, _ := e.collectTrip(losses[len(losses)-1])
-	return containsBorder(trip, func(b border) bool { return b.hasSag })
 }

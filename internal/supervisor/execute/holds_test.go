@@ -28,9 +28,9 @@ func (f *fixture) expectHeld(expected string) {
 	expectEqual(f.t, "the list of held segments", strings.Join(ids, " "), expected)
 }
 
-func (f *fixture) expectCloseCount(expected int) {
+func (f *fixture) expectNoClose() {
 	f.t.Helper()
-	expectEqual(f.t, "the number of closes", f.countRecords(func(r trace.Record) bool { return r.Position == trace.Closed }), expected)
+	expectEqual(f.t, "the number of closes", f.countRecords(func(r trace.Record) bool { return r.Position == trace.Closed }), 0)
 }
 
 func (f *fixture) releaseHold(bus string) {
@@ -118,7 +118,7 @@ func TestOpenOfManualSwitchIsHeld(t *testing.T) {
 				f.moveByHand(c.id, scenario.PositionOpen)
 				f.advanceTime(settleTime)
 				f.expectHeld(c.expected)
-				f.expectCloseCount(0)
+				f.expectNoClose()
 				f.releaseHold("a4")
 				f.expectDead("")
 			})
@@ -157,7 +157,7 @@ func TestHandOpenOfSilentSwitchIsNotBackfed(t *testing.T) {
 			restoreRadio := f.cutRadio(id)
 			f.moveByHand(id, scenario.PositionOpen)
 			f.advanceTime(time.Minute)
-			f.expectCloseCount(0)
+			f.expectNoClose()
 			f.expectHeld("")
 			expectEqual(t, "the cause of a4", f.replica.GetActiveLeader().Explain(f.model.GetSegmentOfBus("a4")).Cause, "unproved")
 			restoreRadio()
@@ -186,7 +186,7 @@ func TestOperatorOpenIsHeldBeforeItsReport(t *testing.T) {
 				f.waitUntil(func() bool { return f.getSwitch(id).Pending != nil })
 				f.beginEvent(scenario.Event{Type: scenario.RadioDelay, Switches: []string{id}, Direction: "up", DelayS: delayS})
 				f.advanceTime(settleTime)
-				f.expectCloseCount(0)
+				f.expectNoClose()
 				f.expectHeld(expected)
 			})
 		}
@@ -256,7 +256,7 @@ func TestOperatorOpenWithSilentNeighboursIsNotBackfed(t *testing.T) {
 	f.waitUntil(func() bool { return f.getSwitch("a12").Pending != nil })
 	restoreUplinks := f.beginEvent(scenario.Event{Type: scenario.UplinkDown, Switches: []string{"a-cb", "a12", "a23"}, Direction: "up"})
 	f.advanceTime(time.Minute)
-	f.expectCloseCount(0)
+	f.expectNoClose()
 	restoreUplinks()
 	f.advanceTime(settleTime)
 	f.expectHeld("a2 a3 a4")
@@ -292,4 +292,23 @@ func TestOperatorOpenThatIsReportedWithItsCloseIsNotBackfed(t *testing.T) {
 	restoreOthers()
 	f.advanceTime(settleTime)
 	f.expectDead("a3 a4")
+}
+
+func TestMarkAfterSensedTripHoldsNoSegment(t *testing.T) {
+	f := startFixture(t, makeManual("a23", ""))
+	f.playFault("a2")
+	f.moveByHand("a23", scenario.PositionOpen)
+	f.sendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "a23", Mark: fenmarkv1.MarkSwitchRequest_MARK_OPEN}, "")
+	f.advanceTime(settleTime)
+	f.expectHeld("")
+}
+
+func TestUnmarkedOpenProvesNoFuseOpen(t *testing.T) {
+	f := startFixture(t, makeManual("a12", ""), makeManual("a23", "recloser"))
+	f.moveByHand("a12", scenario.PositionOpen)
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether the fuse is logged as closed", f.getSwitch("a23").Closed, true)
+	f.sendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "a12", Mark: fenmarkv1.MarkSwitchRequest_MARK_OPEN}, "")
+	f.advanceTime(settleTime)
+	f.expectHeld("a2 a3 a4")
 }
