@@ -51,7 +51,7 @@ func (r *replay) handleEnergization(e *episode) {
 	r.countProbe(e)
 	for _, segment := range e.segments {
 		if h := r.getSegmentHold(segment); h != nil {
-			r.endOperatorHolds(segment, h, e.record)
+			r.endOperatorHolds(segment, h, e)
 		}
 	}
 	for _, segment := range e.segments {

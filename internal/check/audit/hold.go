@@ -108,6 +108,9 @@ func (r *replay) findLossThrough(index grid.SwitchIndex) (*episode, []grid.Segme
 // holdUnorderedLoss follows a loss of supply that the supervisor may be unable to tell from an earlier
 // open of a loop, or from the open that an earlier mark announced.
 func (r *replay) holdUnorderedLoss(loss *episode) {
+	if slices.ContainsFunc(r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0])), func(index grid.SwitchIndex) bool { return r.switches[index].isMarkedOpen }) {
+		r.holdSegments(loss.segments, hold{reportedAt: r.now + contactTime, isUncertain: true})
+	}
 	for _, segment := range loss.segments {
 		for _, index := range r.model.Segments[segment].Switches {
 			state := &r.switches[index]

@@ -88,14 +88,28 @@ func (r *replay) releaseSwitch(index grid.SwitchIndex) {
 
 // endOperatorHolds follows the supply of a segment that had the hold ended. A switch that an operator
 // opened under load is free once both of its sides have supply. One that was opened dead holds no load.
-func (r *replay) endOperatorHolds(segment grid.SegmentIndex, ended *hold, supply *trace.Record) {
+func (r *replay) endOperatorHolds(segment grid.SegmentIndex, ended *hold, supply *episode) {
+	// A supply that ends in a trip, or precedes the hold's report, may never be logged.
+	isLogged := ended.isStanding() && len(supply.faults) == 0 && (supply.record.Cause == trace.CauseCommand || ended.reportedAt <= r.now)
 	for _, index := range r.model.Segments[segment].Switches {
 		switch h := r.switches[index].hold; {
 		case h == nil || h.isByHand() || !r.mayAppearInState(r.model.Switches[index].Across(segment), true, r.now):
-		case h.island != nil && ended.isStanding() && (supply.Cause == trace.CauseCommand || ended.reportedAt <= r.now) && r.countLiveSides(index) == 2:
+		case isLogged && r.wasKnownLive(h) && r.countLiveSides(index) == 2:
 			r.releaseSwitch(index)
 		case h.mayHaveSeemedLive:
 			h.mayHaveEnded = true
 		}
 	}
+}
+
+// wasKnownLive reports an open under load with no other change of supply beside it until its report, and none unreported before it.
+func (r *replay) wasKnownLive(h *hold) bool {
+	return h.island != nil && !slices.ContainsFunc(r.model.Switches[r.model.SwitchByID[h.opened.Switch]].Segments[:], func(side grid.SegmentIndex) bool {
+		return slices.ContainsFunc(r.segments[side].episodes, func(e *episode) bool {
+			if e.record.T < h.opened.T {
+				return e.isEnergization() && r.findReportTime(e.root, e.record.T) > h.opened.T && e.record.Switch != h.opened.Switch
+			}
+			return e.record != h.opened && e.record.Position == trace.Open && e.record.T < h.reportedAt
+		})
+	})
 }
