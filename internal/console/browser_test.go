@@ -120,6 +120,14 @@ func (b *browser) clickElement(selector, text string) {
 	})
 }
 
+// clickOnce holds the mouse button for as long as a person does, and does not repeat a click that is lost.
+func (b *browser) clickOnce(selector, text string) {
+	b.Helper()
+	point := evaluateScript[[]float64](b, `{ const box = %s.getBoundingClientRect(); [box.x + box.width / 2, box.y + box.height / 2]; }`, buildFinder(selector, text))
+	check(b, chromedp.Do(b.ctx, chromedp.MouseEvent("mousePressed", point[0], point[1], chromedp.ButtonLeft, chromedp.ClickCount(1)), chromedp.Sleep(100*time.Millisecond),
+		chromedp.MouseEvent("mouseReleased", point[0], point[1], chromedp.ButtonLeft, chromedp.ClickCount(1))))
+}
+
 func (b *browser) typeText(selector, text string) {
 	b.Helper()
 	b.clickElement(selector, "")

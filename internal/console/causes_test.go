@@ -110,6 +110,7 @@ func TestSimulatedCrewLeavesTheReportToTheOperator(t *testing.T) {
 	b.clickElement("#simulator button", "Send crew to repair")
 	b.waitForElement("#simulator", "segment a0 holds no fault, so nothing was repaired")
 	u.injectFault("a1")
+	b.waitForElement(`.plan[data-state="applied"]`, "close TIE") // The effect of the return names that tie.
 	b.clickElement(`#view .alarm[data-kind="repair"] button`, "Place tag")
 	b.confirmDialog("=crew 7")
 	b.clickElement("#simulator button", "Send crew to repair")
@@ -132,7 +133,7 @@ func TestSimulatedCrewLeavesTheReportToTheOperator(t *testing.T) {
 	b.waitForElement(".selector .current", "Audit log")
 	b.typeText("#event-filter", "TAG "+tag+"\r")
 	b.waitForElement(`[aria-label="Events"] tbody > :nth-child(2):last-child`, "admin placed")
-	evaluateScript[bool](b, `URL.createObjectURL = (blob) => { blob.text().then((text) => { document.title = text; }); return ""; }; HTMLAnchorElement.prototype.click = () => {}; true`)
+	b.captureDownloads()
 	b.clickElement("button", "Export CSV")
 	b.waitForElement("head title", string(table))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -61,14 +60,14 @@ func (s *Service) ListEvents(ctx context.Context, request *fenmarkv1.ListEventsR
 	if next := max(s.getVersion(), view.GetLastVersion()) + 1; !cluster.Serving {
 		response.Gaps = append(response.Gaps, &fenmarkv1.HistoryGap{FirstVersion: next, LastVersion: next, ToUnixMs: time.Now().UnixMilli(), OpenEnded: true})
 	}
-	words, scannedCount, lastVersion := strings.Fields(strings.ToLower(request.Filter)), 0, uint64(0)
+	filter, scannedCount, lastVersion := parseEventFilter(request.Filter), 0, uint64(0)
 	err = view.ScanBackward(cmp.Or(topics...), cmp.Or(request.BeforeVersion, math.MaxUint64), func(event *fenmarkv1.Event) bool {
 		if (len(response.Events) >= limit || scannedCount >= maxScannedEvents) && event.Version != lastVersion {
 			response.NextBeforeVersion = lastVersion
 			return false
 		}
 		scannedCount, lastVersion = scannedCount+1, event.Version
-		if hasWords(event, words) {
+		if filter.matchesEvent(event) {
 			response.Events = append(response.Events, event)
 		}
 		return true
@@ -83,15 +82,6 @@ func (s *Service) ListEvents(ctx context.Context, request *fenmarkv1.ListEventsR
 		response.Csv, response.Events = document.String(), nil
 	}
 	return response, err
-}
-
-// hasWords reports whether the text and the reason of event hold all words, which are in lower case.
-func hasWords(event *fenmarkv1.Event, words []string) bool {
-	if len(words) == 0 {
-		return true
-	}
-	text := strings.ToLower(event.Text + " " + event.Reason)
-	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(text, word) })
 }
 
 // WatchEvents implements the RPC. It reads the file, so a slow client delays only itself.

@@ -3,7 +3,6 @@ package console_test
 import (
 	"bufio"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -32,14 +31,7 @@ func TestHistoryIsCompleteOrSaysWhatItLacks(t *testing.T) {
 		t.Errorf("the error for an unknown feeder is %v, expected the code not_found", err)
 	}
 
-	path := filepath.Join(filepath.Dir(filepath.Dir(u.profile)), "replica-0", "history")
-	check(t, os.Rename(path, path+".moved"))
-	check(t, os.WriteFile(path, nil, 0o600))
-	u.injectEvent(`{"at_s": 0, "type": "replica_kill", "replicas": [0], "for_s": 0.5}`)
-	clustertest.WaitUntil(t, "replica 0 serves with no history", func() bool {
-		status, _ := u.client.Replica(0).GetStatus(t.Context(), &fenmarkv1.GetStatusRequest{})
-		return status.GetServing() && status.HistoryProblem != "" && status.HistoryVersion == 0
-	})
+	u.breakHistoryStore()
 	follow := u.buildCommand("history", "follow", "--after", "0")
 	output, err := follow.StdoutPipe()
 	check(t, err)

@@ -92,7 +92,7 @@ func (l *linkSurvey) addSample(sw grid.SwitchIndex, sample replica.LinkSample) {
 	}
 	if advice.IsSilent(sample.UplinkAge, sample.DownlinkAge, sample.Heartbeat) {
 		collector.SilentCount++
-		l.silent = append(l.silent, silentController{sw, max(sample.UplinkAge, sample.DownlinkAge)})
+		l.silent = append(l.silent, silentController{sw, advice.GetSilenceDuration(sample.StatusAge, sample.DownlinkAge, sample.Heartbeat)})
 	}
 }
 

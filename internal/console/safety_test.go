@@ -203,22 +203,34 @@ func TestCancelStopsASentWriteAndReportsItsOutcome(t *testing.T) {
 	b.saveScreenshot("cancelled")
 }
 
-func TestIdentityAtAFollowersOwnAddress(t *testing.T) {
-	u := startMillbrook(t)
-	status, err := u.client.GetStatus(t.Context(), &fenmarkv1.GetStatusRequest{})
-	check(t, err)
+func (u *utility) findLeader() int {
+	u.Helper()
+	status, err := u.client.GetStatus(u.Context(), &fenmarkv1.GetStatusRequest{})
+	check(u, err)
+	return int(status.Leader)
+}
+
+// openReplica starts a browser at the HTTPS address of the replica with that index.
+func (u *utility) openReplica(index int, fragment string) *browser {
+	t := u.T
+	t.Helper()
 	profile, err := client.LoadProfile(u.profile)
 	check(t, err)
 	// Chromium takes no authority from a flag. So the test verifies the certificate for the address, and has Chromium trust its key.
-	address, roots := profile.Replicas[(int(status.Leader)+1)%len(profile.Replicas)], x509.NewCertPool()
+	address, roots := profile.Replicas[index], x509.NewCertPool()
 	roots.AppendCertsFromPEM([]byte(profile.CACertificate))
 	connection, err := tls.Dial("tcp", address, &tls.Config{RootCAs: roots})
 	check(t, err)
 	keyHash := sha256.Sum256(connection.ConnectionState().PeerCertificates[0].RawSubjectPublicKeyInfo)
 	check(t, connection.Close())
 	b := startBrowser(t, chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:])))
+	b.openPage("https://" + address + "/#" + fragment)
+	return b
+}
 
-	b.openPage("https://" + address + "/#token=" + u.addToken("alice", "operator"))
+func TestIdentityAtAFollowersOwnAddress(t *testing.T) {
+	u := startMillbrook(t)
+	b := u.openReplica((u.findLeader()+1)%u.client.ReplicaCount(), "token="+u.addToken("alice", "operator"))
 	b.waitForElement("#caller", "alice")
 	evaluateScript[string](b, `location.hash = "token=%s"`, u.addToken("bob", "operator"))
 	b.waitForElement("#caller", "bob")

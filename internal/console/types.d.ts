@@ -23,7 +23,7 @@ interface Alarm {
   id: string; priority: Priority; kind: string; text: string; substation: string; feeder: string; incident: string; customers: number; sinceUnixMs: string;
   danger: boolean; segment: string; switch: string; nextAction?: NextAction; repair?: Repair;
 }
-interface Repair { rank: number; restoredKw: number; restoredWeight: number; pairedSegment: string }
+interface Repair { rank: number; restoredCustomers: number; restoredKw: number; restoredWeight: number; pairedSegment: string }
 interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[] }
 interface Effect { text: string; warning: boolean }
 /** A feeder, a substation, or with neither, the system. */
@@ -58,7 +58,7 @@ interface Collector { substation: string; controllerCount: number; silentCount: 
 interface SwitchProblem { switch: string; feeder: string; silentS: number; stuck: boolean; local: boolean; indicatorBad: boolean }
 interface Match { kind: string; id: string; substation: string; feeder: string; segment: string }
 interface HistoryEvent { version: string; sequence: number; action: string; unixMs: string; kind: string; text: string; incident: string; feeder: string; request: string; reason: string }
-interface HistoryGap { firstVersion: string; openEnded: boolean; lastVersion: string; fromUnixMs: string; toUnixMs: string; openEnded: boolean }
+interface HistoryGap { firstVersion: string; lastVersion: string; fromUnixMs: string; toUnixMs: string; openEnded: boolean }
 interface EventPage { events: HistoryEvent[]; nextBeforeVersion: string; csv: string; gaps: HistoryGap[] }
 interface StormReport {
   document: string; incidentCount: number; peakCustomersOut: number; customerMinutes: number; customerMinutesAvoided: number;
@@ -71,11 +71,14 @@ interface StormReport {
 interface VirtualNode { tag: string; attributes: Record<string, unknown>; children: (VirtualNode | string)[] }
 type Child = VirtualNode | string | number | false | null | undefined | Child[];
 
+/** The text of a download, and the parts of the history that it lacks. */
+interface ExportedFile { document: string; gaps: HistoryGap[] }
+
 /** The parameters in the URL's fragment. */
 type Route = Partial<Record<"view" | "substation" | "feeder" | "incident" | "segment" | "switch" | "hours" | "audit" | "before" | "filter", string>>;
 
 /** What a view may read besides its own data. */
-interface Context { route: Route; session: Session; overview: Overview; canOperate: boolean }
+interface Context { route: Route; session: Session; overview: Overview; isStale: boolean; canOperate: boolean }
 
 interface View<Data> {
   /** Fetches the view's data. */

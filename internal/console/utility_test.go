@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -52,14 +53,9 @@ func startUtility(t *testing.T, network *grid.Network) *utility {
 	path := filepath.Join(directory, "network.json")
 	check(t, os.WriteFile(path, network.Marshal(), 0o644))
 	command := exec.Command(filepath.Join(binaryDirectory, "fenmark"), "up", "--network", path, "--dir", filepath.Join(directory, "state"))
-	command.Stderr = t.Output()
 	output, err := command.StdoutPipe()
 	check(t, err)
-	check(t, command.Start())
-	t.Cleanup(func() {
-		_ = command.Process.Signal(os.Interrupt)
-		_ = command.Wait()
-	})
+	startUntilCleanup(t, command)
 	u := &utility{T: t}
 	for lines := bufio.NewScanner(output); u.profile == "" && lines.Scan(); {
 		switch name, value, _ := strings.Cut(lines.Text(), ": "); name {
@@ -79,6 +75,40 @@ func startUtility(t *testing.T, network *grid.Network) *utility {
 		}
 	})
 	return u
+}
+
+// startScenario starts `fenmark run` on Millbrook with an event that `fenmark up` does not take. The utility has no url.
+func startScenario(t *testing.T, event string) *utility {
+	t.Helper()
+	if output, err := buildPrograms(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	u, directory := &utility{T: t}, t.TempDir()
+	path := filepath.Join(directory, "scenario.json")
+	check(t, os.WriteFile(path, []byte(`{"format": "fenmark-scenario/1", "duration_s": 300, "events": [`+event+`]}`), 0o644))
+	command := u.buildCommand("run", "--network", "testdata/millbrook.json", "--scenario", path, "--seed", "1", "--out", filepath.Join(directory, "out"))
+	startUntilCleanup(t, command)
+	clustertest.WaitUntil(t, "the run has a profile", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(directory, "out", "state-*", "profiles", "admin.json"))
+		u.profile = cmp.Or(paths...)
+		profile, err := client.LoadProfile(u.profile)
+		if err == nil {
+			u.token = profile.Token
+		}
+		return err == nil
+	})
+	u.runCommand("status", "--wait", "ready", "--timeout", "60s")
+	return u
+}
+
+func startUntilCleanup(t *testing.T, command *exec.Cmd) {
+	t.Helper()
+	command.Stderr = t.Output()
+	check(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Signal(os.Interrupt)
+		_ = command.Wait()
+	})
 }
 
 // openMillbrook starts a browser on a utility with these segments. FU1 and GOAB1 have no controller.
@@ -136,10 +166,12 @@ func (u *utility) setMode(feeder, mode string) {
 	u.runCommand("status", "--wait", "ready")
 }
 
+func (u *utility) getClusterDirectory() string { return filepath.Dir(filepath.Dir(u.profile)) }
+
 // addToken returns a new token with that name and role.
 func (u *utility) addToken(name, role string) string {
 	u.Helper()
-	u.runCommand("admin", "token", "add", "--dir", filepath.Dir(filepath.Dir(u.profile)), "--role", role, name)
+	u.runCommand("admin", "token", "add", "--dir", u.getClusterDirectory(), "--role", role, name)
 	profile, err := client.LoadProfile(filepath.Join(filepath.Dir(u.profile), name+".json"))
 	check(u, err)
 	return profile.Token

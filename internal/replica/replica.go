@@ -213,6 +213,7 @@ func (r *Replica) flushNode() error {
 	}
 	r.status = r.node.Status()
 	r.supervisor.SecuredVersion = r.status.SecuredIndex
+	r.supervisor.ObserveLeader(r.now, r.status.Leader >= 0)
 	r.checkClock()
 	if leader := r.supervisor.Leader; leader != nil && (!r.status.Leading || leader.Term != r.status.Term) {
 		r.stepDown()

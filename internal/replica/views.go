@@ -88,6 +88,8 @@ func (r *Replica) ListKeyGenerations() []uint32 {
 type LinkSample struct {
 	// UplinkAge and DownlinkAge are the results of supervisor.GetLinkAges.
 	UplinkAge, DownlinkAge time.Duration
+	// StatusAge is UplinkAge with the time with no leader included.
+	StatusAge time.Duration
 	// RoundTrip and Heartbeat are those of its collector.
 	RoundTrip, Heartbeat time.Duration
 	// HasLineTestMismatch means that the switch and the model disagree on whether it has a line test.
@@ -100,6 +102,6 @@ func (r *Replica) SampleLinks(now time.Duration, first grid.SwitchIndex, samples
 	for i := range samples {
 		sw := first + grid.SwitchIndex(i)
 		uplinkAge, downlinkAge := r.supervisor.GetLinkAges(now, sw)
-		samples[i] = LinkSample{uplinkAge, downlinkAge, links.RoundTrip(sw), r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw)}
+		samples[i] = LinkSample{uplinkAge, downlinkAge, now - max(links.Link(sw).ReceivedAt, r.bootedAt), links.RoundTrip(sw), r.supervisor.GetHeartbeat(sw), links.HasLineTestMismatch(sw)}
 	}
 }

@@ -55,7 +55,8 @@ type Supervisor struct {
 	// initialWitnesses is the set of witnesses of config.Model.
 	initialWitnesses []uint32
 	// startedAt is the local time of this boot.
-	startedAt time.Duration
+	startedAt  time.Duration
+	leaderless leaderlessHistory
 	// proposedModel saves the leader from parsing the model that it has just proposed.
 	proposedModel migrate.Version
 	// lastChangeIndex is the index of the last entry with records, or 0 if a snapshot hides it.
@@ -155,8 +156,8 @@ func (s *Supervisor) GetHeartbeat(sw grid.SwitchIndex) time.Duration {
 }
 
 // GetLinkAges returns the time since the last status of sw, and the age of the newest
-// message that its controller has received. Neither exceeds this replica's uptime.
+// message that its controller has received. Neither counts time with no leader, or exceeds this replica's uptime.
 func (s *Supervisor) GetLinkAges(now time.Duration, sw grid.SwitchIndex) (uplinkAge, downlinkAge time.Duration) {
 	link := s.Links.Link(sw)
-	return now - max(link.ReceivedAt, s.startedAt), now - max(link.ContactAt, s.startedAt)
+	return s.leaderless.getAge(now, max(link.ReceivedAt, s.startedAt)), s.leaderless.getAge(now, max(link.ContactAt, s.startedAt))
 }

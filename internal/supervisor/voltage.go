@@ -25,7 +25,7 @@ func (s *Supervisor) isUnobserved(now time.Duration, advisor *advice.Advisor, se
 // isProvedDead reports whether a crew may be told that a tagged segment is dead: the log and every fresh reading agree on that, and
 // one reading follows the last confirmation of a tag on it. If only that reading is missing, the leader polls for it.
 func (s *Supervisor) isProvedDead(now time.Duration, advisor *advice.Advisor, segment grid.SegmentIndex) bool {
-	if !s.Committed.IsDead(segment) || advisor.MayGainSupply(segment) {
+	if !s.Committed.IsDead(segment) || advisor.MayGainSupply(segment) || !advisor.HasConfirmedTag(segment) {
 		return false
 	}
 	sensors, hasProof := advisor.ListSensors(segment), false

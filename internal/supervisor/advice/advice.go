@@ -25,6 +25,11 @@ func IsSilent(uplinkAge, downlinkAge, heartbeat time.Duration) bool {
 	return uplinkAge > max(minUplinkAge, 2*heartbeat) || downlinkAge > (fieldlink.HeartbeatsPerAnswer+4)*heartbeat
 }
 
+// GetSilenceDuration returns how long a silent controller has been so. It omits the age that the downlink of an idle controller reaches anyway.
+func GetSilenceDuration(statusAge, downlinkAge, heartbeat time.Duration) time.Duration {
+	return max(statusAge, downlinkAge-(fieldlink.HeartbeatsPerAnswer+2)*heartbeat)
+}
+
 // Advisor answers for one state, which must not change while the Advisor is in use.
 type Advisor struct {
 	current  *state.State

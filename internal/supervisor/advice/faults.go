@@ -72,8 +72,8 @@ func (a *Advisor) AdviseRepair(fault ...grid.SegmentIndex) *fenmarkv1.NextAction
 		if !a.current.IsSegmentTagged(segment) {
 			return a.adviseOnSegment(fenmarkv1.NextAction_KIND_PLACE_TAG, segment, "Tag %s, then send a crew.")
 		}
-		if tags := a.current.ListSegmentTags(segment); !slices.ContainsFunc(tags, (*statepb.Tag).GetConfirmed) {
-			return Advise("Keep the crew clear until tag %d is confirmed.", tags[0].Id)
+		if !a.HasConfirmedTag(segment) {
+			return Advise("Keep the crew clear until tag %d is confirmed.", a.current.ListSegmentTags(segment)[0].Id)
 		}
 	}
 	return a.adviseReport(fault)

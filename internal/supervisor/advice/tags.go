@@ -2,6 +2,8 @@ package advice
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -13,7 +15,7 @@ import (
 // maxQuotedRunes bounds a tag's reason within a sentence.
 const maxQuotedRunes = 80
 
-// NameTag returns, for instance, `tag 7 of bob ("crew 3")`.
+// NameTag returns, for instance, `tag 7 of bob ("crew 3")`. Control characters in the reason are escaped.
 func NameTag(tag *statepb.Tag) string {
 	name, reason := fmt.Sprintf("tag %d of %s", tag.Id, tag.Holder), []rune(strings.TrimSpace(tag.Reason))
 	if len(reason) == 0 {
@@ -22,7 +24,12 @@ func NameTag(tag *statepb.Tag) string {
 	if len(reason) > maxQuotedRunes {
 		reason = append(reason[:maxQuotedRunes], '…')
 	}
-	return name + ` ("` + string(reason) + `")`
+	return name + " (" + strconv.QuoteToGraphic(string(reason)) + ")"
+}
+
+// HasConfirmedTag reports whether a do-not-energize tag on segment is confirmed.
+func (a *Advisor) HasConfirmedTag(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(a.current.ListSegmentTags(segment), (*statepb.Tag).GetConfirmed)
 }
 
 // NameTaggedElement returns "segment ID" or "switch ID".

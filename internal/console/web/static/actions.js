@@ -8,7 +8,7 @@ const crewLabel = "Crew and work (required)";
 export function buildSegmentTag(bus) {
   return {
     label: "Place tag", title: `Tag ${bus}: do not energize`, method: "PlaceTag", request: { bus }, reasonLabel: crewLabel,
-    consequence: "No close will energize the segment. The tag protects a crew only once it shows as confirmed.",
+    consequence: "No close will energize the segment. The tag protects a crew only once it shows as confirmed, and the segment as dead.",
   };
 }
 
@@ -34,8 +34,18 @@ export function buildRepairReport(buses, incident, returnToNormal) {
   const [bus, ...moreBuses] = buses;
   return {
     label: returnToNormal ? "Repair and return" : "Report repair", title: `Report ${buses.join(", ")} repaired`, method: "ReportRepair", request: { bus, moreBuses, incident, returnToNormal },
-    consequence: `You state that no fault is left there.${returnToNormal ? " The feeder then returns to normal, which briefly interrupts the customers on ties." : ""}`,
+    consequence: "You state that no fault is left there.",
   };
+}
+
+/** @param {string} feeder @returns {Action} */
+export function buildReturn(feeder) {
+  return { label: "Return to normal", title: `Return ${feeder} to normal`, method: "ReturnToNormal", request: { feeder } };
+}
+
+/** @param {string} feeder @returns {Action} */
+export function buildReturnWithdrawal(feeder) {
+  return { label: "Withdraw return", title: `Withdraw the return of ${feeder} to normal`, method: "ReturnToNormal", request: { feeder, withdraw: true } };
 }
 
 /** @param {string} bus @returns {Action} */

@@ -1,7 +1,7 @@
 // The alarm queue, and the bar that keeps a danger in sight on every view.
 
 import { createNode as node } from "./dom.js";
-import { formatCount, formatDuration, formatRoute } from "./format.js";
+import { formatCount, formatDuration, formatQuantity, formatRoute } from "./format.js";
 import { keepIdsWhole, renderChip, renderNextAction, renderPriority } from "./widgets.js";
 
 /** The queue has the rest. */
@@ -14,9 +14,9 @@ function getAlarmRoute({ feeder, incident, segment, switch: switchId, kind }) {
 }
 
 /** @param {Repair} repair */
-function renderRepair({ rank, restoredKw, restoredWeight, pairedSegment }) {
-  return node("span.repair", null, renderChip("rank", `Repair ${rank}`), `restores ${formatCount(restoredKw)} kW`,
-    restoredWeight > restoredKw + 1 && ", with priority load", pairedSegment && `, together with ${pairedSegment}`);
+function renderRepair({ rank, restoredCustomers, restoredKw, restoredWeight, pairedSegment }) {
+  return node("span.repair", null, renderChip("rank", `Repair ${rank}`), `restores ${formatQuantity(restoredCustomers, "customer")} (${formatCount(restoredKw)} kW)`,
+    restoredWeight > restoredKw + 1 && ", with priority load", pairedSegment && `, together with ${pairedSegment}`, rank > 1 && ", after the repairs ranked above it");
 }
 
 /** @param {Context} context @param {Alarm} alarm */

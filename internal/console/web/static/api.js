@@ -41,9 +41,9 @@ async function callMethod(path, request, cancellation) {
   return (await sendRequest(path, { method: "POST", body: JSON.stringify(request), signal })).json();
 }
 
-/** Calls a ConsoleService method on the replica that served the page. @param {string} method @param {object} request */
-export function callConsole(method, request = {}) {
-  return callMethod(`fenmark.v1.ConsoleService/${method}`, request);
+/** Calls a ConsoleService method on the replica that served the page. @param {string} method @param {object} request @param {AbortSignal} [cancellation] */
+export function callConsole(method, request = {}, cancellation) {
+  return callMethod(`fenmark.v1.ConsoleService/${method}`, request, cancellation);
 }
 
 /** Calls a method on the leader. @param {"Console" | "Supervisor"} service @param {string} method @param {object} request @param {AbortSignal} [cancellation] */

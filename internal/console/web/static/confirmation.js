@@ -42,7 +42,7 @@ export async function selectAction(action) {
   getDialog().oncancel = closeDialog;
   getDialog().showModal();
   try {
-    Object.assign(selected, { effects: await checkWrite(selected), phase: "ready", message: "The check passed. It is repeated when you confirm." });
+    Object.assign(selected, { effects: await checkWrite(selected), phase: "ready", message: "The check passed. This is a prediction, and is repeated when you confirm." });
   } catch (error) {
     recordFailure(selected, error);
   }
@@ -99,10 +99,13 @@ async function confirmAction(selected) {
   try {
     const effects = selected.isInDoubt ? selected.effects : await checkWrite(selected);
     if (JSON.stringify(effects) === JSON.stringify(selected.effects)) {
-      const { unclearedBuses = [] } = await sendWrite(selected, { idempotencyKey: selected.key, checkedLogTimeMs: selected.checkedLogTimeMs, reason });
+      /** @type {{unclearedBuses?: string[], effects: Effect[]}} */
+      const { unclearedBuses = [], effects: committedEffects } = await sendWrite(selected, { idempotencyKey: selected.key, checkedLogTimeMs: selected.checkedLogTimeMs, reason });
       if (unclearedBuses.length > 0) {
         showNotice(selected.key, "warning", `The report may not clear ${unclearedBuses.join(", ")}, where a fault could be newer than the report. Have the crew check it, and report again.`);
       }
+      const unpredicted = committedEffects.filter(({ text, warning }) => warning && !effects.some((predicted) => predicted.text === text));
+      if (unpredicted.length > 0) showNotice(`${selected.key}/effects`, "warning", `${selected.action.title}: ${unpredicted.map(({ text }) => text).join(" ")}`);
       selected.isInDoubt = false;
       if (selection === selected) closeDialog();
     } else {
@@ -114,7 +117,7 @@ async function confirmAction(selected) {
   renderDialog();
 }
 
-function closeDialog() {
+export function closeDialog() {
   selection?.controller.abort();
   if (selection?.isInDoubt) settleWrite(selection);
   selection = null;

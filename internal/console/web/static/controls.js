@@ -27,7 +27,7 @@ function renderSegmentControls(context, segment, tags) {
   const { id, dead, incident, faultSegments } = segment;
   return renderElement(`Segment ${id}`, renderSegmentChips(segment, tags), [
     `${formatQuantity(segment.customers, "customer")}, ${formatCount(segment.kw)} kW. `,
-    dead ? `Dead since ${formatClock(segment.deadSinceUnixMs)}${segment.detail && `: ${segment.detail}`}.`
+    dead ? `${segment.unknown ? "Its voltage is unknown. It lost supply at" : "Dead since"} ${formatClock(segment.deadSinceUnixMs)}${segment.detail && `: ${segment.detail}`}.`
       : segment.supplier && `${segment.unknown ? "No controller reports its voltage. Last supplied" : "Supplied"} by ${segment.supplier}.`,
   ], [
     buildSegmentTag(id), dead && buildRepairReport([id], incident, false),

@@ -57,11 +57,17 @@ function patchNodes(parent, nodes) {
   }
 }
 
+/** Replaces each bidirectional control character with its escape sequence, since it would reorder the rest of the line. @param {string} text */
+function escapeBidiControls(text) {
+  return text.replace(/\p{Bidi_Control}/gu, (control) => `\\u${control.charCodeAt(0).toString(16).padStart(4, "0")}`);
+}
+
 /** @param {Element} parent @param {ChildNode | null} existing @param {VirtualNode | string} node @returns {ChildNode} */
 function patchNode(parent, existing, node) {
   if (typeof node === "string") {
-    if (!(existing instanceof Text)) return new Text(node);
-    if (existing.data !== node) existing.data = node;
+    const text = escapeBidiControls(node);
+    if (!(existing instanceof Text)) return new Text(text);
+    if (existing.data !== text) existing.data = text;
     return existing;
   }
   let previous = existing && rendered.get(existing);

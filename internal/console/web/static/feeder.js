@@ -1,16 +1,19 @@
 // The incident view: one feeder with its ties.
 
+import { buildReturn, buildReturnWithdrawal } from "./actions.js";
 import { renderAlarm } from "./alarms.js";
-import { callConsole, callLeader } from "./api.js";
+import { callConsole, callLeader, describeError } from "./api.js";
 import { renderPlan, renderSegmentChips, renderSelection } from "./controls.js";
 import { renderDiagram, renderLegend } from "./diagram.js";
 import { createNode as node } from "./dom.js";
 import { formatCount, formatDuration, formatEnum, formatQuantity, formatRoute } from "./format.js";
-import { renderTags } from "./tags.js";
+import { expireTagProof, renderTags } from "./tags.js";
 import { describeArea, renderChip, renderControl, renderEvents, renderFeederLink, renderModeSelector, renderNextAction, renderPanel, renderTable } from "./widgets.js";
 
 /** The limit's position along a loading bar, in percent. */
 const limitPosition = 85;
+/** A stalled history store must not make the diagram stale. */
+const eventsTimeoutMs = 2000;
 
 /** Feeders with no limit share one scale. @param {FeederLoading} loading @param {number} _ @param {FeederLoading[]} loadings */
 function renderLoading({ feeder, presentKva, reservedKva, limitKva }, _, loadings) {
@@ -31,7 +34,7 @@ function renderLoading({ feeder, presentKva, reservedKva, limitKva }, _, loading
 function renderOutages(context, feeder) {
   const own = feeder.segments.filter((segment) => segment.feeder === feeder.feeder);
   const dead = own.filter((segment) => segment.dead), unknown = own.filter((segment) => segment.unknown && !segment.dead);
-  const table = renderTable(["Segment", "State", "Customers", "For", "Why it is dead", "What to do"], dead.map((segment) => [
+  const table = renderTable(["Segment", "State", "Customers", "For", "Cause", "What to do"], dead.map((segment) => [
     node("a", { href: formatRoute({ ...context.route, segment: segment.id, switch: "" }) }, segment.id), renderSegmentChips(segment, feeder.tags),
     formatCount(segment.customers), node("time", null, formatDuration(Number(context.overview.unixMs) - Number(segment.deadSinceUnixMs))),
     [segment.detail || "only the leader knows", segment.rejectedTies.map((tie) => node("small.line", null, tie))], renderNextAction(context, segment.nextAction),
@@ -46,7 +49,8 @@ function renderOutages(context, feeder) {
 /** Lists the newest status of each switch beside a dead segment. @param {FeederDetail} feeder */
 function renderEvidence({ segments, switches }) {
   const dead = new Set(segments.filter((segment) => segment.dead).map((segment) => segment.id));
-  const describeSide = (/** @type {string} */ segment, /** @type {boolean} */ isLive) => `${segment} ${isLive ? "live" : "dead"}`;
+  const unknown = new Set(segments.filter((segment) => segment.unknown).map((segment) => segment.id));
+  const describeSide = (/** @type {string} */ segment, /** @type {boolean} */ isLive) => `${segment} ${isLive ? "live" : unknown.has(segment) ? "unknown" : "dead"}`;
   return renderTable(["Switch", "Position", "Fault current", "Voltage", "Heard"],
     switches.filter((device) => dead.has(device.fromSegment) || dead.has(device.toSegment)).map((device) => {
       const { id, position, lastKnownPosition, indicatorBad } = device.state, isKnown = position !== "POSITION_UNKNOWN";
@@ -59,25 +63,27 @@ function renderEvidence({ segments, switches }) {
     }), "No switch borders a dead segment.");
 }
 
-/** @type {View<[FeederDetail, EventPage]>} */
+/** Returns a stale feeder with no segment proved dead. @param {FeederDetail} feeder @returns {FeederDetail} */
+function expireVoltageProofs(feeder) {
+  return { ...feeder, segments: feeder.segments.map((segment) => ({ ...segment, unknown: segment.unknown || segment.dead })), tags: feeder.tags.map(expireTagProof) };
+}
+
+/** @type {View<[FeederDetail, EventPage | string]>} */
 export const feederView = {
   isLive: true,
   reloadMs: 300,
   loadData: ({ feeder, incident }) => Promise.all([
     callLeader("Console", "GetFeeder", feeder ? { feeder } : { incident }),
-    callConsole("ListEvents", incident ? { incident } : { feeder, limit: 60 }),
+    callConsole("ListEvents", incident ? { incident } : { feeder, limit: 60 }, AbortSignal.timeout(eventsTimeoutMs)).catch(describeError),
   ]),
-  renderContent([feeder, events], context) {
-    const { route } = context, id = feeder.feeder;
+  renderContent([loaded, events], context) {
+    const { route } = context, feeder = context.isStale ? expireVoltageProofs(loaded) : loaded, id = feeder.feeder;
     return [
       node("div.title", null, node("h1", null, `Feeder ${id}`),
         node("span", null, "Substation ", node("a", { href: formatRoute({ view: "substation", substation: feeder.substation }) }, feeder.substation),
           route.incident && `, incident ${route.incident}`, " ",
           feeder.mode !== feeder.ownMode && renderChip("notice", `${formatEnum(feeder.mode)} applies`), feeder.returnRequested && renderChip("notice", "return requested")),
-        renderControl(context, {
-          label: "Return to normal", title: `Return ${id} to normal`, method: "ReturnToNormal", request: { feeder: id },
-          consequence: "Load on ties moves back as faults and limits allow. Each move briefly interrupts its customers.",
-        }),
+        feeder.returnRequested && renderControl(context, buildReturnWithdrawal(id)), renderControl(context, buildReturn(id)),
         renderModeSelector(context, feeder.ownMode, { feeder: id })),
       feeder.alarms.length > 0 && renderPanel("Needs a person", node("span", null, describeArea(feeder.summary)),
         node("div.feeder-alarms", null, feeder.alarms.map((alarm) => renderAlarm(context, alarm)))),

@@ -36,7 +36,7 @@ export const healthView = {
       renderPanel("Controllers", null, renderFigures([
         ["Controllers", formatCount(health.controllerCount)], ["Silent", formatCount(health.silentCount)],
         ["Radio collectors", formatCount(health.collectors.length)], ["Collectors down", formatCount(health.collectors.filter(({ down }) => down).length)],
-      ]))),
+      ]), health.cluster.leader < 0 && node("p.empty", null, "With no leader, a new radio failure cannot be detected."))),
     renderPanel("Radio collectors", node("small", null, "Controllers in contact, and the typical round trip"),
       node("div.tiles", { class: health.collectors.length > 40 && "dense" }, health.collectors.map(renderCollector))),
     renderPanel("Switches with a problem", node("span", null, `${health.problems.length} of ${formatCount(health.problemCount)}`),

@@ -2,9 +2,9 @@
 
 import { callConsole, describeError } from "./api.js";
 import { createNode as node, getValue } from "./dom.js";
-import { formatCount, formatRoute } from "./format.js";
+import { formatClock, formatCount, formatRoute } from "./format.js";
 import { showNotice } from "./notices.js";
-import { renderEvents, renderFigures, renderGaps, renderPanel } from "./widgets.js";
+import { describeGap, renderEvents, renderFigures, renderGaps, renderPanel } from "./widgets.js";
 
 const exportPageSize = 10_000;
 const periods = { 1: "1 hour", 6: "6 hours", 24: "24 hours", 168: "7 days", 720: "30 days" };
@@ -20,32 +20,49 @@ function fetchEvents({ audit, filter }, request) {
   return callConsole("ListEvents", { writesOnly: Boolean(audit), filter, ...request });
 }
 
-/** Returns every event that route selects, as CSV. @param {Route} route */
+/** Returns every event that route selects, as CSV. @param {Route} route @returns {Promise<ExportedFile>} */
 async function exportEvents(route) {
+  const gaps = [];
   let text = "", beforeVersion = "0";
   do {
     const page = await fetchEvents(route, { csv: true, limit: exportPageSize, beforeVersion });
     text += text ? page.csv.slice(page.csv.indexOf("\n") + 1) : page.csv; // Each page begins with the column names.
+    gaps.push(...page.gaps);
     beforeVersion = page.nextBeforeVersion;
   } while (beforeVersion !== "0");
-  return text;
+  return { document: text, gaps };
 }
 
-/** @param {string} label @param {string} fileName @param {() => Promise<string>} fetchText */
-function renderDownload(label, fileName, fetchText) {
-  const saveFile = (/** @type {string} */ text) => {
-    const href = URL.createObjectURL(new Blob([text], { type: "application/octet-stream" }));
+/** @param {string} label @param {string} fileName @param {() => Promise<ExportedFile>} fetchFile */
+function renderDownload(label, fileName, fetchFile) {
+  const saveFile = (/** @type {ExportedFile} */ file) => {
+    const href = URL.createObjectURL(new Blob([file.document], { type: "application/octet-stream" }));
     Object.assign(document.createElement("a"), { href, download: fileName }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
+    if (file.gaps.length > 0) showNotice(fileName, "warning", `${fileName} is incomplete. ${[...new Set(file.gaps.map(describeGap))].join(" ")}`);
   };
-  return node("button", { onclick: () => fetchText().then(saveFile, (error) => showNotice(fileName, "warning", `${fileName} was not saved: ${describeError(error)}`)) }, label);
+  return node("button", { onclick: () => fetchFile().then(saveFile, (error) => showNotice(fileName, "warning", `${fileName} was not saved: ${describeError(error)}`)) }, label);
 }
 
-/** @param {Route} route */
+/** Returns route with the text of the filter's input, which Enter may not have submitted. @param {Route} route @returns {Route} */
+function addTypedFilter(route) {
+  const filter = getValue("event-filter");
+  return filter === (route.filter ?? "") ? route : { ...route, filter, before: "" };
+}
+
+/** Navigates to the result of addTypedFilter, and returns it. @param {Route} route */
+function submitFilter(route) {
+  const filtered = addTypedFilter(route);
+  location.hash = formatRoute(filtered);
+  return filtered;
+}
+
+/** A loss of focus must not submit the filter: that would replace the target of the click that causes it. @param {Route} route */
 function renderFilter(route) {
   return node("input", {
     id: "event-filter", type: "search", "aria-label": "Filter", placeholder: "Filter: person, tag, switch…", value: route.filter, maxlength: 60,
-    onchange: () => { location.hash = formatRoute({ ...route, filter: getValue("event-filter"), before: "" }); },
+    onkeydown: (/** @type {KeyboardEvent} */ event) => { if (event.key === "Enter") submitFilter(route); },
+    onsearch: () => submitFilter(route), // The input's clear button.
   });
 }
 
@@ -62,25 +79,27 @@ function renderReport(report) {
 
 /** @param {Route} route @param {boolean} isCurrent @param {string} label */
 function renderChoice(route, isCurrent, label) {
-  return node("a", { href: formatRoute(route), class: isCurrent && "current" }, label);
+  const updateLink = (/** @type {{currentTarget: HTMLAnchorElement}} */ event) => { event.currentTarget.href = formatRoute(addTypedFilter(route)); };
+  return node("a", { href: formatRoute(route), class: isCurrent && "current", onclick: updateLink }, label);
 }
 
-/** @type {View<[StormReport | string, EventPage]>} */
+/** @type {View<[StormReport | string, EventPage | string, number]>} */
 export const historyView = {
   isLive: false,
   reloadMs: 5000,
   loadData: (route) => Promise.all([
-    fetchReport(route).catch(describeError), fetchEvents(route, { beforeVersion: route.before }),
+    fetchReport(route).catch(describeError), fetchEvents(route, { beforeVersion: route.before }).catch(describeError), Date.now(),
   ]),
-  renderContent: ([report, page], { route }) => [
-    node("div.title", null, node("h1", null, "History"), node("span", null),
+  renderContent: ([report, page, loadedAt], { route }) => [
+    node("div.title", null, node("h1", null, "History"), node("span", null, `As of ${formatClock(loadedAt)}`),
       node("div.selector", null, Object.entries(periods).map(([hours, label]) => renderChoice({ ...route, hours }, hours === (route.hours ?? defaultHours), label)))),
     renderPanel("Storm report", node("div.buttons", null,
-      ["HTML", "CSV"].map((format) => renderDownload(`Download ${format}`, `storm-report.${format.toLowerCase()}`, async () => (await fetchReport(route, `FORMAT_${format}`)).document))),
+      ["HTML", "CSV"].map((format) => renderDownload(`Download ${format}`, `storm-report.${format.toLowerCase()}`, () => fetchReport(route, `FORMAT_${format}`)))),
     typeof report === "string" ? node("p.empty", null, report) : renderReport(report)),
     renderPanel("Events", [renderFilter(route), node("div.selector", null,
       renderChoice({ ...route, audit: "", before: "" }, !route.audit, "All"), renderChoice({ ...route, audit: "1", before: "" }, Boolean(route.audit), "Audit log")),
-    renderDownload("Export CSV", route.audit ? "audit-log.csv" : "events.csv", () => exportEvents(route))],
-    renderEvents(page, true), page.nextBeforeVersion !== "0" && node("p", null, node("a", { href: formatRoute({ ...route, before: page.nextBeforeVersion }) }, "Older events"))),
+    renderDownload("Export CSV", route.audit ? "audit-log.csv" : "events.csv", () => exportEvents(submitFilter(route)))],
+    renderEvents(page, true),
+    typeof page !== "string" && page.nextBeforeVersion !== "0" && node("p", null, renderChoice({ ...route, before: page.nextBeforeVersion }, false, "Older events"))),
   ],
 };

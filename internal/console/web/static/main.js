@@ -2,7 +2,7 @@
 
 import { renderDangers, renderQueue } from "./alarms.js";
 import { ApiError, callConsole, describeError, waitFor, watchOverview } from "./api.js";
-import { updateConfirmation } from "./confirmation.js";
+import { closeDialog, updateConfirmation } from "./confirmation.js";
 import { scrollDiagram } from "./diagram.js";
 import { createNode as node, getElement, patchChildren } from "./dom.js";
 import { feederView } from "./feeder.js";
@@ -80,7 +80,7 @@ let wasStale = false;
 function renderStatus(signedIn) {
   const hasLiveData = page.view.isLive && page.data !== undefined;
   const ageMs = performance.now() - Math.min(provedAt, hasLiveData ? page.provedAt : Infinity), isStale = ageMs > staleAgeMs;
-  const context = { route, session: signedIn, overview, canOperate: !isStale && signedIn.role !== "ROLE_VIEWER" };
+  const context = { route, session: signedIn, overview, isStale, canOperate: !isStale && signedIn.role !== "ROLE_VIEWER" };
   wasStale = isStale;
   document.body.classList.toggle("stale", isStale);
   patchChildren(getElement("header"), renderHeader(context, cluster, ageMs, isStale));
@@ -131,6 +131,15 @@ async function followStream() {
   }
 }
 
+/** Removes all that was loaded with a token which is no longer accepted. */
+function endSession() {
+  [session, provedAt] = [null, -Infinity];
+  closeDialog();
+  document.body.classList.remove("stale");
+  getElement("simulator").hidden = true;
+  for (const id of ["header", "banner", "dangers", "view", "alarms", "simulator"]) patchChildren(getElement(id), null);
+}
+
 async function runConnection() {
   for (; ; await waitFor(reconnectDelayMs)) {
     if (document.hidden) continue;
@@ -147,6 +156,7 @@ async function runConnection() {
     } catch (error) {
       cluster = null;
       if (error instanceof ApiError && error.code === "unauthenticated") {
+        endSession();
         requestToken();
         await waitFor(staleAgeMs); // A replica that was cut off may yet learn of a new token.
       } else if (!session) {

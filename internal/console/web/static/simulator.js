@@ -4,7 +4,10 @@
 import { describeError, sendRequest } from "./api.js";
 import { createNode as node, getElement, getValue } from "./dom.js";
 
-let message = "";
+const radioOutageS = 30, restartDelayS = 10;
+
+/** The outcome of the last request, which is shown until expiresAt, by performance.now(). */
+let message = { text: "", expiresAt: 0 };
 
 /** Shows the panel if the server has the simulator's endpoint, and accepts the token for it. */
 export function detectSimulator() {
@@ -28,9 +31,9 @@ async function removeFaults(bus) {
   return `The crew removed the fault at ${buses.join(", ")}. Now report the repair.`;
 }
 
-/** @param {string} label @param {() => Promise<string>} perform Resolves to the outcome. */
-function renderButton(label, perform) {
-  return node("button", { onclick: async () => { message = await perform().catch(describeError); } }, label);
+/** @param {string} label @param {() => Promise<string>} perform Resolves to the outcome. @param {number} lifetimeS How long the outcome is true. */
+function renderButton(label, perform, lifetimeS = Infinity) {
+  return node("button", { onclick: async () => { message = { expiresAt: performance.now() + lifetimeS * 1000, text: await perform().catch(describeError) }; } }, label);
 }
 
 /** @param {Context} context */
@@ -42,8 +45,10 @@ export function renderSimulator({ route }) {
     renderButton("Inject fault", () => injectEvent({ type: "fault", bus: getBus() }, `A fault began at ${getBus()}.`)),
     renderButton("Send crew to repair", () => removeFaults(getBus())),
     node("input", { id: "simulator-substation", "aria-label": "Substation", placeholder: route.substation ?? "Substation" }),
-    renderButton("Drop radio", () => injectEvent({ type: "radio_down", substation: getSubstation(), for_s: 30 }, `The radio of ${getSubstation()} is down for 30 s.`)),
-    renderButton("Kill leader", () => injectEvent({ type: "replica_kill", replicas: ["leader"], for_s: 10 }, "The leader was killed, and restarts in 10 s.")),
-    node("span", { role: "status" }, message),
+    renderButton("Drop radio", () => injectEvent({ type: "radio_down", substation: getSubstation(), for_s: radioOutageS },
+      `The radio of ${getSubstation()} is down for ${radioOutageS} s.`), radioOutageS),
+    renderButton("Kill leader", () => injectEvent({ type: "replica_kill", replicas: ["leader"], for_s: restartDelayS },
+      `The leader was killed, and restarts in ${restartDelayS} s.`), restartDelayS),
+    node("span", { role: "status" }, performance.now() < message.expiresAt && message.text),
   ];
 }

@@ -14,6 +14,11 @@ export function getTagState(tags) {
   return tags.length > 0 && { tone: "tagged", label: "tagged", symbol: "TAG" };
 }
 
+/** Returns a stale tag without its claim that the segment is dead. @param {Tag} tag @returns {Tag} */
+export function expireTagProof(tag) {
+  return tag.switch || tag.live ? tag : { ...tag, live: true, supplyUnknown: true };
+}
+
 /** @param {Context} context @param {Tag[]} tags */
 export function renderTags(context, tags) {
   return renderTable(["Tag", "On", "Holder", "Crew and work", "Placed", "State", ""], tags.map((tag) => [
@@ -33,6 +38,6 @@ export const tagsView = {
   loadData: () => callLeader("Supervisor", "ListTags"),
   renderContent: ({ tags }, context) => [
     node("div.title", null, node("h1", null, "Tags"), node("span", null, "To place one, select a segment or a switch on its feeder's diagram.")),
-    renderPanel("All tags", node("span", null, formatQuantity(tags.length, "tag")), renderTags(context, tags)),
+    renderPanel("All tags", node("span", null, formatQuantity(tags.length, "tag")), renderTags(context, context.isStale ? tags.map(expireTagProof) : tags)),
   ],
 };

@@ -95,15 +95,20 @@ export function renderTile(summary, route) {
     node("b", null, summary.customersOut ? `${formatCount(summary.customersOut)} out` : unknown || ""), node("small", null, notes));
 }
 
-/** @param {HistoryGap[]} gaps */
-export function renderGaps(gaps) {
-  return gaps.map((gap) => node("p.gap", null, renderChip("medium", "Gap"),
-    gap.openEnded ? ` This replica cannot prove its view, so its history may lack every version from ${gap.firstVersion} on.`
-      : ` This replica's history lacks versions ${gap.firstVersion} to ${gap.lastVersion}, before ${formatInstant(gap.toUnixMs)}.`));
+/** @param {HistoryGap} gap */
+export function describeGap(gap) {
+  return gap.openEnded ? `This replica cannot prove its view, so its history may lack every version from ${gap.firstVersion} on.`
+    : `This replica's history lacks versions ${gap.firstVersion} to ${gap.lastVersion}, before ${formatInstant(gap.toUnixMs)}.`;
 }
 
-/** @param {EventPage} page @param {boolean} hasLinks Adds the incident and feeder columns. */
+/** @param {HistoryGap[]} gaps */
+export function renderGaps(gaps) {
+  return gaps.map((gap) => node("p.gap", null, renderChip("medium", "Gap"), ` ${describeGap(gap)}`));
+}
+
+/** @param {EventPage | string} page The events, or the error of their request. @param {boolean} hasLinks Adds the incident and feeder columns. */
 export function renderEvents(page, hasLinks) {
+  if (typeof page === "string") return node("p.gap", null, renderChip("medium", "Error"), ` The events are unavailable: ${page}`);
   return [renderGaps(page.gaps), renderTable(hasLinks ? ["Time", "Incident", "Feeder", "Event"] : ["Time", "Event"], page.events.map((event) => [
     node("time", null, formatInstant(event.unixMs)),
     ...(hasLinks ? [
