@@ -10,4 +10,6 @@ rollback can remove.
 
 **Cost.** The events of lost entries are deleted. With a replica down and the witnesses silent, the history stops at the first such entry, and lists name the gap.
 
+A backup then saves the history up to that entry, with a warning (`TestBackupKeepsTheHistoryWhileAWriteIsUnsecured` in `internal/console`).
+
 **Test.** `TestEventsOfLostEntriesGiveWayToTheSurvivingLog` and `TestUnsecuredEntryIsAGapUntilItIsSecured` in `internal/history`.

@@ -103,6 +103,9 @@ func downloadHistory(ctx context.Context, replica *client.Replica, path string, 
 	return history.WriteArchive(path, func(visit func(history.Batch) error) error {
 		for after := uint64(0); after < through; {
 			if !stream.Receive() {
+				if isHistoryWithheld(ctx, replica, stream.Err()) {
+					return visit(history.Batch{Range: history.Range{After: through, Through: through, AfterMS: time.Now().UnixMilli()}})
+				}
 				return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 			}
 			if response := stream.Msg(); response.Version > after {
@@ -115,6 +118,15 @@ func downloadHistory(ctx context.Context, replica *client.Replica, path string, 
 		}
 		return nil
 	}, through)
+}
+
+// isHistoryWithheld reports that a stream ended with streamErr at the end of an intact history, whose later entries are not yet secured.
+func isHistoryWithheld(ctx context.Context, replica *client.Replica, streamErr error) bool {
+	if client.GetRefusal(streamErr).GetCode() != fenmarkv1.Refusal_CODE_STALE {
+		return false
+	}
+	status, err := replica.GetStatus(ctx, &fenmarkv1.GetStatusRequest{})
+	return err == nil && status.HistoryProblem == ""
 }
 
 // convertToBatch takes the response that follows the version after in a stream.

@@ -145,10 +145,10 @@ func (c *followHistoryCommand) Run(ctx context.Context, console *Console) error 
 			index = (index + 1) % cluster.ReplicaCount()
 		}
 	})
-	if ctx.Err() != nil {
-		return nil
+	if ctx.Err() == nil {
+		return err
 	}
-	return err
+	return nil // An interruption is the normal end.
 }
 
 const followRetryDelay = 100 * time.Millisecond

@@ -14,7 +14,7 @@ func TestCachesReturnNothingFromBeforeAPause(t *testing.T) {
 			start, duration := time.Now(), pause
 			pause = 0
 			time.Sleep(duration)
-			return start, nil
+			return start, t.Context().Err()
 		}
 		var plain cache[time.Time]
 		var background backgroundCache[time.Time]

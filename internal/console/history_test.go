@@ -50,3 +50,16 @@ func TestHistoryIsCompleteOrSaysWhatItLacks(t *testing.T) {
 	text, err := u.buildCommand("history", "--audit", "-o", filepath.Join(t.TempDir(), "audit.csv")).CombinedOutput()
 	expectMatch(t, fmt.Sprint(strings.TrimSpace(string(text)), " ", err), `warning: .*may lack every version from \d+ on <nil>`)
 }
+
+func TestBackupKeepsTheHistoryWhileAWriteIsUnsecured(t *testing.T) {
+	u := startLine(t, "")
+	u.runCommand("mode", "advisory")
+	u.injectEvent(`{"at_s": 0, "type": "replica_kill", "replicas": ["follower"]}`)
+	u.injectEvent(`{"at_s": 0, "type": "radio_down", "switches": ["cba", "sa2", "sa3", "tab", "cbb"]}`)
+	clustertest.WaitUntil(t, "a write is not acknowledged", func() bool {
+		output, _ := u.buildCommand("closing", "stop", "--timeout", "3s").CombinedOutput()
+		return strings.Contains(string(output), "NOT yet acknowledged")
+	})
+	output, err := u.buildCommand("admin", "backup", "-o", filepath.Join(t.TempDir(), "backup")).CombinedOutput()
+	expectMatch(t, fmt.Sprint(string(output), " ", err), `(?s)warning: the history lacks.*backup\.history.*<nil>`)
+}

@@ -39,7 +39,7 @@ type BatchSource func(visit func(Batch) error) error
 func limitBatches(source BatchSource, through uint64) BatchSource {
 	return func(visit func(Batch) error) error {
 		return source(func(batch Batch) error {
-			if batch.After >= through {
+			if batch.After > through {
 				return nil
 			}
 			return visit(batch.cutAfter(through))

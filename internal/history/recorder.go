@@ -11,6 +11,7 @@ package history
 import (
 	"expvar"
 	"log/slog"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -137,13 +138,14 @@ func (r *Recorder) applyObservation(observed observation) {
 		return
 	}
 	batch := Batch{Range: Range{After: r.mirror.Version, Through: observed.index, AfterMS: r.wallMS}}
+	isDerived := true
 	switch {
 	case entry.Model != nil: // The entry holds the whole state, converted to a new model.
 		before := r.mirror
 		r.replaceMirror(observed, entry)
-		batch.Events = deriveModelEvents(before, r.mirror, observed.index, entry)
+		isDerived = r.tryDerivation(func() { batch.Events = deriveModelEvents(before, r.mirror, observed.index, entry) })
 	case len(observed.data) > 0:
-		batch.Events = deriveEvents(r.mirror, observed.index, entry)
+		isDerived = r.tryDerivation(func() { batch.Events = deriveEvents(r.mirror, observed.index, entry) })
 		r.mirror.Apply(0, entry)
 		r.wallMS = entry.WallMs
 		r.trend.addEvents(batch.Events)
@@ -153,7 +155,23 @@ func (r *Recorder) applyObservation(observed observation) {
 		r.endGapAt(r.restoredVersion)
 		r.restoredVersion = 0
 	}
-	r.unpublished = append(r.unpublished, batch)
+	if isDerived {
+		r.unpublished = append(r.unpublished, batch)
+	} else {
+		r.endGapAt(observed.index)
+	}
+}
+
+// tryDerivation reports whether derive returned. Every replica derives from the same entry, so a panic would end them all.
+func (r *Recorder) tryDerivation(derive func()) (isDerived bool) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.Counters.Add("history_derivation_failed", 1)
+			r.Logger.Error("the events of a log entry cannot be derived", "panic", cause, "stack", string(debug.Stack()))
+		}
+	}()
+	derive()
+	return true
 }
 
 // endGapAt records that the entries up to version, if they are missing, precede the present wall time of the log.

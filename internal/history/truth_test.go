@@ -159,3 +159,11 @@ func TestDamagedEventSendsTheClientElsewhereAndIsCopiedAgain(t *testing.T) {
 		t.Errorf("the gaps are %v, expected one for the whole log", f.Store.ListGaps())
 	}
 }
+
+func TestEntryThatCannotBeDerivedIsAGap(t *testing.T) {
+	f := createRecorder(t, 0)
+	f.applyEntries([]*statepb.Entry{{OutageCorrections: []*statepb.OutageCorrection{{Segment: 99}}}, newWriteEntry("ann", originMS)}, 0)
+	if gaps := f.Store.ListGaps(); len(gaps) != 1 || gaps[0].LastVersion != 1 || len(f.listTexts("")) != 1 {
+		t.Errorf("the gaps are %v and the events %q, expected a gap for entry 1, and the write", gaps, f.listTexts(""))
+	}
+}
