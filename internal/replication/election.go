@@ -54,6 +54,8 @@ type election struct {
 	deadline time.Duration
 	// isExtended means that deadline was already extended for a local stall.
 	isExtended bool
+	// hasYielded means that this replica has granted a pre-vote to one with precedence, since its own last campaign began.
+	hasYielded bool
 	lastLeader int
 	// successor is the Raft ID to which a transfer of the leadership is due.
 	successor uint64
@@ -61,8 +63,9 @@ type election struct {
 	decidedTerm uint64
 	// campaignTerm is the last term in which this replica sent or received a request for a vote.
 	campaignTerm uint64
-	// rivalTerm is the last term with a candidate that has precedence over this replica.
+	// rivalTerm is the last term with a candidate, rival, that has precedence over this replica.
 	rivalTerm uint64
+	rival     int
 	// ledTerm is the last term in which this boot was leader.
 	ledTerm       uint64
 	leaderHeardAt time.Duration
@@ -173,6 +176,7 @@ func (n *Node) runElectionTimer() {
 		n.resetElectionTimer()
 		if n.mayCampaign() {
 			n.counters["campaign"]++
+			e.hasYielded = false
 			_ = n.raft.Campaign() // MsgHup never returns an error.
 		} else {
 			_ = n.raft.ForgetLeader() // Nor does MsgForgetLeader.
@@ -189,19 +193,35 @@ func (n *Node) isElectionOpen() bool {
 func (n *Node) observeCandidate(from int, term uint64) {
 	e := &n.election
 	if term > n.log.term || term == n.log.term && (e.role != raft.StateCandidate || from < n.config.Index) {
-		e.rivalTerm = term
+		e.rivalTerm, e.rival = term, from
 	}
 	e.campaignTerm = max(e.campaignTerm, term)
 }
 
+// observePreVoteGrant ends this replica's own pre-vote in favour of a lower index. Two that cross on a slow link would both succeed, and split the vote.
+func (n *Node) observePreVoteGrant(to int) {
+	n.election.hasYielded = n.election.hasYielded || to < n.config.Index
+}
+
+// observeNewVoter ends the backoff of a group with no leader, since that measured a majority without the new voter.
+func (n *Node) observeNewVoter() {
+	if e := &n.election; n.status.Leader < 0 && n.getTimeoutScale() > 1 {
+		deadline := e.deadline
+		e.shortTermCount = 0
+		n.resetElectionTimer()
+		e.deadline = min(e.deadline, deadline)
+	}
+}
+
 // getRetryTime returns the earliest time for a campaign that replaces an open election. The candidate with precedence
 // waits for its votes. Every other replica also waits for that candidate's next pre-vote and vote, so a split vote does not repeat.
+// That wait ends if the candidate's notices do.
 func (n *Node) getRetryTime() time.Duration {
 	if !n.isElectionOpen() {
 		return longAgo
 	}
 	retryAt := max(n.getVotesDeadline(), n.election.termStartedAt+maxRoundTrip)
-	if n.election.rivalTerm == n.log.term {
+	if e := &n.election; e.rivalTerm == n.log.term && n.now-n.peers[e.rival].heardAt < saveNoticeTimeout {
 		retryAt += 2 * maxRoundTrip
 	}
 	return retryAt

@@ -39,6 +39,9 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 	n.mergeVectors(&envelope)
 	n.mergeClocks(from, &envelope)
 	sender := &n.peers[from]
+	if envelope.Voting && !sender.isVoting {
+		n.observeNewVoter()
+	}
 	sender.heardAt, sender.syncTime, sender.isVoting = n.takeStamp(), time.Duration(envelope.SyncTime), envelope.Voting
 	isCurrent := envelope.Incarnations[from] == sender.incarnation &&
 		envelope.Incarnations[n.config.Index] == n.peers[n.config.Index].incarnation
@@ -93,6 +96,11 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 			sender.follower.round = max(sender.follower.round, envelope.SecuringRound)
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if kind == raftpb.MsgVote && message.GetTerm() < n.log.term {
+			// Raft ignores this request, so its sender would finish an election that this replica's term then voids. It rejects a pre-vote.
+			message.Type = raftpb.MsgPreVote.Enum()
+			break
+		}
 		if kind == raftpb.MsgPreVote && (n.hasLiveLeader() || n.now < n.getVotesDeadline()) {
 			return
 		}
@@ -116,6 +124,9 @@ func (n *Node) handleRaftMessage(from int, envelope *replicationpb.Envelope) {
 			return
 		}
 	case raftpb.MsgPreVoteResp:
+		if n.election.hasYielded && !message.GetReject() {
+			return
+		}
 	default:
 		n.counters["malformed_message"]++
 		return
@@ -159,6 +170,10 @@ func (n *Node) encodeRaftMessage(message *raftpb.Message) Message {
 		envelope.Receiving, n.peers[to].isSending = n.peers[to].isSending, false
 		if envelope.Stamp = int64(n.takeStamp()); message.GetTerm() == n.securing.heardTerm {
 			envelope.SecuringRound = n.securing.heardRound
+		}
+	case raftpb.MsgPreVoteResp:
+		if !message.GetReject() {
+			n.observePreVoteGrant(to)
 		}
 	case raftpb.MsgVoteResp:
 		envelope.Unproved = !n.isProved()
