@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"runtime"
 	"sync"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -31,6 +32,8 @@ const (
 type admission struct {
 	calls, bodyBytes, responseBytes httplimit.Budget
 	stateAnswers, historyAnswers    *httplimit.FairSemaphore
+	// encoders keeps the other answers from occupying every core, which would starve the event loop.
+	encoders *httplimit.FairSemaphore
 	// largeReads and largeWrites each admit one request to the event loop.
 	largeReads, largeWrites *httplimit.FairSemaphore
 }
@@ -42,6 +45,7 @@ func newAdmission() *admission {
 	return &admission{
 		calls: newBudget(maxCallCount), bodyBytes: newBudget(maxTotalBodyBytes), responseBytes: newBudget(maxTotalResponseBytes),
 		stateAnswers: httplimit.NewFairSemaphore(answerSlotCount), historyAnswers: httplimit.NewFairSemaphore(answerSlotCount),
+		encoders:   httplimit.NewFairSemaphore(max(1, runtime.GOMAXPROCS(0)/2)),
 		largeReads: httplimit.NewFairSemaphore(1), largeWrites: httplimit.NewFairSemaphore(1),
 	}
 }
@@ -76,6 +80,8 @@ type meteredCall struct {
 	slots  *httplimit.FairSemaphore
 	status int
 	buffer bytes.Buffer
+	// isEncoding means that the call holds a slot of encoders, until its next Write.
+	isEncoding bool
 }
 
 // beginLargeAnswer gives the unary call of ctx one of slots, until its handler returns.
@@ -115,6 +121,7 @@ func (c *meteredCall) runHandler(handler http.Handler, request *http.Request) {
 		body.expansion = maxGzipRatio
 	}
 	defer func() {
+		c.endEncoding()
 		if body.releaseBytes(); c.slots != nil {
 			c.slots.Release()
 		}
@@ -131,7 +138,7 @@ func (c *meteredCall) WriteHeader(status int) {
 }
 
 func (c *meteredCall) Write(data []byte) (int, error) {
-	if c.slots != nil {
+	if c.endEncoding(); c.slots != nil {
 		return c.buffer.Write(data)
 	}
 	if budget := &c.server.admission.responseBytes; len(data) > smallResponseBytes && !c.isWrite {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -137,6 +138,42 @@ func TestEventLoopGetsOneLargeReadAtATime(t *testing.T) {
 		}
 		if time.Sleep(2 * time.Second); refusedCount.Load() < readCount-answerSlotCount {
 			t.Errorf("%d of %d reads are refused after their timeout, expected all with no slot", refusedCount.Load(), readCount)
+		}
+	})
+}
+
+// encodingStream takes a second to encode each message, and its client then reads nothing.
+type encodingStream struct {
+	connect.StreamingHandlerConn
+	writer http.ResponseWriter
+}
+
+func (s encodingStream) Send(any) error {
+	time.Sleep(time.Second)
+	_, err := s.writer.Write([]byte{0})
+	return err
+}
+
+func TestStreamsEncodeOnHalfOfTheCoresAndStallNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, slotCount := &Server{admission: newAdmission()}, max(1, runtime.GOMAXPROCS(0)/2)
+		watch := encodingLimiter{}.WrapStreamingHandler(func(_ context.Context, stream connect.StreamingHandlerConn) error {
+			return stream.Send(&fenmarkv1.Event{Text: strings.Repeat("x", 2*maxUnlimitedEncodeBytes)})
+		})
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_ = watch(request.Context(), encodingStream{writer: writer})
+		})
+		var encodedCount atomic.Int64
+		for range 3 * slotCount {
+			go func() {
+				_ = s.serveMetered(handler, stalledWriter{httptest.NewRecorder(), t.Context(), &encodedCount}, newCallerRequest(t, "viewer", ""))
+			}()
+		}
+		for round := 1; round <= 3; round++ {
+			time.Sleep(time.Second)
+			if synctest.Wait(); encodedCount.Load() != int64(round*slotCount) {
+				t.Errorf("%d messages are encoded after %d s, expected %d", encodedCount.Load(), round, round*slotCount)
+			}
 		}
 	})
 }

@@ -30,7 +30,7 @@ func (s *Server) mountConsole() {
 		},
 	}, s.recorder)
 	path, handler := fenmarkv1connect.NewConsoleServiceHandler(service, handlerOptions, connect.WithCodec(&overviewJSON{strictJSON: "json"}),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.limitHistoryScans)))
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.limitConsoleCalls)))
 	s.mountHandler(path, fenmarkv1.Role_ROLE_VIEWER, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		handler.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), requestKey{}, request)))
 	}))

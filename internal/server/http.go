@@ -132,6 +132,7 @@ func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role)
 
 // handlerOptions are the limits and codecs of every Connect handler.
 var handlerOptions = connect.WithHandlerOptions(
+	connect.WithInterceptors(encodingLimiter{}),
 	connect.WithReadMaxBytes(maxRequestBytes),
 	connect.WithCompressMinBytes(compressMinBytes),
 	connect.WithCodec(binaryCodec{}),

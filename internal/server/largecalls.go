@@ -16,6 +16,8 @@ const (
 	// A read above maxSmallRowCount, or a write above maxSmallWriteBytes, is large: a turn of the event loop serves at most one of each.
 	maxSmallRowCount   = 256
 	maxSmallWriteBytes = 4 << 10
+	// maxConsoleRequestBytes fits any id or search text, which a refusal repeats.
+	maxConsoleRequestBytes = 16 << 10
 	// After a large read, the next one waits for pausePerRow, which is about the time that it took.
 	pausePerRow = time.Microsecond
 )
@@ -64,9 +66,12 @@ func (s *Server) callRead(ctx context.Context, request proto.Message) (proto.Mes
 	return s.Call(ctx, caller, request)
 }
 
-// limitHistoryScans gives a slot to each call that may read much of the history.
-func (s *Server) limitHistoryScans(next connect.UnaryFunc) connect.UnaryFunc {
+// limitConsoleCalls refuses an oversize request, and gives a slot to each call that may read much of the history.
+func (s *Server) limitConsoleCalls(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, call connect.AnyRequest) (connect.AnyResponse, error) {
+		if size := proto.Size(call.Any().(proto.Message)); size > maxConsoleRequestBytes {
+			return nil, convertRefusal(supervisor.Refuse(fenmarkv1.Refusal_CODE_INVALID, "the request has %d bytes in protobuf; expected at most %d", size, maxConsoleRequestBytes))
+		}
 		list, _ := call.Any().(*fenmarkv1.ListEventsRequest)
 		if _, isReport := call.Any().(*fenmarkv1.GetReportRequest); isReport || list.GetLimit() > maxSmallRowCount || list.GetFilter() != "" {
 			if err := s.beginLargeAnswer(ctx, s.admission.historyAnswers); err != nil {

@@ -25,6 +25,7 @@ func TestRequestPastALimitIsRefusedAsInvalid(t *testing.T) {
 	} {
 		expectResponse(t, operator, servicePath+c.method, fmt.Sprintf("{%q: %s}", c.field, c.value), http.StatusBadRequest, c.fragment)
 	}
+	expectResponse(t, operator, "/fenmark.v1.ConsoleService/GetFeeder", `{"feeder": "`+strings.Repeat("a", 1<<20)+`"}`, http.StatusBadRequest, "expected at most 16384")
 }
 
 func TestRepeatedSwitchIDGivesOneState(t *testing.T) {
