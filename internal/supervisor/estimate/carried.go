@@ -52,6 +52,10 @@ func (e *Estimate) findStandingFinding(s *segmentState) *CarriedFinding {
 	if f.FirstOutage != 0 && s.provedPhase > getDeadPhase(max(f.FirstOutage, f.LastOutage)) {
 		return nil
 	}
+	// An inherited loss may never have happened.
+	if s.provedPhase != unmeasured && s.provedPhase >= s.firstPhase && e.isBefore(getLogStamp(f.LogTime), e.getPhaseStart(s, s.provedPhase+1)) {
+		return nil
+	}
 	// The report may have arrived just before the finding was logged.
 	if f.FirstOutage != 0 && f.FirstOutage <= f.LastOutage && slices.ContainsFunc(s.losses, func(l *loss) bool { return l.phase == getDeadPhase(f.LastOutage) && e.isRepaired(l) }) && !s.hasInheritedLoss() {
 		return nil

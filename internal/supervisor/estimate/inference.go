@@ -227,9 +227,13 @@ func (e *Estimate) isOnlyTrip(s *switchState) bool {
 
 // isLivePassage reports fault current into the terminal's segment, in an event after which the switch has stayed closed and live.
 func (e *Estimate) isLivePassage(t terminal, index int) bool {
+	return e.isLivePassageUntil(t, index, t.CompleteUntil)
+}
+
+func (e *Estimate) isLivePassageUntil(t terminal, index int, until time.Duration) bool {
 	event := &t.Events[index]
 	return event.Passage != switchio.NoPassage && event.HasSag && t.isEntry(event) && t.CompleteUntil-event.Time > e.settings.SenseTime &&
-		!slices.ContainsFunc(t.Events[index:], func(later switchio.Event) bool { return !later.Closed || !later.Live[t.side] })
+		!slices.ContainsFunc(t.Events[index:], func(later switchio.Event) bool { return later.Time <= until && (!later.Closed || !later.Live[t.side]) })
 }
 
 // findOnlyTrip returns the one switch beyond entry that may have tripped on the passage that entry sensed at a cabinet time, or nil.

@@ -70,6 +70,8 @@ type SwitchRecord struct {
 	// HasLineTest is that of the model too. A switch that only reports one may test a line, but is not relied on to.
 	HasLineTest, ReportsLineTest bool
 	HasBadIndicator              bool
+	// MayHaveTripped is a logged result of ListPossibleTrips.
+	MayHaveTripped bool
 	// IsHeld means that a person opened the switch, and IsHeldByOperator that this was at an operator's request.
 	IsHeld, IsHeldByOperator bool
 }

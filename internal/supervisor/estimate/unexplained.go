@@ -25,7 +25,7 @@ func (e *Estimate) ListPossibleTrips(sw grid.SwitchIndex, reportTime time.Durati
 	for index := 1; index < len(s.Events); index++ {
 		for _, entry := range []terminal{{s, grid.From}, {s, grid.To}} {
 			switch sensedAt := s.Events[index].Time; {
-			case !e.isLivePassage(entry, index):
+			case !e.hasOutlastedPassage(entry, index):
 			case s.HasAge && s.CompleteUntil+s.Age-sensedAt < reportTime:
 				isIncomplete = true
 			default:
@@ -34,6 +34,22 @@ func (e *Estimate) ListPossibleTrips(sw grid.SwitchIndex, reportTime time.Durati
 		}
 	}
 	return candidates, isIncomplete
+}
+
+// hasOutlastedPassage is isLivePassage for a switch that may have lost its supply since, for another cause.
+func (e *Estimate) hasOutlastedPassage(t terminal, index int) bool {
+	return e.isLivePassageUntil(t, index, t.Events[index].Time+2*e.settings.SenseTime)
+}
+
+// isBehindPossibleTrip reports that nothing measures segment behind a switch that may have tripped, and through which its next supply need not pass.
+func (e *Estimate) isBehindPossibleTrip(s *segmentState, isOnPath func(*switchState) bool) bool {
+	if s.hasSensor() {
+		return false
+	}
+	island, isSupplied := e.walk(s.index, func(t terminal) bool { return t.IsSilent && !t.MayHaveTripped && t.isKnownClosed() })
+	return !isSupplied && !slices.ContainsFunc(island, (*segmentState).hasSensor) && slices.ContainsFunc(island, func(member *segmentState) bool {
+		return slices.ContainsFunc(member.terminals, func(t terminal) bool { return t.MayHaveTripped && !isOnPath(t.switchState) })
+	})
 }
 
 // listTripCandidates searches up to the next indicators that flagged nothing or, if that yields no candidate, beyond them.

@@ -56,7 +56,7 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 // those has tripped, the supply stops there, so a fault that needs such a trip to have been shown is no obstacle.
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	verdict, supplyCount := e.judgeOutages(segment, isOnPath)
-	if supplyCount >= maxBriefSupplies {
+	if supplyCount >= maxBriefSupplies || e.isBehindPossibleTrip(e.getSegment(segment), isOnPath) {
 		return max(verdict, Unproved)
 	}
 	return verdict
@@ -64,14 +64,17 @@ func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*s
 
 // judgeOutages returns the verdict of the indications alone, and how many supplies may have energized a fault in segment.
 // A mark only adds suspects: a fault that the marked indicators would locate stays located.
+// An added suspect holds a fault only if an indicator is wrong, so a line test may decide it.
 func (e *Estimate) judgeOutages(segment grid.SegmentIndex, isOnPath func(*switchState) bool) (Verdict, int) {
 	verdict, supplyCount := e.judgeLosses(e.getMatchedSegment(segment), isOnPath)
-	if e.hasBadIndicator && verdict < InZone {
-		if unmarked := e.getUnmarked().GetVerdict(segment); !unmarked.AllowsLineTest() {
-			verdict = max(verdict, unmarked)
-		}
+	if !e.hasBadIndicator {
+		return verdict, supplyCount
 	}
-	return verdict, supplyCount
+	unmarked, _ := e.getUnmarked().judgeOutages(segment, func(s *switchState) bool { return isOnPath(e.getSwitch(s.index)) })
+	if verdict >= InZone && unmarked.AllowsLineTest() {
+		return Doubtful, supplyCount
+	}
+	return max(verdict, unmarked), supplyCount
 }
 
 func (e *Estimate) getUnmarked() *Estimate {

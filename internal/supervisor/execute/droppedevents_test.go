@@ -87,3 +87,21 @@ func TestOverflowKeepsAFaultThatGrantsIsolated(t *testing.T) {
 	f.expectTripsAndFailedTests(1, 0)
 	f.expectDead("a2")
 }
+
+func TestLineTestRestoresASuspectThatOnlyAMarkAdds(t *testing.T) {
+	f := startFixture(t)
+	f.sendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "a12", Mark: fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD}, "")
+	f.playFault("a2")
+	f.expectDead("a2")
+	f.expectTripsAndFailedTests(1, 0)
+}
+
+func TestCompactionBoundsTheEventsOfABusySwitch(t *testing.T) {
+	f := startFixture(t)
+	for range 40 {
+		f.cycleByHand("a-cb", 1)
+		if count := len(f.listEvents("a23")); count > 96 {
+			t.Fatalf("a23 has %d events, expected at most 96", count)
+		}
+	}
+}

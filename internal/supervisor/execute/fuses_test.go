@@ -92,3 +92,12 @@ func TestMarkClosedExtendsAnEarlierFaultAcrossTheSwitch(t *testing.T) {
 		f.expectOutages("b1:faulted a4:faulted")
 	}
 }
+
+func TestFuseThatBlowsJustBeforeAnOutageIsListed(t *testing.T) {
+	f := startFixture(t, addFusedLateral("a2", "x"))
+	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "x"})
+	f.advanceTime(400 * time.Millisecond)
+	f.cycleByHand("a-cb", 1)
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether the fuse is taken as intact", f.getSwitch("s-x").Closed && !f.getSwitch("s-x").MayHaveTripped, false)
+}

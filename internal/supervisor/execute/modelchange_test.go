@@ -64,3 +64,12 @@ func TestNewLateralKeepsALocatedFaultAndAddsNoOther(t *testing.T) {
 	f.expectDead("a2")
 	f.expectTripsAndFailedTests(1, 0)
 }
+
+func TestNewLateralKeepsAFaultBeyondATie(t *testing.T) {
+	f := startFixture(t)
+	f.playFault("a4")
+	f.playFault("b1")
+	f.applyModelEdit(addFusedLateral("b1", "x"))
+	f.closeSwitch("a34", "place a fault")
+	f.expectTripsAndFailedTests(2, 0)
+}

@@ -99,7 +99,7 @@ func TestSuspectOfAnUnansweredTestNeedsALineTest(t *testing.T) {
 
 // With l1 out, a retest of l2 would reach fewer segments than the failed test, but no fewer suspects.
 func TestLaterFaultStartsNoRetestOfTheLastSuspect(t *testing.T) {
-	f := startFixture(t, addLateral("a4", "l1"), addLateral("a4", "l2"), keepLineTests("ab", "ac"))
+	f := startFixture(t, addLateral("a4", "l1"), addLateral("a4", "l2"), keepLineTests("ab"), removeController("ac"))
 	f.setClosingStopped(true)
 	f.playFault("a3")
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "l2"})
@@ -110,4 +110,13 @@ func TestLaterFaultStartsNoRetestOfTheLastSuspect(t *testing.T) {
 	f.playFault("l1")
 	f.expectDead("a3 l1 l2")
 	f.expectTripsAndFailedTests(2, failedTestCount)
+}
+
+func TestPickupPrefersALineTest(t *testing.T) {
+	for _, tester := range []string{"ab", "ac"} {
+		f := startFixture(t, keepLineTests(tester))
+		f.hideFault("a4")
+		f.advanceTime(settleTime)
+		expectEqual(t, "the number of trips with a line test at "+tester, f.countMovesOf("b-cb")+f.countMovesOf("c-cb"), 0)
+	}
 }

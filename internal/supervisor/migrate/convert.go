@@ -67,12 +67,23 @@ func (c *conversion) addNote(format string, arguments ...any) {
 	c.Notes = append(c.Notes, fmt.Sprintf(format, arguments...))
 }
 
-// collectFindings takes the verdicts on the changed feeders, since their events may mean something else in the next model.
+// collectFindings takes the verdicts on the changed feeders and beyond their ties, since their events may mean something else in the next model.
 func (c *conversion) collectFindings(carryFindings FindingCarrier) {
-	findings := carryFindings(slices.DeleteFunc(c.current.DeadSegments(), func(segment grid.SegmentIndex) bool { return !c.isAffected[segment] }))
+	findings := carryFindings(slices.DeleteFunc(c.current.DeadSegments(), func(segment grid.SegmentIndex) bool {
+		return !slices.ContainsFunc(c.base.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.isSwitchAffected(int32(sw)) })
+	}))
 	c.findings, c.tests = map[grid.SegmentIndex]*statepb.Finding{}, map[uint64]*statepb.FailedTest{}
+	dropsEvents := slices.Contains(c.isReshaped, true)
 	for _, f := range findings.Segments {
-		c.findings[f.Segment] = f.Finding
+		if c.findings[f.Segment] = f.Finding; f.Finding == nil || !dropsEvents {
+			continue
+		}
+		if verdict := f.Finding.Verdict; f.AwaitsReports {
+			c.addObstacle("the reports on the outage of segment %q are still arriving; try again in a few seconds", c.base.SegmentID(f.Segment))
+		} else if f.Finding.CanRise && verdict != statepb.Finding_VERDICT_CLEAR && verdict != statepb.Finding_VERDICT_FAULTED && c.current.IsDead(f.Segment) {
+			c.addObstacle("segment %q may hold a fault, and a report on it is missing; restore the radio, or report its repair first", c.base.SegmentID(f.Segment))
+		}
+		f.Finding.CanClear, f.Finding.CanRise = false, false // The remaining events alone could revise it.
 	}
 	for _, test := range findings.Tests {
 		c.tests[test.Id] = test

@@ -252,6 +252,14 @@ func TestSwitchTagIsConfirmedAgainByANewController(t *testing.T) {
 	expectEqual(t, "the confirmation without and with a controller", []bool{manual.Tag(4).Confirmed, remote.Tag(4).Confirmed}, []bool{true, false})
 }
 
+func TestManualSwitchKeepsItsPositionWhenItsNormalOneChanges(t *testing.T) {
+	manual, _ := convert(t, buildState(t, &statepb.Entry{}), func(n *grid.Network) { n.Switches[switchS2].Remote = new(false) })
+	next, _ := convert(t, manual, func(n *grid.Network) {
+		n.Switches[switchS2].NormallyOpen, n.Switches[switchTie].NormallyOpen = true, false
+	})
+	expectEqual(t, "whether s2 and the tie are closed", []bool{next.IsClosed(switchS2), next.IsClosed(switchTie)}, []bool{true, false})
+}
+
 func TestObstacles(t *testing.T) {
 	running := func(sw int32) []*statepb.Plan {
 		return []*statepb.Plan{{Id: 3, State: statepb.PlanState_PLAN_STATE_RUNNING, Steps: []*statepb.Step{{Switch: sw}}}}
@@ -272,6 +280,7 @@ func TestObstacles(t *testing.T) {
 		{"unresolved command", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Pending: &statepb.Command{Epoch: 9}}}}, removeSegmentC, "epoch 9"},
 		{"unresolved close nearby", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Pending: &statepb.Command{Epoch: 9, Close: true}}}}, splitSegmentB, "epoch 9"},
 		{"unresolved open nearby", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Pending: &statepb.Command{Epoch: 9}}}}, splitSegmentB, ""},
+		{"removed closed tie", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchS2}, {Index: switchTie, Closed: true}}}, removeSegmentC, "while it is closed"},
 		{"removed fault", &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentC, Dead: true, Condition: statepb.Condition_CONDITION_SUSPECT}}}, removeSegmentC, "may hold a fault"},
 		{"dead merged with live", &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentB, Dead: true}}}, replaceWithLine("s1"), `live segment "a1"`},
 		{"loop", &statepb.Entry{Switches: []*statepb.Switch{{Index: switchS2}, {Index: switchTie, Closed: true}}}, replaceWithLine("s2"), "form a loop"},

@@ -52,6 +52,8 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	case record.Pending != nil && !isKept,
 		record.Pending.GetClose() && (c.isSwitchAffected(int32(sw)) || c.isAnyAffected(record.Pending.Energizes)):
 		c.addObstacle("switch %q has an unresolved command with epoch %d", device.ID, record.Pending.Epoch)
+	case later == grid.None && device.NormallyOpen && record.Closed:
+		c.addObstacle("tie %q would be removed while it is closed; return its feeders to normal first", device.ID)
 	case isKept || later == grid.None || !device.Remote:
 	case record.Closed == c.next.Switches[later].NormallyOpen && !record.Unverified:
 		c.addObstacle("switch %q would lose its controller while it is not in its normal position", device.ID)

@@ -17,7 +17,9 @@ type score struct {
 	// closeDepth sums the closes that each restored segment waits for, any of which may fail its line test.
 	closeDepth int
 	tieCount   int
-	margin     float64
+	// untestedCount is that of the closes with no line test, which a hidden fault would trip.
+	untestedCount int
+	margin        float64
 }
 
 // compareBounded compares the objectives that computeBound bounds. It is positive if s is better than other.
@@ -36,6 +38,7 @@ func (s *score) isBetter(other *score) bool {
 		s.compareBounded(other),
 		cmp.Compare(other.closeDepth, s.closeDepth),
 		cmp.Compare(other.tieCount, s.tieCount),
+		cmp.Compare(other.untestedCount, s.untestedCount),
 		cmp.Compare(s.margin, other.margin)) > 0
 }
 
@@ -57,6 +60,9 @@ func (p *Planner) computeScore() score {
 		}
 		if p.model.Switches[index].NormallyOpen {
 			result.tieCount++
+		}
+		if c := p.options.Conditions; c != nil && c.HasLineTest != nil && !c.HasLineTest(index) {
+			result.untestedCount++
 		}
 		result.margin = min(result.margin, p.evaluateFeeder(p.segments[child].feeder).margin)
 	}

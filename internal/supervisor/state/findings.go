@@ -15,4 +15,6 @@ type Findings struct {
 type SegmentFinding struct {
 	Segment grid.SegmentIndex
 	Finding *statepb.Finding
+	// AwaitsReports means that reports which are expected within seconds may change the verdict.
+	AwaitsReports bool
 }

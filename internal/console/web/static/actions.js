@@ -69,7 +69,7 @@ export function buildMove(id, verb) {
 const positionConsequence = "Confirm only after the crew has moved it. It has no controller, so every later plan relies on this position.";
 /** Each mark's label, the end of its title, and its consequence. */
 const marks = {
-  MARK_INDICATOR_BAD: ["Indicator is bad", "has a bad indicator", "Fault location will ignore its fault passage."],
+  MARK_INDICATOR_BAD: ["Indicator is bad", "has a bad indicator", "Fault location will no longer rely on it to clear a segment. No known fault is cleared."],
   MARK_INDICATOR_GOOD: ["Indicator is good", "has a good indicator", "Fault location will use its fault passage."],
   MARK_FIXED: ["Mark as fixed", "is fixed", "Its stuck flag is cleared, and plans rely on it again."],
   MARK_OPEN: ["Record as open", "was opened by hand", positionConsequence],

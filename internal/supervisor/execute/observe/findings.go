@@ -23,6 +23,13 @@ func isPending(f state.SegmentFinding) bool {
 	return f.Finding.GetVerdict() == statepb.Finding_VERDICT_PENDING
 }
 
+// carrySettledFindings precedes a person's report of the position of sw. No event is dropped, so a pending verdict needs no finding.
+func (o *Observer) carrySettledFindings(sw grid.SwitchIndex) {
+	findings := o.carryFindingsAt(sw)
+	findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
+	o.putFindings(findings)
+}
+
 func (o *Observer) putFindings(findings state.Findings) {
 	for _, f := range findings.Segments {
 		if !reflect.DeepEqual(f.Finding, o.Draft.Segment(f.Segment).Finding) {
@@ -62,9 +69,7 @@ func (o *Observer) freezeFindings(findings state.Findings) {
 func (o *Observer) carryPastRecord(sw grid.SwitchIndex) state.Findings {
 	findings := o.carryFindingsAt(sw)
 	// A fault that awaited reports may yet locate needs no finding, unless this record shows its current.
-	if !slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool {
-		return event.Passage != switchio.NoPassage || event.Cause == switchio.CauseProtection
-	}) {
+	if events := o.Draft.Observation(sw).Events; !hasPassageSinceSupply(events, grid.From) && !hasPassageSinceSupply(events, grid.To) {
 		findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
 	}
 	if policy := o.Draft.Policy(); policy.EntriesLost || o.Draft.Switch(sw).Unverified && policy.UnprovedFrom == 0 {
@@ -77,6 +82,24 @@ func (o *Observer) carryPastRecord(sw grid.SwitchIndex) state.Findings {
 	}
 	o.putFindings(findings)
 	return findings
+}
+
+// hasPassageSinceSupply reports that events end dead on side, with a passage or a trip since the voltage last returned there.
+func hasPassageSinceSupply(events []switchio.Event, side grid.Side) bool {
+	if len(events) == 0 || events[len(events)-1].Live[side] {
+		return false
+	}
+	hasBeenLive := false
+	for _, event := range slices.Backward(events) {
+		if event.Passage != switchio.NoPassage || event.Cause == switchio.CauseProtection {
+			return true
+		}
+		if hasBeenLive && !event.Live[side] {
+			break
+		}
+		hasBeenLive = hasBeenLive || event.Live[side]
+	}
+	return false
 }
 
 // raiseToUnproved changes the findings of the dead ones among segments: a lost entry may have supplied them, and the events of a later trip are gone.

@@ -38,7 +38,7 @@ func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
 		return
 	}
 	if o.setMayHaveTripped(sw, false); isClosed == wasClosed {
-		o.putFindings(o.carryFindingsAt(sw))
+		o.carrySettledFindings(sw)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 	}
 	if isClosed {

@@ -23,10 +23,12 @@ const (
 // watchForSilentTrip has the silent protective switches around sw examined, if fault current passed sw and left it live.
 // If nothing measures behind the one that tripped, that passage is the only sign of the outage.
 func (o *Observer) watchForSilentTrip(sw grid.SwitchIndex, events []switchio.Event) {
-	if !slices.ContainsFunc(events, func(event switchio.Event) bool { return event.Passage != switchio.NoPassage }) || events[len(events)-1].Live != [2]bool{true, true} {
+	if !slices.ContainsFunc(events, func(event switchio.Event) bool { return event.Passage != switchio.NoPassage }) {
 		return
 	}
-	o.passages.Schedule(sw, o.Now+o.getPassageReportTime(sw))
+	if o.passages.Schedule(sw, o.Now+o.getPassageReportTime(sw)); events[len(events)-1].Live != [2]bool{true, true} {
+		return
+	}
 	for _, other := range o.Walker.WalkClosed(o.Draft.IsClosed, o.Model.Switches[sw].Segments[:]...).Parents {
 		if other != grid.None && o.Model.Switches[other].IsProtective() && o.Links.Link(other).SampledAfter < o.Links.Link(sw).SampledAfter {
 			o.inferUntil[other] = o.Now + 2*o.Contacts.GetHeartbeatTimeout(sw)
@@ -120,7 +122,7 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	o.resolvePossibleTrip(sw, isClosed)
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
-		o.putFindings(o.carryFindingsAt(sw)) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
+		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
 		if isClosed {
 			o.extendFindings(sw)
 		}

@@ -28,7 +28,7 @@ type records struct{ *Term }
 func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
 	record := estimate.SwitchRecord{
-		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
+		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), MayHaveTripped: logged.MayHaveTripped, IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
 		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
