@@ -213,6 +213,11 @@ func (r *replay) scheduleOperations() {
 			for _, target := range event.ResolveSwitches(r.model) {
 				r.setTimer(w.sentAt, func() { r.handlePositionMark(target, event.Mode == scenario.PositionOpen, w) })
 			}
+		case event.Action == scenario.ActionMarkSwitch && event.Mode == "indicator_bad" && !w.hasNoEffect:
+			r.setTimer(w.sentAt, func() {
+				r.badIndicators = append(r.badIndicators, event.ResolveSwitches(r.model)...)
+				r.notifyAll()
+			})
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:
 			segment := r.model.GetSegmentOfBus(event.Bus)
 			r.setTimer(w.sentAt, func() { r.handleRepairReport(segment) })

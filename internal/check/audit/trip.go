@@ -162,9 +162,14 @@ func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
 
 // isIndicatedZone is isInFaultZone for the indications of the trip flagging. A zone is a part of the outage of t that no operable switch subdivides.
 // The repair of another member does not take a segment out of it.
+// An indicator that has been marked as bad adds the zones that arise without it.
 func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) bool {
+	return r.isZoneWithout(nil, segment, t, flagging) || len(r.badIndicators) > 0 && r.isZoneWithout(r.badIndicators, segment, t, flagging)
+}
+
+func (r *replay) isZoneWithout(ignored []grid.SwitchIndex, segment grid.SegmentIndex, t, flagging *trip) bool {
 	isInner := func(index grid.SwitchIndex, _ grid.SegmentIndex) bool {
-		return !r.isOperable(index) && t.crosses(index)
+		return (!r.isOperable(index) || slices.Contains(ignored, index)) && t.crosses(index)
 	}
 	hasEntered, hasLeft := false, false
 	for _, member := range r.collectSegments(segment, isInner) {
