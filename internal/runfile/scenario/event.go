@@ -30,6 +30,8 @@ const (
 	ReplicaDiskSlow  = "replica_disk_slow"
 	ReplicaDelay     = "replica_delay"
 	ClockSkew        = "clock_skew"
+	CabinetReplace   = "cabinet_replace"
+	ModelEdit        = "model_edit"
 	LoadChange       = "load_change"
 	Tag              = "tag"
 	Operator         = "operator"
@@ -176,3 +178,10 @@ func (e *Event) ResolveSwitches(model *grid.Model) []grid.SwitchIndex {
 	}
 	return switches
 }
+
+// The modes of a ModelEdit event.
+const (
+	ModeLateral   = "lateral"
+	ModeSplit     = "split"
+	ModeRemoveTie = "remove_tie"
+)

@@ -40,6 +40,8 @@ var eventRules = map[string]eventRule{
 	ReplicaDelay:     {required: []string{"replicas", "delay_s"}, optional: []string{"for_s"}},
 	ReplicaDiskFull:  {required: []string{"replicas"}, optional: []string{"for_s"}},
 	ClockSkew:        {required: []string{"replicas|switches"}, optional: []string{"drift_ppm", "jump_s", "for_s"}},
+	CabinetReplace:   {required: []string{controllerTargets}},
+	ModelEdit:        {[]string{"bus|switches", "mode"}, []string{"for_s"}, map[string][]string{"mode": {ModeLateral, ModeSplit, ModeRemoveTie}}},
 	LoadChange:       {required: []string{"bus|feeder", "factor"}, optional: []string{"for_s"}},
 	Operator:         {}, // see actionRules
 }

@@ -78,6 +78,9 @@ func (w *Workload) checkEvents() error {
 		if event.Type == scenario.ClockSkew {
 			problems.Addf("events[%d]: type %q needs `fenmark simulate`; real processes use the machine's clock", index, event.Type)
 		}
+		if event.Type == scenario.CabinetReplace || event.Type == scenario.ModelEdit {
+			problems.Addf("events[%d]: type %q needs `fenmark simulate`", index, event.Type)
+		}
 		if event.ClockStopped {
 			problems.Addf("events[%d] (%s): clock_stopped needs `fenmark simulate`; real processes use the machine's clock", index, event.Type)
 		}

@@ -3,6 +3,7 @@ package plant
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -62,4 +63,17 @@ func (s *Switches) Attach(index grid.SwitchIndex) {
 		s.output.Readings = append(s.output.Readings, SwitchReading{index, switchio.Reading{Cabinet: h.Reading.Cabinet, Event: event, IsReplay: true}})
 	}
 	s.advanceReading(h)
+}
+
+// ReplaceCabinet gives a switch new electronics, with no retained events. It does nothing, and returns false, unless the
+// mechanism is idle, the sensors are settled, and the latest event has the given sequence and precedes idleSince.
+func (p *Plant) ReplaceCabinet(now time.Duration, index grid.SwitchIndex, sequence uint64, idleSince time.Duration) bool {
+	h := p.switches.hosted[index]
+	r, last := &h.Reading, h.Reading.Event
+	if r.Moving || slices.Max(h.sensedAt[:]) >= now || last.Sequence != sequence || last.Time > idleSince {
+		return false
+	}
+	r.Cabinet, r.Event, h.Events = 0, switchio.Event{Time: now, Closed: last.Closed, Live: last.Live}, nil
+	startEventLog(r, p.switches.settings.Seed+uint64(now), index)
+	return true
 }

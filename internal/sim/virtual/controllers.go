@@ -183,10 +183,29 @@ func (s *simulation) applyControllerAction(action driver.Action) {
 			}
 		case scenario.ControllerPause:
 			s.setControllerPaused(index, !action.End)
+		case scenario.CabinetReplace:
+			s.replaceCabinet(index)
 		case scenario.ClockSkew:
 			s.controllers[index].clock.applySkew(s.now, action)
 			s.flushController(index)
 		}
+	}
+}
+
+// cabinetIdleTime is how long before its replacement a cabinet must have had its last event, so that local isolation has ended.
+const cabinetIdleTime = 3 * time.Second
+
+// replaceCabinet skips a cabinet whose events are not all committed, since the auditor assumes that none is lost.
+func (s *simulation) replaceCabinet(index grid.SwitchIndex) {
+	node, leader := &s.controllers[index], s.replicas[s.leader].core
+	if node.core == nil || node.isPaused || leader == nil || leader.GetActiveLeader() == nil {
+		return
+	}
+	committed := leader.GetActiveLeader().Handler.Committed
+	sw, exists := committed.Model.SwitchByID[s.model.Switches[index].ID]
+	if exists && committed.Switch(sw).Cabinet == node.cabinet && s.plant.ReplaceCabinet(s.now, index, committed.Switch(sw).Sequence, s.now-cabinetIdleTime) {
+		s.counters["simulation.cabinets_replaced"]++
+		s.restartController(index, scenario.DiskKept)
 	}
 }
 

@@ -82,6 +82,9 @@ func (s *simulation) applyAction(action driver.Action) {
 	if action.Event.Type == scenario.ReplicaFieldDown {
 		s.applyFieldFailure(action)
 	}
+	if action.Event.Type == scenario.ModelEdit {
+		s.applyModelEdit(action)
+	}
 	if action.End {
 		s.plant.EndEvent(s.now, action.Event)
 		s.radio.EndEvent(s.model, action.Event)
@@ -111,12 +114,13 @@ func (s *simulation) sendRequest(request driver.Request) {
 			return
 		}
 		s.deliverStreamInput(node, func(now time.Duration) {
-			node.core.HandleRequest(now, request.ID, administrator, request.Message)
+			node.core.HandleRequest(now, request.ID, administrator, s.extendRepairReport(request.Message, node.core.Model()))
 		})
 	})
 }
 
 func (s *simulation) sendResponse(response replica.Response) {
+	s.omitAddedSwitches(response.Message)
 	s.ledger.observeResponse(response)
 	s.tasks.Push(s.now+s.tuning.apiDelay, func() {
 		if response.ID != readinessRequestID {

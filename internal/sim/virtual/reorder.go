@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 )
@@ -38,17 +39,22 @@ func shuffleRecords[Record any](random *rand.Rand, records []Record) {
 }
 
 func (s *simulation) reorderModel(random *rand.Rand) {
-	node := s.replicas[s.leader]
-	if node.core == nil || node.isPaused {
-		return
-	}
-	network := s.model.Network()
+	network := s.buildEditedNetwork()
 	network.Name = fmt.Sprint("reordered at ", s.now)
 	shuffleRecords(random, network.Sources)
 	shuffleRecords(random, network.Feeders)
 	shuffleRecords(random, network.Buses)
 	shuffleRecords(random, network.Lines)
 	shuffleRecords(random, network.Switches)
+	s.submitModel(network)
+}
+
+// submitModel asks the leader, if it runs, to commit network. An obstacle leaves the model as it is.
+func (s *simulation) submitModel(network *grid.Network) {
+	node := s.replicas[s.leader]
+	if node.core == nil || node.isPaused {
+		return
+	}
 	now := s.beginInput(node)
 	base, _ := node.core.GetModelVersion(now)
 	var change *migrate.Change
@@ -57,7 +63,7 @@ func (s *simulation) reorderModel(random *rand.Rand) {
 		change, err = migrate.Prepare(base, next, nil, 0)
 	}
 	if err != nil {
-		s.fail(fmt.Errorf("reorder the model: %w", err))
+		s.fail(fmt.Errorf("change the model: %w", err))
 		return
 	}
 	node.core.HandleModelRequest(now, reorderRequestID, administrator, supervisor.ModelRequest{Change: change})

@@ -97,6 +97,9 @@ type Outage struct{ Cause, Detail string }
 
 // simulation holds every node. Its times count from the first boot, not from time 0.
 type simulation struct {
+	// modelEdits holds the model_edit events in force. It is nil until the first.
+	modelEdits []*scenario.Event
+
 	Options
 	model    *grid.Model
 	scenario *scenario.Scenario
