@@ -31,6 +31,9 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	c, hasLogged := comparison{m, leader}, leader.Draft.Version != m.checkedVersion
 	m.now, m.checkedVersion = now, leader.Draft.Version
 	for sw := range m.switches {
+		if c.convertSwitch(grid.SwitchIndex(sw)) == grid.None {
+			continue
+		}
 		c.checkPosition(grid.SwitchIndex(sw))
 		m.switches[sw].isCloseUnlogged = m.switches[sw].isCloseUnlogged && !c.hasLoggedHandClose(grid.SwitchIndex(sw))
 	}
@@ -50,6 +53,9 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 			c.checkFailedTest(test)
 		}
 	}
+	if hasLogged || now >= m.supplyCheckedAt+supplyCheckInterval {
+		c.checkSuspects()
+	}
 	if now >= m.supplyCheckedAt+supplyCheckInterval {
 		m.supplyCheckedAt = now
 		for segment := range m.segments {
@@ -63,7 +69,10 @@ func (c comparison) convertSwitch(sw grid.SwitchIndex) grid.SwitchIndex {
 	if c.leader.Model == c.model {
 		return sw
 	}
-	return c.leader.Model.SwitchByID[c.model.Switches[sw].ID]
+	if index, exists := c.leader.Model.SwitchByID[c.model.Switches[sw].ID]; exists {
+		return index
+	}
+	return grid.None
 }
 
 func (c comparison) convertSegment(segment grid.SegmentIndex) grid.SegmentIndex {
@@ -103,7 +112,7 @@ func (c comparison) hasLoggedHandClose(sw grid.SwitchIndex) bool {
 // isJoinedToUnreportedClose reports that closed switches join a side of sw to one that a person has closed, and that is logged as open.
 func (c comparison) isJoinedToUnreportedClose(sw grid.SwitchIndex) bool {
 	for other := range grid.SwitchIndex(len(c.switches)) {
-		if c.switches[other].isMovedByHand && c.switches[other].isClosed && !c.leader.Draft.IsClosed(c.convertSwitch(other)) {
+		if c.switches[other].isMovedByHand && c.switches[other].isClosed && c.convertSwitch(other) != grid.None && !c.leader.Draft.IsClosed(c.convertSwitch(other)) {
 			joined := c.listJoined(c.model.Switches[other].Segments[grid.From])
 			if slices.ContainsFunc(c.model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
 				return true
@@ -139,7 +148,7 @@ func (c comparison) allowsAnyClose(segment grid.SegmentIndex, hasLogged bool) bo
 func (c comparison) checkFailedTest(test failedTest) {
 	target := c.convertSegment(test.reached[0])
 	for index, logged := range c.leader.Draft.FailedTestsOf(target) {
-		if logged.Epoch != test.epoch || grid.SwitchIndex(logged.Switch) != c.convertSwitch(test.sw) || slices.ContainsFunc(test.reached, c.bordersMoveByHand) {
+		if logged.Epoch != test.epoch || grid.SwitchIndex(logged.Switch) != c.convertSwitch(test.sw) || slices.ContainsFunc(test.reached, c.bordersMoveByHand) || slices.ContainsFunc(test.reached, c.bordersRemovedSwitch) {
 			continue
 		}
 		set := c.leader.NewEstimate().ListFailedSets(target)[index]
@@ -151,6 +160,10 @@ func (c comparison) checkFailedTest(test failedTest) {
 			}
 		}
 	}
+}
+
+func (c comparison) bordersRemovedSwitch(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.convertSwitch(sw) == grid.None })
 }
 
 func (c comparison) bordersMoveByHand(segment grid.SegmentIndex) bool {

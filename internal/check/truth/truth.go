@@ -19,6 +19,7 @@ type Monitor struct {
 	segments []segmentState
 	faults   []fault
 	tests    []failedTest
+	suspects suspectState
 	now      time.Duration
 	// checkedVersion is the log index of the last step, and supplyCheckedAt the time of the last comparison of the dead segments.
 	checkedVersion  uint64
@@ -69,7 +70,7 @@ type failedTest struct {
 
 // NewMonitor returns the Monitor of one simulation.
 func NewMonitor(model *grid.Model) *Monitor {
-	m := &Monitor{model: model, segments: make([]segmentState, len(model.Segments))}
+	m := &Monitor{model: model, suspects: newSuspectState(), segments: make([]segmentState, len(model.Segments))}
 	for i := range model.Switches {
 		m.switches = append(m.switches, switchState{isClosed: !model.Switches[i].NormallyOpen})
 	}

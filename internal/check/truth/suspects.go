@@ -1,0 +1,122 @@
+package truth
+
+import (
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+)
+
+// A suspect ends only for its own reason. So while nothing new is observed or reported, no log entry may change what is allowed
+// for a dead segment, whatever it does to the events, the cabinets or the model. An indicator mark may only allow less.
+
+// observationSettleTime is how long after an observation the statuses that complete it may still change a verdict.
+const observationSettleTime = 5 * time.Second
+
+// restriction is what a close onto a segment needs.
+type restriction uint8
+
+const (
+	restrictionUnknown restriction = iota
+	restrictionNone
+	restrictionLineTest
+	restrictionRepair
+)
+
+var restrictionNames = [...]string{"", "nothing", "a line test", "a repair report"}
+
+// switchInput is the part of a switch's record whose change is an observation.
+type switchInput struct {
+	sightingMS, pendingEpoch uint64
+	isClosed, isUnverified   bool
+}
+
+type suspectState struct {
+	inputs          map[grid.SwitchIndex]switchInput
+	sequences       map[uint32]uint64 // by cabinet
+	badMarks        map[grid.SwitchIndex]bool
+	repairedMS      uint64
+	unansweredCount int
+	observedAt      time.Duration
+	// restrictions holds the latest ones by segment, for each set of silent controllers.
+	restrictions map[string][]restriction
+}
+
+func newSuspectState() suspectState {
+	return suspectState{inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, badMarks: map[grid.SwitchIndex]bool{}, restrictions: map[string][]restriction{}}
+}
+
+// readInputs returns the set of silent controllers, and whether the log has gained an observation or a report, or an indicator mark has changed.
+func (c comparison) readInputs() (silence string, hasObservation, hasMark bool) {
+	s, key := &c.suspects, make([]byte, len(c.switches))
+	for sw := range grid.SwitchIndex(len(c.switches)) {
+		index, exists := c.leader.Model.SwitchByID[c.model.Switches[sw].ID]
+		if !exists {
+			continue
+		}
+		record := c.leader.Draft.Switch(index)
+		input := switchInput{max(record.Inferred.GetLogTimeMs(), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed, record.Unverified}
+		hasObservation = hasObservation || input != s.inputs[sw] || record.Cabinet != 0 && record.Sequence != s.sequences[record.Cabinet]
+		hasMark = hasMark || record.IndicatorBad != s.badMarks[sw]
+		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw] = input, record.Sequence, record.IndicatorBad
+		if c.leader.Contacts.IsSilent(index) || !c.leader.IsLogged(index) {
+			key[sw] = 1
+		}
+	}
+	var repairedMS uint64
+	unansweredCount := 0
+	for segment := range grid.SegmentIndex(len(c.segments)) {
+		repairedMS += c.leader.Draft.Segment(c.convertSegment(segment)).RepairedMs
+		for _, test := range c.leader.Draft.FailedTestsOf(c.convertSegment(segment)) {
+			if test.Assumed {
+				unansweredCount++
+			}
+		}
+	}
+	// A status with no event can answer a test.
+	hasObservation, s.unansweredCount = hasObservation || unansweredCount != s.unansweredCount, unansweredCount
+	hasObservation, s.repairedMS = hasObservation || repairedMS != s.repairedMS, repairedMS
+	return string(key), hasObservation, hasMark
+}
+
+// checkSuspects compares the restriction of each dead segment with that at the last call.
+func (c comparison) checkSuspects() {
+	s := &c.suspects
+	silence, hasObservation, hasMark := c.readInputs()
+	earlier := s.restrictions[silence]
+	if hasObservation {
+		s.observedAt = c.now
+	}
+	if hasObservation || hasMark {
+		clear(s.restrictions)
+	}
+	if c.now < s.observedAt+observationSettleTime {
+		return
+	}
+	e, present := c.leader.NewEstimate(), make([]restriction, len(c.segments))
+	for segment := range grid.SegmentIndex(len(c.segments)) {
+		if index := c.convertSegment(segment); c.segments[segment].isDead && c.leader.Draft.IsDead(index) {
+			present[segment] = getRestriction(e, index)
+		}
+		if earlier != nil && !isAllowedChange(earlier[segment], present[segment], hasMark) {
+			c.fail("segment %q needed %s, and with no new observation or report needs %s", c.model.SegmentID(segment), restrictionNames[earlier[segment]], restrictionNames[present[segment]])
+		}
+	}
+	s.restrictions[silence] = present
+}
+
+func isAllowedChange(earlier, present restriction, hasMark bool) bool {
+	return earlier == present || earlier == restrictionUnknown || present == restrictionUnknown || hasMark && present > earlier
+}
+
+func getRestriction(e *estimate.Estimate, segment grid.SegmentIndex) restriction {
+	switch verdict := e.GetVerdict(segment); {
+	case verdict == estimate.Pending || verdict == estimate.Provisional:
+		return restrictionUnknown
+	case !verdict.AllowsLineTest() || e.HasFailedAlone(segment):
+		return restrictionRepair
+	case e.NeedsLineTest(segment):
+		return restrictionLineTest
+	}
+	return restrictionNone
+}
