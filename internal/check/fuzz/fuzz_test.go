@@ -115,8 +115,8 @@ func TestEveryEventTypeIsDrawn(t *testing.T) {
 			types[event.Type] = true
 		}
 	}
-	if len(types) != 23 {
-		t.Errorf("drew the %d event types %v, expected all 23", len(types), types)
+	if len(types) != 25 {
+		t.Errorf("drew the %d event types %v, expected all 25", len(types), types)
 	}
 }
 
