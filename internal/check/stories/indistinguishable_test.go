@@ -59,3 +59,28 @@ func TestStuckTieIsIndistinguishableFromFailedTest(t *testing.T) {
 		}
 	}
 }
+
+// No switch has a line test. Promise 6 requires the tie to close if a5 is healthy, and until then the replicas receive the same if it is not.
+func TestFaultOnADeadSegmentIsIndistinguishableFromNone(t *testing.T) {
+	const firstFault = `{"at_s": 1, "type": "fault", "bus": "a4"}`
+	model, err := grid.Load("testdata/networks/two-feeders.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range model.Switches {
+		model.Switches[i].LineTest = false
+	}
+	// The radio fails as the tie closes, so the statuses are those that precede the close.
+	var cut string
+	for _, substation := range model.Substations {
+		cut += fmt.Sprintf(`{"at_s": 0, "after": {"switch": "ab", "position": "closed"}, "type": "radio_down", "substation": %q}, `, substation.ID)
+	}
+	healthy, healthyStatuses := playEvents(t, model, cut+firstFault, 1)
+	faulted, faultedStatuses := playEvents(t, model, cut+firstFault+`, {"at_s": 1.2, "type": "fault", "bus": "a5"}`, 1)
+	if len(healthyStatuses) == 0 || !slices.Equal(healthyStatuses, faultedStatuses) {
+		t.Errorf("the replicas received %d and %d statuses, expected the same ones", len(healthyStatuses), len(faultedStatuses))
+	}
+	if healthy.RestoredKW == 0 || healthy.FaultsEnergized != 0 || faulted.FaultsEnergized != 1 {
+		t.Errorf("%v kW were restored, and %d and %d faults energized; expected some, 0 and 1", healthy.RestoredKW, healthy.FaultsEnergized, faulted.FaultsEnergized)
+	}
+}
