@@ -3,6 +3,7 @@ package device
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -57,6 +58,10 @@ func (p *radioProcess) isLocal(controller fieldlink.Address) bool {
 	return p.setup.Shards[controller.Index()] == p.setup.Shard
 }
 
+func (p *radioProcess) isGatewayOf(controller fieldlink.Address, address netip.AddrPort) bool {
+	return p.setup.Gateways != nil && slices.Contains(p.setup.Gateways[p.setup.Config.Substations[controller.Index()]], address)
+}
+
 func (p *radioProcess) handleDatagram(now time.Duration, source netip.AddrPort, data []byte) {
 	from, to, ok := p.machine.ParseHeader(data)
 	switch {
@@ -64,6 +69,8 @@ func (p *radioProcess) handleDatagram(now time.Duration, source netip.AddrPort, 
 		p.machine.Send(now, data)
 	case from.IsReplica():
 		p.routeDatagram(to, data)
+	case p.isLocal(from) && p.isGatewayOf(from, source):
+		// A damaged receiver address has brought it back. Learning the gateway as its sender would make a loop.
 	case p.isLocal(from):
 		p.controllers[from] = source
 		p.machine.Send(now, data)
