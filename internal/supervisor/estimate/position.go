@@ -76,7 +76,7 @@ func (e *Estimate) GetPosition(sw grid.SwitchIndex) Position {
 
 // mayHaveOpened reports that a command, protection or a grant may have opened a closed switch since the end of its record.
 func (e *Estimate) mayHaveOpened(s *switchState) bool {
-	return s.Command != nil && s.Command.CanOpen || e.mayHaveOpenedAlone(s)
+	return s.Command != nil && s.Command.CanOpen || s.MayHaveLostCommand || e.mayHaveOpenedAlone(s)
 }
 
 func (e *Estimate) mayHaveOpenedAlone(s *switchState) bool {

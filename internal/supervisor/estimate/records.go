@@ -74,6 +74,8 @@ type SwitchRecord struct {
 	MayHaveTripped bool
 	// IsHeld means that a person opened the switch, and IsHeldByOperator that this was at an operator's request.
 	IsHeld, IsHeldByOperator bool
+	// MayHaveLostCommand means that log entries may be lost, and that the controller has not been heard since.
+	MayHaveLostCommand bool
 }
 
 // Sighting is a position that the neighbours' voltages proved, or that a person reported.
