@@ -96,6 +96,11 @@ func TestPeoplesActionsStand(t *testing.T) {
 		{"unrelated close beside a dead open", switchHeld, play(operate(3, "sA2", "open")+operate(20, "sA1", "open")+operate(30, "sA1", "closed"),
 			"1 open cbA\n"+openSA2+"15 close cbA\n20.1 operator 1\n20.5 open sA1\n30.1 operator 2\n30.6 close sA1\n31.2 close sA2")},
 		{"close by another plan than the operator's", switchHeld, play(operate(18, "sA3", "closed"), "5 manual sA3 open\n18.1 operator 0 id=7\n20 close sA3")},
+		{"return releases an operator's switch", "", play(operate(3, "sA2", "open")+makeOperation(15, `"return_to_normal", "feeder": "A"`), "1 open cbA\n"+openSA2+"10 close cbA\n15.1 operator 1\n20 close sA2")},
+		{"return of another feeder", switchHeld, play(operate(3, "sA2", "open")+makeOperation(15, `"return_to_normal", "feeder": "B"`), "1 open cbA\n"+openSA2+"10 close cbA\n15.1 operator 1\n20 close sA2")},
+		{"return releases no segment", segmentHeld, play(operate(3, "sA2", "open")+makeOperation(15, `"return_to_normal", "feeder": "A"`), openSA2+"15.1 operator 1\n20 close sA2")},
+		{"return after an open by hand", switchHeld, play(makeOperation(15, `"return_to_normal", "feeder": "A"`), twoOpens+"20 close sA2")},
+		{"open requested after a trip and its reclose", "", play(operate(12, "cbA", "open"), isolation+"10.9 close cbA\n12.1 operator 0\n12.5 open cbA\n20 close tieB")},
 		{"trip completes a running open", switchHeld, play(operate(10, "cbA", "open"), isolation+"10.05 operator 0 id=7\n20 close cbA")},
 		{"trip after a failed open", "", play(operate(3, "cbA", "open"), "3.1 operator 0 id=7\n8 plan 7 failed cbA=open"+isolation+"20 close cbA")},
 	})

@@ -89,8 +89,9 @@ func (r *replay) releaseSwitch(index grid.SwitchIndex) {
 // endOperatorHolds follows the supply of a segment that had the hold ended. A switch that an operator
 // opened under load is free once both of its sides have supply. One that was opened dead holds no load.
 func (r *replay) endOperatorHolds(segment grid.SegmentIndex, ended *hold, supply *episode) {
-	// A supply that ends in a trip, or precedes the hold's report, may never be logged.
-	isLogged := ended.isStanding() && len(supply.faults) == 0 && (supply.record.Cause == trace.CauseCommand || ended.reportedAt <= r.now)
+	// A supply that ends in a trip, is reported late or precedes the hold's report may never be logged.
+	isLogged := ended.isStanding() && len(supply.faults) == 0 && r.findReportTime(supply.root, r.now) <= r.now+contactTime &&
+		(supply.record.Cause == trace.CauseCommand || ended.reportedAt <= r.now)
 	for _, index := range r.model.Segments[segment].Switches {
 		switch h := r.switches[index].hold; {
 		case h == nil || h.isByHand() || !r.mayAppearInState(r.model.Switches[index].Across(segment), true, r.now):
@@ -112,4 +113,30 @@ func (r *replay) wasKnownLive(h *hold) bool {
 			return e.record != h.opened && e.record.Position == trace.Open && e.record.T < h.reportedAt
 		})
 	})
+}
+
+// mayBeReleasedByReturn reports an operator's open of a normally closed switch, after which a return to normal of its feeder
+// may have been requested. A repair requests one too, whose answer the trace lacks.
+func (r *replay) mayBeReleasedByReturn(index grid.SwitchIndex, h *hold) bool {
+	device := &r.model.Switches[index]
+	if h.isByHand() || device.NormallyOpen {
+		return false
+	}
+	for i := range r.scenario.Events {
+		event, w := &r.scenario.Events[i], r.timeline.operations.writes[i]
+		if event.Type != scenario.Repair && event.Action != scenario.ActionReturnToNormal || !w.mayPrecede(r.now) {
+			continue
+		}
+		feeder := r.model.FeederByID[event.Feeder]
+		if event.Bus != "" {
+			feeder = r.model.Segments[r.model.GetSegmentOfBus(event.Bus)].Feeder
+		}
+		if event.Type == scenario.Repair {
+			w.answeredAt = r.timeline.majority.unreachable.findGapEnd(w.sentAt, operatorMatchTime)
+		}
+		if feeder == device.Feeder && w.answeredAt >= h.opened.T {
+			return true
+		}
+	}
+	return false
 }

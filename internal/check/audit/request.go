@@ -39,8 +39,8 @@ func (r *replay) matchOpenRequest(index grid.SwitchIndex) (isPossible, isCertain
 			!r.isOperatorEventRecent(event) && (!w.isAccepted || w.sentAt <= r.now || w.sentAt > r.findReportTime(index, r.now)) {
 			continue
 		}
-		failedAt := r.findFailureTime(w.plan)
-		isPossible, isCertain = isPossible || failedAt > r.now, isCertain || w.isAccepted && failedAt == forever
+		failedAt, isLatestMove := r.findFailureTime(w.plan), r.history.findPeriod(index, w.answeredAt) <= r.history.findPeriod(index, r.now)
+		isPossible, isCertain = isPossible || failedAt > r.now, isCertain || w.isAccepted && failedAt == forever && isLatestMove
 	}
 	return isPossible, isCertain
 }
