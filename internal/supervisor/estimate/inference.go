@@ -102,9 +102,9 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 	return false
 }
 
-// mayHaveUnmarkedOpen reports that one of joints has no controller, and that no trip explains the start of a dead phase.
+// mayHaveUnmarkedOpen reports that a person may have opened one of joints, which are silent, since no trip explains the start of a dead phase.
 func (e *Estimate) mayHaveUnmarkedOpen(joints []*switchState, dead *segmentState, phase int) bool {
-	return slices.ContainsFunc(joints, func(joint *switchState) bool { return !joint.device.Remote }) &&
+	return len(joints) > 0 &&
 		slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool { return l.phase == phase && !e.isTrip(l) })
 }
 
@@ -193,7 +193,7 @@ func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 			return nil
 		}
 		for index, b := range path {
-			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1 || b.isUnmatched && !b.device.Remote && !e.isTrip(l)
+			isPlausible := b.hasCutSupply || b.isUnmatched && b.canInterrupt() || index == len(path)-1 || b.isUnmatched && b.IsSilent && !e.isTrip(l)
 			if isPlausible && only != nil && only != b.switchState {
 				return nil
 			}
