@@ -146,7 +146,14 @@ func (b *browser) confirmDialog(reason string) {
 	b.waitForElement("#confirmation[open] .verdict.ready", "")
 	b.typeText("#confirmation[open] #action-reason", reason)
 	b.clickElement("#confirmation[open] button:enabled", "Confirm")
-	b.waitForElement("#confirmation:not([open])", "")
+	// A plan that is under way can change the write's effect, and the dialog then asks again.
+	clustertest.WaitUntil(b.T, "the dialog closes", func() bool {
+		b.waitForElement("#confirmation:not([open]), #confirmation .verdict.ready", "")
+		if b.hasElement("#confirmation[open] .verdict.ready", "the effect is now different") {
+			b.clickElement("#confirmation[open] button:enabled", "Confirm")
+		}
+		return b.hasElement("#confirmation:not([open])", "")
+	})
 }
 
 func (b *browser) getText(selector string) string {

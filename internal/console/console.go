@@ -47,6 +47,8 @@ type Host struct {
 	// ListOutages calls the replica with the index leader, and GetSettings this one, as the caller of ctx.
 	ListOutages func(ctx context.Context, leader int, request *fenmarkv1.ListOutagesRequest) (*fenmarkv1.ListOutagesResponse, error)
 	GetSettings func(context.Context) (*fenmarkv1.GetSettingsResponse, error)
+	// Settings are the configured ones.
+	Settings supervisor.Settings
 	// ListAlarms, if not nil, returns the alarms about the server itself.
 	ListAlarms func() []*fenmarkv1.Alarm
 }

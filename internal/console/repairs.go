@@ -3,14 +3,18 @@ package console
 import (
 	"cmp"
 	"context"
+	"maps"
 	"reflect"
 	"slices"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/repair"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/advice"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
@@ -24,11 +28,13 @@ func (s *Service) ListRepairs(ctx context.Context, _ *fenmarkv1.ListRepairsReque
 
 // rankingInput is all that a ranking depends on. It does not refer to the state.
 type rankingInput struct {
-	faults                    [][]grid.SegmentIndex
-	incidents                 []uint64
-	isClosed, isOperable      []bool
-	isBlocked                 map[grid.SegmentIndex]bool
-	loadScale, coldLoadFactor float64
+	faults                          [][]grid.SegmentIndex
+	incidents                       []uint64
+	isClosed, isOperable            []bool
+	isBlocked, needsLineTest        map[grid.SegmentIndex]bool
+	deadSinceMS                     map[grid.SegmentIndex]int64
+	measuredScales, heldColdFactors map[grid.SegmentIndex]float64
+	loadScale                       float64
 }
 
 // ranking is the answer for the state at readAt. Its repairs are in the order of the faults until rankRepairs has sorted them.
@@ -67,13 +73,17 @@ func (s *Service) readRankingInput(ctx context.Context) (ranking, error) {
 	if err != nil {
 		return ranking{}, err
 	}
+	// Without the leader's answers, the ranking takes no segment to need a line test.
+	optional, cancel := context.WithTimeout(ctx, optionalInputTimeout)
+	defer cancel()
+	answers, _ := s.answers.getValue(optional, s.queryLeader)
 	s.recorder.ReadState(func(current *state.State) {
-		result.model, result.response.Version, result.input = current.Model, current.Version, copyRepairState(current, links)
+		result.model, result.response.Version, result.input = current.Model, current.Version, copyRepairState(current, links, answers)
 		for _, fault := range result.input.faults {
 			result.response.Repairs = append(result.response.Repairs, describeRepair(current, fault))
 		}
 	})
-	result.input.loadScale, result.input.coldLoadFactor = settings.PeakScale, settings.ColdLoadFactor
+	result.input.loadScale = settings.PeakScale
 	return result, nil
 }
 
@@ -88,7 +98,7 @@ func (s *Service) rankRepairs(ctx context.Context, _ ranking) (ranking, error) {
 	}
 	faults := result.response.Repairs
 	result.response.Repairs = nil
-	for i, entry := range s.ranker.RankFaults(result.input.buildState()) {
+	for i, entry := range s.ranker.RankFaults(result.input.buildState(s.host.Settings, result.readAt)) {
 		ranked := faults[entry.Fault]
 		ranked.Rank, ranked.RestoredWeight, ranked.RestoredKw, ranked.RestoredCustomers = int32(i+1), entry.Weight, entry.KW, int32(entry.Customers)
 		if entry.Partner >= 0 {
@@ -99,7 +109,7 @@ func (s *Service) rankRepairs(ctx context.Context, _ ranking) (ranking, error) {
 	return result, nil
 }
 
-func copyRepairState(current *state.State, links *linkSurvey) rankingInput {
+func copyRepairState(current *state.State, links *linkSurvey, answers leaderAnswers) rankingInput {
 	model, advisor := current.Model, links.newAdvisor(current)
 	faults := advisor.ListFaults()
 	if len(faults) == 0 {
@@ -108,19 +118,36 @@ func copyRepairState(current *state.State, links *linkSurvey) rankingInput {
 	slices.SortStableFunc(faults, func(a, b []grid.SegmentIndex) int {
 		return cmp.Compare(current.Segment(a[0]).DeadSinceWallMs, current.Segment(b[0]).DeadSinceWallMs)
 	})
-	input := rankingInput{faults: faults, isClosed: make([]bool, len(model.Switches)), isOperable: make([]bool, len(model.Switches)), isBlocked: map[grid.SegmentIndex]bool{}}
+	input := rankingInput{
+		faults: faults, isClosed: make([]bool, len(model.Switches)), isOperable: make([]bool, len(model.Switches)),
+		isBlocked: map[grid.SegmentIndex]bool{}, needsLineTest: map[grid.SegmentIndex]bool{}, deadSinceMS: map[grid.SegmentIndex]int64{},
+		measuredScales: map[grid.SegmentIndex]float64{}, heldColdFactors: map[grid.SegmentIndex]float64{},
+	}
 	for i := range model.Switches {
 		input.isClosed[i], input.isOperable[i] = current.IsClosed(grid.SwitchIndex(i)), advisor.IsOperable(grid.SwitchIndex(i))
 	}
 	for _, segment := range current.DeadSegments() {
 		input.isBlocked[segment], input.incidents = advisor.StaysDeadAfterRepair(segment), append(input.incidents, current.Segment(segment).Incident)
+		input.deadSinceMS[segment] = current.Segment(segment).DeadSinceWallMs
+		input.needsLineTest[segment] = advice.NeedsLineTest(answers[buildLeaderQuery(current, segment, advisor.ExplainSegment(segment))].reason.Cause)
+	}
+	for segment := range grid.SegmentIndex(len(model.Segments)) {
+		if record := current.Segment(segment); record.MeasuredScale > 0 || len(record.ColdLoads) > 0 {
+			input.measuredScales[segment], input.heldColdFactors[segment] = record.MeasuredScale, term.GetHeldColdFactor(record, term.FromMS(current.GetEntryTimeMS()))
+		}
 	}
 	return input
 }
 
-func (input rankingInput) buildState() repair.State {
+// buildState assumes that each repair is done at now.
+func (input rankingInput) buildState(settings supervisor.Settings, now time.Time) repair.State {
+	coldFactors, closeDelay := maps.Clone(input.heldColdFactors), fieldlink.CommandLifetime+settings.CloseTime
+	for segment, sinceMS := range input.deadSinceMS {
+		coldFactors[segment] = max(coldFactors[segment], settings.ColdLoad.GetFactor(now.Sub(time.UnixMilli(sinceMS))+closeDelay))
+	}
 	return repair.State{
-		Faults: input.faults, LoadScale: input.loadScale, ColdLoadFactor: input.coldLoadFactor,
+		Faults: input.faults, LoadScale: input.loadScale, MeasuredScales: input.measuredScales, NeedsLineTest: input.needsLineTest,
+		ColdFactors: coldFactors, TransferColdFactor: settings.ColdLoad.GetFactor(closeDelay + term.BlockedTimeout),
 		IsClosed:   func(sw grid.SwitchIndex) bool { return input.isClosed[sw] },
 		IsOperable: func(sw grid.SwitchIndex) bool { return input.isOperable[sw] },
 		IsTagged:   func(segment grid.SegmentIndex) bool { return input.isBlocked[segment] },

@@ -132,7 +132,7 @@ func TestCountsAgreeAndEveryAlarmHasANextActionInRandomStates(t *testing.T) {
 				t.Fatalf("seed %d: %s has %d customers out in its alarms and %d in its summary, expected %d", seed, id, alarmed[id], summarized[id], expected[id])
 			}
 		}
-		if input := copyRepairState(current, links).buildState(); len(input.Faults) > 0 && len(repair.NewRanker(model).RankFaults(input)) != int(result.overview.FaultCount) {
+		if input := copyRepairState(current, links, nil).buildState(supervisor.DefaultSettings(), time.UnixMilli(1_000_000)); len(input.Faults) > 0 && len(repair.NewRanker(model).RankFaults(input)) != int(result.overview.FaultCount) {
 			t.Fatalf("seed %d: the ranking does not have one entry for each of %d faults", seed, result.overview.FaultCount)
 		}
 		checkAdviceOnWrites(t, current, links.newAdvisor(current))

@@ -18,6 +18,11 @@ import (
 // startLine starts the line: sub cba a1 sa2 a2 sa3 a3 tab b1 cbb sub. tieFields are further JSON fields of the tie tab.
 func startLine(t *testing.T, tieFields string) *utility {
 	t.Helper()
+	return startUtility(t, buildLine(t, tieFields))
+}
+
+func buildLine(t *testing.T, tieFields string) *grid.Network {
+	t.Helper()
 	model, err := grid.Parse("line", []byte(`{"format": "fenmark-network/1", "name": "line", "sources": [{"id": "t", "bus": "sub", "kv": 12.47}],
 		"feeders": [{"id": "fa", "breaker": "cba"}, {"id": "fb", "breaker": "cbb"}],
 		"buses": [{"id": "sub"}, {"id": "a1", "kw": 100, "customers": 100}, {"id": "a2", "kw": 100, "customers": 100},
@@ -25,7 +30,7 @@ func startLine(t *testing.T, tieFields string) *utility {
 		"switches": [{"id": "cba", "kind": "breaker", "from": "sub", "to": "a1"}, {"id": "sa2", "from": "a1", "to": "a2"}, {"id": "sa3", "from": "a2", "to": "a3"},
 			{"id": "cbb", "kind": "breaker", "from": "sub", "to": "b1"}, {"id": "tab", "from": "a3", "to": "b1", "normally_open": true`+tieFields+`}]}`))
 	check(t, err)
-	return startUtility(t, model.Network())
+	return model.Network()
 }
 
 const slowTie = `, "close_ms": 4000`

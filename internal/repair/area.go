@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
 // area holds the unranked faults, ascending, of one connected set of dead segments.
@@ -13,9 +14,13 @@ type area struct {
 	// parts starts with the segments of each of faults, in order. The connected sets of
 	// healthy dead segments follow.
 	parts []part
+	// partOf holds the index in parts of each segment.
+	partOf map[grid.SegmentIndex]int
 	// gains caches the weight that the planner restores for a candidate.
 	gains map[candidateKey]float64
-	best  candidate
+	// limitedKeys lists the gains that a limit has reduced.
+	limitedKeys []candidateKey
+	best        candidate
 }
 
 type part struct {
@@ -54,15 +59,12 @@ func (c *candidate) getRate() float64 {
 // findParts sets parts for the present projection.
 func (a *area) findParts() {
 	partOf := map[grid.SegmentIndex]int{}
-	a.parts = nil
+	a.parts, a.partOf = nil, partOf
 	addPart := func(segments []grid.SegmentIndex) {
 		for _, segment := range segments {
 			partOf[segment] = len(a.parts)
 		}
 		a.parts = append(a.parts, part{segments: segments})
-	}
-	isRestorable := func(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
-		return !a.live[segment] && a.CanEnergize(segment)
 	}
 	for _, fault := range a.faults {
 		addPart(a.state.Faults[fault])
@@ -72,8 +74,8 @@ func (a *area) findParts() {
 			a.parts[i].weight += max(0, a.model.Segments[segment].Weight)
 			for _, index := range a.model.Segments[segment].Switches {
 				across := a.model.Switches[index].Across(segment)
-				if _, exists := partOf[across]; !exists && isRestorable(index, across) {
-					addPart(a.walker.Walk(isRestorable, across).Segments)
+				if _, exists := partOf[across]; !exists && a.isRestorable(index, across) {
+					addPart(a.walker.Walk(a.isRestorable, across).Segments)
 				}
 				if other, exists := partOf[across]; exists && other != i {
 					a.parts[i].neighbors = append(a.parts[i].neighbors, other)
@@ -90,7 +92,7 @@ func (a *area) applyPendingRestoration() {
 	a.findParts()
 	for _, healthy := range a.parts[len(a.faults):] {
 		if healthy.supplyCount > 0 {
-			a.restoreOutage(healthy.segments)
+			a.applyPlan(a.planOutage(healthy.segments))
 		}
 	}
 }
@@ -153,6 +155,26 @@ func (a *area) countFaults(c *candidate, delta int32) {
 	a.countFault(c.partner, delta)
 }
 
+// planCandidate returns the plan that follows the repair of c, and caches its gain.
+func (a *area) planCandidate(c *candidate) plan.Result {
+	a.countFaults(c, -1)
+	result := a.planOutage(a.listOutage(c))
+	a.countFaults(c, 1)
+	a.gains[c.candidateKey] = result.RestoredWeight
+	if result.Limited {
+		a.limitedKeys = append(a.limitedKeys, c.candidateKey)
+	}
+	return result
+}
+
+// discardLimitedGains removes the cached gains that more room on a backup could raise.
+func (a *area) discardLimitedGains() {
+	for _, key := range a.limitedKeys {
+		delete(a.gains, key)
+	}
+	a.limitedKeys = nil
+}
+
 // selectCandidate sets best. It runs the planner only for candidates whose upper bound could win.
 func (a *area) selectCandidate() {
 	a.findParts()
@@ -163,10 +185,7 @@ func (a *area) selectCandidate() {
 			return
 		}
 		if !c.isPlanned {
-			a.countFaults(&c, -1)
-			c.gain = a.planOutage(a.listOutage(&c)).RestoredWeight
-			a.countFaults(&c, 1)
-			a.gains[c.candidateKey] = c.gain
+			c.gain = a.planCandidate(&c).RestoredWeight
 		}
 		if i == 0 || compareCandidates(c, a.best) < 0 {
 			a.best = c
@@ -174,13 +193,15 @@ func (a *area) selectCandidate() {
 	}
 }
 
-// applyCandidate applies the repair of best to the projection, and returns its entries.
+// applyCandidate applies the repair of best and its plan, result, to the projection, and returns its entries and the result of listAffected.
 // Of a pair, the fault that can restore more by itself comes first.
-func (a *area) applyCandidate() []Entry {
+func (a *area) applyCandidate(result plan.Result) ([]Entry, []grid.SegmentIndex) {
 	c := &a.best
 	a.countFaults(c, -1)
-	entries := []Entry{a.restoreOutage(a.listOutage(c))}
-	entries[0].Fault, entries[0].Partner = c.fault, c.partner
+	own := a.applyPlan(result)
+	affected := a.listAffected(a.listOutage(c))
+	other := a.restoreHealthy(affected)
+	entries := []Entry{{Fault: c.fault, Partner: c.partner, Weight: own.Weight + other.Weight, KW: own.KW + other.KW, Customers: own.Customers + other.Customers}}
 	if c.partner != grid.None {
 		entries = append(entries, entries[0])
 		entries[1].Fault, entries[1].Partner = c.partner, c.fault
@@ -189,5 +210,13 @@ func (a *area) applyCandidate() []Entry {
 		}
 	}
 	a.faults = slices.DeleteFunc(a.faults, func(fault int) bool { return fault == c.fault || fault == c.partner })
-	return entries
+	return entries, affected
+}
+
+// containsAny reports whether one of segments was in the area at the last call of findParts.
+func (a *area) containsAny(segments []grid.SegmentIndex) bool {
+	return slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+		_, exists := a.partOf[segment]
+		return exists
+	})
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
@@ -14,20 +15,20 @@ const workLimit = plan.DefaultWorkLimit / 10
 // projection is the State after the repairs ranked so far and their plans. It implements plan.View.
 type projection struct {
 	*Ranker
-	state         State
-	walker        *topology.Walker
-	closed        []bool
-	live, wasLive []bool
+	state  State
+	walker *topology.Walker
+	closed []bool
+	live   []bool
 	// faultCounts holds the number of unrepaired faults of which each segment is a suspect.
 	faultCounts []int32
 }
 
 func newProjection(r *Ranker, state State) *projection {
 	segmentCount := len(r.model.Segments)
-	state.LoadScale, state.ColdLoadFactor = cmp.Or(state.LoadScale, 1), cmp.Or(state.ColdLoadFactor, 1)
+	state.LoadScale = cmp.Or(state.LoadScale, 1)
 	p := &projection{
 		Ranker: r, state: state, walker: topology.NewWalker(r.model), closed: make([]bool, len(r.model.Switches)),
-		live: make([]bool, segmentCount), wasLive: make([]bool, segmentCount), faultCounts: make([]int32, segmentCount),
+		live: make([]bool, segmentCount), faultCounts: make([]int32, segmentCount),
 	}
 	for index := range p.closed {
 		p.closed[index] = state.IsClosed(grid.SwitchIndex(index))
@@ -35,7 +36,6 @@ func newProjection(r *Ranker, state State) *projection {
 	for _, source := range r.model.Sources {
 		p.markLive(source.Segment)
 	}
-	copy(p.wasLive, p.live)
 	for fault := range state.Faults {
 		p.countFault(fault, 1)
 	}
@@ -80,12 +80,15 @@ func (p *projection) groupFaults() (groups [][]int) {
 }
 
 func (p *projection) planOutage(outage []grid.SegmentIndex) plan.Result {
-	return p.planner.Plan(p, outage, plan.Options{PeakScale: p.state.LoadScale, MoveLiveLoad: true, WorkLimit: workLimit})
+	options := plan.Options{PeakScale: p.state.LoadScale, MoveLiveLoad: true, WorkLimit: workLimit}
+	if needsLineTest := func(segment grid.SegmentIndex) bool { return p.state.NeedsLineTest[segment] }; slices.ContainsFunc(outage, needsLineTest) {
+		options.Conditions = &plan.Conditions{NeedsLineTest: needsLineTest}
+	}
+	return p.planner.Plan(p, outage, options)
 }
 
-// restoreOutage applies the plan for outage, and returns an Entry with the totals that it restores.
-func (p *projection) restoreOutage(outage []grid.SegmentIndex) Entry {
-	result := p.planOutage(outage)
+// applyPlan applies result, and returns an Entry with the totals that it restores.
+func (p *projection) applyPlan(result plan.Result) Entry {
 	for _, step := range result.Steps {
 		p.closed[step.Switch] = step.Close
 		for _, side := range p.model.Switches[step.Switch].Segments {
@@ -95,6 +98,32 @@ func (p *projection) restoreOutage(outage []grid.SegmentIndex) Entry {
 		}
 	}
 	return Entry{Weight: result.RestoredWeight, KW: result.RestoredKW, Customers: result.RestoredCustomers}
+}
+
+// listAffected returns the dead segments for which the supply of outage may have made room:
+// those that border a live segment of a source that outage borders.
+func (p *projection) listAffected(outage []grid.SegmentIndex) []grid.SegmentIndex {
+	listNeighbors := func(segments []grid.SegmentIndex, isLive bool) (neighbors []grid.SegmentIndex) {
+		for _, segment := range segments {
+			for _, index := range p.model.Segments[segment].Switches {
+				if across := p.model.Switches[index].Across(segment); p.live[across] == isLive {
+					neighbors = append(neighbors, across)
+				}
+			}
+		}
+		return neighbors
+	}
+	return listNeighbors(p.walker.WalkClosed(p.IsClosed, listNeighbors(outage, true)...).Segments, false)
+}
+
+func (p *projection) isRestorable(_ grid.SwitchIndex, segment grid.SegmentIndex) bool {
+	return !p.live[segment] && p.CanEnergize(segment)
+}
+
+// restoreHealthy applies the plan for the healthy dead segments among and around seeds.
+func (p *projection) restoreHealthy(seeds []grid.SegmentIndex) Entry {
+	seeds = slices.DeleteFunc(slices.Clone(seeds), func(segment grid.SegmentIndex) bool { return !p.isRestorable(grid.None, segment) })
+	return p.applyPlan(p.planOutage(p.walker.Walk(p.isRestorable, seeds...).Segments))
 }
 
 func (p *projection) IsClosed(index grid.SwitchIndex) bool { return p.closed[index] }
@@ -112,14 +141,15 @@ func (p *projection) CanEnergize(segment grid.SegmentIndex) bool {
 }
 
 func (p *projection) LoadScale(segment grid.SegmentIndex) float64 {
-	if p.wasLive[segment] {
-		return p.state.LoadScale
-	}
-	return p.state.LoadScale * p.state.ColdLoadFactor
+	return p.WarmScale(segment) * max(1, p.state.ColdFactors[segment])
 }
 
-func (p *projection) InterruptedScale(segment grid.SegmentIndex) float64 { return p.LoadScale(segment) }
+func (p *projection) InterruptedScale(segment grid.SegmentIndex) float64 {
+	return max(p.LoadScale(segment), p.WarmScale(segment)*p.state.TransferColdFactor)
+}
 
-func (p *projection) WarmScale(grid.SegmentIndex) float64 { return p.state.LoadScale }
+func (p *projection) WarmScale(segment grid.SegmentIndex) float64 {
+	return max(p.state.LoadScale, p.state.MeasuredScales[segment])
+}
 
 func (p *projection) ForecastScales() []float64 { return nil }

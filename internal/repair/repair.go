@@ -16,8 +16,15 @@ type State struct {
 	Faults               [][]grid.SegmentIndex
 	IsClosed, IsOperable func(grid.SwitchIndex) bool
 	IsTagged             func(grid.SegmentIndex) bool
-	// LoadScale multiplies every load, and ColdLoadFactor also that of the dead segments. 0 selects 1.
-	LoadScale, ColdLoadFactor float64
+	// LoadScale multiplies every load, unless the segment has a higher one in MeasuredScales. 0 selects 1.
+	LoadScale      float64
+	MeasuredScales map[grid.SegmentIndex]float64
+	// ColdFactors holds the cold load of each segment that has one; for a dead segment, that of a pickup now.
+	// TransferColdFactor is that of a live segment after a transfer.
+	ColdFactors        map[grid.SegmentIndex]float64
+	TransferColdFactor float64
+	// NeedsLineTest holds the dead segments that only a close with a line test may energize.
+	NeedsLineTest map[grid.SegmentIndex]bool
 }
 
 // Entry is one fault of a ranking.
@@ -55,11 +62,20 @@ func (r *Ranker) RankFaults(state State) []Entry {
 	entries := make([]Entry, 0, len(state.Faults))
 	for len(areas) > 0 {
 		next := slices.MinFunc(areas, func(a, b *area) int { return compareCandidates(a.best, b.best) })
-		entries = append(entries, next.applyCandidate()...)
-		if len(next.faults) > 0 {
+		// A repair since the gain was cached may have taken the room on a shared backup.
+		result := next.planCandidate(&next.best)
+		if result.RestoredWeight < next.best.gain {
 			next.selectCandidate()
-		} else {
-			areas = slices.DeleteFunc(areas, func(a *area) bool { return a == next })
+			continue
+		}
+		applied, affected := next.applyCandidate(result)
+		entries = append(entries, applied...)
+		areas = slices.DeleteFunc(areas, func(a *area) bool { return len(a.faults) == 0 })
+		for _, a := range areas {
+			if a == next || a.containsAny(affected) {
+				a.discardLimitedGains()
+				a.selectCandidate()
+			}
 		}
 	}
 	return entries

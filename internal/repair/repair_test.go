@@ -38,9 +38,9 @@ func TestRankFaults(t *testing.T) {
 	model := buildModel(t)
 	ranker := repair.NewRanker(model)
 	for _, test := range []struct {
-		name, faults, tagged string
-		loadScale            float64
-		expected             string
+		name, faults, tagged, coldSegment string
+		loadScale                         float64
+		expected                          string
 	}{
 		{name: "no fault"},
 		{name: "the load behind a fault counts", faults: "b1 a3", expected: "a3=2030 b1=900"},
@@ -49,6 +49,7 @@ func TestRankFaults(t *testing.T) {
 		{name: "a tag keeps load dead", faults: "a3 b1", tagged: "a4", expected: "b1=900 a3=30"},
 		{name: "a backup without room restores nothing", faults: "b2", expected: "b2=500"},
 		{name: "load that needs no repair is not credited", faults: "b2", loadScale: 0.8, expected: "b2=300"},
+		{name: "cold load takes a backup's room", faults: "b2", loadScale: 0.8, coldSegment: "b3", expected: "b2=500"},
 		{name: "ties go to the older fault", faults: "a4 a2 a3", tagged: "a1", expected: "a4=0 a2=0 a3=0"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -61,6 +62,9 @@ func TestRankFaults(t *testing.T) {
 				IsOperable: func(grid.SwitchIndex) bool { return true },
 				IsTagged:   func(segment grid.SegmentIndex) bool { return model.SegmentID(segment) == test.tagged },
 				LoadScale:  test.loadScale,
+			}
+			if test.coldSegment != "" {
+				state.ColdFactors = map[grid.SegmentIndex]float64{model.GetSegmentOfBus(test.coldSegment): 1.5}
 			}
 			for _, id := range ids {
 				state.Faults = append(state.Faults, []grid.SegmentIndex{model.GetSegmentOfBus(id)})
@@ -80,5 +84,27 @@ func TestRankFaults(t *testing.T) {
 				t.Errorf("ranking is %q, expected %q", actual, test.expected)
 			}
 		})
+	}
+}
+
+// Feeder c has room for a2 or b2, and carries a2. The repair of a1 lets a2 move back.
+func TestRepairIsCreditedWithLoadForWhichItMakesRoom(t *testing.T) {
+	model, err := grid.Parse("shared", []byte(`{"format": "fenmark-network/1", "sources": [{"id": "t", "bus": "sub", "kv": 12}],
+		"feeders": [{"id": "a", "breaker": "a1"}, {"id": "b", "breaker": "b1"}, {"id": "c", "breaker": "c1", "rating_kva": 150}],
+		"buses": [{"id": "sub"}, {"id": "a1", "kw": 500}, {"id": "a2", "kw": 100}, {"id": "b1", "kw": 10}, {"id": "b2", "kw": 90}, {"id": "c1"}],
+		"switches": [{"id": "a1", "kind": "breaker", "from": "sub", "to": "a1"}, {"id": "a2", "from": "a1", "to": "a2"},
+			{"id": "b1", "kind": "breaker", "from": "sub", "to": "b1"}, {"id": "b2", "from": "b1", "to": "b2"}, {"id": "c1", "kind": "breaker", "from": "sub", "to": "c1"},
+			{"id": "ta", "from": "a2", "to": "c1", "normally_open": true}, {"id": "tb", "from": "b2", "to": "c1", "normally_open": true}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	entries := repair.NewRanker(model).RankFaults(repair.State{
+		Faults:     [][]grid.SegmentIndex{{model.GetSegmentOfBus("a1")}, {model.GetSegmentOfBus("b1")}},
+		IsClosed:   func(sw grid.SwitchIndex) bool { return sw == model.SwitchByID["c1"] || sw == model.SwitchByID["ta"] },
+		IsOperable: func(grid.SwitchIndex) bool { return true },
+		IsTagged:   func(grid.SegmentIndex) bool { return false },
+	})
+	if len(entries) != 2 || entries[0].KW != 590 || entries[1].KW != 10 {
+		t.Errorf("the ranking is %+v, expected 590 kW and then 10 kW", entries)
 	}
 }

@@ -19,6 +19,7 @@ type requestKey struct{}
 func (s *Server) mountConsole() {
 	service := console.NewService(console.Host{
 		Inspect: s.Inspect, InspectAtOnce: s.InspectAtOnce, GetCaller: getCaller, ConvertRefusal: convertRefusal, ListAlarms: s.listAlarms, ListOutages: s.buildOutageLister(),
+		Settings: convertSettings(s.directory.Config.Settings),
 		GetSettings: func(ctx context.Context) (*fenmarkv1.GetSettingsResponse, error) {
 			response, err := s.Call(ctx, getCaller(ctx), &fenmarkv1.GetSettingsRequest{})
 			settings, _ := response.(*fenmarkv1.GetSettingsResponse)

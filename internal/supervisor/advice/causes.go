@@ -67,13 +67,14 @@ var leaderAdvice = map[string]string{
 	"failed_line_test":     "Have a crew patrol the tested segments, then report each one repaired.",
 	"unreported_line_test": "Restore the radio, or have a crew patrol the segment and report it repaired.",
 	"fault_zone":           "Have a crew patrol the zone, then report each of its segments repaired.",
-	CauseUnproved:          "Restore the radio, or have a crew patrol the segment and report it repaired.",
+	"unheard":              "Check the radio links of the switches around it.",
+	"switch_in_doubt":      "Check the radio links of the switches around it.",
 	causeRefused:           "Remove what the refusal names; the close is then tried again.",
 }
 
 // needsPatrol reports a cause that a crew's repair report ends.
 func needsPatrol(cause string) bool {
-	return slices.Contains([]string{"failed_line_test", "unreported_line_test", "fault_zone", CauseUnproved}, cause)
+	return slices.Contains([]string{"failed_line_test", "unreported_line_test", "fault_zone"}, cause)
 }
 
 // weakCauses never replace a cause from the log: ExplainSegment derives them too, or they pass within seconds.
@@ -88,8 +89,10 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 		return logged
 	}
 	reason := Reason{Cause: answer.Cause, Detail: answer.Detail, RejectedTies: slices.Clone(logged.RejectedTies)}
-	reason.NextAction = Advise("%s", cmp.Or(leaderAdvice[answer.Cause], "Check the radio links of the switches around it."))
-	if needsPatrol(answer.Cause) {
+	reason.NextAction = Advise("%s", cmp.Or(leaderAdvice[answer.Cause], leaderAdvice[CauseRestoring]))
+	if NeedsLineTest(answer.Cause) {
+		reason.Detail, reason.NextAction = a.explainUntested(segment, answer.Detail)
+	} else if needsPatrol(answer.Cause) {
 		reason.NextAction.Kind, reason.NextAction.Bus = fenmarkv1.NextAction_KIND_REPORT_REPAIR, a.model.SegmentID(segment)
 		reason.NextAction.Id = a.current.Segment(segment).Incident
 	}

@@ -15,7 +15,7 @@ function getAlarmRoute({ feeder, incident, segment, switch: switchId, kind }) {
 
 /** @param {Repair} repair */
 function renderRepair({ rank, restoredCustomers, restoredKw, restoredWeight, pairedSegment }) {
-  return node("span.repair", null, renderChip("rank", `Repair ${rank}`), `restores ${formatQuantity(restoredCustomers, "customer")} (${formatCount(restoredKw)} kW)`,
+  return node("span.repair", null, renderChip("rank", `Repair ${rank}`), `restores ${formatQuantity(restoredCustomers, "customer")} (${formatCount(restoredKw)}\u00a0kW)`,
     restoredWeight > restoredKw + 1 && ", with priority load", pairedSegment && `, together with ${pairedSegment}`, rank > 1 && ", after the repairs ranked above it");
 }
 

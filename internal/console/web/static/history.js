@@ -62,7 +62,8 @@ function renderFilter(route) {
   return node("input", {
     id: "event-filter", type: "search", "aria-label": "Filter", placeholder: "Filter: person, tag, switch…", value: route.filter, maxlength: 60,
     onkeydown: (/** @type {KeyboardEvent} */ event) => { if (event.key === "Enter") submitFilter(route); },
-    onsearch: () => submitFilter(route), // The input's clear button.
+    // This serves the input's clear button. The event also follows Enter, when the input may have left the page.
+    onsearch: (/** @type {{target: HTMLInputElement}} */ event) => { if (event.target.value === "") submitFilter(route); },
   });
 }
 

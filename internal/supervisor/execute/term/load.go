@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 )
 
@@ -54,9 +55,14 @@ func (v LoadView) InterruptedScale(segment grid.SegmentIndex) float64 {
 
 // getHeldColdFactor returns the factor that earlier outages still cause.
 func (v LoadView) getHeldColdFactor(segment grid.SegmentIndex) float64 {
+	return GetHeldColdFactor(v.Draft.Segment(segment), v.logTime)
+}
+
+// GetHeldColdFactor returns the highest cold load of record that has not ended at logTime, or 1.
+func GetHeldColdFactor(record *statepb.Segment, logTime time.Duration) float64 {
 	factor := 1.0
-	for _, cold := range v.Draft.Segment(segment).ColdLoads {
-		if v.logTime < FromMS(cold.UntilMs) {
+	for _, cold := range record.ColdLoads {
+		if logTime < FromMS(cold.UntilMs) {
 			factor = max(factor, cold.Factor)
 		}
 	}
