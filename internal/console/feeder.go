@@ -115,7 +115,7 @@ func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, securedV
 	getAdvisor := sync.OnceValue(func() *advice.Advisor { return newLinkSurvey(model).newAdvisor(current) })
 	for _, tag := range tags {
 		if switches[tag.Switch] || tag.Bus != grid.None && segments[model.SegmentID(model.Buses[tag.Bus].Segment)] != nil {
-			response.Tags = append(response.Tags, supervisor.DescribeTag(model, getAdvisor(), tag, isProvedDead))
+			response.Tags = append(response.Tags, supervisor.DescribeTag(model, tag, getAdvisor().MayBeLive, isProvedDead))
 		}
 	}
 	limit := len(response.Plans) + maxFinishedPlans

@@ -152,13 +152,8 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) *fenmarkv1.ListTagsResponse {
 	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
 	advisor := s.newAdvisor(now, s.Committed)
-	provedDead := map[grid.SegmentIndex]bool{}
-	isProvedDead := func(segment grid.SegmentIndex) bool {
-		if _, isKnown := provedDead[segment]; !isKnown {
-			provedDead[segment] = s.isProvedDead(now, advisor, segment)
-		}
-		return provedDead[segment]
-	}
+	mayBeLive := memoizePredicate(advisor.MayBeLive)
+	isProvedDead := memoizePredicate(func(segment grid.SegmentIndex) bool { return s.isProvedDead(now, advisor, segment) })
 	var tags []*statepb.Tag
 	if len(ids) == 0 {
 		tags = s.Committed.Tags()
@@ -169,17 +164,29 @@ func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) *fenmarkv1.ListT
 		}
 	}
 	for _, tag := range tags {
-		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, advisor, tag, isProvedDead))
+		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, tag, mayBeLive, isProvedDead))
 	}
 	return response
 }
 
+func memoizePredicate(predicate func(grid.SegmentIndex) bool) func(grid.SegmentIndex) bool {
+	results := map[grid.SegmentIndex]bool{}
+	return func(segment grid.SegmentIndex) bool {
+		result, isKnown := results[segment]
+		if !isKnown {
+			result = predicate(segment)
+			results[segment] = result
+		}
+		return result
+	}
+}
+
 // DescribeTag converts a logged tag for the API.
-func DescribeTag(model *grid.Model, advisor *advice.Advisor, tag *statepb.Tag, isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {
+func DescribeTag(model *grid.Model, tag *statepb.Tag, mayBeLive, isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {
 	described := &fenmarkv1.Tag{Id: tag.Id, Holder: tag.Holder, Reason: tag.Reason, PlacedUnixMs: tag.PlacedWallMs, Confirmed: tag.Confirmed}
 	if tag.Bus != grid.None {
 		segment := model.Buses[tag.Bus].Segment
-		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), advisor.MayBeLive(segment)
+		described.Bus, described.Segment, described.Live = model.Buses[tag.Bus].ID, model.SegmentID(segment), mayBeLive(segment)
 		if !described.Live && !isProvedDead(segment) {
 			described.Live, described.SupplyUnknown = true, true
 		}
