@@ -79,6 +79,10 @@ func (o *Observer) reconcileOutages(e *estimate.Estimate, before *statepb.Segmen
 			startMS = lostMS
 		}
 	}
+	isReporting := func(sw grid.SwitchIndex) bool { return o.Model.Switches[sw].Remote && !o.Contacts.IsSilent(sw) }
+	if closedCount > 0 && record.Dead && slices.ContainsFunc(o.Model.Segments[segment].Switches, isReporting) {
+		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval) // A heartbeat, which is no event, can decide.
+	}
 	if count := uint32(closedCount + openCount); count != record.UnconfirmedOutageCount || isSettling != record.Settling || startMS != state.GetOutageStartMS(record) {
 		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 			record.UnconfirmedOutageCount, record.Settling, record.OutageOffsetMs = count, isSettling, startMS-record.DeadSinceWallMs
@@ -95,7 +99,7 @@ func (o *Observer) needsCorrection(e *estimate.Estimate, before *statepb.Segment
 	case len(ended) < loggedCount:
 		return e.IsMeasuredLive(segment) || o.Draft.IsDead(segment) && e.GetMinDeadTime(segment) > 0 && (len(ended) > 0 ||
 			slices.ContainsFunc(o.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-				return o.Links.Link(sw).IsHeard() && o.IsLogged(sw) && o.Links.Link(sw).SampledAfter > o.Times[segment].ChangedBefore
+				return o.Links.Link(sw).IsHeard() && o.IsLogged(sw) && o.Links.Link(sw).SampledAfter > o.Now-o.Draft.GetOutageAge(o.Draft.Segment(segment))
 			}))
 	case len(ended) > 0 && (!before.Dead || !o.Draft.IsDead(segment)): // before has the start of the last one.
 		if startMS, _ := o.dateOutage(ended[len(ended)-1]); !areClose(startMS, state.GetOutageStartMS(before)) {
