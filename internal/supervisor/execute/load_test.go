@@ -29,12 +29,12 @@ func (f *fixture) scaleLoads(factor float64, buses ...string) {
 	}
 }
 
-// expectOverload requires the logged overload of feeder to start with expected or, if that is empty, no overload.
-func (f *fixture) expectOverload(feeder, expected string) {
+// expectOverload requires the logged overload of feeder b to start with expected or, if that is empty, no overload.
+func (f *fixture) expectOverload(expected string) {
 	f.t.Helper()
-	text := f.getTerm().Draft.Feeder(f.model.FeederByID[feeder]).Overload.GetText()
+	text := f.getTerm().Draft.Feeder(f.model.FeederByID["b"]).Overload.GetText()
 	if !strings.HasPrefix(text, expected) || (text == "") != (expected == "") {
-		f.t.Fatalf("the overload of feeder %s is %q, expected %q", feeder, text, expected)
+		f.t.Fatalf("the overload of feeder b is %q, expected %q", text, expected)
 	}
 }
 
@@ -89,7 +89,7 @@ func TestCorrectedForecastAllowsRestoration(t *testing.T) {
 			f.setForecast(0, 1)
 			f.playFault("a3")
 			f.expectDead("a3")
-			f.expectOverload("b", "")
+			f.expectOverload("")
 		})
 	}
 }
@@ -116,12 +116,12 @@ func TestForecastOverloadIsLoggedAndRelievedOnceMeasured(t *testing.T) {
 	f.playFault("a3")
 	f.setForecast(0, 1, 5, 1.4)
 	f.advanceTime(settleTime)
-	f.expectOverload("b", "feeder b would carry 280")
+	f.expectOverload("feeder b would carry 280")
 	f.expectDead("a3")
 	f.scaleLoads(1.4, "a4", "b1")
 	f.advanceTime(2 * settleTime)
 	f.expectDead("a3 a4")
-	f.expectOverload("b", "")
+	f.expectOverload("")
 }
 
 func TestForecastOverloadIsRelievedByATransfer(t *testing.T) {
@@ -144,14 +144,14 @@ func TestOverloadIsLoggedInEveryMode(t *testing.T) {
 			f.scaleLoads(1.4, "b1")
 			f.advanceTime(settleTime)
 			f.expectDead("a3")
-			f.expectOverload("b", "feeder b carries 23")
+			f.expectOverload("feeder b carries 23")
 		})
 	}
 }
 
 func TestRatingBelowTheNormalLoadIsLogged(t *testing.T) {
 	f := startFixture(t, rateBackup(900))
-	f.expectOverload("b", "feeder b carries 1000 kVA, above its limit of 900 kVA")
+	f.expectOverload("feeder b carries 1000 kVA, above its limit of 900 kVA")
 	f.expectDead("")
 }
 
@@ -161,7 +161,7 @@ func TestCloseByHandIsCheckedAgainstRatings(t *testing.T) {
 	f.beginEvent(scenario.Event{Type: scenario.SwitchLocal, Switches: []string{"ab"}})
 	f.moveByHand("ab", "closed")
 	f.advanceTime(settleTime)
-	f.expectOverload("b", "feeder b carries 20")
+	f.expectOverload("feeder b carries 20")
 }
 
 func TestSourceOverloadIsRelievedOnASiblingFeeder(t *testing.T) {
