@@ -1,18 +1,20 @@
 # What the fuzzer's new load draws found
 
-Found by the fuzzer. `fuzz` drew no capacitors, no load above the forecast and only one forecast. With them, 8,000 seeds showed three bugs in the new load model.
-A fourth came from reading the code: a forecast with no present step could discard a rising step that had just begun.
+Found by the fuzzer. `fuzz` drew no capacitors, no load above the forecast and only one forecast. With them, 32,000 seeds showed four bugs in the new load model.
+A fifth came from reading the code: a forecast with no present step could discard a rising step that had just begun.
 
 **Cause.** Under the normal-state exception, a measured load replaced the forecast's, which with a capacitor is the worse one. With a capacitor, two loads give a meter
-the same current, and the fit could choose the wrong one. Relief and restoration undid each other when the meters' 2% decided whether a load fits. Steps are logged late on purpose.
+the same current, and the fit could choose the wrong one. Relief and restoration undid each other when the meters' 2% decided whether a load fits. Repeated commands to a stuck tie kept a feeder from being measured. Steps are logged late on purpose.
 
-**Fix.** The exception checks both loads. The fit first finds the common factor that best explains all meters. Each repeated relief within a minute adds 4% of the
-load that shares the limit to the dropped segments. The scale in force includes every step that may have begun.
+**Fix.** The exception checks both loads. The fit first finds the common factor that best explains all meters, for the feeder and for each pickup. A repeated relief within a minute adds 4% of the
+load that shares the limit to the dropped segments, and each further one four times as much. A command to a stuck switch delays no measurement. The scale in force includes every step that may have begun.
 
 **Cost.** A segment that is dropped twice within a minute needs that much more room, until it has supply or a new forecast discards the figure.
 
-**Tests.** The regression cases `measured-load-hides-light-load-overload`, `capacitor-gives-two-loads-one-current`, `relief-repeats-within-meter-tolerance` and
+**Tests.** The regression cases `measured-load-hides-light-load-overload`, `capacitor-gives-two-loads-one-current`, `picked-up-capacitors-hide-excess-load`, `stuck-tie-prevents-measurement`, `relief-repeats-within-meter-tolerance` and
 `relief-repeats-beside-capacitors` in `internal/check/fuzz`, and `TestStepThatHasJustBegunOutlastsANewForecast` in `internal/supervisor/execute`.
 
 **Still open.** A pickup that keeps its limits only with a capacitor or a load that a later open could remove is refused, although the auditor finds the path
 feasible. The bound also takes the worst active and the worst reactive flow together. The case `pickup-depends-on-capacitor` is expected to fail.
+So is `relief-margin-outlasts-spike`, in which that margin keeps a segment dead after its load has fallen: nothing measures a dead segment.
+So is `silent-breaker-hides-overload`: excess load between a silent breaker and the next switch is not measured, and raises no alarm.

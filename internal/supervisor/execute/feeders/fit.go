@@ -99,7 +99,12 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 	if breaker := tree.Parents[0]; slices.Contains(meters, breaker) && v.solveFeeder(feeder) == nil {
 		v.fitSegments(feeder, breaker, tree.Segments)
 	}
-	v.fitCommonFactor(feeder, tree, meters)
+	v.fitCommonFactor(feeder, tree.Segments, meters)
+	for _, sw := range tree.Parents[1:] {
+		if v.Model.Switches[sw].NormallyOpen {
+			v.fitCommonFactor(feeder, v.FindInterrupted(sw), meters)
+		}
+	}
 	// Each zone changes the voltage of the others, so a second pass corrects the first.
 	for range 2 {
 		zones, subtrees := map[grid.SegmentIndex][]grid.SegmentIndex{}, map[grid.SegmentIndex][]grid.SegmentIndex{}
@@ -120,17 +125,17 @@ func (v presentView) fitLoads(feeder grid.FeederIndex, tree topology.Component, 
 	}
 }
 
-// fitCommonFactor multiplies all fitted scales by the factor that best explains all meters together, if capacitors or
+// fitCommonFactor multiplies the fitted scales of segments by the factor that best explains all meters together, if capacitors or
 // charging dominate some current. Two loads then give that meter the same current, and only the others tell them apart.
-func (v presentView) fitCommonFactor(feeder grid.FeederIndex, tree topology.Component, meters []grid.SwitchIndex) {
+func (v presentView) fitCommonFactor(feeder grid.FeederIndex, segments []grid.SegmentIndex, meters []grid.SwitchIndex) {
 	const (
 		// The search covers these scales of the most loaded segment, in steps of initialRatio, and then refines the best.
 		lowestScale, highestScale, initialRatio = 0.05, 10, 1.25
 		// minNoLoadShare is the share of a current that must remain with no load.
 		minNoLoadShare = 0.25
 	)
-	applyFactor, highest := v.newScaler(feeder, tree.Segments), 0.0
-	for _, segment := range tree.Segments {
+	applyFactor, highest := v.newScaler(feeder, segments), 0.0
+	for _, segment := range segments {
 		highest = max(highest, v.fitted[segment])
 	}
 	sumErrors := func(factor float64) (sum float64) {
@@ -143,7 +148,9 @@ func (v presentView) fitCommonFactor(feeder grid.FeederIndex, tree topology.Comp
 	}
 	unloaded, best := applyFactor(0), 1.0
 	if len(meters) > 1 && slices.ContainsFunc(meters, func(sw grid.SwitchIndex) bool {
-		return getAmps(unloaded, sw) > minNoLoadShare*float64(v.Links.Link(sw).Status.CurrentA)
+		sides := v.Model.Switches[sw].Segments
+		return (slices.Contains(segments, sides[grid.From]) || slices.Contains(segments, sides[grid.To])) &&
+			getAmps(unloaded, sw) > minNoLoadShare*float64(v.Links.Link(sw).Status.CurrentA)
 	}) {
 		bestError := sumErrors(best)
 		tryFactor := func(factor float64) {

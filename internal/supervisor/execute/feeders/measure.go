@@ -79,7 +79,8 @@ func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
 	live.Parents[0] = breaker
 	for _, segment := range live.Segments {
 		live.settledAt = max(live.settledAt, r.Times[segment].ChangedBefore+meterSettleTime)
-		if slices.ContainsFunc(r.Model.Segments[segment].Switches, r.IsUnderWay) {
+		// A stuck switch may be commanded without end.
+		if slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return r.IsUnderWay(sw) && !r.Draft.Switch(sw).Stuck }) {
 			live.settledAt = r.Now + meterSettleTime
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	// A relief within reliefMemory of the last is a repeat. After maxTransferCount in a row, a segment is no longer transferred.
 	reliefMemory     = time.Minute
 	maxTransferCount = 2
+	// dampingGrowth multiplies the margin of each further repeat.
+	dampingGrowth = 4
 )
 
 // relieveFeeder takes picked-up load off a feeder that fails the limit check: by the transfer that interrupts the least
@@ -100,7 +102,7 @@ func (r *Reviewer) dampRelief(feeder grid.FeederIndex, view presentView, interru
 	for _, segment := range interrupted {
 		r.reliefHistories[segment] = reliefHistory{repeatCount + 1, r.Now}
 		if repeatCount > 0 && interruptedKVA > 0 {
-			scale := view.WarmScale(segment) * (1 + float64(repeatCount)*2*meterTolerance*totalKVA/interruptedKVA)
+			scale := view.WarmScale(segment) * (1 + math.Pow(dampingGrowth, float64(repeatCount-1))*2*meterTolerance*totalKVA/interruptedKVA)
 			r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = scale })
 		}
 	}
