@@ -27,7 +27,7 @@ func (c *Controller) adoptSenseTime() {
 	s, grant := &c.sensor, c.durable.grant
 	grantedTime := time.Duration(grant.GetSenseUs()) * time.Microsecond
 	s.senseTime = max(s.ownSenseTime, grantedTime)
-	if grant != nil && grant.SenseUs != nil && grantedTime != s.ownSenseTime.Truncate(time.Microsecond) {
+	if grant != nil && grant.SenseUs != nil && grantedTime != s.ownSenseTime {
 		c.logger.Warn("--sense-ms differs from the cluster's settings.sense_ms; using the longer", "own", s.ownSenseTime, "cluster", grantedTime)
 	}
 }

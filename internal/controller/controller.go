@@ -96,7 +96,7 @@ func New(config Config, now time.Duration) (*Controller, error) {
 		bootTime:     now,
 		replicaCount: config.ReplicaCount,
 		endpoint:     *endpoint,
-		sensor:       sensor{ownSenseTime: config.SenseTime},
+		sensor:       sensor{ownSenseTime: config.SenseTime.Round(time.Microsecond)},
 		storage:      storage{witnessDelay: max(config.WitnessSaveDelay, lazySaveDelay), store: config.Store, address: config.Address, saveAt: Never},
 		isolation:    isolation{deadline: Never},
 		pacing:       &defaultPacing,

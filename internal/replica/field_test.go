@@ -43,6 +43,7 @@ func (g *modelGroup) startController(index int) {
 	var err error
 	c.Controller, err = controller.New(controller.Config{
 		Address: address, Key: fieldlink.NewKeyring([]byte("secret")).ControllerKey(address), ReplicaCount: groupSize, Boot: uint32(g.lastID), Seed: g.lastID, Store: c,
+		SenseTime: g.senseTimes[index],
 	}, g.now)
 	g.check(err)
 	device := &g.initial.Switches[index]

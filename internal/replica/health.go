@@ -9,6 +9,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica/relaypb"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 const (
@@ -26,8 +27,28 @@ type healthExchange struct {
 	peers  []*relaypb.Health
 	delays []peerDelay
 	sendAt time.Duration
+	// settings holds the configured settings in each replica's newest message, and reachableSettings is reused by listSettings.
+	settings, reachableSettings []*statepb.Settings
 	// impairedLinks has a bit for each replica whose field link the leader has found impaired.
 	impairedLinks uint32
+}
+
+func newHealthExchange(r *Replica) *healthExchange {
+	count := r.config.Count
+	h := &healthExchange{Replica: r, peers: make([]*relaypb.Health, count), delays: make([]peerDelay, count), settings: make([]*statepb.Settings, count)}
+	h.settings[r.config.Index] = r.config.Settings.Encode()
+	return h
+}
+
+// listSettings returns each replica's configured settings, or nil for one that is unreachable: the log may hold newer ones of it.
+func (h *healthExchange) listSettings() []*statepb.Settings {
+	h.reachableSettings = append(h.reachableSettings[:0], h.settings...)
+	for index, mask := 0, h.relay.getReachableMask(); index < len(h.settings); index++ {
+		if mask&(1<<index) == 0 {
+			h.reachableSettings[index] = nil
+		}
+	}
+	return h.reachableSettings
 }
 
 func (h *healthExchange) sendHealth() {
@@ -45,16 +66,18 @@ func (h *healthExchange) sendHealth() {
 	for index := range h.delays {
 		own.EchoesMs = append(own.EchoesMs, h.delays[index].getEchoMS(h.now))
 	}
+	own.Settings, _ = h.settings[h.config.Index].MarshalVT() // Scalar fields always encode.
 	h.peers[h.config.Index] = own
 	h.sendToPeers(math.MaxUint32, kindHealth, own)
 }
 
 func (h *healthExchange) handleMessage(from int, data []byte) {
-	message := new(relaypb.Health)
-	if message.UnmarshalVTUnsafe(data) != nil || len(message.EchoesMs) != h.config.Count {
+	message, settings := new(relaypb.Health), new(statepb.Settings)
+	if message.UnmarshalVTUnsafe(data) != nil || settings.UnmarshalVT(message.Settings) != nil || len(message.EchoesMs) != h.config.Count {
 		h.supervisor.Counters["peer_message_malformed"]++
 		return
 	}
+	h.settings[from] = settings
 	h.delays[from].observeMessage(h.now, message.StampMs, message.EchoesMs[h.config.Index])
 	if h.peers[from] = message; from == h.status.Leader {
 		h.setImpairedLinks(message.ImpairedLinks)
@@ -93,6 +116,7 @@ func (h *healthExchange) listReplicas() []*fenmarkv1.ReplicaHealth {
 	for index, peer := range h.peers {
 		if replicas[index] = new(fenmarkv1.ReplicaHealth); reachable&(1<<index) != 0 {
 			replicas[index] = describeHealth(peer, h.impairedLinks&(1<<index) != 0)
+			replicas[index].Problems = append(replicas[index].Problems, h.supervisor.ListSettingProblems(index)...)
 		}
 	}
 	return replicas

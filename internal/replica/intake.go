@@ -72,6 +72,7 @@ func (r *Replica) queueReports(batch fieldlink.ReportBatch, receiver int) {
 
 // queueReport takes a report that the replica with the index receiver got from the field.
 func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
+	r.revokeGrantIfRemoved(int(report.SenderIndex))
 	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
 	if sw == grid.None {
 		r.supervisor.Counters["datagram_invalid_status"]++

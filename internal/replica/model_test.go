@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -26,8 +27,11 @@ type modelGroup struct {
 	now             time.Duration
 	initial         *grid.Model
 	snapshotEntries int
-	stores          [groupSize]*memstore.Store
-	replicas        [groupSize]*replica.Replica
+	// settings replaces the default ones of a replica, and senseTimes the zero delay of a controller, from its next start.
+	settings   [groupSize]supervisor.Settings
+	senseTimes map[int]time.Duration
+	stores     [groupSize]*memstore.Store
+	replicas   [groupSize]*replica.Replica
 	// clockLags holds the time for which each replica's clock has stood still, less its corrections.
 	clockLags [groupSize]time.Duration
 	suspended int
@@ -63,7 +67,7 @@ func (g *modelGroup) startReplica(index int, model *grid.Model) (err error) {
 	g.lastID++
 	g.replicas[index], err = replica.New(replica.Config{
 		Index: index, Count: groupSize, Model: model, Keys: fieldlink.NewKeyring([]byte("secret")), Store: g.stores[index],
-		Seed: g.lastID, Settings: supervisor.DefaultSettings(), SnapshotEntries: g.snapshotEntries,
+		Seed: g.lastID, Settings: cmp.Or(g.settings[index], supervisor.DefaultSettings()), SnapshotEntries: g.snapshotEntries,
 		AdvanceClock: func(lag time.Duration) { g.clockLags[index] -= lag },
 	}, g.now)
 	return err

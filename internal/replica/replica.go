@@ -15,7 +15,6 @@ import (
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/replica/relaypb"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/execute"
@@ -102,7 +101,7 @@ func New(config Config, now time.Duration) (*Replica, error) {
 	}, now)
 	r.relay, r.fieldCheck = newRelay(r), &fieldCheck{prober: prober{Replica: r}}
 	r.routes = &routeTable{Replica: r}
-	r.health = &healthExchange{Replica: r, peers: make([]*relaypb.Health, config.Count), delays: make([]peerDelay, config.Count)}
+	r.health = newHealthExchange(r)
 	nodeConfig := replication.Config{
 		Index: config.Index, Count: config.Count, Store: config.Store, StartSave: config.StartSave, Machine: machine{r},
 		Seed: random.Uint64(), Logger: config.Logger, SnapshotEntries: config.SnapshotEntries, IsReplaceable: supervisor.IsReplaceable,
@@ -140,7 +139,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 		leader.Begin(now, wall, execute.Progress{
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
 			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, DivergedIndex: r.status.DivergedIndex,
-			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay,
+			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay, ReplicaSettings: r.health.listSettings(),
 		})
 	}
 	r.inputsPending = false
@@ -184,8 +183,12 @@ func (r *Replica) flushInputs(now time.Duration) error {
 	r.now = now
 	r.takeReports()
 	r.discardMisdatedState()
+	earlier := r.Model()
 	err := r.flushNode()
 	r.gateway.reserveShards()
+	if r.Model() != earlier {
+		r.revokeRemovedGrants(earlier)
+	}
 	r.routes.resetIfOutdated()
 	return err
 }

@@ -47,7 +47,7 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 
 // isFresh reports that what a switch sensed after the local time sampledAfter was true within the last 5 s.
 func (s *Supervisor) isFresh(now, sampledAfter, datedFrom time.Duration) bool {
-	return now-sampledAfter < maxPositionAge-s.config.Settings.SenseTime && sampledAfter >= s.ClockCheckedSince && s.Links.Clocks.IsChecked(datedFrom)
+	return now-sampledAfter < maxPositionAge-s.settings.SenseTime && sampledAfter >= s.ClockCheckedSince && s.Links.Clocks.IsChecked(datedFrom)
 }
 
 // dateLoggedPosition returns a time after which the switch sensed the position in record, or state.Never, and its Link.DatedFrom.

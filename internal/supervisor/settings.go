@@ -1,10 +1,13 @@
 package supervisor
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
@@ -13,7 +16,7 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 	type areaMode = fenmarkv1.GetSettingsResponse_AreaMode
 	committed, policy := s.Committed, s.Committed.Policy()
 	response := &fenmarkv1.GetSettingsResponse{
-		Version: committed.Version, SystemMode: fenmarkv1.Mode(committed.SystemMode()), ClosingStopped: policy.ClosingStopped, ColdLoadFactor: s.config.Settings.ColdLoad.Factor,
+		Version: committed.Version, SystemMode: fenmarkv1.Mode(committed.SystemMode()), ClosingStopped: policy.ClosingStopped, ColdLoadFactor: s.settings.ColdLoad.Factor,
 	}
 	if policy.ClosingStopped {
 		response.StopReason = policy.StopReason
@@ -29,7 +32,7 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 		}
 	}
 	if len(policy.Forecast) == 0 {
-		response.PeakScale = s.config.Settings.PeakScale
+		response.PeakScale = s.settings.PeakScale
 	}
 	logTimeMS := uint64(committed.LogTime(now).Milliseconds())
 	for _, step := range committed.ListForecastSteps(committed.LogTime(now)) {
@@ -37,4 +40,25 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 		response.PeakScale = max(response.PeakScale, step.Scale)
 	}
 	return response
+}
+
+func (s *Supervisor) adoptSettings() {
+	s.settings = s.config.Settings.CombineWithLogged(s.Committed.Policy())
+}
+
+// ListSettingProblems describes how the logged settings of the replica with that index differ from the other replicas' and the controllers'.
+func (s *Supervisor) ListSettingProblems(index int) (problems []string) {
+	policy, model := s.Committed.Policy(), s.Committed.Model
+	if index >= len(policy.ReplicaSettings) {
+		return nil
+	}
+	if names := term.ListSettingDifferences(policy.ReplicaSettings[index], policy.ReplicaSettings); len(names) > 0 {
+		problems = append(problems, fmt.Sprintf("settings differ from another replica's in %s, so the safest values apply", strings.Join(names, ", ")))
+	}
+	if slowest := policy.SlowestController; slowest != nil {
+		if sw := model.FindSwitchAt(int(slowest.Address)); sw != grid.None {
+			problems = append(problems, fmt.Sprintf("settings.sense_ms is below the %g of the controller of %s, so that value applies", float64(slowest.SenseUs)/1000, model.Switches[sw].ID))
+		}
+	}
+	return problems
 }

@@ -52,6 +52,8 @@ type Supervisor struct {
 	config Config
 	tools  []*term.Tools
 	grants grantCount
+	// settings combines config.Settings with the committed ones.
+	settings Settings
 	// initialWitnesses is the set of witnesses of config.Model.
 	initialWitnesses []uint32
 	// startedAt is the local time of this boot.
@@ -80,7 +82,7 @@ type Supervisor struct {
 func New(config Config, now time.Duration) *Supervisor {
 	config.Model.GetDigest() // Computed now, so that the first entry does not wait for it.
 	return &Supervisor{
-		config: config, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
+		config: config, settings: config.Settings, tools: term.NewTools(config.Model, config.Workers), Counters: map[string]uint64{}, startedAt: now,
 		confirmedAt: map[grid.SegmentIndex]time.Duration{}, initialWitnesses: witnessset.ChooseInitial(config.Model),
 		Committed: state.New(config.Model, now), Links: telemetry.NewTable(config.Model, config.Clock),
 	}
@@ -108,6 +110,7 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 		return nil, fmt.Errorf("log entry %d: %w", index, err)
 	}
 	s.dateConfirmations(now, entry)
+	s.adoptSettings()
 	if s.Leader != nil {
 		s.Leader.HandleCommit(entry)
 	}
@@ -138,6 +141,7 @@ func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error
 		return fmt.Errorf("snapshot %d: %w", index, err)
 	}
 	s.dateConfirmations(now, snapshot)
+	s.adoptSettings()
 	return nil
 }
 

@@ -34,12 +34,12 @@ func (s *Supervisor) isProvedDead(now time.Duration, advisor *advice.Advisor, se
 			if link.Status.Live[sensor.Side] {
 				return false
 			}
-			hasProof = hasProof || link.SampledAfter-s.config.Settings.SenseTime >= s.confirmedAt[segment]
+			hasProof = hasProof || link.SampledAfter-s.settings.SenseTime >= s.confirmedAt[segment]
 		}
 	}
 	for _, sensor := range sensors {
 		if !hasProof && s.Leader != nil && !s.isSilent(now, sensor.Switch) {
-			s.Leader.Contacts.RequestStatus(sensor.Switch, s.config.Settings.SenseTime, false)
+			s.Leader.Contacts.RequestStatus(sensor.Switch, s.settings.SenseTime, false)
 		}
 	}
 	return hasProof

@@ -226,3 +226,29 @@ func TestPollWaitsForTheBacklogThatLateReportsShow(t *testing.T) {
 		t.Error("the status has not come after the backlog")
 	}
 }
+
+func dropSectionalizerUplink(from, to fieldlink.Address) bool {
+	return min(from, to).IsReplica() && max(from, to) == fieldlink.ControllerAddress(int(sectionalizer))
+}
+
+func TestGrantTakesADetourAroundAFailedUplink(t *testing.T) {
+	f := startFixture(t, removeDelayTail)
+	f.isDropped = dropSectionalizerUplink
+	entry := &statepb.Entry{Policy: &statepb.Policy{GrantVersion: 50}}
+	f.Committed.Apply(f.clock, entry)
+	f.HandleCommit(entry)
+	f.advanceTime(10 * time.Second)
+	if f.expectSilence(sectionalizer, false); f.Links.Link(sectionalizer).Status.GrantVersion != 50 {
+		t.Errorf("the grant version is %d, expected 50", f.Links.Link(sectionalizer).Status.GrantVersion)
+	}
+}
+
+func TestSilentControllerIsFoundAgainThroughItsPeers(t *testing.T) {
+	f, address := startFixture(t, removeDelayTail), fieldlink.ControllerAddress(int(sectionalizer))
+	f.isDropped = func(from, to fieldlink.Address) bool { return from == address || to == address }
+	f.advanceTime(20 * time.Second)
+	f.expectSilence(sectionalizer, true)
+	f.isDropped = dropSectionalizerUplink
+	f.advanceTime(10 * time.Second)
+	f.expectSilence(sectionalizer, false)
+}

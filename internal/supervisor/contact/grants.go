@@ -32,6 +32,14 @@ func IsGrantOfLog(s *state.State, sw grid.SwitchIndex, version uint64) bool {
 	return version <= GetGrantVersion(s, sw) && !s.IsIndexReused(version)
 }
 
+// GetGrantSenseUS returns the sensing delay that grants state: the longest of any replica, in microseconds.
+func GetGrantSenseUS(policy *statepb.Policy) (senseUS uint32) {
+	for _, settings := range policy.ReplicaSettings {
+		senseUS = max(senseUS, uint32(settings.SenseUs))
+	}
+	return senseUS
+}
+
 // higherVersion is a reported version above that of the committed grant. It comes from another cluster, from lost
 // entries, or from a later leader. A commit of the entry at nextIndex, which follows the report, excludes the last.
 type higherVersion struct {
@@ -111,7 +119,7 @@ func (m *Manager) buildMissingGrant(sw grid.SwitchIndex) *fieldpb.Grant {
 	}
 	grant := &fieldpb.Grant{
 		Version: m.getCommittedGrantVersion(sw), From: m.buildGrantSide(sw, grid.From), To: m.buildGrantSide(sw, grid.To),
-		SenseUs: new(uint32(m.Settings.SenseTime.Microseconds())), ReportsIsolation: true,
+		SenseUs: new(GetGrantSenseUS(m.Committed.Policy())), ReportsIsolation: true,
 	}
 	if higher := m.contacts[sw].higherVersion; m.hasForeignVersion(sw) {
 		grant.Replaces = &fieldpb.ForeignVersion{Version: higher.version, Boot: higher.boot}

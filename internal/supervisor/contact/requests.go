@@ -104,6 +104,7 @@ func (m *Manager) serviceContact(sw grid.SwitchIndex) {
 	}
 	if c.isSilent && m.now >= c.neededUntil {
 		c.isPolling, c.isUrgent = false, false // Its next heartbeat is answered with a poll.
+		m.overdueAt[sw] = min(m.overdueAt[sw], m.now+m.getCollector(sw).heartbeat)
 	}
 	switch {
 	case !hasCommand && !c.isPolling:

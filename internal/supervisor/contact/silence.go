@@ -132,11 +132,22 @@ func (m *Manager) pollOverdueHeartbeats() {
 				continue
 			}
 			m.sweepStart = span[0] + offset
-			m.overdueAt[m.sweepStart], m.contacts[m.sweepStart].neededUntil = noDeadline, max(m.contacts[m.sweepStart].neededUntil, m.now+neededTime)
-			m.startPolling(grid.SwitchIndex(m.sweepStart), 0)
+			m.pollOverdueController(grid.SwitchIndex(m.sweepStart))
 			if pollCount++; pollCount == max(maxPollsPerSweep, count/maxSweepsPerRound) {
 				return
 			}
 		}
+	}
+}
+
+// pollOverdueController polls sw until it answers or, if it is already silent, once. Heartbeats
+// take no detour, so only a poll finds a controller whose peers work again while its uplink does not.
+func (m *Manager) pollOverdueController(sw grid.SwitchIndex) {
+	m.overdueAt[sw] = noDeadline
+	if c := &m.contacts[sw]; c.isSilent {
+		m.queueAnswer(sw, prioritySilentPoll)
+	} else {
+		c.neededUntil = max(c.neededUntil, m.now+neededTime)
+		m.startPolling(sw, 0)
 	}
 }

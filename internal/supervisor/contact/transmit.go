@@ -46,7 +46,6 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 			Heartbeat: collector.heartbeat, RoundTrip: m.Links.RoundTrip(sw) + m.commitLatency, BurstTime: m.GetBurstTime(sw), DetourCount: uint8(m.getDetourCount(sw)),
 		}
 		byteCount += message.Grant.SizeVT()
-		c.sentGrantVersion = max(c.sentGrantVersion, message.Grant.GetVersion())
 	}
 	if isAttemptDue {
 		message.SaveWitness, c.needsWitness = c.needsWitness, false
@@ -57,11 +56,14 @@ func (m *Manager) sendMessage(sw grid.SwitchIndex) {
 		message.Acknowledgement = fieldlink.Acknowledgement{TimeMS: uint32(link.Status.Time.Milliseconds()), Sequence: c.answeredSequence}
 	}
 	m.addWitness(sw, message)
-	c.needsAnswer, c.sentAt = false, m.now
+	c.needsAnswer, c.sentAt, c.sentGrantVersion = false, m.now, max(c.sentGrantVersion, message.Grant.GetVersion())
 	collector.downlink.spendTokens(m.now, time.Duration(byteCount)*collector.byteTime)
 	detourCount := 0
-	if isAttemptDue && message.Grant == nil {
+	if isAttemptDue {
 		detourCount = m.getAttemptDetourCount(sw, command != nil)
+	}
+	if message.Grant != nil { // It is several times as long as a poll.
+		detourCount = min(detourCount, 1)
 	}
 	if message.UsesDetours = detourCount > 0; message.UsesDetours || command != nil {
 		s.shared = append(s.shared, sharedMessage{*message, sw, detourCount, byteCount, isFirstCopy})
@@ -90,7 +92,7 @@ func (m *Manager) getAttemptDetourCount(sw grid.SwitchIndex, isCommand bool) int
 		return count
 	case count == 0 && c.attemptCount <= minAttemptCount: // Only the last attempt before silence is worth a copy.
 		return int(c.attemptCount / minAttemptCount)
-	case c.attemptCount%2 == 0:
+	case c.attemptCount%2 == 0 || c.isSilent && m.now >= c.neededUntil:
 		return 1
 	}
 	return 0

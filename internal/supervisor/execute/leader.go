@@ -86,6 +86,8 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 	l.SetClocks(now, wall, progress)
 	l.Contacts.SetDelays(progress.CommitLatency, progress.InputDelay)
 	updates := l.Contacts.Begin(now, progress.MinMatch)
+	l.recordReplicaSettings(progress.ReplicaSettings)
+	l.recordSlowestController(updates)
 	if !l.hasResumed {
 		l.hasResumed = true
 		l.observer.Resume()

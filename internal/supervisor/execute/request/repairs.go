@@ -70,7 +70,7 @@ func (h *Handler) pollLiveSegment(segment grid.SegmentIndex, arrivedAt time.Dura
 }
 
 func (h *Handler) getTripSensedTime(faultStart time.Duration) time.Duration {
-	return faultStart + h.Settings.TripTime + h.Settings.SenseTime
+	return faultStart + h.Settings.GetLongestTripSetting() + h.Settings.SenseTime
 }
 
 // isSampledAfterTrip reports that the record of one of sensors would show the trip of a fault that began before arrivedAt.

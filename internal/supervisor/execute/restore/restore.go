@@ -42,8 +42,6 @@ type Restorer struct {
 	roundCount uint64
 	// competitors lists, for each source, dead segments that have a use for its capacity.
 	competitors  map[grid.SourceIndex][]grid.SegmentIndex
-	transfers    map[grid.SegmentIndex]pacedOutage
-	retests      map[grid.SegmentIndex]pacedOutage
 	explanations map[grid.SegmentIndex]explanation
 	faultRate    faultRate
 	recentFaults faultHistory
@@ -64,8 +62,6 @@ func New(t *term.Term, observer *observe.Observer, releaser *release.Releaser) *
 		competitors:  map[grid.SourceIndex][]grid.SegmentIndex{},
 		backlog:      term.NewDenseTimers[grid.SegmentIndex](len(t.Model.Segments)),
 		marks:        make([]segmentMark, len(t.Model.Segments)),
-		transfers:    map[grid.SegmentIndex]pacedOutage{},
-		retests:      map[grid.SegmentIndex]pacedOutage{},
 		explanations: map[grid.SegmentIndex]explanation{},
 	}
 }

@@ -32,11 +32,11 @@ func (r *Restorer) retestSuspects(d *decision) {
 		return
 	}
 	isBusy := func(segment grid.SegmentIndex) bool {
-		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || r.Now < r.findPace(r.retests, segment).notBefore
+		return d.bordersStep(segment) || d.isAwaitingInterruption(segment) || r.Now < r.findPace(selectRetests, segment).notBefore
 	}
 	for _, set := range d.failedSets {
 		// The last suspect is healthy only if the fault was temporary. It gets a retest only if the outage has had none.
-		if set.IsOpen() && (len(set.Suspects) > 1 || r.findPace(r.retests, set.Suspects[0]).count == 0) &&
+		if set.IsOpen() && (len(set.Suspects) > 1 || r.findPace(selectRetests, set.Suspects[0]).count == 0) &&
 			len(set.Awaited) == 0 && !slices.ContainsFunc(set.Suspects, isBusy) {
 			r.retestSegments(d, set.Suspects, max(1, len(set.Suspects)/2))
 		}
@@ -63,7 +63,7 @@ func (r *Restorer) startRetest(retest release.Retest, suspects []grid.SegmentInd
 	r.Counters["retest_started"]++
 	r.releaser.StartSequence(statepb.Purpose_PURPOSE_RETEST, retest.ListSteps(), slices.Sorted(slices.Values(suspects)))
 	for _, segment := range suspects {
-		r.putPace(r.retests, segment, r.getPace(r.findPace(r.retests, segment).count+1, maxRetestsPerOutage))
+		r.putPace(selectRetests, segment, r.getPace(r.findPace(selectRetests, segment).count+1, maxRetestsPerOutage))
 	}
 }
 

@@ -39,27 +39,33 @@ func (r *Restorer) getPace(count, freeCount int) transferPace {
 func (r *Restorer) pauseFailedTransfers() {
 	for _, segment := range r.FailedTransfers {
 		if r.Draft.IsDead(segment) {
-			r.putPace(r.transfers, segment, r.getPace(max(r.findPace(r.transfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
+			r.putPace(selectTransfers, segment, r.getPace(max(r.findPace(selectTransfers, segment).count, maxTransfersPerOutage), maxTransfersPerOutage))
 		}
 	}
 	r.FailedTransfers = nil
 }
 
-// pacedOutage identifies one outage of one segment.
-type pacedOutage struct {
-	incident uint64
-	pace     transferPace
-}
+// backoffField selects the field of a segment's record that holds a pace, so that it outlasts an election.
+type backoffField func(*statepb.Segment) **statepb.Backoff
 
-func (r *Restorer) findPace(outages map[grid.SegmentIndex]pacedOutage, segment grid.SegmentIndex) transferPace {
-	if paced := outages[segment]; paced.incident == r.Draft.Segment(segment).Incident {
-		return paced.pace
+func selectTransfers(record *statepb.Segment) **statepb.Backoff { return &record.Transfers }
+
+func selectRetests(record *statepb.Segment) **statepb.Backoff { return &record.Retests }
+
+func (r *Restorer) findPace(field backoffField, segment grid.SegmentIndex) transferPace {
+	record := r.Draft.Segment(segment)
+	if backoff := *field(record); backoff != nil && backoff.Incident == record.Incident {
+		return transferPace{int(backoff.Count), r.ToLocalTime(backoff.NotBeforeMs)}
 	}
 	return transferPace{}
 }
 
-func (r *Restorer) putPace(outages map[grid.SegmentIndex]pacedOutage, segment grid.SegmentIndex, pace transferPace) {
-	outages[segment] = pacedOutage{r.Draft.Segment(segment).Incident, pace}
+func (r *Restorer) putPace(field backoffField, segment grid.SegmentIndex, pace transferPace) {
+	backoff := &statepb.Backoff{Incident: r.Draft.Segment(segment).Incident, Count: uint32(pace.count)}
+	if pace.notBefore > r.Now {
+		backoff.NotBeforeMs = term.RoundUpMS(r.StampLogTime() + pace.notBefore - r.Now)
+	}
+	r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { *field(record) = backoff })
 }
 
 // transferChoice is a plan that may move live load, and the number of transfers that its outage has had.
@@ -75,7 +81,7 @@ func (r *Restorer) chooseTransfer(d *decision) *transferChoice {
 	}
 	transferCount := 0
 	for _, segment := range d.area {
-		pace := r.findPace(r.transfers, segment)
+		pace := r.findPace(selectTransfers, segment)
 		if d.isUnsettled(segment) || r.Now < pace.notBefore || slices.ContainsFunc(r.Draft.PlansServing(segment), func(id uint64) bool {
 			return !r.releaser.IsStalled(r.Draft.ActivePlan(id))
 		}) {
@@ -107,7 +113,7 @@ func (r *Restorer) startTransfer(d *decision) {
 		}
 	}
 	for _, segment := range d.area {
-		r.putPace(r.transfers, segment, next)
+		r.putPace(selectTransfers, segment, next)
 	}
 }
 

@@ -10,7 +10,9 @@ type Settings struct {
 	SenseTime time.Duration
 	// TripTime is the shortest time that protection takes to clear a fault.
 	TripTime time.Duration
-	ColdLoad ColdLoad
+	// tripTimeSpread is by how much the longest TripTime of any replica exceeds the shortest.
+	tripTimeSpread time.Duration
+	ColdLoad       ColdLoad
 	// PeakScale is the load forecast until an operator sets one.
 	PeakScale float64
 	// CollectorKbitS is the bandwidth of one substation's radio collector, each way.
@@ -20,9 +22,12 @@ type Settings struct {
 // GetOpenTime returns the usual time that a mechanism takes to open. It only paces retries and ranks plans.
 func (s *Settings) GetOpenTime() time.Duration { return s.CloseTime / 4 }
 
+// GetLongestTripSetting returns the longest TripTime of any replica.
+func (s *Settings) GetLongestTripSetting() time.Duration { return s.TripTime + s.tripTimeSpread }
+
 // GetMaxTripTime returns the longest that protection takes to clear a fault.
 func (s *Settings) GetMaxTripTime() time.Duration {
-	return max(minTripAllowance, s.TripTime+maxTripDelay)
+	return max(minTripAllowance, s.GetLongestTripSetting()+maxTripDelay)
 }
 
 // ColdLoad models the extra demand after an outage: a load that was dead for D

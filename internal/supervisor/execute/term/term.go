@@ -63,6 +63,8 @@ type Progress struct {
 	DivergedIndex uint64
 	// Conflicts holds the signs that committed entries were lost.
 	Conflicts []replication.Conflict
+	// ReplicaSettings holds each replica's configured settings, by index, or nil if it is out of contact.
+	ReplicaSettings []*statepb.Settings
 	// CommitLatency is the longest recent time from a proposal to its commit.
 	CommitLatency time.Duration
 	// InputDelay is how long urgent statuses have lately waited in the replica's own queues.
@@ -111,6 +113,8 @@ type Term struct {
 	Times []SegmentTimes
 
 	forecast forecastCache
+	// configuredSettings are this replica's own. Settings combines them with the logged ones.
+	configuredSettings Settings
 	// steadySince is the local time from which log time has run without a jump.
 	steadySince time.Duration
 	// maxCloseTime is the travel time of the slowest switch that has a controller.
@@ -127,23 +131,18 @@ type SegmentTimes struct {
 
 // New starts a term. config.Committed must include an entry of that term.
 func New(config Config, now time.Duration) *Term {
-	model, settings := config.Committed.Model, config.Settings
+	model := config.Committed.Model
 	t := &Term{
 		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, config.Workers), Now: now, Since: now, steadySince: now,
-		Times:  slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)),
+		Times: slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)), configuredSettings: config.Settings,
 		Agenda: Agenda{DueAreas: NewDenseTimers[grid.SegmentIndex](len(model.Segments)), areas: make([]areaPace, len(model.Segments))},
 	}
 	// Records round their times up, and those of this term must be later. An election takes longer than that.
 	t.Draft.Begin(now, time.UnixMilli(t.Draft.WallMS()), t.Draft.Version)
 	t.Draft.AdvanceLogTime(t.Draft.LogTime(now) + 2*time.Millisecond)
-	for i := range model.Switches {
-		if device := &model.Switches[i]; device.Remote {
-			t.maxCloseTime = max(t.maxCloseTime, device.GetCloseTime(settings.CloseTime))
-		}
-	}
 	t.Contacts = contact.NewManager(contact.Config{
 		Model: model, Committed: config.Committed, Draft: t.Draft.State, Links: config.Links, Field: config.Field,
-		Settings: contact.Settings{CollectorKbitS: settings.CollectorKbitS, SenseTime: settings.SenseTime, OpenTime: settings.GetOpenTime(), CloseTime: settings.CloseTime},
+		Settings: t.combineSettings(),
 		Counters: config.Counters, Logger: config.Logger, Term: config.Number, MinRecoveryTime: config.MinRecoveryTime, Workers: config.Workers,
 	}, now)
 	t.RefreshForecast()
