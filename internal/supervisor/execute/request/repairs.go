@@ -80,17 +80,18 @@ func (h *Handler) isSampledAfterTrip(sensors []grid.SwitchIndex, arrivedAt time.
 	})
 }
 
-// listSensors returns the switches of listNearestControllers that are in contact.
+// listSensors returns the switches of listNearestControllers that are in contact. One whose own side is dead is left out,
+// since the trip that it shows has yet to be traced to segment.
 func (h *Handler) listSensors(segment grid.SegmentIndex) []grid.SwitchIndex {
-	return slices.DeleteFunc(h.listNearestControllers(segment), h.Contacts.IsSilent)
+	return slices.DeleteFunc(h.listNearestControllers(segment, false), h.Contacts.IsSilent)
 }
 
 // listNearestControllers returns the switches with a record around segment, and around what silent closed switches join to it.
-func (h *Handler) listNearestControllers(segment grid.SegmentIndex) (sensors []grid.SwitchIndex) {
+func (h *Handler) listNearestControllers(segment grid.SegmentIndex, includesDead bool) (sensors []grid.SwitchIndex) {
 	isInner := func(sw grid.SwitchIndex) bool { return h.Contacts.IsSilent(sw) && h.Draft.IsClosed(sw) }
 	for _, member := range h.Walker.WalkClosed(isInner, segment).Segments {
 		for _, sw := range h.Model.Segments[member].Switches {
-			if h.hasRecord(sw) {
+			if h.hasRecord(sw) && (includesDead || !h.Draft.IsDead(member)) {
 				sensors = append(sensors, sw)
 			}
 		}
@@ -126,7 +127,7 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 // isUnheard reports that this replica has not heard a controller that may yet report an earlier trip of segment.
 // The log then does not relate its clock to the report.
 func (h *Handler) isUnheard(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(h.listNearestControllers(segment), func(sw grid.SwitchIndex) bool { return !h.Links.Link(sw).IsHeard() })
+	return slices.ContainsFunc(h.listNearestControllers(segment, true), func(sw grid.SwitchIndex) bool { return !h.Links.Link(sw).IsHeard() })
 }
 
 // hasRecord reports that the log holds events of sw. Otherwise it has no controller, or has never been in service.
