@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -36,25 +37,35 @@ type counters struct {
 }
 
 type router struct {
-	replicas    []netip.AddrPort
-	controllers map[fieldlink.Address]netip.AddrPort
-	sender      *udpbatch.Sender
+	replicas, neighbours []*Name
+	controllers          map[fieldlink.Address]controllerSources
+	// now is the time from the start to the present batch of packets.
+	now    time.Duration
+	sender *udpbatch.Sender
 	// heartbeats holds those that wait until heartbeatsDueAt.
 	heartbeats      *udpbatch.Sender
 	heartbeatsDueAt time.Time
 	counters        counters
 }
 
-// Run forwards datagrams until ctx ends. replicas holds each replica's field address, by index.
-func Run(ctx context.Context, socket udpbatch.Socket, replicas []netip.AddrPort, logger *slog.Logger) {
-	r := &router{replicas: replicas, controllers: map[fieldlink.Address]netip.AddrPort{}, sender: udpbatch.NewSender(socket), heartbeats: udpbatch.NewSender(socket)}
-	loggedAt := time.Now()
+// Run forwards datagrams until ctx ends. replicas holds each replica's field address, by index,
+// and neighbours the gateways whose controllers are peers of this one's.
+func Run(ctx context.Context, socket udpbatch.Socket, replicas, neighbours []*Name, logger *slog.Logger) {
+	r := &router{
+		replicas: replicas, neighbours: neighbours, controllers: map[fieldlink.Address]controllerSources{},
+		sender: udpbatch.NewSender(socket), heartbeats: udpbatch.NewSender(socket),
+	}
+	for _, name := range slices.Concat(replicas, neighbours) {
+		name.StartLookups(ctx, logger)
+	}
+	startedAt, loggedAt := time.Now(), time.Now()
 	logCounters := func() {
 		loggedAt = time.Now()
 		logger.Info("traffic", "controllers", len(r.controllers), "datagrams", r.counters)
 	}
 	defer logCounters()
 	socket.ReceivePackets(ctx, func() int { return len(r.controllers) }, func(packets []udpbatch.Packet) {
+		r.now = time.Since(startedAt)
 		r.forwardPackets(packets)
 		if time.Since(loggedAt) > logInterval {
 			logCounters()
@@ -87,21 +98,36 @@ func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
 		r.counters.Malformed++
 		return
 	}
-	if !from.IsReplica() {
+	isPeerDatagram := !from.IsReplica() && !to.IsReplica()
+	isFromNeighbour := isPeerDatagram && FindName(r.neighbours, source) >= 0
+	if !from.IsReplica() && !isFromNeighbour {
 		if len(r.controllers) >= maxControllerCount {
 			clear(r.controllers)
 		}
-		r.controllers[from] = source
+		sources := r.controllers[from]
+		sources.observeSource(r.now, source)
+		r.controllers[from] = sources
 	}
-	if to.IsReplica() && to.Index() < len(r.replicas) {
+	if to.IsReplica() && to.Index() < len(r.replicas) && r.replicas[to.Index()].GetAddress().IsValid() {
 		sender := r.sender
 		if fieldlink.IsHeartbeat(datagram) {
 			sender = r.heartbeats
 		}
-		sender.AddToBundle(r.replicas[to.Index()], datagram)
-	} else if address, isKnown := r.controllers[to]; isKnown {
-		r.sender.AddDatagram(address, datagram)
+		sender.AddToBundle(r.replicas[to.Index()].GetAddress(), datagram)
+	} else if sources, isKnown := r.controllers[to]; isKnown {
+		r.sendIfValid(sources.established.address, datagram)
+		r.sendIfValid(sources.newest.address, datagram)
+	} else if isPeerDatagram && !isFromNeighbour && len(r.neighbours) > 0 {
+		for _, neighbour := range r.neighbours {
+			r.sendIfValid(neighbour.GetAddress(), datagram)
+		}
 	} else {
 		r.counters.NoRoute++
+	}
+}
+
+func (r *router) sendIfValid(address netip.AddrPort, datagram []byte) {
+	if address.IsValid() {
+		r.sender.AddDatagram(address, datagram)
 	}
 }

@@ -3,17 +3,20 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/fieldlink/fieldlinktest"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/udpbatch"
 )
 
@@ -32,12 +35,12 @@ func TestDatagramsAreRoutedUnchangedAndInvalidOnesDropped(t *testing.T) {
 	check(t, err)
 	defer socket.Close()
 	first, second, collector, moved := listenOnLoopback(t), listenOnLoopback(t), listenOnLoopback(t), listenOnLoopback(t)
-	replicas, err := ResolveAddresses(first.LocalAddr().String() + ", " + second.LocalAddr().String())
+	replicas, err := ParseNames(first.LocalAddr().String() + ", " + second.LocalAddr().String())
 	check(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	var log bytes.Buffer
 	var group sync.WaitGroup
-	group.Go(func() { Run(ctx, socket, replicas, slog.New(slog.NewJSONHandler(&log, nil))) })
+	group.Go(func() { Run(ctx, socket, replicas, nil, slog.New(slog.NewJSONHandler(&log, nil))) })
 	sendDatagram := func(sender *net.UDPConn, datagram []byte) {
 		_, err := sender.WriteToUDP(datagram, address)
 		check(t, err)
@@ -63,7 +66,7 @@ func TestDatagramsAreRoutedUnchangedAndInvalidOnesDropped(t *testing.T) {
 	expectDelivery(first, moved, poll, false)
 	cancel()
 	group.Wait()
-	if expected := `"forwarded":4,"dropped_malformed":3,"dropped_no_route":2`; !bytes.Contains(log.Bytes(), []byte(expected)) {
+	if expected := `"forwarded":5,"dropped_malformed":3,"dropped_no_route":2`; !bytes.Contains(log.Bytes(), []byte(expected)) {
 		t.Errorf("the log is %s, expected %s", &log, expected)
 	}
 }
@@ -77,4 +80,110 @@ func TestResolveAddresses(t *testing.T) {
 	if addresses, err := ResolveAddresses("[fe80::1%lo]:1"); err != nil || addresses[0] != netip.MustParseAddrPort("[fe80::1%1]:1") {
 		t.Errorf("a named zone gives %v and %v, expected the interface's index", addresses, err)
 	}
+}
+
+// startGateway runs a gateway at address until the test ends, and returns a function that sends it a datagram.
+func startGateway(t *testing.T, address string, replicas, neighbours []*Name) (sendDatagram func(*net.UDPConn, []byte)) {
+	socket, bound, err := Listen(address)
+	check(t, err)
+	var group sync.WaitGroup
+	group.Go(func() { Run(t.Context(), socket, replicas, neighbours, slog.New(slog.DiscardHandler)) })
+	t.Cleanup(func() { group.Wait(); socket.Close() })
+	return func(sender *net.UDPConn, datagram []byte) {
+		_, err := sender.WriteToUDP(datagram, bound)
+		check(t, err)
+	}
+}
+
+func parseNames(t *testing.T, list string) []*Name {
+	names, err := ParseNames(list)
+	check(t, err)
+	return names
+}
+
+func expectDatagram(t *testing.T, receiver *net.UDPConn, expected []byte) {
+	t.Helper()
+	packet := make([]byte, udpbatch.MaxBundleBytes)
+	size, err := receiver.Read(packet)
+	if check(t, err); !bytes.HasSuffix(packet[:size], expected) {
+		t.Fatalf("received %x, expected %x", packet[:size], expected)
+	}
+}
+
+func buildDatagram(from, to fieldlink.Address) []byte {
+	return fieldlink.BuildEnvelope(from, to, []byte("sealed datagram")).Data
+}
+
+func TestOtherSourcesDoNotDivertAControllersDatagrams(t *testing.T) {
+	replica, collector, controller := listenOnLoopback(t), listenOnLoopback(t), fieldlink.ControllerAddress(7)
+	sendDatagram := startGateway(t, clustertest.Reserve(t).Field, parseNames(t, replica.LocalAddr().String()), nil)
+	for _, sender := range []*net.UDPConn{collector, listenOnLoopback(t), listenOnLoopback(t)} {
+		sendDatagram(sender, buildDatagram(controller, 0))
+		expectDatagram(t, replica, buildDatagram(controller, 0))
+	}
+	sendDatagram(replica, buildDatagram(0, controller))
+	expectDatagram(t, collector, buildDatagram(0, controller))
+}
+
+func TestEarlierAddressExpires(t *testing.T) {
+	var sources controllerSources
+	earlier, later := netip.MustParseAddrPort("127.0.0.1:1"), netip.MustParseAddrPort("127.0.0.1:2")
+	sources.observeSource(0, earlier)
+	for now := time.Second; now < 2*sourceLifetime; now += time.Second {
+		sources.observeSource(now, later)
+	}
+	if sources.established.address != later || sources.newest.address.IsValid() {
+		t.Errorf("the sources are %v, expected only %v", sources, later)
+	}
+}
+
+func TestPeersOnNeighbouringGatewaysHearEachOther(t *testing.T) {
+	replica, addresses := listenOnLoopback(t), []string{clustertest.Reserve(t).Field, clustertest.Reserve(t).Field}
+	collectors := []*net.UDPConn{listenOnLoopback(t), listenOnLoopback(t)}
+	var senders []func(*net.UDPConn, []byte)
+	for index, address := range addresses {
+		senders = append(senders, startGateway(t, address, parseNames(t, replica.LocalAddr().String()), parseNames(t, addresses[1-index])))
+		report := buildDatagram(fieldlink.ControllerAddress(index), 0)
+		senders[index](collectors[index], report)
+		expectDatagram(t, replica, report)
+	}
+	for index, sendDatagram := range senders {
+		report := buildDatagram(fieldlink.ControllerAddress(index), fieldlink.ControllerAddress(1-index))
+		sendDatagram(collectors[index], report)
+		expectDatagram(t, collectors[1-index], report)
+	}
+}
+
+func TestUnresolvedReplicaStopsNoOtherAndIsRetried(t *testing.T) {
+	first, second, collector := listenOnLoopback(t), listenOnLoopback(t), listenOnLoopback(t)
+	replicas := parseNames(t, "replica.invalid:7422,"+second.LocalAddr().String())
+	var isResolvable atomic.Bool
+	replicas[0].resolve = func(string) (netip.AddrPort, error) {
+		if !isResolvable.Load() {
+			return netip.AddrPort{}, errors.New("no such host")
+		}
+		return resolveAddress(first.LocalAddr().String())
+	}
+	sendDatagram, controller := startGateway(t, clustertest.Reserve(t).Field, replicas, nil), fieldlink.ControllerAddress(0)
+	sendDatagram(collector, buildDatagram(controller, 0))
+	sendDatagram(collector, buildDatagram(controller, 1))
+	expectDatagram(t, second, buildDatagram(controller, 1))
+	isResolvable.Store(true)
+	clustertest.WaitUntil(t, "the name resolves", func() bool { return replicas[0].GetAddress().IsValid() })
+	sendDatagram(collector, buildDatagram(controller, 0))
+	expectDatagram(t, first, buildDatagram(controller, 0))
+}
+
+func TestTwoFalseSourcesDoNotDivertANewController(t *testing.T) {
+	knownbug.ExpectFailure(t, "K18", func() error {
+		var sources controllerSources
+		own := netip.MustParseAddrPort("127.0.0.1:1")
+		for _, address := range []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:2"), own, netip.MustParseAddrPort("127.0.0.1:3")} {
+			sources.observeSource(0, address)
+		}
+		if sources.established.address != own && sources.newest.address != own {
+			return errors.New("the controller's own address is not among its sources")
+		}
+		return nil
+	})
 }

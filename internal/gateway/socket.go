@@ -3,12 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net"
-	"net/netip"
-	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -54,29 +49,4 @@ func controlSocket(raw syscall.RawConn, control func(descriptor int) error) erro
 	var controlErr error
 	err := raw.Control(func(descriptor uintptr) { controlErr = control(int(descriptor)) })
 	return errors.Join(err, controlErr)
-}
-
-// ResolveAddresses resolves a comma-separated list of distinct HOST:PORT addresses,
-// to the form in which they appear as the source of a udpbatch.Packet.
-func ResolveAddresses(list string) (addresses []netip.AddrPort, err error) {
-	for name := range strings.SplitSeq(list, ",") {
-		resolved, err := net.ResolveUDPAddr("udp", strings.TrimSpace(name))
-		if err != nil {
-			return nil, err
-		}
-		if resolved.IP == nil || resolved.Port == 0 {
-			return nil, fmt.Errorf("the address is %q, expected HOST:PORT", name)
-		}
-		if resolved.Zone != "" {
-			if device, err := net.InterfaceByName(resolved.Zone); err == nil {
-				resolved.Zone = strconv.Itoa(device.Index)
-			}
-		}
-		address := netip.AddrPortFrom(resolved.AddrPort().Addr().Unmap(), uint16(resolved.Port))
-		if slices.Contains(addresses, address) {
-			return nil, fmt.Errorf("the address %s is listed twice", address)
-		}
-		addresses = append(addresses, address)
-	}
-	return addresses, nil
 }

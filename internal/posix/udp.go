@@ -23,9 +23,9 @@ func BindUDP(address netip.AddrPort) (*os.File, error) {
 	return openUDP("bind UDP ", address, unix.Bind)
 }
 
-// DialUDP returns a UDP socket that exchanges datagrams only with address.
-func DialUDP(address netip.AddrPort) (*os.File, error) {
-	return openUDP("UDP link to ", address, connectSocket)
+// OpenUDP returns an unbound, unconnected UDP socket of the family of address.
+func OpenUDP(address netip.AddrPort) (*os.File, error) {
+	return openUDP("UDP link to ", address, func(int, unix.Sockaddr) error { return nil })
 }
 
 func openUDP(label string, address netip.AddrPort, attach func(int, unix.Sockaddr) error) (*os.File, error) {
@@ -65,13 +65,9 @@ func NewUDP(socket *os.File) (*UDP, error) {
 // GetDescriptor returns the socket's descriptor, for batched sends.
 func (u *UDP) GetDescriptor() int { return u.fd }
 
-// Send sends one datagram without waiting; to is invalid for a socket from
-// DialUDP. A datagram that cannot be sent is lost.
+// Send sends one datagram without waiting. A datagram that cannot be sent is lost.
 func (u *UDP) Send(data []byte, to netip.AddrPort) {
-	var encoded unix.Sockaddr
-	if to.IsValid() {
-		_, encoded = encodeAddress(to)
-	}
+	_, encoded := encodeAddress(to)
 	_ = unix.Sendto(u.fd, data, unix.MSG_DONTWAIT, encoded)
 }
 

@@ -23,7 +23,7 @@ func TestUDPDeliversBurstsAndSingleDatagrams(t *testing.T) {
 		return udp, address
 	}
 	receiver, address := open(BindUDP(netip.MustParseAddrPort("127.0.0.1:0")))
-	sender, senderAddress := open(DialUDP(address))
+	sender, senderAddress := open(BindUDP(netip.MustParseAddrPort("127.0.0.1:0")))
 	received := make(chan byte, 64)
 	go func() {
 		_ = receiver.ReceiveDatagrams(8, func(data []byte, from netip.AddrPort) {
@@ -36,7 +36,7 @@ func TestUDPDeliversBurstsAndSingleDatagrams(t *testing.T) {
 	for round := range 200 {
 		burst := byte(1 + round%7*8)
 		for value := range burst {
-			sender.Send([]byte{value}, netip.AddrPort{})
+			sender.Send([]byte{value}, address)
 		}
 		for range burst {
 			select {

@@ -26,6 +26,13 @@ func (s *Server) listAlarms() []*fenmarkv1.Alarm {
 			NextAction: advice.Advise("Restart that gateway, or repair its network."),
 		})
 	}
+	for _, name := range s.field.ListUnresolvedGateways() {
+		alarms = append(alarms, &fenmarkv1.Alarm{
+			Id: "gateway/" + name, Priority: fenmarkv1.Alarm_PRIORITY_MEDIUM, Kind: "gateway_silent",
+			Text:       fmt.Sprintf("Replica %d cannot resolve the name of the gateway %s, and keeps trying.", s.directory.Config.Index, name),
+			NextAction: advice.Advise("Correct the name, or repair that replica's DNS."),
+		})
+	}
 	if problem := s.recorder.Store.GetProblem(); problem != nil {
 		alarms = append(alarms, &fenmarkv1.Alarm{
 			Id: "history", Priority: fenmarkv1.Alarm_PRIORITY_LOW, Kind: "history_not_written",

@@ -135,7 +135,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"controllers", "Controllers in the network.", float64(status.ControllerCount)},
 		{"controllers_heard", "Controllers that are in contact.", float64(status.ControllersHeard)},
 		{"controllers_granted", "Controllers that hold their current grant.", float64(status.ControllersGranted)},
-		{"gateways_silent", "Gateways that deliver nothing while the other of their pair does.", float64(len(s.field.ListSilentGateways()))},
+		{"gateways_silent", "Gateways that deliver nothing while the other of their pair does, or whose names do not resolve.", float64(len(s.field.ListSilentGateways()) + len(s.field.ListUnresolvedGateways()))},
 		{"manifest_version", "The version of the installed manifest.", float64(s.directory.Manifest().Version)},
 		{"certificate_expiry_timestamp_seconds", "When the TLS certificate expires.", float64(s.directory.Identity().Leaf.NotAfter.Unix())},
 	} {

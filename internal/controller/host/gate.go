@@ -5,14 +5,14 @@ import "sync"
 // effectGate guards every write and send of one boot. Once close returns, the
 // boot has no further effect, even if its goroutine still waits for the disk.
 type effectGate struct {
-	mutex    sync.Mutex
+	mutex    sync.RWMutex // Effects share it, so that a hung write delays no send.
 	isClosed bool
 }
 
 // runEffect calls effect, which must not wait for a sync, unless the gate is closed.
 func (g *effectGate) runEffect(effect func() error) error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
 	if g.isClosed {
 		return nil
 	}

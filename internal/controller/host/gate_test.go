@@ -4,8 +4,6 @@ import (
 	"net"
 	"testing"
 	"time"
-
-	"fenmark.example/fenmark/internal/posix"
 )
 
 func TestStopOvertakesQueuedDatagram(t *testing.T) {
@@ -14,16 +12,11 @@ func TestStopOvertakesQueuedDatagram(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer gateway.Close()
-	socket, err := posix.DialUDP(gateway.LocalAddr().(*net.UDPAddr).AddrPort())
+	radio, err := openRadioLink(gateway.LocalAddr().(*net.UDPAddr).AddrPort())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer socket.Close()
-	radio, err := posix.NewUDP(socket)
-	if err != nil {
-		t.Fatal(err)
-	}
-	h, stopped := &Host{radios: []*posix.UDP{radio}}, new(effectGate)
+	h, stopped := &Host{radios: []radioLink{radio}}, new(effectGate)
 	h.sendMutex.Lock() // Another controller is sending.
 	go func() {
 		h.sendDatagram(stopped, []byte("stopped"))

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
-	"fenmark.example/fenmark/internal/posix"
 	"fenmark.example/fenmark/internal/switchio"
 )
 
@@ -36,7 +35,7 @@ type Config struct {
 // Host runs controllers.
 type Host struct {
 	config    Config
-	radios    []*posix.UDP
+	radios    []radioLink
 	sendMutex sync.Mutex
 	link      *switchLink
 	diskSlots chan struct{}
@@ -60,11 +59,7 @@ func Start(config Config) (*Host, error) {
 		h.slots[identity.Switch] = &slot{identity: identity}
 	}
 	for _, gateway := range config.Gateways {
-		socket, err := posix.DialUDP(gateway)
-		if err != nil {
-			return nil, err
-		}
-		radio, err := posix.NewUDP(socket)
+		radio, err := openRadioLink(gateway)
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +71,7 @@ func Start(config Config) (*Host, error) {
 	}
 	go func() { h.reportFailure(fmt.Errorf("switch link %s: %w", config.SwitchSocket, h.link.receiveFrames())) }()
 	for _, radio := range h.radios {
-		go func() { h.reportFailure(radio.ReceiveDatagrams(fieldlink.MaxDatagramBytes+1, h.deliverDatagram)) }()
+		go func() { h.reportFailure(radio.receiveDatagrams(h.deliverDatagram)) }()
 	}
 	for _, s := range h.slots {
 		h.startController(s)
@@ -137,13 +132,13 @@ func (h *Host) sendDatagram(gate *effectGate, data []byte) {
 	defer h.sendMutex.Unlock()
 	_ = gate.runEffect(func() error { // A datagram may be lost, so a send has no error.
 		for _, radio := range h.radios {
-			radio.Send(data, netip.AddrPort{})
+			radio.socket.Send(data, radio.gateway)
 		}
 		return nil
 	})
 }
 
-func (h *Host) deliverDatagram(data []byte, _ netip.AddrPort) {
+func (h *Host) deliverDatagram(data []byte) {
 	_, to, ok := fieldlink.ParseHeader(data)
 	if i := h.findInstance(to.Index()); ok && !to.IsReplica() && i != nil {
 		i.updateInput(func() {

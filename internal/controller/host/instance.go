@@ -68,7 +68,7 @@ func (i *instance) runController() error {
 		Address: fieldlink.ControllerAddress(i.identity.Switch), Key: i.identity.Key, ReplicaCount: config.ReplicaCount,
 		Boot: i.boot, Seed: rand.Uint64(), WitnessSaveDelay: time.Duration(len(config.Controllers)) * witnessSaveSpacing,
 		SenseTime: config.SenseTime, Logger: config.Logger.With("switch", i.identity.Switch),
-		Store: &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots, gate: &i.gate},
+		Store: &timedStore{Store: &stateFile{path: GetStatePath(config.StateDirectory, i.identity.Switch), diskSlots: i.host.diskSlots, gate: &i.gate}},
 	}, posix.ReadClock())
 	if err != nil {
 		return err

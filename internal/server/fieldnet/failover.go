@@ -3,11 +3,11 @@ package fieldnet
 import (
 	"cmp"
 	"hash/maphash"
-	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/gateway"
 )
 
 // Both gateways of a substation get every uplink datagram, so a working one is never far behind
@@ -30,7 +30,7 @@ var hashSeed = maphash.MakeSeed()
 
 // substationRoute describes the gateways of a substation, by index.
 type substationRoute struct {
-	addresses []netip.AddrPort
+	addresses []*gateway.Name
 	// lastDeliveryAt is when any of them last delivered an authentic datagram.
 	lastDeliveryAt atomic.Int64
 	// behindSince is when the other first delivered one after this gateway's last, or 0.

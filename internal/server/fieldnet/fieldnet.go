@@ -47,10 +47,13 @@ type Socket struct {
 	counters                        *expvar.Map
 	start                           time.Time
 	routes                          atomic.Pointer[routingTable]
-	resolvedLists                   sync.Map // a list of gateways to []netip.AddrPort
+	// gatewayLists maps a list of gateways to its []*gateway.Name, which are looked up until stopLookups ends lookupContext.
+	gatewayLists  sync.Map
+	lookupContext context.Context
+	stopLookups   context.CancelFunc
 }
 
-// Listen binds the replica's field address and resolves its gateways. The caller must call Run.
+// Listen binds the replica's field address and starts to resolve its gateways. The caller must call Run.
 func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 	switchCount := len(replica.Model.Switches)
 	capacity := baseQueueCapacity + switchCount
@@ -61,11 +64,13 @@ func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 		replica:         replica, counters: counters, start: time.Now(),
 		filter: newFilter(replica.Config.Index, replica.Manifest().FieldKeys, switchCount),
 	}
+	s.lookupContext, s.stopLookups = context.WithCancel(context.Background())
 	err := s.SetModel(replica.Model, nil)
 	if err == nil {
 		s.udp, s.address, err = gateway.Listen(replica.GetListenEndpoints().Field)
 	}
 	if err != nil {
+		s.stopLookups()
 		return nil, err
 	}
 	return s, nil
@@ -74,6 +79,7 @@ func Listen(replica *cluster.Replica, counters *expvar.Map) (*Socket, error) {
 // Run receives and sends until ctx ends, then closes the socket.
 func (s *Socket) Run(ctx context.Context) {
 	defer s.udp.Close()
+	defer s.stopLookups()
 	var group sync.WaitGroup
 	group.Go(func() { s.sendDatagrams(ctx) })
 	s.receiveDatagrams(ctx)
@@ -136,7 +142,12 @@ func (s *Socket) sendBatch(sender *udpbatch.Sender, batch []fieldlink.Datagram) 
 			continue
 		}
 		index := route.chooseGateway(now, datagram.IsUrgent)
-		if address := route.substation.addresses[index]; route.substation.acceptsBundles[index].Load() {
+		if addresses := route.substation.addresses; !addresses[index].GetAddress().IsValid() {
+			index = len(addresses) - 1 - index
+		}
+		if address := route.substation.addresses[index].GetAddress(); !address.IsValid() {
+			s.counters.Add("datagrams_dropped_no_gateway", 1)
+		} else if route.substation.acceptsBundles[index].Load() {
 			sender.AddToBundle(address, datagram.Data)
 		} else {
 			sender.AddDatagram(address, datagram.Data)

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/gateway"
 	"fenmark.example/fenmark/internal/prefetch"
 	"fenmark.example/fenmark/internal/udpbatch"
 	"fenmark.example/fenmark/internal/workers"
@@ -96,7 +97,7 @@ func (s *Socket) filterLane(now time.Duration, l *lane) {
 func (s *Socket) filterDatagram(now time.Duration, l *lane, datagram receivedDatagram) (dropReason string) {
 	route, gatewayIndex, isBundled := s.getRoute(datagram.from), -1, udpbatch.IsBundle(datagram.packet.Data)
 	if route != nil {
-		gatewayIndex = slices.Index(route.substation.addresses, datagram.packet.Source)
+		gatewayIndex = gateway.FindName(route.substation.addresses, datagram.packet.Source)
 	}
 	if gatewayIndex >= 0 && route.recordSecondCopy(now, gatewayIndex, datagram.data, isBundled) {
 		return ""

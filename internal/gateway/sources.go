@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"net/netip"
+	"time"
+)
+
+// sourceLifetime is for how long an address keeps a controller's datagrams after another has begun to speak for it.
+const sourceLifetime = time.Minute
+
+// learnedAddress is an address from which a controller's datagrams have come, and the time of the last.
+type learnedAddress struct {
+	address netip.AddrPort
+	heardAt time.Duration
+}
+
+// controllerSources holds the addresses that are sent one controller's datagrams. A gateway cannot tell which is
+// the controller's own, so no other replaces the established one while that is heard. newest may be invalid.
+type controllerSources struct{ established, newest learnedAddress }
+
+func (s *controllerSources) observeSource(now time.Duration, address netip.AddrPort) {
+	if now-s.newest.heardAt > sourceLifetime {
+		s.newest = learnedAddress{}
+	}
+	if now-s.established.heardAt > sourceLifetime {
+		s.established, s.newest = s.newest, learnedAddress{}
+	}
+	if address == s.established.address || !s.established.address.IsValid() {
+		s.established = learnedAddress{address, now}
+	} else {
+		s.newest = learnedAddress{address, now}
+	}
+}
