@@ -4,4 +4,8 @@ Found by a tester (a model). The tie opens, admission refuses the close, and the
 
 **Cause.** The estimate does not clear the segment behind the fuse, although a command began its outage. The check before the open does not foresee that.
 
-**Open.** `TestReturnWithNoLineTestCrossesAFuse` in `internal/supervisor/execute` is expected to fail.
+**Fix.** A loss is clear if an open other than a trip cut its supply, and the nearest indicator sensed neither a passage nor a sag.
+
+**Cost.** None.
+
+**Test.** `TestReturnWithNoLineTestCrossesAFuse` in `supervisor/execute`.

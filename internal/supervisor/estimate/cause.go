@@ -40,6 +40,7 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 		switch {
 		case entry >= 0 && path[entry].isIndicated() && !path[entry].hasTripped:
 		case nearest < 0 && !e.mayExtendBeyond(l, path[len(path)-1]), nearest >= 0 && !path[nearest].mayHaveCausedLoss():
+		case e.wasCutWithoutCurrent(l, path):
 		case e.hasTooFewPassages(l, path, nearest, own.hasLeft() && !e.mayHaveLoop(l)):
 		case nearest < 0 || !path[nearest].staysOpenAfterTrip():
 			return true
@@ -49,6 +50,15 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 	}
 	l.finding.trippers = trippers
 	return len(trippers) > 0
+}
+
+// wasCutWithoutCurrent reports that an open other than a trip cut path, and that the nearest indicator on it has sensed no fault. No fuse behind that has then blown.
+func (e *Estimate) wasCutWithoutCurrent(l *loss, path []*border) bool {
+	if last := path[len(path)-1]; !last.hasCutSupply || last.hasTripped {
+		return false
+	}
+	nearest := path[slices.IndexFunc(path, func(b *border) bool { return b.device.Remote })]
+	return nearest.isFinal && nearest.isIndicated() && !nearest.hasSag && len(nearest.passages) == 0 && !e.mayHaveLoop(l)
 }
 
 // findNearestProtection returns the index of the first protective switch on a supply path, or -1.

@@ -1,12 +1,10 @@
 package execute_test
 
 import (
-	"errors"
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -97,12 +95,8 @@ func TestReturnWithNoLineTestCrossesAFuse(t *testing.T) {
 	f.playFault("a2")()
 	f.expectDead("a2")
 	f.repairAndReturn("a2")
-	knownbug.ExpectFailure(t, "return-fails-across-fuse", func() error {
-		if f.getSwitch("ab").Closed {
-			return errors.New("the tie ab is still closed")
-		}
-		return nil
-	})
+	f.expectOffNormal("")
+	f.expectDead("")
 }
 
 func TestAbortedReturnDoesNotCloseItsSwitch(t *testing.T) {

@@ -99,7 +99,7 @@ func TestSuspectOfAnUnansweredTestNeedsALineTest(t *testing.T) {
 
 // With l1 out, a retest of l2 would reach fewer segments than the failed test, but no fewer suspects.
 func TestLaterFaultStartsNoRetestOfTheLastSuspect(t *testing.T) {
-	f := startFixture(t, addLateral("a4", "l1"), addLateral("a4", "l2"), keepLineTests("ab"), removeController("ac"))
+	f := startFixture(t, addLateral("a4", "l2"), addLateral("a4", "l1"), keepLineTests("ab"), removeController("ac"))
 	f.setClosingStopped(true)
 	f.playFault("a3")
 	f.beginEvent(scenario.Event{Type: scenario.Fault, Bus: "l2"})
