@@ -30,6 +30,17 @@ func (o *Observer) carrySettledFindings(sw grid.SwitchIndex) {
 	o.putFindings(findings)
 }
 
+// carryInferredFault logs the finding of a new suspect beside an inferred trip. It rests on an order
+// of events that the present statuses prove, and that later ones may not, since the clocks drift.
+func (o *Observer) carryInferredFault(segment grid.SegmentIndex) {
+	if slices.ContainsFunc(o.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return o.Draft.Switch(sw).Inferred != nil && o.Draft.Switch(sw).Tripped && !o.Model.Switches[sw].Remote
+	}) {
+		findings := o.CarryFindings([]grid.SegmentIndex{segment}).Segments
+		o.putFindings(state.Findings{Segments: slices.DeleteFunc(findings, func(f state.SegmentFinding) bool { return f.Finding.GetVerdict() < statepb.Finding_VERDICT_IN_ZONE })})
+	}
+}
+
 func (o *Observer) putFindings(findings state.Findings) {
 	for _, f := range findings.Segments {
 		if !reflect.DeepEqual(f.Finding, o.Draft.Segment(f.Segment).Finding) {

@@ -129,6 +129,9 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 	for _, change := range survey.conditions {
 		o.Draft.UpdateSegment(change.segment, func(record *statepb.Segment) { record.Condition = change.condition })
 		o.Logger.Debug("segment condition changed", "segment", o.Model.SegmentID(change.segment), "condition", change.condition)
+		if change.condition == statepb.Condition_CONDITION_SUSPECT {
+			o.carryInferredFault(change.segment)
+		}
 	}
 	o.recordOrigins(survey.origins)
 	for _, s := range survey.sightings {
