@@ -4,7 +4,7 @@ Found by a tester (a model). After 100 faults on each feeder, a turn took second
 
 **Cause.** Nothing was compacted until 20 quiet seconds, and each estimate judged every earlier loss.
 
-**Fix.** A switch with over 48 events keeps its latest 16 and those of a present outage. The estimate skips the losses before a repaired one.
+**Fix.** A switch with over 32 events keeps its latest 12 and those of a present outage. The estimate skips the losses before a repaired one.
 
 **Cost.** None.
 

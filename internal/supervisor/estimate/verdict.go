@@ -156,6 +156,9 @@ func (e *Estimate) isRepaired(l *loss) bool {
 	if repairedAt == 0 || e.isBeforeBy(e.getLossStamp(l), getLogStamp(repairedAt), -e.settings.MinTripTime) {
 		return repairedAt != 0
 	}
+	if e.isBeforeBy(getLogStamp(repairedAt), e.getLossStamp(l), e.settings.MinTripTime+timeResolution) {
+		return false // This saves the full search for a fault that has recurred.
+	}
 	delay, isBounded := e.clocks.GetMinDelay(e.getLossStamp(l), getLogStamp(repairedAt))
 	return isBounded && delay >= -e.settings.MinTripTime
 }

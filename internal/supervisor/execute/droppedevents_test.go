@@ -100,8 +100,8 @@ func TestCompactionBoundsTheEventsOfABusySwitch(t *testing.T) {
 	f := startFixture(t)
 	for range 40 {
 		f.cycleByHand("a-cb", 1)
-		if count := len(f.listEvents("a23")); count > 96 {
-			t.Fatalf("a23 has %d events, expected at most 96", count)
+		if count := len(f.listEvents("a23")); count > 64 {
+			t.Fatalf("a23 has %d events, expected at most 64", count)
 		}
 	}
 }

@@ -18,8 +18,8 @@ const (
 	maxCompactionsPerStep = 16
 	// The cost of an estimate grows faster than its events. So a switch with more than maxEventCount keeps only
 	// its latest recentEventCount, at a moment when no verdict awaits reports, or at once beyond twice that many.
-	maxEventCount    = 48
-	recentEventCount = 16
+	maxEventCount    = 32
+	recentEventCount = 12
 	// The events from lossLead before the start of a present outage to lossTail after it are kept too.
 	lossLead, lossTail = 4, 8
 )
