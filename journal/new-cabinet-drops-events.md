@@ -4,8 +4,8 @@ Found by a tester (a model). A line test then met a fault that the grants had is
 
 **Cause.** A record began at the newest status. Also, no report carries event 0, so event 1 served as the initial state and lost its passage.
 
-**Fix.** The record begins with the retained events. If event 1 has a sag, event 0 is derived from it and from the replaced record.
+**Fix.** The record begins with the retained events, and waits for those that a lost entry had acknowledged. If event 1 has a sag, event 0 is derived from it and from the replaced record.
 
 **Cost.** None.
 
-**Test.** `TestRetainedEventsOfNewCabinetsLocateAFault` in `supervisor/execute`.
+**Test.** `TestRetainedEventsOfNewCabinetsLocateAFault` and `TestRestoreReadsTheRetainedEventsOfNewCabinets` in `supervisor/execute`.

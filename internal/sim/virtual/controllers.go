@@ -201,7 +201,7 @@ func (s *simulation) replaceCabinet(index grid.SwitchIndex) {
 	if node.core == nil || node.isPaused || leader == nil || leader.GetActiveLeader() == nil {
 		return
 	}
-	committed := leader.GetActiveLeader().Handler.Committed
+	committed := leader.GetActiveLeader().Committed
 	sw, exists := committed.Model.SwitchByID[s.model.Switches[index].ID]
 	if exists && committed.Switch(sw).Cabinet == node.cabinet && s.plant.ReplaceCabinet(s.now, index, committed.Switch(sw).Sequence, s.now-cabinetIdleTime) {
 		s.counters["simulation.cabinets_replaced"]++

@@ -105,3 +105,19 @@ func TestCompactionBoundsTheEventsOfABusySwitch(t *testing.T) {
 		}
 	}
 }
+
+// A lost entry has acknowledged the events of the new cabinets, so their first statuses hold none.
+func TestRestoreReadsTheRetainedEventsOfNewCabinets(t *testing.T) {
+	for _, id := range []string{"ab", "a23"} {
+		f := startFixture(t, removeController(id))
+		backup := f.takeBackup()
+		f.replaceCabinets(feederASwitches...)
+		f.advanceTime(settleTime)
+		f.playFault("a2")
+		f.restoreBackup(backup)
+		f.setClosingStopped(false)
+		f.advanceTime(settleTime)
+		f.closeSwitch("a12", "place a fault")
+		f.expectTripsAndFailedTests(1, 0)
+	}
+}

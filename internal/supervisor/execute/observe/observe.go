@@ -37,6 +37,8 @@ type Observer struct {
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration
 	compactions term.Timers[grid.SwitchIndex]
+	// eventsRequestedAt is when the omitted events of a new cabinet were first requested.
+	eventsRequestedAt map[grid.SwitchIndex]time.Duration
 	// passages holds the switches that fault current has passed and left live.
 	passages term.Timers[grid.SwitchIndex]
 	// unconfirmed holds the segments that count as live although their own switches have not shown that.
@@ -50,7 +52,10 @@ type Observer struct {
 
 // New returns the Observer of a term.
 func New(t *term.Term) *Observer {
-	return &Observer{Term: t, lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{}}
+	return &Observer{
+		Term: t, eventsRequestedAt: map[grid.SwitchIndex]time.Duration{},
+		lastOutages: map[grid.FeederIndex]outageStart{}, inheritedVersion: t.Committed.Version, inferUntil: map[grid.SwitchIndex]time.Duration{}, unanchored: map[grid.SwitchIndex][]moment{},
+	}
 }
 
 // RecordStatus logs whatever the newest status of sw, or its silence, adds to the draft.

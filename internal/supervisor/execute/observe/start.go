@@ -13,6 +13,10 @@ import (
 // startRecord replaces the record of sw with the events that its cabinet retains and the log
 // has never held, once its loss counts can be aligned with its neighbours'.
 func (o *Observer) startRecord(sw grid.SwitchIndex) {
+	if o.awaitsRetainedEvents(sw) {
+		o.Contacts.RequestStatus(sw, 0, false)
+		return
+	}
 	link, sides, record := o.Links.Link(sw), o.Model.Switches[sw].Segments, o.Draft.Switch(sw)
 	status, events := &link.Status, o.listUnloggedEvents(sw)
 	var offsets [2]uint32
@@ -39,6 +43,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		offsets[side] = number - status.LossCounts[side]
 	}
 	o.keepOutages(sw)
+	delete(o.eventsRequestedAt, sw)
 	var carried state.Findings
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++
@@ -63,6 +68,18 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		o.noteChange(sw)
 	}
 	o.recordEvents(sw, link)
+}
+
+// awaitsRetainedEvents reports a new cabinet that has omitted events, since a lost entry acknowledged them. It repeats them once it has a later acknowledgement.
+func (o *Observer) awaitsRetainedEvents(sw grid.SwitchIndex) bool {
+	link, logged := o.Links.Link(sw), o.Draft.Switch(sw).Cabinet
+	if logged == 0 || logged == link.Status.Cabinet || uint64(len(link.BuildReport().Events)) >= min(link.Status.Sequence, switchio.RetainedEventCount) {
+		return false
+	}
+	if _, isRequested := o.eventsRequestedAt[sw]; !isRequested {
+		o.eventsRequestedAt[sw] = o.Now
+	}
+	return link.ContactAt <= o.eventsRequestedAt[sw]
 }
 
 // listUnloggedEvents returns the gap-free events that end with the newest status of sw. The first only gives a state.
