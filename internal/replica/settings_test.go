@@ -9,7 +9,7 @@ import (
 )
 
 func (g *modelGroup) getLeaderSettings() *supervisor.Settings {
-	return &g.replicas[g.findLeader()].GetActiveLeader().Handler.Settings
+	return &g.replicas[g.findLeader()].GetActiveLeader().Settings
 }
 
 // expectLeaderProblem requires the leader's problems to contain expected or, if that is empty, none.

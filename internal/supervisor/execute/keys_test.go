@@ -37,3 +37,15 @@ func TestKeyChangeWithNoLeaderReissuesGrants(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.expectLocalIsolation()
 }
+
+func TestLogUnderAnotherClustersKeysReissuesGrants(t *testing.T) {
+	f := startFixture(t)
+	earlierVersion := f.getTerm().Committed.Policy().GrantVersion
+	f.keys = fieldlink.NewKeyring([]byte("another cluster"))
+	f.restartReplica()
+	for _, device := range f.model.Switches {
+		f.startController(f.model.SwitchByID[device.ID])
+	}
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether the grant version rose", f.getTerm().Committed.Policy().GrantVersion > earlierVersion, true)
+}
