@@ -11,4 +11,3 @@ The other three are open, and expected to fail. In each, the system waits.
 | --- | --- | --- |
 | `empty-witnesses-block-recovery` | Five witnesses lose their disks, and a restarted bare majority elects nobody until the third replica returns. | The same answers could [hide an acknowledged write](empty-witnesses-count-toward-recovery.md). |
 | `only-diverged-replica-reaches-field` | After an unproved election, both members lose the field, and the third has diverged. Queries are refused until a link returns. | The [skip of terms](k14-version-falls-after-two-recoveries.md) can be secured neither by every replica nor by witnesses. |
-| `lost-open-widens-hold` | An operator's open, two faults and a rollback coincide, and a segment is held that the auditor counts as free. | Not traced. `fenmark outages` shows it as held, so an operator can release it. |

@@ -135,7 +135,7 @@ func (e *Estimate) judgePersonOpens(l *loss) Origin {
 			origin = OriginPossiblePerson
 		}
 		switch {
-		case opened < 0:
+		case opened < 0, slices.ContainsFunc(path[:opened], (*border).isOnlyPossiblyClosed):
 		case (path[opened].hasSag || len(path[opened].passages) > 0) && slices.ContainsFunc(path[:opened], func(b *border) bool { return b.device.Remote && b.mayHaveTrippedUnreported() }):
 		case e.isProvedCut(path[len(path)-1]):
 			return OriginPerson
@@ -188,6 +188,11 @@ func (e *Estimate) hasAutomaticOpen(b *border) bool {
 
 // mayHaveOpenedUnreported reports a switch that may have been closed until the loss, and that has not reported all that came with it.
 func (b border) mayHaveOpenedUnreported() bool { return b.conducts && !b.isFinal }
+
+// isOnlyPossiblyClosed reports a switch that is last known to be open, and that has not reported the loss.
+func (b *border) isOnlyPossiblyClosed() bool {
+	return !b.isReported && !b.isKnownClosed() && b.Command != nil && b.Command.CanClose
+}
 
 // hasUndatedPersonOpen reports a switch that a person has opened, and that has not reported whether that was at the loss.
 func (b *border) hasUndatedPersonOpen() bool {
