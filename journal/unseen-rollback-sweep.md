@@ -5,7 +5,7 @@
 **Fixed: `lost-command-opens-silent-switch`.** The command of a lost entry had opened a switch whose controller then fell silent, and the estimate took it as closed.
 An unproved election had put only open switches in doubt. A closed one may now be open until its controller is heard, or the log is proved complete.
 
-The other three are open, and expected to fail. In each, the system waits.
+[`lost-open-widens-hold`](lost-open-widens-hold.md) is fixed too. The other two are open, and expected to fail. In each, the system waits.
 
 | case | what happens | why it stays |
 | --- | --- | --- |
