@@ -60,17 +60,18 @@ func (o *Observer) putFindings(findings state.Findings) {
 }
 
 // freezeFindings follows the drop of the events for which findings were carried. If the remaining
-// events alone now clear a suspect, or make a clear segment one, they may not revise its finding that way.
+// events alone now clear a suspect, make one, or locate a doubtful fault, they may not revise its finding that way.
 func (o *Observer) freezeFindings(findings state.Findings) {
 	e := o.NewEstimate()
 	var frozen state.Findings
 	for _, f := range findings.Segments {
 		wasClear := f.Finding.GetVerdict() == statepb.Finding_VERDICT_CLEAR
-		if f.Finding == nil || wasClear == (e.CheckJoin([]grid.SegmentIndex{f.Segment}) == nil) {
+		hasLostContradiction := f.Finding.GetVerdict() == statepb.Finding_VERDICT_DOUBTFUL && e.GetVerdict(f.Segment) >= estimate.InZone
+		if f.Finding == nil || wasClear == (e.CheckJoin([]grid.SegmentIndex{f.Segment}) == nil) && !hasLostContradiction {
 			continue
 		}
 		f.Finding = f.Finding.CloneVT()
-		f.Finding.CanClear, f.Finding.CanRise = false, f.Finding.CanRise && !wasClear
+		f.Finding.CanClear, f.Finding.CanRise = false, f.Finding.CanRise && !wasClear && !hasLostContradiction
 		frozen.Segments = append(frozen.Segments, f)
 	}
 	o.putFindings(frozen)
