@@ -61,6 +61,9 @@ func (g *modelGroup) setFieldCutOff(isCutOff bool) {
 }
 
 func (g *modelGroup) deliverToField(datagrams []fieldlink.Datagram) {
+	if g.delayedLink != nil {
+		datagrams = g.delayedLink.exchangeDatagrams(g, datagrams)
+	}
 	for _, datagram := range datagrams {
 		from, _, _ := fieldlink.ParseHeader(datagram.Data)
 		if c := g.field[datagram.To.Index()]; c != nil && !c.isCutOff && !g.cutLinks[g.getFieldLink(from.Index(), datagram.To.Index(), false)] {

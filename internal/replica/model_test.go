@@ -33,13 +33,14 @@ type modelGroup struct {
 	stores     [groupSize]*memstore.Store
 	replicas   [groupSize]*replica.Replica
 	// clockLags holds the time for which each replica's clock has stood still, less its corrections.
-	clockLags [groupSize]time.Duration
-	suspended int
-	isolated  int
-	field     map[int]*fieldController
-	cutLinks  map[fieldLink]bool
-	lastID    uint64
-	responses map[uint64]replica.Response
+	clockLags   [groupSize]time.Duration
+	suspended   int
+	isolated    int
+	field       map[int]*fieldController
+	cutLinks    map[fieldLink]bool
+	delayedLink *delayedLink
+	lastID      uint64
+	responses   map[uint64]replica.Response
 }
 
 func (g *modelGroup) check(err error) {

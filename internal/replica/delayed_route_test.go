@@ -1,0 +1,84 @@
+package replica_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/memstore"
+)
+
+// delayedLink delays the datagrams of one downlink.
+type delayedLink struct {
+	link   fieldLink
+	delay  time.Duration
+	byTime map[time.Duration][]fieldlink.Datagram
+}
+
+// exchangeDatagrams keeps those of datagrams that take the link, and returns the others with those that are due.
+func (d *delayedLink) exchangeDatagrams(g *modelGroup, datagrams []fieldlink.Datagram) []fieldlink.Datagram {
+	due := d.byTime[g.now]
+	delete(d.byTime, g.now)
+	for _, datagram := range datagrams {
+		if from, _, _ := fieldlink.ParseHeader(datagram.Data); g.getFieldLink(from.Index(), datagram.To.Index(), false) == d.link {
+			datagram.Data = append([]byte(nil), datagram.Data...)
+			d.byTime[g.now+d.delay] = append(d.byTime[g.now+d.delay], datagram)
+		} else {
+			due = append(due, datagram)
+		}
+	}
+	return due
+}
+
+// startFourSubstationGroup gives each substation too small a share of the probes to cause a handover.
+func startFourSubstationGroup(t *testing.T) *modelGroup {
+	var sources, feeders, buses, switches []string
+	for _, name := range "abcd" {
+		sources = append(sources, fmt.Sprintf(`{"id": "sub-%c", "bus": "%[1]c0", "kv": 12.47}`, name))
+		feeders = append(feeders, fmt.Sprintf(`{"id": "%c", "breaker": "s%[1]c1", "rating_kva": 8000}`, name))
+		buses = append(buses, fmt.Sprintf(`{"id": "%c0"}, {"id": "%[1]c1"}`, name))
+		switches = append(switches, fmt.Sprintf(`{"id": "s%c1", "kind": "breaker", "from": "%[1]c0", "to": "%[1]c1"}`, name))
+		for index := 2; index <= 5; index++ {
+			buses = append(buses, fmt.Sprintf(`{"id": "%c%d"}`, name, index))
+			switches = append(switches, fmt.Sprintf(`{"id": "s%[1]c%[2]d", "from": "%[1]c%[3]d", "to": "%[1]c%[2]d"}`, name, index, index-1))
+		}
+	}
+	g := startModelGroup(t, 0)
+	var err error
+	g.initial, err = grid.Parse("network", fmt.Appendf(nil, `{"format": "fenmark-network/1", "sources": [%s], "feeders": [%s], "buses": [%s], "switches": [%s]}`,
+		strings.Join(sources, ","), strings.Join(feeders, ","), strings.Join(buses, ","), strings.Join(switches, ",")))
+	g.check(err)
+	for index := range groupSize {
+		g.stores[index] = memstore.New()
+		g.check(replication.Initialize(g.stores[index], groupSize))
+		g.restartReplica(index)
+	}
+	return g
+}
+
+func TestCommandsArriveWhenTheLeadersLinkToASubstationIsDelayed(t *testing.T) {
+	checkOpen := func(delay time.Duration) error {
+		g := startFourSubstationGroup(t)
+		g.startField()
+		index := g.getSwitchIndex("sa2")
+		g.delayedLink = &delayedLink{g.getFieldLink(g.findLeader(), index, false), delay, map[time.Duration][]fieldlink.Datagram{}}
+		g.advanceTime(10 * time.Second)
+		for range 6 {
+			g.awaitResponse(&fenmarkv1.OperateSwitchRequest{Switch: "sa2", Position: fenmarkv1.Position_POSITION_OPEN})
+			if g.advanceTime(5 * time.Second); g.field[index].moveCount > 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("with a delay of %v, sa2 has not moved after 30 s", delay)
+	}
+	if err := checkOpen(time.Hour); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "delayed-substation-link-never-rerouted", func() error { return checkOpen(2200 * time.Millisecond) })
+}

@@ -1,0 +1,81 @@
+package replica_test
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/replication"
+	"fenmark.example/fenmark/internal/replication/memstore"
+	"fenmark.example/fenmark/internal/supervisor"
+)
+
+// offlineMachine rebuilds the state as `admin offline-backup` does.
+type offlineMachine struct {
+	group      *modelGroup
+	supervisor *supervisor.Supervisor
+}
+
+func (m offlineMachine) Apply(index, _ uint64, data []byte) {
+	_, err := m.supervisor.Apply(0, index, data)
+	m.group.check(err)
+}
+
+func (m offlineMachine) Snapshot() []byte {
+	data, err := m.supervisor.Snapshot()
+	m.group.check(err)
+	return data
+}
+
+func (m offlineMachine) Restore(index uint64, data []byte) error {
+	return m.supervisor.Restore(0, index, data)
+}
+
+// restoreOfflineBackup restores every replica from the store of the replica with the index survivor.
+func (g *modelGroup) restoreOfflineBackup(survivor int) {
+	backup, err := replication.ReadSnapshot(g.stores[survivor], offlineMachine{g, supervisor.New(supervisor.Config{
+		Model: g.initial, Settings: supervisor.DefaultSettings(), Clock: 1, Logger: slog.New(slog.DiscardHandler),
+	}, 0)})
+	g.check(err)
+	restoredAt := time.UnixMilli(g.now.Milliseconds())
+	backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.Index, restoredAt)
+	g.check(err)
+	g.isolated = -1
+	for index := range groupSize {
+		g.stores[index] = memstore.New()
+		g.check(replication.InitializeFromSnapshot(g.stores[index], groupSize, backup, restoredAt))
+		g.restartReplica(index)
+	}
+	g.advanceTime(15 * time.Second)
+}
+
+func TestUncommittedEntriesOfAnOfflineBackupHideNoLostTag(t *testing.T) {
+	checkRestore := func(uncommittedCount int) error {
+		g := startModelGroup(t, 0)
+		g.startField()
+		g.isolated = g.findLeader()
+		for range uncommittedCount {
+			g.submitRequest(g.isolated, alice, &fenmarkv1.ListTagsRequest{})
+			g.advanceTime(15 * time.Millisecond)
+		}
+		g.advanceTime(2 * time.Second)
+		g.acknowledgeWrite(&fenmarkv1.PlaceTagRequest{Switch: "s1"})
+		g.advanceTime(5 * time.Second)
+		if !g.awaitResponse(&fenmarkv1.ListTagsRequest{}).Message.(*fenmarkv1.ListTagsResponse).Tags[0].Confirmed {
+			t.Fatal("the tag on s1 is not confirmed after 5 s")
+		}
+		g.restoreOfflineBackup(g.isolated)
+		g.awaitResponse(&fenmarkv1.OperateSwitchRequest{Switch: "s1", Position: fenmarkv1.Position_POSITION_OPEN})
+		if g.advanceTime(2 * time.Second); g.field[g.getSwitchIndex("s1")].moveCount > 0 {
+			return errors.New("s1 moved under its lost tag before a resume")
+		}
+		return nil
+	}
+	if err := checkRestore(0); err != nil {
+		t.Error(err)
+	}
+	knownbug.ExpectFailure(t, "offline-backup-tail-hides-lost-tag", func() error { return checkRestore(12) })
+}
