@@ -22,3 +22,12 @@ func TestOlderCopyReachesReplicasWithNewerCertificates(t *testing.T) {
 	d.run("fenmark admin token revoke ana --dir safe")
 	d.expect("fenmark status --profile cluster/profiles/ana.json", 2, "revoked")
 }
+
+func TestKeyCommandsOfAnOlderCopyUseTheModelInForce(t *testing.T) {
+	f := startField(t)
+	f.run("cp -r cluster safe; cp -r cluster other; cp network.json next.json")
+	f.editNetwork(f.joinPath("next.json"))
+	f.run("fenmark admin model apply next.json", "committed")
+	f.run("fenmark admin provision -o safe-keys --dir safe", "added")
+	f.run("fenmark admin key revoke added -o other-keys --dir other", "added")
+}

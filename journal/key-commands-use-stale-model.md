@@ -1,13 +1,13 @@
-# The key commands use the stale model of an older cluster directory
+# From an older cluster directory, `key revoke` succeeded and revoked nothing
 
-Found by a tester (a model) on real processes. The docs say that the credential commands also work from an older copy of `cluster/`.
+Found by a tester (a model). A switch had been removed and added again, at a new address. `key retire` also overlooked controllers that were added
+after the copy.
 
-**Steps, and what was seen.** Copy `cluster/`, and change the model from the original.
+**Cause.** The key commands read the replicas' manifest, but the directory's model.
 
-- Remove a switch, and add it again, which gives it a new address. `admin key revoke SWITCH --dir COPY` succeeds, and revokes the earlier address. `admin provision` still lists the switch's key as valid.
-- During a rotation, add a switch. `admin key retire --dir COPY` succeeds without `--force`, although its controller has not used the new keys. From the original, it is refused.
+**Fix.** They read the model in force. Without a leader, `provision` and `key list` say that they use the directory's, `key retire` refuses, and `key
+revoke` revokes the address that it knows and fails, so that it is repeated.
 
-**Likely cause.** The commands reconcile the manifest with the replicas, but read the model with `LoadModel`. By the code, `provision` and `key list` omit the added controllers too,
-and a `ChangeModel` through the API leaves even the original stale.
+**Cost.** They wait up to 10 s if a majority answers and has no leader.
 
-**Open.** `TestOlderCopyRevokesTheAddressInForce`.
+**Tests.** `TestKeyCommandsOfAnOlderCopyUseTheModelInForce` in `deploy`.

@@ -1,17 +1,12 @@
-# After the restore of an offline backup, a switch with a lost tag opens
+# After the restore of an offline backup, a switch with a lost tag opened
 
-Found by a tester (a model) on real processes. `admin restore` says that a switch that may have been tagged does not open.
+Found by a tester (a model). A leader was cut off, and appended entries that never committed. The next leader confirmed a do-not-operate tag at one of
+those indexes. After a restore from the old leader's disk, that switch opened under a grant.
 
-**Steps.**
+**Cause.** The restore took the entries up to the backup's index as the cluster's own, so the tag's grant seemed to precede the loss.
 
-1. Cut the leader of three replicas off. Within 200 ms, send it 12 `ListTags` calls. Each appends an entry that never commits.
-2. On the new leader, place a do-not-operate tag, and wait for its confirmation.
-3. Lose both other replicas. Run `admin offline-backup` on the old leader, restore that backup, and start the replicas.
-4. Before `closing resume`, inject a fault beside the tagged switch.
+**Fix.** A backup says whether a replica proved it current. For any other, including those of earlier releases, every entry may be lost.
 
-**Seen.** The switch opens under a grant. Without the calls in step 1, it stays closed.
+**Cost.** After such a restore, no switch whose grant forbids isolation opens before `closing resume`.
 
-**Likely cause.** `ReadSnapshot` applies the uncommitted entries, and `PrepareRestore` sets `LostFrom` above them. The new leader reused their indexes, so the tag's grant version
-is below `LostFrom`, and `MayHaveLostTag` is false. By the code, the backup of a diverged replica has the same flaw, even below its commit index.
-
-**Open.** `TestUncommittedEntriesOfAnOfflineBackupHideNoLostTag`.
+**Tests.** `TestUncommittedEntriesOfABackupHideNoLostTag` in `internal/supervisor/execute`.

@@ -79,7 +79,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 	if err != nil {
 		return err
 	}
-	if backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.Index, time.Now()); err != nil {
+	if backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.GetCommittedIndex(), time.Now()); err != nil {
 		return input.Errorf(c.File, "%v", err)
 	}
 	return c.useSession(console, func(session *adminSession) error {

@@ -62,15 +62,18 @@ type provisionCommand struct {
 	Switches []string `arg:"" optional:"" help:"Switch ids. Default: all."`
 }
 
-// Run needs no replica, but takes any newer keys from those that answer.
+// Run needs no replica, but takes any newer keys and model from those that answer.
 func (c *provisionCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
 		if _, _, err := session.reconcileManifest(ctx, false); err != nil {
 			return err
 		}
-		model, err := session.LoadModel()
+		model, fetchErr, err := session.loadNewestModel(ctx)
 		if err != nil {
 			return err
+		}
+		if fetchErr != nil {
+			fmt.Fprintln(console.Err, "no leader answers, so the key files follow the cluster directory's model")
 		}
 		switches, err := findControllers(model, c.Switches...)
 		if err != nil {
@@ -98,14 +101,20 @@ func (c *addKeyCommand) Run(ctx context.Context, console *Console) error {
 
 // groupByGeneration returns switch ids by the oldest key generation in which any
 // replica last heard their controllers. Generation 0 holds those not heard.
-func (s *adminSession) groupByGeneration(ctx context.Context) (map[uint32][]string, error) {
-	model, err := s.LoadModel()
+func (s *adminSession) groupByGeneration(ctx context.Context, acceptsOlderModel bool) (map[uint32][]string, error) {
+	model, fetchErr, err := s.loadNewestModel(ctx)
 	if err != nil {
 		return nil, err
 	}
 	results, err := s.getCredentials(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if fetchErr != nil {
+		if !acceptsOlderModel {
+			return nil, fetchErr
+		}
+		fmt.Fprintln(s.console.Err, fetchErr)
 	}
 	oldest := map[int]uint32{}
 	for replica, result := range results {
@@ -132,7 +141,10 @@ type listKeysCommand struct{ clusterFlag }
 
 func (c *listKeysCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
-		groups, err := session.groupByGeneration(ctx)
+		if _, _, err := session.reconcileManifest(ctx, false); err != nil {
+			return err
+		}
+		groups, err := session.groupByGeneration(ctx, true)
 		if err != nil {
 			return err
 		}
@@ -154,7 +166,7 @@ type retireKeyCommand struct {
 
 func (c *retireKeyCommand) Run(ctx context.Context, console *Console) error {
 	return c.changeManifest(ctx, console, func(session *adminSession) error {
-		groups, err := session.groupByGeneration(ctx)
+		groups, err := session.groupByGeneration(ctx, c.Force)
 		if err != nil {
 			return err
 		}
@@ -186,7 +198,7 @@ type revokeKeyCommand struct {
 
 func (c *revokeKeyCommand) Run(ctx context.Context, console *Console) error {
 	return c.changeManifest(ctx, console, func(session *adminSession) error {
-		model, err := session.LoadModel()
+		model, fetchErr, err := session.loadNewestModel(ctx)
 		if err != nil {
 			return err
 		}
@@ -203,6 +215,6 @@ func (c *revokeKeyCommand) Run(ctx context.Context, console *Console) error {
 		affected := slices.Concat(model.Segments[segments[grid.From]].Switches, model.Segments[segments[grid.To]].Switches)
 		slices.Sort(affected)
 		affected = slices.DeleteFunc(slices.Compact(affected), func(index grid.SwitchIndex) bool { return !model.Switches[index].Remote })
-		return errors.Join(session.sendManifest(ctx), c.writeKeyFiles(console, session.Keyring(), model, affected))
+		return errors.Join(session.sendManifest(ctx), c.writeKeyFiles(console, session.Keyring(), model, affected), fetchErr)
 	})
 }

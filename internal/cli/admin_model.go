@@ -42,6 +42,11 @@ func (s *adminSession) fetchModel(ctx context.Context) (*grid.Model, error) {
 	if err := s.selectLeader(ctx); err != nil {
 		return nil, err
 	}
+	return s.readModel(ctx)
+}
+
+// readModel is fetchModel once the leader is selected.
+func (s *adminSession) readModel(ctx context.Context) (*grid.Model, error) {
 	response, err := s.api.GetModel(ctx, &fenmarkv1.GetModelRequest{})
 	if err != nil {
 		return nil, err
@@ -54,6 +59,24 @@ func (s *adminSession) fetchModel(ctx context.Context) (*grid.Model, error) {
 		return nil, err
 	}
 	return model, s.SaveModel(model)
+}
+
+// modelFetchTimeout bounds the wait for a leader in a command that must also work without one.
+const modelFetchTimeout = 10 * time.Second
+
+// loadNewestModel returns the model in force. If that cannot be read, it returns the directory's, and says why in fetchErr.
+func (s *adminSession) loadNewestModel(ctx context.Context) (model *grid.Model, fetchErr, err error) {
+	if _, fetchErr = s.getCredentials(ctx); fetchErr == nil {
+		leaderContext, cancel := context.WithTimeout(ctx, modelFetchTimeout)
+		defer cancel()
+		fetchErr = s.selectLeader(leaderContext)
+	}
+	if fetchErr == nil {
+		model, err = s.readModel(ctx)
+		return model, nil, err
+	}
+	model, err = s.LoadModel()
+	return model, fmt.Errorf("no leader answers, and the directory's model may lack later changes of controllers: %w", fetchErr), err
 }
 
 type exportModelCommand struct {

@@ -50,7 +50,7 @@ func (c *offlineBackupCommand) Run(_ context.Context, console *Console) error {
 	// The replica may have lagged, so the backup is dated by its last entry.
 	lastEntryTime := time.UnixMilli(decoded.WallMs)
 	description := fmt.Sprintf("version %d, term %d, last entry at %s", snapshot.Index, snapshot.Term, lastEntryTime.Format(time.DateTime))
-	err = saveBackup(console, c.Output, cluster.EncodeBackup(snapshot, directory, lastEntryTime), func(path string) ([]*fenmarkv1.HistoryGap, error) {
+	err = saveBackup(console, c.Output, cluster.EncodeBackup(snapshot, directory, lastEntryTime, false), func(path string) ([]*fenmarkv1.HistoryGap, error) {
 		return history.WriteArchive(path, history.ReadStopped(directory.HistoryPath()), snapshot.Index)
 	})
 	if err != nil {

@@ -22,9 +22,19 @@ type Backup struct {
 	Index         uint64    `json:"index"`
 	Term          uint64    `json:"term"`
 	NetworkSHA256 string    `json:"network_sha256"`
+	// Committed means that a replica had proved the snapshot current. That of a stopped replica may hold entries whose indexes the cluster gave to others.
+	Committed bool `json:"committed,omitempty"`
 	// Manifest identifies the replica's manifest. Earlier releases omit it.
 	Manifest *Lineage `json:"manifest,omitempty"`
 	Data     []byte   `json:"-"`
+}
+
+// GetCommittedIndex returns the index up to which the backup is known to equal the cluster's log.
+func (b *Backup) GetCommittedIndex() uint64 {
+	if b.Committed {
+		return b.Index
+	}
+	return 0
 }
 
 func hashNetwork(model *grid.Model) string {
@@ -32,10 +42,10 @@ func hashNetwork(model *grid.Model) string {
 }
 
 // EncodeBackup returns the contents of a backup file.
-func EncodeBackup(snapshot replication.Snapshot, replica *Replica, created time.Time) []byte {
+func EncodeBackup(snapshot replication.Snapshot, replica *Replica, created time.Time, isCommitted bool) []byte {
 	header, _ := json.Marshal(Backup{ // every field is encodable
 		Format: backupFormat, Created: created.UTC(), Index: snapshot.Index, Term: snapshot.Term, NetworkSHA256: hashNetwork(replica.Model),
-		Manifest: replica.Manifest().getLineage(),
+		Manifest: replica.Manifest().getLineage(), Committed: isCommitted,
 	})
 	data := append(append(header, '\n'), snapshot.Data...)
 	checksum := sha256.Sum256(data)

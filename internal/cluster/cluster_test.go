@@ -64,7 +64,7 @@ func TestExistingDataIsNeverReplaced(t *testing.T) {
 	expectInputError(t, err, "not empty")
 	expectInputError(t, directory.ReplaceReplica(0, cluster.Endpoints{}), "replica-0", "exists")
 	replica := clustertest.Load(t, directory, 0)
-	backup, err := cluster.ParseBackup("backup", cluster.EncodeBackup(replication.Snapshot{Index: 1, Term: 1}, replica, time.Now()))
+	backup, err := cluster.ParseBackup("backup", cluster.EncodeBackup(replication.Snapshot{Index: 1, Term: 1}, replica, time.Now(), true))
 	check(t, err)
 	expectInputError(t, directory.Restore(backup), "replica-0", "exists")
 }
@@ -122,7 +122,7 @@ func TestTokenNameCannotLeaveTheProfileDirectory(t *testing.T) {
 
 func TestDamagedBackupIsRefused(t *testing.T) {
 	replica := clustertest.Load(t, clustertest.Initialize(t, 1, ""), 0)
-	data := cluster.EncodeBackup(replication.Snapshot{Index: 7, Term: 2, Data: []byte("a\nb")}, replica, time.Now())
+	data := cluster.EncodeBackup(replication.Snapshot{Index: 7, Term: 2, Data: []byte("a\nb")}, replica, time.Now(), true)
 	if backup, err := cluster.ParseBackup("backup", data); err != nil || backup.Index != 7 || string(backup.Data) != "a\nb" {
 		t.Fatalf("ParseBackup returned %+v, %v", backup, err)
 	}

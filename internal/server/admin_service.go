@@ -82,7 +82,7 @@ func (s adminService) Backup(ctx context.Context, _ *fenmarkv1.BackupRequest, st
 	if !isFresh {
 		return convertRefusal(&fenmarkv1.Refusal{Code: fenmarkv1.Refusal_CODE_STALE, Leader: -1, Reason: "the replica cannot prove that its state is current"})
 	}
-	for chunk := range slices.Chunk(cluster.EncodeBackup(snapshot, s.directory, time.Now()), backupChunkBytes) {
+	for chunk := range slices.Chunk(cluster.EncodeBackup(snapshot, s.directory, time.Now(), true), backupChunkBytes) {
 		if err := stream.Send(&fenmarkv1.BackupResponse{Chunk: chunk}); err != nil {
 			return err
 		}

@@ -10,9 +10,9 @@ import (
 // restoredIDGap keeps the ids given out after a restore apart from those that the backup missed, even if the wall clock is behind.
 const restoredIDGap = 1_000_000
 
-// PrepareRestore returns the snapshot of a backup at index as a restored cluster must start from it. The later entries are lost,
+// PrepareRestore returns the snapshot of a backup as a restored cluster must start from it. Any entry after committedIndex may be lost,
 // so closing is stopped, and the first leader verifies every open switch and confirms every tag anew.
-func PrepareRestore(data []byte, index uint64, restoredAt time.Time) ([]byte, error) {
+func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([]byte, error) {
 	snapshot, err := state.Decode(data)
 	if err != nil {
 		return nil, err
@@ -21,8 +21,8 @@ func PrepareRestore(data []byte, index uint64, restoredAt time.Time) ([]byte, er
 		snapshot.Policy = &statepb.Policy{}
 	}
 	policy := snapshot.Policy
-	if !policy.EntriesLost {
-		policy.LostFrom = index + 1
+	if !policy.EntriesLost || committedIndex < policy.LostFrom {
+		policy.LostFrom = committedIndex + 1
 	}
 	policy.ClosingStopped, policy.EntriesLost, policy.Restored = true, true, true
 	policy.StopReason = "restored from a backup; check the tags, holds, modes and manual switches before resuming"

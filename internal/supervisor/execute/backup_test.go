@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -22,9 +23,14 @@ func (f *fixture) takeBackup() replication.Snapshot {
 
 func (f *fixture) restoreBackup(backup replication.Snapshot) {
 	f.t.Helper()
+	f.restoreSnapshot(backup, backup.Index)
+}
+
+func (f *fixture) restoreSnapshot(backup replication.Snapshot, committedIndex uint64) {
+	f.t.Helper()
 	var err error
 	restoredAt := time.Unix(1.8e9, 0).Add(f.now)
-	backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.Index, restoredAt)
+	backup.Data, err = supervisor.PrepareRestore(backup.Data, committedIndex, restoredAt)
 	f.checkError(err)
 	f.store = memstore.New()
 	f.checkError(replication.InitializeFromSnapshot(f.store, 1, backup, restoredAt))
@@ -72,6 +78,17 @@ func TestSwitchWhoseTagMayBeLostMovesOnlyAfterAResume(t *testing.T) {
 	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
 	f.advanceTime(settleTime)
 	expectEqual(t, "the number of moves of a12 after the resume", f.countMovesOf("a12"), 1)
+}
+
+func TestUncommittedEntriesOfABackupHideNoLostTag(t *testing.T) {
+	f := startFixture(t)
+	backup := f.takeBackup()
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Switch: "a12"})
+	backup.Index += 20 // A leader that was cut off had appended these.
+	f.restoreSnapshot(backup, (&cluster.Backup{Index: backup.Index}).GetCommittedIndex())
+	f.playFault("a2")
+	expectEqual(t, "the number of moves of a12", f.countMovesOf("a12"), 0)
+	expectEqual(t, "the number of moves of a23", f.countMovesOf("a23"), 1)
 }
 
 func TestRestoreLeavesASilentTieInDoubt(t *testing.T) {
