@@ -7,7 +7,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/cluster"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 	"fenmark.example/fenmark/internal/supervisor"
@@ -41,7 +41,7 @@ func (g *modelGroup) restoreOfflineBackup(survivor int) {
 	}, 0)})
 	g.check(err)
 	restoredAt := time.UnixMilli(g.now.Milliseconds())
-	backup.Data, err = supervisor.PrepareRestore(backup.Data, backup.Index, restoredAt)
+	backup.Data, err = supervisor.PrepareRestore(backup.Data, (&cluster.Backup{Index: backup.Index}).GetCommittedIndex(), restoredAt)
 	g.check(err)
 	g.isolated = -1
 	for index := range groupSize {
@@ -74,8 +74,9 @@ func TestUncommittedEntriesOfAnOfflineBackupHideNoLostTag(t *testing.T) {
 		}
 		return nil
 	}
-	if err := checkRestore(0); err != nil {
-		t.Error(err)
+	for _, uncommittedCount := range []int{0, 12} {
+		if err := checkRestore(uncommittedCount); err != nil {
+			t.Errorf("with %d uncommitted entries: %v", uncommittedCount, err)
+		}
 	}
-	knownbug.ExpectFailure(t, "offline-backup-tail-hides-lost-tag", func() error { return checkRestore(12) })
 }

@@ -49,9 +49,12 @@ func PredictForecast(request *fenmarkv1.SetForecastRequest) Effects {
 
 // PredictReturn returns the effects of a request to return feeder to normal, which covers the switches of scope.
 func (a *Advisor) PredictReturn(feeder grid.FeederIndex, scope []grid.SwitchIndex) (effects Effects) {
-	var covered, others []string
+	var covered, held, others []string
 	for _, sw := range scope {
 		covered = append(covered, a.model.Switches[sw].ID)
+		if a.current.Switch(sw).HeldByOperator {
+			held = append(held, a.model.Switches[sw].ID)
+		}
 	}
 	for _, segment := range a.model.Feeders[feeder].Segments {
 		for _, sw := range a.model.Segments[segment].Switches {
@@ -67,6 +70,9 @@ func (a *Advisor) PredictReturn(feeder grid.FeederIndex, scope []grid.SwitchInde
 	if len(covered) > 0 {
 		effects = buildWarning("The return of feeder %s covers %s. They move back only as faults, tags, holds, modes and limits allow. That may energize dead segments, and briefly interrupts the customers of each tie.",
 			id, wording.JoinNames(covered))
+	}
+	if len(held) > 0 {
+		effects = append(effects, buildWarning("An operator holds %s open. The return closes such a switch once both of its sides are live.", wording.JoinNames(held))...)
 	}
 	if len(others) > 0 {
 		effects = append(effects, buildNote("The return of feeder %s does not cover %s. A switch with no controller needs a crew, and a tie that supplies another feeder needs the return of that feeder.",

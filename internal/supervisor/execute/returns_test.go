@@ -2,9 +2,11 @@ package execute_test
 
 import (
 	"testing"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -112,4 +114,66 @@ func TestAbortedReturnDoesNotCloseItsSwitch(t *testing.T) {
 	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
 	f.advanceTime(settleTime)
 	f.expectOffNormal("")
+}
+
+func TestWithdrawnReturnKeepsTheHold(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.openSwitch("a-cb")
+	f.openSwitch("a23")
+	f.completeClose("a-cb")
+	f.completeClose("ab")
+	expectEqual(t, "whether a23 is held", f.getSwitch("a23").Held, true)
+	f.setClosingStopped(true)
+	f.expectEffects(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "An operator holds a23 open")
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a", Withdraw: true}, "")
+	expectEqual(t, "whether a23 is held after the withdrawal", f.getSwitch("a23").Held, true)
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
+	f.setClosingStopped(false)
+	f.advanceTime(3 * settleTime)
+	f.expectOffNormal("")
+}
+
+func TestRestorationCompletesAPendingReturn(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.setClosingStopped(true)
+	f.playFault("a2")()
+	f.repairAndReturn("a2")
+	f.setClosingStopped(false)
+	f.advanceTime(30 * time.Second)
+	expectEqual(t, "whether ab is closed", f.getSwitch("ab").Closed, false)
+}
+
+func TestReturnAddsNoLoadToAnAdvisoryBackup(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.playFault("a2")()
+	f.setFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Switch: "a12"})
+	f.expectOffNormal("a12 a23 ab")
+	f.repairAndReturn("a2")
+	expectEqual(t, "whether a23 is closed", f.getSwitch("a23").Closed, false)
+}
+
+func TestWithdrawalKeepsTheBackupsOwnReturn(t *testing.T) {
+	f := startFixture(t, chainFeeders, changeSwitch("ab", func(record *grid.SwitchRecord) { record.To = "b1" }))
+	f.transferByOperator("b12", "bc")
+	f.transferByOperator("a34", "ab")
+	f.setClosingStopped(true)
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "b"}, "")
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a", Withdraw: true}, "")
+	f.setClosingStopped(false)
+	f.advanceTime(3 * settleTime)
+	expectEqual(t, "whether b12 is closed", f.getSwitch("b12").Closed, true)
+}
+
+func TestFailedCloseWithdrawsTheReturn(t *testing.T) {
+	f := startFixture(t, addTap("a2"), changeSwitch("ac", func(record *grid.SwitchRecord) { record.From = "lateral" }))
+	f.transferByOperator("a23", "ab")
+	f.transferByOperator("tap", "ac")
+	f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a23"}})
+	f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a"}, "")
+	f.waitUntil(func() bool { return f.getSwitch("a23").Stuck })
+	expectEqual(t, "whether tap is closed at the failure", f.getSwitch("tap").Closed, false)
+	f.advanceTime(3 * settleTime)
+	expectEqual(t, "whether tap is closed", f.getSwitch("tap").Closed, false)
 }

@@ -76,6 +76,9 @@ func (r *Releaser) advanceRestoration(active *statepb.Plan) {
 // on, it is cancelled, and restoration picks up whatever it has interrupted.
 func (r *Releaser) advanceSequence(active *statepb.Plan) {
 	index := slices.IndexFunc(active.Steps, func(step *statepb.Step) bool { return !isDone(step) })
+	if index > 0 && isFailed(active.Steps[index]) { // The plan has interrupted customers in vain.
+		r.WithdrawReturnsAt(active)
+	}
 	if index < 0 || !slices.ContainsFunc(active.Steps, IsWaiting) {
 		return
 	}

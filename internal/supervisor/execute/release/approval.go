@@ -38,10 +38,10 @@ func (r *Releaser) updateApproval(active *statepb.Plan) *statepb.Plan {
 		}
 		r.putPlan(active)
 	}
-	// The request for a return to normal is the approval of the moves that it covers.
+	// The request for a return to normal is the approval of the closes that it covers, unless they would load a backup.
 	if active.State == statepb.PlanState_PLAN_STATE_PROPOSED && !active.Aborted && !slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
 		sw := grid.SwitchIndex(step.Switch)
-		return IsAwaitingApproval(active, step) && (!r.Draft.IsReturning(sw) || step.Close == r.Model.Switches[sw].NormallyOpen)
+		return IsAwaitingApproval(active, step) && (!r.Draft.IsReturning(sw) || !step.Close || !r.IsNormalClose(sw))
 	}) {
 		r.ApprovePlan(active)
 	}

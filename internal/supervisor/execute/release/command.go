@@ -99,6 +99,7 @@ func (r *Releaser) CheckOperable(sw grid.SwitchIndex, closing bool, authority Au
 		return errors.New("log entries were lost, so tags may be missing; check them, then resume closing")
 	case authority < ByOperator && closing && r.Draft.Policy().ClosingStopped:
 		return errStopped
+	case authority == ReturnRequested && record.HeldByOperator && r.Draft.IsReturning(sw): // The request covers this hold.
 	case authority != ByOperator && closing && record.Held: // A probe names no switch.
 		return errors.New("a person opened the switch")
 	}

@@ -59,14 +59,16 @@ func (r *Releaser) listSupplyingTies(feeder grid.FeederIndex) (ties []supplyingT
 	return ties
 }
 
-// RequestReturn has the switches of scope brought back to their normal positions,
+// RequestReturn has the switches of ListReturnScope brought back to their normal positions,
 // as far as the remaining faults and the limits allow, and further as they clear.
-func (r *Releaser) RequestReturn(scope []grid.SwitchIndex) {
-	for _, sw := range scope {
+func (r *Releaser) RequestReturn(feeder grid.FeederIndex) {
+	for _, sw := range r.ListReturnScope(feeder) {
 		r.SetReturning(sw, true)
 		r.WakeSwitch(sw)
 		if device := &r.Model.Switches[sw]; !device.NormallyOpen {
-			r.Draft.UpdateFeeder(device.Feeder, func(record *statepb.Feeder) { record.ReturnRequested = true })
+			r.Draft.UpdateFeeder(device.Feeder, func(record *statepb.Feeder) {
+				record.ReturnRequested, record.ReturnNamed = true, record.ReturnNamed || device.Feeder == feeder
+			})
 			r.DueFeeders.Schedule(device.Feeder, r.Now)
 		}
 	}
@@ -81,7 +83,7 @@ func (r *Releaser) SetReturning(sw grid.SwitchIndex, isReturning bool) {
 
 // EndReturn ends the return to normal of feeder alone.
 func (r *Releaser) EndReturn(feeder grid.FeederIndex) {
-	r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested = false })
+	r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested, record.ReturnNamed = false, false })
 	for _, sw := range r.Model.Feeders[feeder].Switches {
 		if !r.Model.Switches[sw].NormallyOpen {
 			r.SetReturning(sw, false)
@@ -100,15 +102,34 @@ func (r *Releaser) WithdrawReturn(feeder grid.FeederIndex) {
 	covered := slices.DeleteFunc(r.listSupplyingTies(feeder), func(supply supplyingTie) bool { return !r.Draft.IsReturning(supply.tie) })
 	r.EndReturn(feeder)
 	for _, supply := range covered {
-		r.WithdrawReturn(supply.backup)
+		r.withdrawBackupReturn(supply.backup)
 	}
 }
 
-// WithdrawReturnsAt calls WithdrawReturn for each feeder beside a step of active.
+// withdrawBackupReturn is WithdrawReturn, unless the feeder has a request of its own.
+func (r *Releaser) withdrawBackupReturn(backup grid.FeederIndex) {
+	if backup != grid.None && !r.Draft.Feeder(backup).ReturnNamed {
+		r.WithdrawReturn(backup)
+	}
+}
+
+// IsNormalClose reports that sw is normally closed, and that no tie supplies either of its sides.
+func (r *Releaser) IsNormalClose(sw grid.SwitchIndex) bool {
+	isTie := func(other grid.SwitchIndex) bool { return r.Model.Switches[other].NormallyOpen }
+	return !isTie(sw) && !slices.ContainsFunc(r.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool {
+		return slices.ContainsFunc(r.Walker.FindSupplyPath(r.Draft.IsClosed, side), isTie)
+	})
+}
+
+// WithdrawReturnsAt ends the returns of the feeders whose normally closed switches active moves, and of their backups.
 func (r *Releaser) WithdrawReturnsAt(active *statepb.Plan) {
 	for _, step := range active.Steps {
-		for _, side := range r.Model.Switches[step.Switch].Segments {
-			r.WithdrawReturn(r.Model.Segments[side].Feeder)
+		device := &r.Model.Switches[step.Switch]
+		if !device.NormallyOpen {
+			r.WithdrawReturn(device.Feeder)
+		}
+		for _, side := range device.Segments {
+			r.withdrawBackupReturn(r.Model.Segments[side].Feeder)
 		}
 	}
 }

@@ -54,12 +54,32 @@ func (d *decision) chooseSteps() {
 
 // addPickups adds the steps of a plan, which it makes again if they needed unknown switches enclosed.
 func (d *decision) addPickups(makePlan func() plan.Result) plan.Result {
-	result := makePlan()
+	result := d.preferNormalCloses(makePlan)
 	if d.encloseUnknownSwitches(result.Steps) {
-		result = makePlan()
+		result = d.preferNormalCloses(makePlan)
 	}
 	d.addSteps(result.Steps...)
 	return result
+}
+
+// preferNormalCloses plans with no supply through ties, if a return to normal covers a switch of the area and that restores
+// as much. The return would not cover a tie that closes now.
+func (v *planView) preferNormalCloses(makePlan func() plan.Result) plan.Result {
+	result := makePlan()
+	if !slices.ContainsFunc(v.area, func(segment grid.SegmentIndex) bool {
+		return slices.ContainsFunc(v.Model.Segments[segment].Switches, v.Draft.IsReturning)
+	}) || !slices.ContainsFunc(result.Steps, func(step plan.Step) bool { return step.Close && !v.releaser.IsNormalClose(step.Switch) }) {
+		return result
+	}
+	segments := slices.Clone(v.segments) // Planning may exclude some.
+	v.avoidsTies = true
+	normal := makePlan()
+	if v.avoidsTies = false; normal.RestoredWeight < result.RestoredWeight*(1-1e-9) || len(normal.Steps) == 0 {
+		v.segments = segments
+		return result
+	}
+	normal.Limited = result.Limited
+	return normal
 }
 
 func (v *planView) bordersAdvisoryFeeder(segment grid.SegmentIndex) bool {

@@ -47,6 +47,8 @@ type planView struct {
 	isAutomaticOnly bool
 	// avoidsStuck leaves out the closes that only retry a stuck mechanism.
 	avoidsStuck bool
+	// avoidsTies permits only closes that restore the normal supply.
+	avoidsTies bool
 	// keepsCuts permits no open that is not logged already.
 	keepsCuts bool
 
@@ -270,7 +272,7 @@ func (v *planView) CanOpenUnderLoad(sw grid.SwitchIndex) bool {
 func (v *planView) CanClose(sw grid.SwitchIndex) bool {
 	record := v.Draft.Switch(sw)
 	return (v.isAvailable(sw) || v.isOpening(sw)) && !record.Held && (!v.avoidsStuck || !record.Stuck) && v.Draft.SwitchMode(sw) != state.Disabled &&
-		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) &&
+		(v.allowsApproval || !v.touchesAdvisoryFeeder(sw)) && !slices.Contains(v.refused, sw) && (!v.avoidsTies || v.releaser.IsNormalClose(sw)) &&
 		!slices.ContainsFunc(v.listSupplyModes(sw), func(mode state.Mode) bool {
 			return mode == state.Disabled || mode == state.Advisory && !v.allowsApproval
 		})

@@ -1542,11 +1542,13 @@ func (x *Segment) GetRetests() *Backoff {
 // Feeder holds the settings of one feeder. Modes use the API's numbers; 0 is automatic.
 type Feeder struct {
 	unknownFields   []byte
-	Index           int32     `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Mode            int32     `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
-	ReturnRequested bool      `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
-	GrantVersion    uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	Overload        *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
+	Index           int32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Mode            int32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
+	ReturnRequested bool  `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
+	// With return_requested: a request named this feeder, and not only one that it backs up.
+	ReturnNamed  bool      `protobuf:"varint,80,opt,name=return_named,json=returnNamed,proto3" json:"returnNamed,omitempty"`
+	GrantVersion uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	Overload     *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 }
 
 func (x *Feeder) Reset() {
@@ -1572,6 +1574,13 @@ func (x *Feeder) GetMode() int32 {
 func (x *Feeder) GetReturnRequested() bool {
 	if x != nil {
 		return x.ReturnRequested
+	}
+	return false
+}
+
+func (x *Feeder) GetReturnNamed() bool {
+	if x != nil {
+		return x.ReturnNamed
 	}
 	return false
 }
@@ -2989,6 +2998,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.Index = m.Index
 	r.Mode = m.Mode
 	r.ReturnRequested = m.ReturnRequested
+	r.ReturnNamed = m.ReturnNamed
 	r.GrantVersion = m.GrantVersion
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
 	if len(m.unknownFields) > 0 {
@@ -4661,6 +4671,13 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ReturnNamed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReturnNamed)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Overload != nil {
 		size, err := m.Overload.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6141,6 +6158,7 @@ func (m *Feeder) SizeVT() (n int) {
 		l = m.Overload.SizeVT()
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ReturnNamed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8510,6 +8528,16 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnNamed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ReturnNamed = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
