@@ -1,11 +1,6 @@
 package deploy_test
 
-import (
-	"errors"
-	"testing"
-
-	"fenmark.example/fenmark/internal/knownbug"
-)
+import "testing"
 
 func TestRefusedRestoreKeepsTheAdministratorsToken(t *testing.T) {
 	d := startWithoutField(t)
@@ -13,10 +8,7 @@ func TestRefusedRestoreKeepsTheAdministratorsToken(t *testing.T) {
 	profile := d.run("cat cluster/profiles/admin.json")
 	d.killReplicas(0, 1, 2)
 	d.expect("fenmark admin restore fenmark.backup --revoke-tokens", 2, "the directory exists")
-	knownbug.ExpectFailure(t, "refused-restore-locks-out-admin", func() error {
-		if d.run("cat cluster/profiles/admin.json") != profile {
-			return errors.New("the refused restore replaced the administrator's profile")
-		}
-		return nil
-	})
+	if d.run("cat cluster/profiles/admin.json") != profile {
+		t.Error("the refused restore replaced the administrator's profile")
+	}
 }

@@ -1,13 +1,9 @@
-# A refused `restore --revoke-tokens` locks the administrator out
+# A refused `restore --revoke-tokens` locked the administrator out
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model). The restore was refused because a replica's directory existed, but had already replaced the administrator's profile.
 
-**Steps.** Take a backup, and stop the replicas. With `cluster/replica-0` still present, run `admin restore FILE --revoke-tokens`. It exits with status 2: "the directory exists".
-Abandon the restore, and start the same replicas again.
+**Cause.** The fix of `restore-revives-revoked-token` replaced the tokens before the restore's own checks.
 
-**Seen.** `status`, `admin rotate-certificate` and `admin sync --discard-staged` fail with "the token is unknown or revoked". The refused command has overwritten `profiles/admin.json`,
-and with it the token that the replicas accept. Without `--revoke-tokens`, the refusal is harmless.
+**Fix.** It replaces them after those checks.
 
-**Likely cause.** `restoreCommand.Run` calls `ResetTokens`, which saves the manifest and the profile, before `Directory.Restore` checks the network's hash and the replicas' directories.
-
-**Open.** `TestRefusedRestoreKeepsTheAdministratorsToken`.
+**Tests.** `TestRefusedRestoreKeepsTheAdministratorsToken` in `deploy`.

@@ -97,15 +97,10 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
-		if c.RevokeTokens {
-			if err := session.ResetTokens(); err != nil {
-				return err
-			}
-		}
 		if isManifestOld {
 			fmt.Fprintln(console.Out, "The field keys are those of the older manifest. Repeat every later `admin key` and `admin authority` change, and provision the controllers again.")
 		}
-		err = session.Restore(backup, func() error {
+		err = session.Restore(backup, c.RevokeTokens, func() error {
 			session.restoreHistory(findHistoryPath(c.File, data), backup.Index)
 			return session.SaveModel(model)
 		})

@@ -66,7 +66,7 @@ func TestExistingDataIsNeverReplaced(t *testing.T) {
 	replica := clustertest.Load(t, directory, 0)
 	backup, err := cluster.ParseBackup("backup", cluster.EncodeBackup(replication.Snapshot{Index: 1, Term: 1}, replica, time.Now(), true))
 	check(t, err)
-	expectInputError(t, directory.Restore(backup), "replica-0", "exists")
+	expectInputError(t, directory.Restore(backup, false), "replica-0", "exists")
 }
 
 func TestConfigErrorsAreAllReported(t *testing.T) {

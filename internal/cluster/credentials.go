@@ -96,8 +96,8 @@ func (d *Directory) RevokeTokens(name string, keepNewest bool) error {
 	return nil
 }
 
-// ResetTokens replaces all tokens with a new one named AdminName, and saves the manifest.
-func (d *Directory) ResetTokens() error {
+// resetTokens replaces all tokens with a new one named AdminName, and saves the manifest.
+func (d *Directory) resetTokens() error {
 	d.Manifest.Tokens = nil
 	if err := d.AddToken(AdminName, "administrator"); err != nil {
 		return err

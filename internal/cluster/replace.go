@@ -62,7 +62,8 @@ func (d *Directory) stageReplicas(configs []*Config, complete func() error) erro
 // Restore writes a new directory for every replica, with backup as its state.
 // The new certificates keep any surviving replica out of the restored cluster.
 // It calls each of additions once the stores exist, and before the directories get their names.
-func (d *Directory) Restore(backup *Backup, additions ...func() error) error {
+// With revokesTokens, it replaces all tokens once its checks have passed.
+func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...func() error) error {
 	model, err := grid.Load(d.NetworkPath())
 	if err != nil {
 		return err
@@ -73,6 +74,11 @@ func (d *Directory) Restore(backup *Backup, additions ...func() error) error {
 	configs := make([]*Config, len(d.Manifest.Replicas))
 	for index := range configs {
 		if configs[index], err = d.buildReplacementConfig(index, model); err != nil {
+			return err
+		}
+	}
+	if revokesTokens {
+		if err := d.resetTokens(); err != nil {
 			return err
 		}
 	}
