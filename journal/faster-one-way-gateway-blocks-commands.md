@@ -1,13 +1,11 @@
-# A gateway that fails only toward the field gets every command if the other is slower
+# A gateway that failed only toward the field got every command if the other was slower
 
-Found by a tester (a model) on real processes.
+**Found by** a tester (a model), on real processes. The substation was not restored.
 
-**Steps.** Give a substation two gateways. Delay the traffic between the replicas and one of them by 100 ms each way. Drop everything from the replicas to the other, and keep its uplink.
-After 17 s, inject a fault on a feeder of that substation.
+**Cause.** A gateway was judged by its uplink alone, and the delayed one was never used.
 
-**Seen.** The breaker has not closed after 33 s. `collector_down` is raised, and `gateway_silent` advises a restart of the only working gateway. Without the delay, restoration takes under 1 s.
+**Fix.** After two urgent datagrams to a controller with no reply, its datagrams alternate between both gateways until it replies.
 
-**Likely cause.** `chooseGateway` judges a gateway by its uplink alone, and excludes a delayed one while the other delivers. Retransmissions do not try it.
-A fix probably needs to know that replies are missing, which the test must then supply: today its traffic resembles that of `TestDelayedGatewayIsAvoidedAndReported`.
+**Cost.** With one gateway dead, every second copy from the third on is lost.
 
-**Open.** `TestUnansweredCommandTriesTheSlowerGateway`.
+**Test.** `TestUnansweredCommandTriesTheDelayedGateway`.

@@ -19,6 +19,8 @@ const (
 	alarmLag = 5 * time.Second
 	// maxEvidenceAge is how long after the last delivery both gateways are tried again.
 	maxEvidenceAge = 10 * time.Second
+	// After maxUnansweredCount urgent datagrams with no reply, both are tried for that controller: the better one may fail toward the field.
+	maxUnansweredCount = 2
 )
 
 // gatewaySet has a bit for each gateway of a substation.
@@ -75,6 +77,8 @@ type controllerRoute struct {
 	substation *substationRoute
 	// deliverers holds the gateways that delivered the controller's last datagram, and so know its address.
 	deliverers atomic.Uint32
+	// unansweredCount urgent datagrams have been sent since the controller's last reply.
+	unansweredCount atomic.Uint32
 	// That datagram's timestamp, hash and first arrival belong to the receiving goroutine.
 	lastTimeMS    uint32
 	lastHash      uint64
@@ -122,7 +126,7 @@ func (r *controllerRoute) chooseGateway(now time.Duration, isUrgent bool) int {
 		return 0
 	}
 	usable := bothGateways
-	if now-time.Duration(r.substation.lastDeliveryAt.Load()) < maxEvidenceAge {
+	if now-time.Duration(r.substation.lastDeliveryAt.Load()) < maxEvidenceAge && r.unansweredCount.Load() < maxUnansweredCount {
 		var delayed gatewaySet
 		for index := range r.substation.addresses {
 			if r.substation.getLag(index) > failoverLag {

@@ -107,7 +107,10 @@ func (s *Socket) filterDatagram(now time.Duration, l *lane, datagram receivedDat
 		return dropReason
 	}
 	if gatewayIndex >= 0 {
-		_, timeMS, _ := fieldlink.PeekReport(report.Payload)
+		flags, timeMS, _ := fieldlink.PeekReport(report.Payload)
+		if flags.Has(fieldlink.FlagReply) {
+			route.unansweredCount.Store(0)
+		}
 		route.recordDelivery(now, gatewayIndex, datagram.data, timeMS, isBundled)
 	}
 	if urgent {
