@@ -20,7 +20,8 @@ func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record)
 	requests := r.operatorRequests[index]
 	i := slices.IndexFunc(requests, func(event int) bool {
 		if plan := r.timeline.operations.writes[event].plan; plan != "" {
-			return plan == record.Plan
+			// A late open is still the operator's, and so is held. A late close has no exemption.
+			return plan == record.Plan && (record.Position == trace.Open || r.isOperatorEventRecent(event))
 		}
 		return (r.scenario.Events[event].Position == scenario.PositionOpen) == (record.Position == trace.Open) && r.isOperatorEventRecent(event)
 	})
