@@ -71,7 +71,7 @@ func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
 	if unreachable := r.timeline.majority.unreachable; unreachable.overlaps(f.start, deadline) {
 		condition = "boundary controllers that hold grants and hear each other"
 		isPromised = !slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
-			return r.timeline.switches[index].noLocalIsolation.overlaps(f.start, deadline) || slices.Contains(r.badIndicators, index)
+			return r.timeline.switches[index].noLocalIsolation.overlaps(f.start, deadline) || slices.Contains(r.listBadIndicators(f.start), index)
 		})
 	}
 	if !isPromised || f.shownAt != f.trippedAt {

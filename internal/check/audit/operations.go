@@ -215,7 +215,9 @@ func (r *replay) scheduleOperations() {
 			}
 		case event.Action == scenario.ActionMarkSwitch && event.Mode == "indicator_bad" && !w.hasNoEffect:
 			r.setTimer(w.sentAt, func() {
-				r.badIndicators = append(r.badIndicators, event.ResolveSwitches(r.model)...)
+				for _, target := range event.ResolveSwitches(r.model) {
+					r.badIndicators = append(r.badIndicators, indicatorMark{target, r.findIndicatorMarkEnd(target, w)})
+				}
 				r.notifyAll()
 			})
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:

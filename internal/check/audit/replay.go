@@ -14,8 +14,8 @@ import (
 // replay rebuilds the plant's state from the trace, one moment at a time. It
 // checks promises 1, 2, 3 and 5 and the time limits, and takes the measures.
 type replay struct {
-	// badIndicators lists the switches whose indicators an operator has marked as bad so far.
-	badIndicators []grid.SwitchIndex
+	// badIndicators lists the marks of indicators as bad that operators have sent so far.
+	badIndicators []indicatorMark
 
 	*runData
 	now      time.Duration

@@ -164,7 +164,8 @@ func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
 // The repair of another member does not take a segment out of it.
 // An indicator that has been marked as bad adds the zones that arise without it.
 func (r *replay) isIndicatedZone(segment grid.SegmentIndex, t, flagging *trip) bool {
-	return r.isZoneWithout(nil, segment, t, flagging) || len(r.badIndicators) > 0 && r.isZoneWithout(r.badIndicators, segment, t, flagging)
+	ignored := r.listBadIndicators(min(t.t, flagging.t))
+	return r.isZoneWithout(nil, segment, t, flagging) || len(ignored) > 0 && r.isZoneWithout(ignored, segment, t, flagging)
 }
 
 func (r *replay) isZoneWithout(ignored []grid.SwitchIndex, segment grid.SegmentIndex, t, flagging *trip) bool {

@@ -1,0 +1,44 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+)
+
+// indicatorMark is an operator's mark of a switch's indicator as bad. It has no effect on a trip after end.
+type indicatorMark struct {
+	index grid.SwitchIndex
+	end   time.Duration
+}
+
+// findIndicatorMarkEnd returns when a good mark has replaced the write bad, and new grants have reached the controllers around the switch, or forever.
+func (r *replay) findIndicatorMarkEnd(index grid.SwitchIndex, bad *write) time.Duration {
+	replacedAt, device := forever, &r.model.Switches[index]
+	for _, event := range r.timeline.operations.eventsByAction[scenario.ActionMarkSwitch] {
+		if e, w := &r.scenario.Events[event], &r.timeline.operations.writes[event]; e.Mode == "indicator_good" && w.sentAt >= bad.answeredAt && slices.Contains(e.Switches, device.ID) {
+			replacedAt = min(replacedAt, w.getAcceptanceTime())
+		}
+	}
+	end := replacedAt
+	for _, side := range device.Segments {
+		for _, peer := range r.model.Segments[side].Switches {
+			if replacedAt < forever && r.model.Switches[peer].Remote {
+				end = max(end, r.timeline.findContactEnd(peer, replacedAt))
+			}
+		}
+	}
+	return end
+}
+
+// listBadIndicators returns the switches whose indicators may have been marked as bad at some time from since until now.
+func (r *replay) listBadIndicators(since time.Duration) (switches []grid.SwitchIndex) {
+	for _, mark := range r.badIndicators {
+		if mark.end > since {
+			switches = append(switches, mark.index)
+		}
+	}
+	return switches
+}
