@@ -90,16 +90,29 @@ func (o *operations) findWrongForecastPeriod(d *runData, index int) interval {
 	return period
 }
 
-// wasForecastWrong reports that a wrong forecast may have been in force at time t, or up to maxAge before it.
-func (r *replay) wasForecastWrong(t, maxAge time.Duration) bool {
-	return slices.ContainsFunc(r.timeline.operations.wrongForecast, func(period interval) bool { return period.start <= t && t-maxAge < period.end })
+// forecastError is the direction in which a forecast differs from the profile.
+type forecastError int
+
+const (
+	forecastTooLow forecastError = iota
+	forecastTooHigh
+)
+
+// wasForecastWrong reports that a forecast with an error in direction may have been in force at time t, or up to maxAge before it.
+// Where less load can mean more current, an error in either direction counts.
+func (r *replay) wasForecastWrong(direction forecastError, t, maxAge time.Duration) bool {
+	periods := r.timeline.operations.wrongForecast[direction]
+	if r.canReverseFlow {
+		periods = slices.Concat(r.timeline.operations.wrongForecast[:]...)
+	}
+	return slices.ContainsFunc(periods, func(period interval) bool { return period.start <= t && t-maxAge < period.end })
 }
 
 // getMeasuredScale returns the highest scale above the supervisor's forecast that controllers can have measured on a dead segment
 // before it lost supply. It is 0 for a live segment.
 func (r *replay) getMeasuredScale(segment grid.SegmentIndex) float64 {
 	o, factor := r.segments[segment].outage, r.getUnforecastFactor(segment)
-	if o == nil || factor == 1 && !r.wasForecastWrong(o.start, measurementDelay) {
+	if o == nil || factor == 1 && !r.wasForecastWrong(forecastTooLow, o.start, measurementDelay) {
 		return 0
 	}
 	return factor * r.scenario.Load.PeakScaleFrom(o.start-measurementDelay)

@@ -46,8 +46,8 @@ type operations struct {
 	// eventsByAction lists the operator events that happened.
 	eventsByAction map[string][]int
 	closingStopped intervalSet
-	// wrongForecast lists when the supervisor's forecast may differ from the profile.
-	wrongForecast intervalSet
+	// wrongForecast lists, by forecastError, when the supervisor's forecast may differ from the profile.
+	wrongForecast [2]intervalSet
 	// notRestored and notSupplying list, for each feeder, when its mode forbids
 	// restoring its segments, and backing up other feeders.
 	notRestored, notSupplying []intervalSet
@@ -89,7 +89,11 @@ func (t *timeline) addOperations(d *runData) {
 		case event.Action == scenario.ActionStopClosing:
 			o.closingStopped = unite(o.closingStopped, []interval{o.addSetting(d, index, scenario.ActionResumeClosing)})
 		case event.Action == scenario.ActionSetForecast && event.Factor != 0 && event.Factor != 1:
-			o.wrongForecast = unite(o.wrongForecast, []interval{o.findWrongForecastPeriod(d, index)})
+			direction := forecastTooLow
+			if event.Factor > 1 {
+				direction = forecastTooHigh
+			}
+			o.wrongForecast[direction] = unite(o.wrongForecast[direction], []interval{o.findWrongForecastPeriod(d, index)})
 		case event.Action == scenario.ActionSetMode && event.Mode != modeAutomatic:
 			t.addMode(d, event, o.addSetting(d, index, scenario.ActionSetMode))
 		}

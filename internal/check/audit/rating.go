@@ -200,7 +200,7 @@ func (r *replay) findWorsenedLimit(source grid.SourceIndex, feeder grid.FeederIn
 
 // checkRatingsAfterClose checks promise 3 on the close that has just made the energization e.
 func (r *replay) checkRatingsAfterClose(e *episode) {
-	if r.wasForecastWrong(e.record.CommandT, maxAdmissionAge) {
+	if r.wasForecastWrong(forecastTooLow, e.record.CommandT, maxAdmissionAge) {
 		r.switches[e.root].isLoadExempt = true
 		return
 	}
