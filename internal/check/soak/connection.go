@@ -61,13 +61,12 @@ func (c *connection) callOnce(ctx context.Context, request Request, timeout time
 	case *fenmarkv1.ListPlansResponse:
 		call.Version, call.Plans = response.Version, listProposedPlans(response)
 	case *fenmarkv1.ListTagsResponse:
-		if response.Unacknowledged {
-			call.Outcome, call.Error = Unknown, "the list rests on unacknowledged writes"
-			break
-		}
 		call.Version = response.Version
 		for _, tag := range response.Tags {
 			call.Tags = append(call.Tags, ListedTag{tag.Reason, tag.Id, tag.Holder, tag.Bus, tag.Switch, tag.Confirmed})
+		}
+		if response.Unacknowledged {
+			call.markUnacknowledged()
 		}
 	default:
 		call.Outcome, call.Error = Unknown, err.Error()

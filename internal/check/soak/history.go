@@ -119,6 +119,8 @@ type Call struct {
 	Version uint64      `json:"version,omitzero"`
 	ID      uint64      `json:"id,omitzero"`
 	Tags    []ListedTag `json:"tags,omitempty"`
+	// IsUnacknowledged marks a list that rests on unacknowledged writes. It must still hold every confirmed tag.
+	IsUnacknowledged bool `json:"unacknowledged,omitzero"`
 	// Settings holds those that are not valueAutomatic.
 	Settings []Setting      `json:"settings,omitempty"`
 	Plans    []ProposedPlan `json:"plans,omitempty"`
@@ -139,6 +141,11 @@ func (c *Call) mayTakeEffect() bool {
 }
 
 func (c *Call) isAcceptedList() bool { return c.Method == ListTags && c.Outcome == Accepted }
+
+// markUnacknowledged gives a list an unknown outcome, since the loss of one disk may undo its latest writes.
+func (c *Call) markUnacknowledged() {
+	c.IsUnacknowledged, c.Outcome, c.Version = true, Unknown, 0
+}
 
 func (c *Call) findTag(name string) *ListedTag {
 	for index := range c.Tags {

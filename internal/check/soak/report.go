@@ -166,7 +166,7 @@ func (r *Recording) Check() (report *Report, merged *Recording) {
 	report.checkSnapshots(tags, lists)
 	report.checkVersions(calls)
 	report.checkRepeats(calls)
-	report.checkLostTags(tags, lists)
+	report.checkLostTags(tags, calls)
 	report.checkTaggedSwitches(tags, r.Records)
 	report.checkSettings(writes, calls)
 	report.checkApprovals(writes, calls, r.Records)

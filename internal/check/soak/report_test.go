@@ -81,6 +81,14 @@ func TestCorrectHistoryPasses(t *testing.T) {
 	}
 }
 
+func TestCorrectUnacknowledgedListPasses(t *testing.T) {
+	s := buildStory(t)
+	s.byName["third list"].markUnacknowledged()
+	if report, _ := s.Check(); report.HasViolations() {
+		t.Errorf("violations are %v and %v, expected none", report.Violations, report.Audit.Violations)
+	}
+}
+
 func TestDoctoredHistoryFails(t *testing.T) {
 	appendTag := func(name string, tag ListedTag) func(*story) {
 		return func(s *story) { s.byName[name].Tags = append(s.byName[name].Tags, tag) }
@@ -94,6 +102,10 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		expected []Kind
 	}{
 		{"confirmed tag vanishes", func(s *story) { s.byName["third list"].Tags = s.byName["third list"].Tags[1:] }, []Kind{TagLost, NotLinearizable, NotSnapshot}},
+		{"unacknowledged list lacks a confirmed tag", func(s *story) {
+			s.byName["third list"].Tags = nil
+			s.byName["third list"].markUnacknowledged()
+		}, []Kind{TagLost}},
 		{"tag of unknown outcome vanishes", func(s *story) { s.byName["last list"].Tags = nil }, []Kind{TagLost, NotLinearizable, NotSnapshot}},
 		{"stale list misses a placement", func(s *story) { s.byName["first list"].Tags, s.byName["first list"].Version = nil, 9 }, []Kind{NotLinearizable, VersionOrder}},
 		{"released tag returns", appendTag("last list", ListedTag{"a", 1, "ann", "b2", "", true}), []Kind{NotLinearizable, NotSnapshot}},

@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/runfile/scenario"
@@ -36,6 +37,9 @@ func collectTags(calls []*Call) []*tagHistory {
 	}
 	seenAt := map[*tagHistory]time.Duration{} // the tags that were listed, and are not known to be gone
 	for _, call := range calls {
+		if call.IsUnacknowledged {
+			continue
+		}
 		if call.Tag != "" && call.Outcome != NotLeader {
 			getTag(call.Tag).addWrite(call)
 		}
@@ -81,7 +85,8 @@ func (t *tagHistory) isProtecting(now time.Duration) bool {
 	return t.confirmedAt < now && now < t.releaseSent
 }
 
-func (r *Report) checkLostTags(tags []*tagHistory, lists []*Call) {
+func (r *Report) checkLostTags(tags []*tagHistory, calls []*Call) {
+	lists := slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return !c.isAcceptedList() && !c.IsUnacknowledged })
 	for _, tag := range tags {
 		if tag.confirmedAt == never {
 			continue
