@@ -30,6 +30,8 @@ type writeLedger struct {
 	// lostWitnesses holds the witness controllers that have lost their disks. hasOldWitness means that one got an old copy.
 	lostWitnesses []grid.SwitchIndex
 	hasOldWitness bool
+	// hasLostReplicaDisk means that a replica has lost its disk. Until then, no write depends on the witnesses.
+	hasLostReplicaDisk bool
 	// loss describes the first write that a leader lacked.
 	loss string
 }
@@ -46,8 +48,16 @@ func (l *writeLedger) observeResponse(response replica.Response) {
 	}
 }
 
+func isDiskLoss(disk string) bool {
+	return disk == scenario.DiskOld || disk == scenario.DiskEmpty || disk == scenario.DiskCorrupt
+}
+
+func (l *writeLedger) observeReplicaRestart(disk string) {
+	l.hasLostReplicaDisk = l.hasLostReplicaDisk || isDiskLoss(disk)
+}
+
 func (l *writeLedger) observeControllerRestart(model *grid.Model, sw grid.SwitchIndex, disk string) {
-	if (disk == scenario.DiskOld || disk == scenario.DiskEmpty || disk == scenario.DiskCorrupt) && slices.Contains(witnessset.ChooseInitial(model), uint32(model.GetAddress(sw))) {
+	if isDiskLoss(disk) && slices.Contains(witnessset.ChooseInitial(model), uint32(model.GetAddress(sw))) {
 		if l.hasOldWitness = l.hasOldWitness || disk == scenario.DiskOld; !slices.Contains(l.lostWitnesses, sw) {
 			l.lostWitnesses = append(l.lostWitnesses, sw)
 		}
@@ -56,7 +66,7 @@ func (l *writeLedger) observeControllerRestart(model *grid.Model, sw grid.Switch
 
 // checkLeader takes the leader of the highest term so far.
 func (l *writeLedger) checkLeader(leader *execute.Leader) {
-	if l.hasOldWitness && len(l.lostWitnesses) > 1 { // The guarantee assumes otherwise.
+	if l.hasLostReplicaDisk && l.hasOldWitness && len(l.lostWitnesses) > 1 { // The guarantee assumes otherwise.
 		return
 	}
 	if leader.Term != l.checkedTerm {

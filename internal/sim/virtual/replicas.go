@@ -236,6 +236,7 @@ func (s *simulation) killReplica(node *replicaNode, disk string) {
 
 func (s *simulation) restartReplica(node *replicaNode, disk string) {
 	s.stopReplica(node)
+	s.ledger.observeReplicaRestart(disk)
 	switch disk {
 	case scenario.DiskEmpty:
 		node.disk.Store = memstore.New()
