@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +22,7 @@ import (
 const (
 	regressionDirectory = "testdata/regressions"
 	// knownBugDirectory has a file for each case that is expected to fail, which holds the bug's name.
+	// It covers a safety failure only if a space and the failure's kind follow.
 	knownBugDirectory = "testdata/known-bugs"
 	// knownBugSeedCount is large because any change of a protocol shifts a seed's random draws, which may hide a race that remains.
 	knownBugSeedCount = 200
@@ -44,6 +46,13 @@ func TestRegressions(t *testing.T) {
 		if bugName := readKnownBugName(t, entry.Name()); bugName != "" {
 			t.Run(entry.Name(), func(t *testing.T) {
 				t.Parallel()
+				for _, changeScenario := range regressionConditions {
+					for failure := range iterateRegressionFailures(t, entry.Name(), changeScenario, *regressionSeedCount) {
+						if isSafetyFailure(failure.Failure) && !strings.HasSuffix(bugName, " "+failure.Kind) {
+							t.Errorf("the marker %q does not name the kind of %v", bugName, failure)
+						}
+					}
+				}
 				knownbug.ExpectFailure(t, bugName, func() error { return findRegressionFailure(t, entry.Name()) })
 			})
 			continue
@@ -78,6 +87,36 @@ func findRegressionFailure(t *testing.T, name string) error {
 
 // playRegression plays one case under its original options and seedCount fixed seeds, and returns the first failure.
 func playRegression(t *testing.T, name string, changeScenario func(*scenario.Scenario), seedCount uint64) error {
+	for failure := range iterateRegressionFailures(t, name, changeScenario, seedCount) {
+		return failure
+	}
+	return nil
+}
+
+// seedError is the failure of a case under one seed.
+type seedError struct {
+	*Failure
+	seed uint64
+}
+
+func (e seedError) Error() string { return fmt.Sprintf("seed %d: %s: %s", e.seed, e.Kind, e.Message) }
+
+// isSafetyFailure reports unsafe switching, a lost write, a wrong answer or a failed run, as opposed to a delay or a refusal.
+func isSafetyFailure(failure *Failure) bool {
+	switch audit.Kind(failure.Kind) {
+	case audit.CloseOntoFault, audit.Fencing, audit.Ratings, audit.NoMajorityNoClose, audit.ForbiddenMove, audit.InvalidTrace, KindLostWrite, KindRunFailed:
+		return true
+	case audit.AppliedMeansDone:
+		return !strings.Contains(failure.Message, "not seen as applied within")
+	case audit.FreshOrRefused:
+		return !strings.Contains(failure.Message, "outside failure transitions")
+	default:
+		return false
+	}
+}
+
+// iterateRegressionFailures plays the seeds of playRegression on demand, and yields each failure.
+func iterateRegressionFailures(t *testing.T, name string, changeScenario func(*scenario.Scenario), seedCount uint64) iter.Seq[seedError] {
 	model, err := grid.Load(filepath.Join(regressionDirectory, name, audit.NetworkFileName))
 	if err != nil {
 		t.Fatal(err)
@@ -87,16 +126,17 @@ func playRegression(t *testing.T, name string, changeScenario func(*scenario.Sce
 		t.Fatal(err)
 	}
 	changeScenario(played)
-	for _, options := range listRegressionOptions(t, name, seedCount) {
-		outcome, err := (&Case{model, played, options}).Run(t.Context())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if outcome.Failure != nil {
-			return fmt.Errorf("seed %d: %s: %s", options.Seed, outcome.Failure.Kind, outcome.Failure.Message)
+	return func(yield func(seedError) bool) {
+		for _, options := range listRegressionOptions(t, name, seedCount) {
+			outcome, err := (&Case{model, played, options}).Run(t.Context())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if outcome.Failure != nil && !yield(seedError{outcome.Failure, options.Seed}) {
+				return
+			}
 		}
 	}
-	return nil
 }
 
 // listRegressionOptions returns the fixed seeds, and the options with which the case

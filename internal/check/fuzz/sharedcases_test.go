@@ -12,8 +12,10 @@ func TestFixedCasesShowOnlyTheirOpenBug(t *testing.T) {
 		"late-join-during-election":                 "not seen as applied within 5 s (last seen as applied)",
 	} {
 		for conditions, changeScenario := range regressionConditions {
-			if err := playRegression(t, name, changeScenario, *regressionSeedCount); err != nil && !strings.Contains(err.Error(), openFailure) {
-				t.Errorf("%s/%s: %v", name, conditions, err)
+			for failure := range iterateRegressionFailures(t, name, changeScenario, *regressionSeedCount) {
+				if !strings.Contains(failure.Error(), openFailure) {
+					t.Errorf("%s/%s: %v", name, conditions, failure)
+				}
 			}
 		}
 	}
