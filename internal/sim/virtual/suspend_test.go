@@ -16,12 +16,10 @@ func TestSuspendOfEveryReplicaLeavesNoStalePosition(t *testing.T) {
 	for _, c := range []struct {
 		name   string
 		events []scenario.Event
-		// exactFromS is the time from which no answer may be stale.
-		exactFromS float64
 	}{
-		{"wall clock runs", nil, 0},
+		{"wall clock runs", nil},
 		// Nothing shows this suspend before the first reports.
-		{"wall clock stops too", []scenario.Event{{AtS: endS - 1, Type: scenario.ClockSkew, Replicas: all, JumpS: startS - endS}}, endS + 0.3},
+		{"wall clock stops too", []scenario.Event{{AtS: endS - 1, Type: scenario.ClockSkew, Replicas: all, JumpS: startS - endS}}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -34,9 +32,7 @@ func TestSuspendOfEveryReplicaLeavesNoStalePosition(t *testing.T) {
 			})
 			for seed := uint64(1); seed <= 3; seed++ {
 				for _, violation := range audit.Check(model, played, runSimulation(t, model, played, Options{Seed: seed}).Records).Violations {
-					if violation.T >= c.exactFromS {
-						t.Fatalf("seed %d: %+v", seed, violation)
-					}
+					t.Errorf("seed %d: %+v", seed, violation)
 				}
 			}
 		})
