@@ -23,6 +23,10 @@ func prepareRollback(t *testing.T) rollback {
 	leader, err := strconv.Atoi(strings.TrimSpace(f.run(`fenmark status --wait leader --json | jq '[.. | .leader? | numbers] | max'`)))
 	check(t, err)
 	r := rollback{f, leader, (leader + 1) % replicaCount, (leader + 2) % replicaCount}
+	// A restart moves the earlier entries into a table, so the store does not look empty without its write-ahead log.
+	r.killReplicas(r.follower)
+	r.startReplica(r.follower)
+	r.run("fenmark status --wait replicas --timeout 60s")
 	r.killReplicas(r.lagging)
 	process := r.replicas[r.follower].Process
 	check(t, process.Signal(syscall.SIGSTOP))
