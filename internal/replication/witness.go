@@ -44,7 +44,10 @@ func (n *Node) ObserveWitness(now time.Duration, witness Witness) {
 		if r.witnesses == nil {
 			r.witnesses, r.firstWitnessAt = map[uint32]position{}, now
 		}
-		r.witnesses[witness.Address] = position{witness.Term, witness.Index}
+		// An answer stays valid if the controller loses its disk afterwards, as it does if the controller falls silent.
+		if _, isHeard := r.witnesses[witness.Address]; !isHeard || witness.Index != 0 {
+			r.witnesses[witness.Address] = position{witness.Term, witness.Index}
+		}
 	}
 	n.CheckWitness(witness)
 }
