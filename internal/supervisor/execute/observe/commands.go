@@ -10,6 +10,7 @@ import (
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // recordState logs what a status shows beyond its events, all of which the draft holds.
@@ -29,7 +30,7 @@ func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 	if _, step := o.Draft.FindStep(sw); step.GetState() == statepb.StepState_STEP_STATE_RELEASED && record.Pending == nil && record.Inferred == nil &&
 		!slices.ContainsFunc(o.outcomes, func(outcome Outcome) bool { return outcome.Switch == sw }) {
 		command := &statepb.Command{Epoch: step.Epoch, Close: step.Close}
-		o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, IsReached: o.hasReached(sw, command)})
+		o.outcomes = append(o.outcomes, o.newOutcome(sw, command, fieldlink.ResultUnknown))
 	}
 	if result, isResolved := getResult(record.Pending, status); isResolved {
 		o.resolveCommand(sw, result)
@@ -85,19 +86,30 @@ func (o *Observer) hasReached(sw grid.SwitchIndex, command *statepb.Command) boo
 	return o.Draft.IsClosed(sw) == command.Close
 }
 
+// newOutcome returns the outcome of command. A restarted controller reports ResultUnknown, but the cabinet's events still show a failed line test.
+func (o *Observer) newOutcome(sw grid.SwitchIndex, command *statepb.Command, result fieldlink.Result) Outcome {
+	if result == fieldlink.ResultUnknown && slices.ContainsFunc(o.Draft.Observation(sw).Events, func(event switchio.Event) bool {
+		return event.TestFailed && event.Epoch == command.Epoch
+	}) {
+		result = fieldlink.ResultLineTestFailed
+	}
+	isReached := result == fieldlink.ResultDone || result != fieldlink.ResultLineTestFailed && o.hasReached(sw, command)
+	return Outcome{Switch: sw, Command: command, Result: result, IsReached: isReached}
+}
+
 func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) {
 	command := o.Draft.Switch(sw).Pending
+	outcome := o.newOutcome(sw, command, result)
 	o.Counters["command_"+result.String()]++
 	if command.Close && (result == fieldlink.ResultUnknown || command.Epoch <= o.inheritedVersion || o.Now > o.GetSettledTime(sw)) {
 		o.Counters["in_doubt_close_resolved"]++
 	}
 	o.Logger.Debug("command resolved", "switch", o.Model.Switches[sw].ID, "epoch", command.Epoch, "result", result.String())
-	isReached := result == fieldlink.ResultDone || result != fieldlink.ResultLineTestFailed && o.hasReached(sw, command)
-	o.outcomes = append(o.outcomes, Outcome{Switch: sw, Command: command, Result: result, IsReached: isReached})
+	o.outcomes = append(o.outcomes, outcome)
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Pending, record.Stuck = nil, result == fieldlink.ResultNoMotion || record.Stuck && result != fieldlink.ResultDone
 	})
-	if mayHaveTested := isReached || result == fieldlink.ResultLineTestFailed || result == fieldlink.ResultUnknown; command.Probe && !mayHaveTested {
+	if mayHaveTested := outcome.IsReached || result == fieldlink.ResultLineTestFailed || result == fieldlink.ResultUnknown; command.Probe && !mayHaveTested {
 		for _, segment := range command.Energizes {
 			o.Draft.UpdateSegment(grid.SegmentIndex(segment), func(record *statepb.Segment) { record.Probed = false })
 		}
