@@ -142,12 +142,28 @@ func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.
 func (e *Estimate) ListMissingReports(segment grid.SegmentIndex) (missing []grid.SwitchIndex) {
 	for _, l := range slices.Backward(e.listOpenLosses(e.getMatchedSegment(segment))) {
-		missing = append(missing, e.judgeLoss(l).awaited...)
+		missing = e.appendSightingSensors(append(missing, e.judgeLoss(l).awaited...), l)
 	}
 	if len(missing) == 0 && e.hasBadIndicator && e.getUnmarked().GetVerdict(segment) == Pending {
 		return e.getUnmarked().ListMissingReports(segment)
 	}
 	return missing
+}
+
+// appendSightingSensors appends to sensors the switches in contact whose records end before a sighted open
+// beside l, if no switch has observed l. One later status without an event proves that l never happened.
+func (e *Estimate) appendSightingSensors(sensors []grid.SwitchIndex, l *loss) []grid.SwitchIndex {
+	if l.origin != nil {
+		return sensors
+	}
+	for _, sensor := range l.segment.terminals {
+		if !sensor.IsSilent && len(sensor.Events) > 0 && slices.ContainsFunc(l.segment.terminals, func(t terminal) bool {
+			return t.Sighting != nil && !t.Sighting.IsClosed && !e.isCompleteBeyond(sensor.switchState, getLogStamp(t.Sighting.LogTime))
+		}) {
+			sensors = append(sensors, sensor.index)
+		}
+	}
+	return sensors
 }
 
 // isRepaired reports a repair that provably followed the start of any fault that caused l.
