@@ -1,16 +1,14 @@
-# A closed mark that precedes the crew's close is lost, and automation then energizes a confirmed tag
+# A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag
 
-Found by a tester (a model), with `fenmark up` at `f441640`.
+Found by a tester (a model). A switch with no controller was marked closed 2 s before the crew closed it, and then showed as open while it carried load.
+In a later outage, automation energized a tagged segment through it.
 
-**Steps.** Feeder fa is `cba a1 sa2 a2 sa3 a3 sa4 a4`, and the tie tab joins a4 to b1 on feeder fb. sa3 has no controller. A crew opens it, and it is marked
-open. Run `switches mark sa3 closed`, and have the crew close it 2 s later (0.2 s was enough for a manual tie). Later run `switches open sa2`, `tags place --bus
-a3` and `outages release-hold a2`.
+**Cause.** The voltages right after the mark proved the switch open, and that sighting replaced the mark. Nothing infers that such a switch is closed.
 
-**Seen.** The mark is accepted, but `switches` shows sa3 as "last known open" while it is closed and a3 is live, with no alarm. The tag is confirmed, with
-"Segment a3 is dead". Automation then closes sa2, which energizes a3. In the same state it energized an advisory feeder's segment with no approval. If the mark
-follows the close, a3 stays dead.
+**Fix.** A difference of voltage no longer replaces a closed mark, since the crew may close at any time, even while both sides are dead. Admission therefore counts the
+switch as closed. A fuse is still proved open by an outage that follows the mark, or that ends a brief supply since the fuse was last known to be open.
+The mark becomes an ordinary position only once a supply depends on the switch, so that of a tie between two live feeders lasts too.
 
-**Likely cause.** `InferPosition` (`estimate`) proves the switch open right after the mark, and `recordSighting` replaces the mark. It never infers that a
-switch with no controller is closed, so the later supply from an unknown source changes nothing, and admission counts the switch as open in the next outage.
+**Cost.** A wrong closed mark stands until the switch is marked open. A replaced fuse that carries load, and blows before its mark, counts as closed.
 
-**Open.** `TestEarlyClosedMarkProtectsALaterTag` in `internal/supervisor/execute` is expected to fail.
+**Tests.** `TestEarlyClosedMarkProtectsALaterTag`, `TestEarlyClosedMarkOfALiveTieOutlastsCompaction` and `TestEarlyClosedMarkOfAFuseThatBlewTwiceStands` in `internal/supervisor/execute`.

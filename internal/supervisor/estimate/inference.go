@@ -23,6 +23,8 @@ type Inference struct {
 	HasStayedOpen bool
 	// IsByPassage means that the proof is fault current which only this switch can have cleared.
 	IsByPassage bool
+	// IsAfterCommand means that the outage which proves the switch open began after its unanswered open had expired.
+	IsAfterCommand bool
 	// Sensors lists the switches in contact whose next status may give the proof.
 	Sensors []grid.SwitchIndex
 }
@@ -37,7 +39,7 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	case isInDoubt && e.hasEnergizedNothing(s):
 		return Inference{Position: Open, HasStayedOpen: s.Sighting == nil || s.Sighting.HasStayedOpen}
 	case (s.isKnownClosed() || isInDoubt) && (e.haveVoltagesDiffered(s) || e.wouldJoinSupplies(s) || e.isOnlyCut(s)):
-		return Inference{Position: Open}
+		return Inference{Position: Open, IsAfterCommand: e.hasSupplyOutlastedOpen(s)}
 	case e.isOnlyTrip(s):
 		return Inference{Position: Open, IsByPassage: true}
 	case !s.isKnownClosed():
@@ -58,6 +60,34 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 		}
 	}
 	return inference
+}
+
+// hasSupplyOutlastedOpen reports that the sides of s lost voltage only after its unanswered open under load had expired.
+func (e *Estimate) hasSupplyOutlastedOpen(s *switchState) (hasLaterLoss bool) {
+	if s.Command == nil || !s.Command.CanInterrupt {
+		return false
+	}
+	for _, side := range s.device.Segments {
+		if e.isSource(side) {
+			continue
+		}
+		for _, l := range e.getMatchedSegment(side).losses {
+			if e.isAfterCommand(l, s.Command) {
+				hasLaterLoss = true
+			} else if !l.isProved || !e.isBeforeCommand(l, s.Command) {
+				return false
+			}
+		}
+	}
+	return hasLaterLoss
+}
+
+func (e *Estimate) isBeforeCommand(l *loss, command *Command) bool {
+	return e.isBefore(e.getLossStamp(l), getLogStamp(command.ReleasedAt))
+}
+
+func (e *Estimate) isAfterCommand(l *loss, command *Command) bool {
+	return e.isBefore(getLogStamp(command.SettledAt), e.getLossStamp(l))
 }
 
 // listEquipotential returns the measured segments that have had the voltage of segment since the last close of the joints between them. A
@@ -89,7 +119,7 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
 				lives, liveJoints := e.listEquipotential(other, s)
 				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
-				if s.Command == nil && e.mayHaveUnmarkedOpen(series[1:], dead, phase) {
+				if s.Command == nil && e.mayHaveUnmarkedOpen(series[1:], dead, phase) || e.mayAwaitMarkedClose(s, dead, phase) {
 					continue
 				}
 				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
@@ -100,6 +130,20 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 		}
 	}
 	return false
+}
+
+// mayAwaitMarkedClose reports that a crew may have yet to make the close that the mark of s announced, in a dead phase of one side.
+// Only a switch that can trip may instead have closed and opened again, which needs a supply since it was last known to be open.
+func (e *Estimate) mayAwaitMarkedClose(s *switchState, dead *segmentState, phase int) bool {
+	if s.device.Remote || s.Sighting == nil || !s.Sighting.IsClosed {
+		return false
+	}
+	if !s.device.IsProtective() {
+		return true
+	}
+	lostAt := e.getPhaseStart(dead, phase)
+	hadBriefSupply := slices.ContainsFunc(dead.losses, func(l *loss) bool { return l.phase == phase-2 && !l.isProved })
+	return !e.isBefore(getLogStamp(s.Sighting.LogTime), lostAt) && (!hadBriefSupply || e.isBefore(lostAt, getLogStamp(s.Sighting.LastOpenAt)))
 }
 
 // mayHaveUnmarkedOpen reports that a person may have opened one of joints, which are silent, since no trip explains the start of a dead phase.

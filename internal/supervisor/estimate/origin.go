@@ -33,10 +33,7 @@ func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
 	origins, zones := make([]Origin, len(segments)), map[*loss]*lossZone{}
 	for index, segment := range segments {
 		s := e.getMatchedSegment(segment)
-		for _, l := range s.losses {
-			if isPresent := l.phase != 0 && l.phase == s.phase || l.phase == 0 && !l.isProved; !isPresent {
-				continue
-			}
+		for _, l := range e.listPresentLosses(s) {
 			// A later, inherited loss is only possible, so the outage may have begun with either.
 			if origin, first := e.judgeOrigin(l, e.getLossZone(l, zones)), origins[index]; first == OriginNoLoss {
 				origins[index] = origin
@@ -46,6 +43,15 @@ func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
 		}
 	}
 	return origins
+}
+
+// listPresentLosses returns the losses with which the present outage of s may have begun.
+func (e *Estimate) listPresentLosses(s *segmentState) []*loss {
+	present := slices.DeleteFunc(slices.Clone(s.losses), func(l *loss) bool { return l.phase != 0 && l.phase != s.phase || l.phase == 0 && l.isProved })
+	if len(present) > 1 && countMatches(present, e.hasSupplyFollowed) < len(present) {
+		return slices.DeleteFunc(present, e.hasSupplyFollowed)
+	}
+	return present
 }
 
 // lossZone holds the losses that may be simultaneous, short of the switches that a person opened at an unknown time.
@@ -130,7 +136,7 @@ func (e *Estimate) judgePersonOpens(l *loss) Origin {
 		}
 		opened := slices.IndexFunc(path, e.hasPersonOpen)
 		if opened >= 0 || slices.ContainsFunc(path, func(b *border) bool {
-			return b.awaitsOperatorOpen() && !e.isBefore(e.getLossStamp(l), getLogStamp(b.Command.ReleasedAt))
+			return b.awaitsOperatorOpen() && !e.isBeforeCommand(l, b.Command) && !e.isAfterCommand(l, b.Command)
 		}) {
 			origin = OriginPossiblePerson
 		}

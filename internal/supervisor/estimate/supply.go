@@ -86,8 +86,32 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 		return false // The switch may have opened, and the segment's own report will tell.
 	}
 	// A segment that lost voltage by itself, or that may hold a fault, has been cut off.
-	last := far.losses[len(far.losses)-1].findBorder(t.index)
-	return (!last.conducts || e.getFarLoss(last) != nil) && e.GetVerdict(far.index) < Doubtful
+	lastLoss := far.losses[len(far.losses)-1]
+	last := lastLoss.findBorder(t.index)
+	return (!last.conducts || e.getFarLoss(last) != nil || e.hasSupplyFollowed(lastLoss)) && e.GetVerdict(far.index) < Doubtful
+}
+
+// hasSupplyFollowed reports that the segment of l, which nothing measures, has had supply since l by the marked positions of its switches.
+func (e *Estimate) hasSupplyFollowed(l *loss) bool {
+	if l.segment.phase != unmeasured {
+		return false
+	}
+	var joints []*switchState
+	joined, isSupplied := e.walk(l.segment.index, func(t terminal) bool {
+		isMarkedClosed := !t.device.Remote && t.isKnownClosed() && !t.MayHaveTripped && !e.IsMeasured(t.device.Segments[t.side])
+		if isMarkedClosed {
+			joints = append(joints, t.switchState)
+		}
+		return isMarkedClosed
+	})
+	return isSupplied || slices.ContainsFunc(joined, func(s *segmentState) bool {
+		livePhase := s.phase &^ 1
+		if s.phase == unmeasured || livePhase < s.firstPhase {
+			return false
+		}
+		liveUntil := e.getPhaseStart(s, livePhase+1)
+		return e.isBeforeBy(e.getLossStamp(l), liveUntil, inferenceMargin) && e.followsLastCloses(joints, liveUntil)
+	})
 }
 
 // Outage is an ended outage of a segment.

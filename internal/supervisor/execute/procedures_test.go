@@ -6,6 +6,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
@@ -33,19 +34,52 @@ func TestEarlyClosedMarkProtectsALaterTag(t *testing.T) {
 	f.openSwitch("a12")
 	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Bus: "a3"})
 	f.releaseHold("a2")
-	f.expectPositionBug("early-closed-mark-defeats-tag", "a12", false)
+	expectEqual(t, "whether a12 is closed", f.getSwitch("a12").Closed, false)
+}
+
+func TestEarlyClosedMarkOfALiveTieOutlastsCompaction(t *testing.T) {
+	f := startFixture(t, chainFeeders, removeController("ab"))
+	f.sendWrite(newClosedMark("ab"), "")
+	f.advanceTime(time.Minute)
+	f.openSwitch("a34")
+	f.expectDead("a4")
+	f.moveByHand("ab", scenario.PositionClosed)
+	f.advanceTime(settleTime)
+	f.expectDead("")
+	expectEqual(t, "whether ab is closed", f.getSwitch("ab").Closed, true)
+}
+
+func TestEarlyClosedMarkOfAFuseThatBlewTwiceStands(t *testing.T) {
+	f := startFixture(t, chainFeeders, removeController("a23"), changeSwitch("a23", func(record *grid.SwitchRecord) { record.Kind = "recloser" }))
+	f.setClosingStopped(true)
+	removeFault := f.playFault("a3")
+	f.moveByHand("a23", scenario.PositionClosed)
+	f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether a23 is closed after its second trip", f.getSwitch("a23").Closed, false)
+	removeFault()
+	f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.advanceTime(settleTime)
+	f.moveByHand("a23", scenario.PositionClosed)
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether a23 is closed", f.getSwitch("a23").Closed, true)
 }
 
 func TestFailedOpenDoesNotHoldALaterTrip(t *testing.T) {
-	f := startFixture(t, chainFeeders)
-	restoreRadio := f.cutRadio("a-cb")
-	f.openSwitch("a-cb")
-	f.advanceTime(10 * time.Second)
-	f.expectDead("")
-	f.playFault("a2")
-	restoreRadio()
-	f.advanceTime(30 * time.Second)
-	f.expectPositionBug("failed-open-holds-later-trip", "ab", true)
+	for _, id := range []string{"a-cb", "a34"} {
+		t.Run(id, func(t *testing.T) {
+			f := startFixture(t, chainFeeders)
+			restoreRadio := f.cutRadio(id)
+			f.openSwitch(id)
+			f.advanceTime(10 * time.Second)
+			f.expectDead("")
+			f.playFault("a2")
+			expectEqual(t, "whether ab is closed", f.getSwitch("ab").Closed, true)
+			restoreRadio()
+			f.advanceTime(30 * time.Second)
+			f.expectDead("a2")
+		})
+	}
 }
 
 func TestManualOpenLeavesUpstreamRestorable(t *testing.T) {
@@ -53,9 +87,17 @@ func TestManualOpenLeavesUpstreamRestorable(t *testing.T) {
 	f.moveByHand("a23", scenario.PositionOpen)
 	f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.advanceTime(settleTime)
-	f.playFault("lateral")
-	f.advanceTime(30 * time.Second)
-	f.expectPositionBug("manual-open-blocks-upstream-restoration", "a-cb", true)
+	for range 2 { // The second trip follows the compaction of the first one's events.
+		removeFault := f.playFault("lateral")
+		expectEqual(t, "whether a-cb is closed", f.getSwitch("a-cb").Closed, true)
+		f.expectDead("a3 a4 lateral")
+		f.advanceTime(30 * time.Second)
+		f.expectHeld("a3 a4")
+		removeFault()
+		f.repairAndReturn("lateral")
+		f.advanceTime(time.Minute)
+		f.expectDead("a3 a4")
+	}
 }
 
 func TestTripDuringAnOpenHoldsTheDroppedLoad(t *testing.T) {

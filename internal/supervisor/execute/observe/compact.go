@@ -43,8 +43,10 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 		return
 	}
 	hasDeadSide := slices.ContainsFunc(sides[:], o.Draft.IsDead)
-	switch {
-	case !o.Model.Switches[sw].Remote && !hasDeadSide && o.Draft.Switch(sw).Inferred != nil:
+	switch hasLiveMark := !o.Model.Switches[sw].Remote && !hasDeadSide && o.Draft.Switch(sw).Inferred != nil; {
+	case hasLiveMark && o.Draft.IsClosed(sw) && o.FindInterrupted(sw) == nil:
+		o.compactions.Schedule(sw, o.Now+compactionDelay) // No supply depends on sw, so nothing shows that the crew has closed it yet.
+	case hasLiveMark:
 		o.putFindings(o.carryFindingsAt(sw))
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
 	case !o.IsLogged(sw) || o.Contacts.IsSilent(sw):

@@ -108,7 +108,7 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		return
 	}
 	isCommanded := event.Epoch != 0 && event.Epoch == record.Pending.GetEpoch()
-	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand {
+	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand || isCommanded {
 		o.setPosition(sw, event.Closed, event.Cause)
 	}
 	if event.Closed && record.Inferred != nil {

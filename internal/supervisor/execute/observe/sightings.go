@@ -75,7 +75,12 @@ func (o *Observer) pollSensors(sensors []grid.SwitchIndex) {
 }
 
 // recordSighting logs the position that the neighbours of sw have proved, which ends its command.
+// An operator's open that expired before the outage does not explain it. It may have opened a loop, so it stays pending until sw reports.
 func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Inference) {
+	if expired := o.Draft.Switch(sw).Pending; inference.IsAfterCommand && expired.GetByOperator() && !o.Draft.IsReserved(sw) {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = nil })
+		defer o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Pending = expired })
+	}
 	isClosed, previous := inference.Position == estimate.Closed, *o.Draft.Switch(sw)
 	o.Logger.Debug("position inferred", "switch", o.Model.Switches[sw].ID, "closed", isClosed)
 	o.setMayHaveTripped(sw, false)
@@ -123,11 +128,13 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	o.resolvePossibleTrip(sw, isClosed)
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
 		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
+		mark := &statepb.Sighting{ByPerson: true}
 		if isClosed {
+			mark.LastOpenMs = record.Inferred.GetLogTimeMs()
 			o.extendFindings(sw)
 		}
 		o.setPosition(sw, isClosed, switchio.CauseManual)
-		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
+		o.putSighting(sw, mark)
 		o.ReissueGrants(sw)
 		o.deriveSupply()
 	}

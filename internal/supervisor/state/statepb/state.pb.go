@@ -764,6 +764,8 @@ type Sighting struct {
 	StayedOpen bool `protobuf:"varint,3,opt,name=stayed_open,json=stayedOpen,proto3" json:"stayedOpen,omitempty"`
 	// An open under load had been commanded.
 	ByCommand bool `protobuf:"varint,70,opt,name=by_command,json=byCommand,proto3" json:"byCommand,omitempty"`
+	// For a closed mark: the log time of the sighting as open that it replaced, or 0.
+	LastOpenMs uint64 `protobuf:"varint,71,opt,name=last_open_ms,json=lastOpenMs,proto3" json:"lastOpenMs,omitempty"`
 }
 
 func (x *Sighting) Reset() {
@@ -798,6 +800,13 @@ func (x *Sighting) GetByCommand() bool {
 		return x.ByCommand
 	}
 	return false
+}
+
+func (x *Sighting) GetLastOpenMs() uint64 {
+	if x != nil {
+		return x.LastOpenMs
+	}
+	return 0
 }
 
 // Observation extends, or replaces, the record of one switch's events.
@@ -2755,6 +2764,7 @@ func (m *Sighting) CloneVT() *Sighting {
 	r.ByPerson = m.ByPerson
 	r.StayedOpen = m.StayedOpen
 	r.ByCommand = m.ByCommand
+	r.LastOpenMs = m.LastOpenMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3844,6 +3854,13 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LastOpenMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LastOpenMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.ByCommand {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ByCommand)
@@ -5944,6 +5961,7 @@ func (m *Sighting) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.ByPerson)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.StayedOpen)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ByCommand)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LastOpenMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7238,6 +7256,15 @@ func (m *Sighting) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ByCommand = bool(v)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOpenMs", wireType)
+			}
+			m.LastOpenMs = 0
+			m.LastOpenMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
