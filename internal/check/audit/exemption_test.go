@@ -10,3 +10,12 @@ func TestOperatorRequestExemptsOnlyAPromptClose(t *testing.T) {
 		{"close after 40 s", "opened by hand", story{events: request, script: accepted + "58 close sA3 plan=7"}},
 	})
 }
+
+func TestRepairReleasesOnlyAnEarlierOpen(t *testing.T) {
+	events := makeOperation(3, `"operate_switch", "switches": ["sA2"], "position": "open"`) + `,{"at_s": 0.5, "type": "repair", "bus": "a4"}`
+	const script = "1 open cbA\n3.1 operator 0\n3.5 open sA2\n10 close cbA\n20 close sA2\n"
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"report answered after the open", "", story{events: events, script: script + "4 repair_reported a4"}},
+		{"report answered before the open", "by an operator", story{events: events, script: script + "0.6 repair_reported a4"}},
+	})
+}

@@ -116,7 +116,7 @@ func (r *replay) wasKnownLive(h *hold) bool {
 }
 
 // mayBeReleasedByReturn reports an operator's open of a normally closed switch, after which a return to normal of its feeder
-// may have been requested. A repair requests one too, whose answer the trace lacks.
+// may have been requested. The report of a repair requests one too.
 func (r *replay) mayBeReleasedByReturn(index grid.SwitchIndex, h *hold) bool {
 	device := &r.model.Switches[index]
 	if h.isByHand() || device.NormallyOpen {
@@ -132,11 +132,23 @@ func (r *replay) mayBeReleasedByReturn(index grid.SwitchIndex, h *hold) bool {
 			feeder = r.model.Segments[r.model.GetSegmentOfBus(event.Bus)].Feeder
 		}
 		if event.Type == scenario.Repair {
-			w.answeredAt = r.timeline.majority.unreachable.findGapEnd(w.sentAt, operatorMatchTime)
+			w.answeredAt = r.findRepairAnswerTime(event.Bus, w.sentAt)
 		}
 		if feeder == device.Feeder && w.answeredAt >= h.opened.T {
 			return true
 		}
 	}
 	return false
+}
+
+// findRepairAnswerTime returns the latest time at which the report of a repair of bus at repairedAt may have been answered.
+func (d *runData) findRepairAnswerTime(bus string, repairedAt time.Duration) time.Duration {
+	deadline := d.timeline.majority.unreachable.findGapEnd(repairedAt, operatorMatchTime)
+	for i := range slices.Backward(d.records) {
+		// Only the record of a patrol, which requests no return, has SentT.
+		if report := &d.records[i]; report.Type == trace.TypeRepairReported && report.Bus == bus && report.SentT == 0 && repairedAt <= report.T && report.T <= deadline {
+			return report.T
+		}
+	}
+	return deadline
 }
