@@ -19,3 +19,13 @@ func TestRepairReleasesOnlyAnEarlierOpen(t *testing.T) {
 		{"report answered before the open", "by an operator", story{events: events, script: script + "0.6 repair_reported a4"}},
 	})
 }
+
+func TestStaleOpenMarkExcusesNoLaterTrip(t *testing.T) {
+	network := []string{`"id": "sA1",`, `"id": "sA1", "remote": false,`, `"id": "sA2",`, `"id": "sA2", "kind": "recloser",`}
+	mark := makeOperation(2, `"mark_switch", "switches": ["sA1"], "mode": "open"`)
+	const script = "1 manual sA1 open\n2.1 operator 0\n50 fault a3\n50.1 trip sA2\n50.3 grant sA3\n"
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"trip just after an unmarked close", "", story{network: network, events: mark, script: script + "49 manual sA1 closed"}},
+		{"trip 30 s after it", "never restored", story{network: network, events: mark, script: script + "20 manual sA1 closed"}},
+	})
+}

@@ -108,7 +108,7 @@ func (r *replay) findLossThrough(index grid.SwitchIndex) (*episode, []grid.Segme
 // holdUnorderedLoss follows a loss of supply that the supervisor may be unable to tell from an earlier
 // open of a loop, or from the open that an earlier mark announced.
 func (r *replay) holdUnorderedLoss(loss *episode) {
-	if slices.ContainsFunc(r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0])), func(index grid.SwitchIndex) bool { return r.switches[index].isMarkedOpen }) {
+	if slices.ContainsFunc(r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0])), r.isOpenMarkRecent) {
 		r.holdSegments(loss.segments, hold{reportedAt: r.now + contactTime, isUncertain: true})
 	}
 	for _, segment := range loss.segments {
@@ -117,7 +117,7 @@ func (r *replay) holdUnorderedLoss(loss *episode) {
 			if h := state.hold; h != nil && h.island == nil && r.now-h.opened.T <= getSimultaneityWindow(r.scenario) {
 				r.holdSegments(loss.segments, hold{reportedAt: h.reportedAt, isUncertain: true})
 			}
-			if state.isMarkedOpen && loss.isEntryOf(index, segment) {
+			if r.isOpenMarkRecent(index) && loss.isEntryOf(index, segment) {
 				_, behind := r.findLossThrough(index)
 				r.holdSegments(behind, hold{reportedAt: r.now + contactTime, isUncertain: true})
 			}
@@ -125,9 +125,16 @@ func (r *replay) holdUnorderedLoss(loss *episode) {
 	}
 }
 
+// isOpenMarkRecent reports a switch that is marked open, unless operatorMatchTime has passed since both the mark and its last move.
+func (r *replay) isOpenMarkRecent(index grid.SwitchIndex) bool {
+	state := &r.switches[index]
+	return state.isMarkedOpen && r.now <= r.timeline.majority.unreachable.findGapEnd(max(state.markedAt, state.movedAt), operatorMatchTime)
+}
+
 // handlePositionMark follows the sending of a mark. An open mark dates no move, so only
 // a closed switch behind it, which reports the sag of a trip, orders the open after a loss of supply.
 func (r *replay) handlePositionMark(index grid.SwitchIndex, isOpen bool, w *write) {
+	r.switches[index].markedAt = w.sentAt
 	if r.switches[index].isMarkedOpen = isOpen; !isOpen {
 		return
 	}

@@ -94,6 +94,7 @@ type switchState struct {
 	hold *hold
 	// isMarkedOpen: the latest mark of its position says so.
 	isMarkedOpen bool
+	markedAt     time.Duration
 	isDeadClosed bool
 	// isLoadExempt: promise 3 does not cover the load that the last close added.
 	isLoadExempt bool
