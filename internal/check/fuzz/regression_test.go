@@ -101,10 +101,10 @@ type seedError struct {
 
 func (e seedError) Error() string { return fmt.Sprintf("seed %d: %s: %s", e.seed, e.Kind, e.Message) }
 
-// isSafetyFailure reports unsafe switching, a lost write, a wrong answer or a failed run, as opposed to a delay or a refusal.
+// isSafetyFailure reports unsafe switching, a lost write, a wrong answer or estimate, or a failed run, as opposed to a delay or a refusal.
 func isSafetyFailure(failure *Failure) bool {
 	switch audit.Kind(failure.Kind) {
-	case audit.CloseOntoFault, audit.Fencing, audit.Ratings, audit.NoMajorityNoClose, audit.ForbiddenMove, audit.InvalidTrace, KindLostWrite, KindRunFailed:
+	case audit.CloseOntoFault, audit.Fencing, audit.Ratings, audit.NoMajorityNoClose, audit.ForbiddenMove, audit.InvalidTrace, KindLostWrite, KindWrongEstimate, KindRunFailed:
 		return true
 	case audit.AppliedMeansDone:
 		return !strings.Contains(failure.Message, "not seen as applied within")
