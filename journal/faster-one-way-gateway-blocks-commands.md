@@ -8,4 +8,4 @@
 
 **Cost.** With one gateway dead, every second copy from the third on is lost.
 
-**Test.** `TestUnansweredCommandTriesTheDelayedGateway`.
+**Test.** `TestUnansweredCommandTriesTheSlowerGateway`.

@@ -9,7 +9,6 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/replication"
 	"fenmark.example/fenmark/internal/replication/memstore"
 )
@@ -77,8 +76,9 @@ func TestCommandsArriveWhenTheLeadersLinkToASubstationIsDelayed(t *testing.T) {
 		}
 		return fmt.Errorf("with a delay of %v, sa2 has not moved after 30 s", delay)
 	}
-	if err := checkOpen(time.Hour); err != nil {
-		t.Error(err)
+	for _, delay := range []time.Duration{time.Hour, 2200 * time.Millisecond} {
+		if err := checkOpen(delay); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.ExpectFailure(t, "delayed-substation-link-never-rerouted", func() error { return checkOpen(2200 * time.Millisecond) })
 }

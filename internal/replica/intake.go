@@ -35,8 +35,10 @@ type intakeShard struct {
 
 type queuedReport struct {
 	fieldlink.BatchedReport
-	sw        grid.SwitchIndex
-	isRelayed bool
+	sw grid.SwitchIndex
+	// receiver is the index of the replica to which the controller sent it.
+	receiver      int
+	isDirectReply bool
 }
 
 type witness struct {
@@ -78,17 +80,16 @@ func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
 		r.supervisor.Counters["datagram_invalid_status"]++
 		return
 	}
-	isRelayed := receiver != r.config.Index
-	if flags, _, _ := fieldlink.PeekReport(report.Payload); flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour) {
-		if r.routes.observeReply(sw, receiver); !isRelayed {
-			r.fieldCheck.observeReply(report.SenderIndex, flags, report.Payload)
-		}
+	flags, _, _ := fieldlink.PeekReport(report.Payload)
+	isDirectReply := flags.Has(fieldlink.FlagReply) && !flags.Has(fieldlink.FlagDetour)
+	if isDirectReply && receiver == r.config.Index {
+		r.fieldCheck.observeReply(report.SenderIndex, flags, report.Payload)
 	}
 	if links := r.supervisor.Links; len(r.intake.shards) != links.ShardCount { // The model changes only while the intake is empty.
 		r.intake.shards = make([]intakeShard, links.ShardCount)
 	}
 	shard := &r.intake.shards[r.supervisor.Links.GetShard(sw)]
-	shard.reports = append(shard.reports, queuedReport{report, sw, isRelayed})
+	shard.reports = append(shard.reports, queuedReport{report, sw, receiver, isDirectReply})
 	r.intake.reportCount++
 	r.inputsPending = true
 }
@@ -129,6 +130,9 @@ func (r *Replica) takeReport(shard *intakeShard, report *queuedReport) {
 	if r.Model().Switches[report.sw].Remote {
 		err = r.supervisor.Links.Record(r.now, report.sw, report.Payload)
 	}
+	if report.isDirectReply && (err != nil || !r.routes.isStatusDelayed(report.sw)) {
+		r.routes.observeReply(report.sw, report.receiver)
+	}
 	switch {
 	case err == nil:
 		link := r.supervisor.Links.Link(report.sw)
@@ -147,7 +151,7 @@ func (r *Replica) takeReport(shard *intakeShard, report *queuedReport) {
 	if leader := r.supervisor.Leader; leader != nil {
 		leader.HandleStatus(report.sw)
 	}
-	if report.isRelayed {
+	if report.receiver != r.config.Index {
 		return
 	}
 	if flags, _, _ := fieldlink.PeekReport(report.Payload); flags.IsHeartbeat() {

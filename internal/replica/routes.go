@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/replica/linkscore"
+	"fenmark.example/fenmark/internal/supervisor/state"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	idleRouteDivisor = 10
 	// maxRouteProbesPerReview bounds the probes when many substations fail at once.
 	maxRouteProbesPerReview = 8
+	// maxRouteRoundTrip is the slowest reply that shows a usable route. Commands expire on a much slower one.
+	maxRouteRoundTrip = 1500 * time.Millisecond
 )
 
 // route is the leader's path to the controllers of one substation.
@@ -78,6 +81,13 @@ func (t *routeTable) observeReply(sw grid.SwitchIndex, receiver int) {
 	}
 }
 
+// isStatusDelayed reports that the stored status of sw and the stamp that it echoes together took over maxRouteRoundTrip.
+func (t *routeTable) isStatusDelayed(sw grid.SwitchIndex) bool {
+	link := t.supervisor.Links.Link(sw)
+	sentAt, _ := t.supervisor.Links.Clocks.Translate(link.Status.Clock, link.Status.Stamp)
+	return sentAt != state.Never && link.ReceivedAt-sentAt-(link.Status.Time-link.Status.ContactTime) > maxRouteRoundTrip+t.inputDelay
+}
+
 // reviewRoutes scores the probes that are overdue, and starts those that are due.
 func (t *routeTable) reviewRoutes() {
 	listeners, firstIndex, probeCount := t.health.getListenerMask(), t.lastProbedIndex+1, 0
@@ -87,7 +97,7 @@ func (t *routeTable) reviewRoutes() {
 		if r.Via == t.config.Index && r.unansweredCount < suspectRouteCount && len(r.probes) == 0 {
 			continue
 		}
-		previous, replyTimeout := r.Via, 2*t.supervisor.Links.RoundTrip(substation.Switches[0])+t.inputDelay
+		previous, replyTimeout := r.Via, min(2*t.supervisor.Links.RoundTrip(substation.Switches[0]), maxRouteRoundTrip)+t.inputDelay
 		for ; len(r.probes) > 0 && t.now-r.probes[0].SentAt > replyTimeout+followerAllowance; r.probes = r.probes[1:] {
 			r.ObserveProbe(&r.probes[0], t.config.Index)
 		}
