@@ -34,6 +34,7 @@ func TestOutageThatNeedsALineTestNamesTheSwitchAndTheRepair(t *testing.T) {
 	u.runCommand("closing", "resume")
 	const alarm = `#alarms [data-key="outage/f12-b29"]`
 	b.waitForElement(alarm, "there is a supply but no line test at f12-s8")
+	b.waitForElement(alarm, "through f12-b26 needs its repair") // A line test first has to locate that fault.
 	expectMatch(t, b.getText(alarm), "patrol f12-b29 and f12-b32.*through f12-b26 needs its repair")
 	b.expectAbsent("#alarms", "radio")
 	b.waitForElement(`#alarms [data-key="fault/f12-b26"]`, "restores 124 customers")

@@ -22,8 +22,9 @@ const (
 type Reviewer struct {
 	*term.Term
 	releaser        *release.Releaser
-	notedAmps       []uint32      // by switch
-	measurements    []measurement // by feeder
+	notedAmps       []uint32        // by switch
+	moveTimes       []time.Duration // by switch
+	measurements    []measurement   // by feeder
 	reliefPlans     map[grid.FeederIndex]uint64
 	reliefHistories map[grid.SegmentIndex]reliefHistory
 
@@ -36,7 +37,7 @@ type Reviewer struct {
 // New returns the Reviewer of a term.
 func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 	return &Reviewer{
-		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)),
+		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)), moveTimes: make([]time.Duration, len(t.Model.Switches)),
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
 		reliefHistories: map[grid.SegmentIndex]reliefHistory{},
 	}
@@ -60,6 +61,7 @@ func (r *Reviewer) sweepFeeders() {
 func (r *Reviewer) Step() {
 	r.sweepFeeders()
 	for _, sw := range r.MovedSwitches {
+		r.moveTimes[sw] = r.Now
 		r.invalidateSwitch(sw)
 	}
 	r.MovedSwitches = r.MovedSwitches[:0]

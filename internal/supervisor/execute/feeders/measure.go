@@ -75,16 +75,30 @@ func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
 	if !r.Draft.IsClosed(breaker) {
 		return live
 	}
-	live.Component = r.Walker.WalkClosed(r.Draft.MayBeClosed, r.Model.Switches[breaker].Segments[:]...)
+	// The retries of a stuck tie would credit the load to the dead segments behind it, or show a loop at every review.
+	conducts := func(sw grid.SwitchIndex) bool {
+		return r.Draft.IsClosed(sw) || r.Draft.MayBeClosed(sw) && !r.Draft.Switch(sw).Stuck
+	}
+	live.Component = r.Walker.WalkClosed(conducts, r.Model.Switches[breaker].Segments[:]...)
 	live.Parents[0] = breaker
 	for _, segment := range live.Segments {
-		live.settledAt = max(live.settledAt, r.Times[segment].ChangedBefore+meterSettleTime)
-		// A stuck switch may be commanded without end.
-		if slices.ContainsFunc(r.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return r.IsUnderWay(sw) && !r.Draft.Switch(sw).Stuck }) {
-			live.settledAt = r.Now + meterSettleTime
-		}
+		live.settledAt = max(live.settledAt, r.getChangeTime(segment)+meterSettleTime)
 	}
 	return live
+}
+
+// getChangeTime returns the local time of the last switching at segment. A stuck switch
+// may be commanded without end, and each result counts as a change, so only moves count beside one.
+func (r *Reviewer) getChangeTime(segment grid.SegmentIndex) time.Duration {
+	changedAt, movedAt := r.Times[segment].ChangedBefore, time.Duration(0)
+	for _, sw := range r.Model.Segments[segment].Switches {
+		if movedAt = max(movedAt, r.moveTimes[sw]); r.Draft.Switch(sw).Stuck {
+			changedAt = 0
+		} else if r.IsUnderWay(sw) {
+			return r.Now
+		}
+	}
+	return max(changedAt, movedAt)
 }
 
 // isRadial reports that no loop or second supply keeps the currents from measuring the segments' load.
@@ -144,6 +158,8 @@ func (r *Reviewer) measureLoad(live liveFeeder) bool {
 		return false
 	}
 	r.logMeasuredScales(live, m.polledAt, true)
+	// A meter that returns with its earlier current would start no measurement.
+	m.isCurrent = m.isCurrent && !slices.ContainsFunc(live.Parents, func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].Remote && !r.hasSample(sw, m.polledAt) })
 	if !m.isCurrent {
 		r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)
 	}
@@ -190,14 +206,20 @@ func (r *Reviewer) scheduleModelChange(live liveFeeder, view presentView) bool {
 }
 
 // logMeasuredScales logs the scale of each segment whose load, by the samples since a local time, is above the forecast.
-// It lowers a logged scale only with canLower.
+// It lowers a logged scale only with canLower, and not between two meters if another one there is missing, which may have measured it better.
 func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLower bool) {
 	meters, view := r.listMeters(live, since)
 	// The fit starts from the forecast, so no earlier measurement can keep it from finding a solution.
-	isMetered := map[grid.SegmentIndex]bool{}
+	nearestMeters, lacksMeterBehind := map[grid.SegmentIndex]grid.SwitchIndex{}, map[grid.SwitchIndex]bool{}
 	for i, segment := range live.Segments {
-		if sw := live.Parents[i]; slices.Contains(meters, sw) || isMetered[r.Model.Switches[sw].Across(segment)] {
-			isMetered[segment], view.fitted[segment] = true, view.forecastScale*view.GetColdFactor(segment)
+		sw := live.Parents[i]
+		meter, isMetered := nearestMeters[r.Model.Switches[sw].Across(segment)]
+		if slices.Contains(meters, sw) {
+			meter, isMetered = sw, true
+		}
+		if isMetered {
+			nearestMeters[segment], view.fitted[segment] = meter, view.forecastScale*view.GetColdFactor(segment)
+			lacksMeterBehind[meter] = lacksMeterBehind[meter] || sw != meter && r.Model.Switches[sw].Remote
 		}
 	}
 	view.fitLoads(live.feeder, live.Component, meters)
@@ -207,7 +229,8 @@ func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLo
 		if scale <= max(view.forecastScale, minFittedScale)*(1+fitPrecision) {
 			scale = 0
 		}
-		if !isMetered[segment] || math.Abs(scale-logged) <= fitPrecision*logged || scale < logged && (!canLower || r.Draft.IsDead(segment)) {
+		meter, isMetered := nearestMeters[segment]
+		if !isMetered || math.Abs(scale-logged) <= fitPrecision*logged || scale < logged && (!canLower || lacksMeterBehind[meter] || r.Draft.IsDead(segment)) {
 			continue
 		}
 		r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = scale })

@@ -1,13 +1,11 @@
 package observe
 
 import (
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
-	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/telemetry"
 	"fenmark.example/fenmark/internal/switchio"
@@ -136,9 +134,6 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 		isAutomatic := cause == switchio.CauseProtection || cause == switchio.CauseGrant || cause != switchio.CauseManual && pending != nil && !pending.ByOperator
 		record.MovedByAutomation, record.Returning = isAutomatic && !record.Held, false
 	})
-	if isClosed && cause == switchio.CauseManual {
-		o.discardMeasuredFactors(sw)
-	}
 	if !isClosed {
 		o.noteFreedCapacity(sw)
 	}
@@ -153,22 +148,5 @@ func (o *Observer) noteFreedCapacity(sw grid.SwitchIndex) {
 				o.FreedSources = append(o.FreedSources, source)
 			}
 		}
-	}
-}
-
-// discardMeasuredFactors follows a close by hand. The currents of the feeders that
-// sw joins may have been measured with it closed, and credited to the wrong segments.
-func (o *Observer) discardMeasuredFactors(sw grid.SwitchIndex) {
-	for _, side := range o.Model.Switches[sw].Segments {
-		feeder := o.Model.Segments[side].Feeder
-		if feeder == grid.None {
-			continue
-		}
-		for _, segment := range slices.Concat(o.Model.Feeders[feeder].Segments, o.Walker.WalkClosed(o.Draft.IsClosed, side).Segments) {
-			if o.Draft.Segment(segment).MeasuredScale > 0 {
-				o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = 0 })
-			}
-		}
-		o.DueFeeders.Schedule(feeder, o.Now+term.TransferInterval)
 	}
 }

@@ -1,0 +1,46 @@
+package execute_test
+
+import (
+	"fmt"
+	"testing"
+
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// checkNeverClosed returns an error if the plant has recorded a close of the switch id.
+func (f *fixture) checkNeverClosed(id string) error {
+	if closeCount := f.countRecords(func(r trace.Record) bool { return r.Switch == id && r.Position == scenario.PositionClosed }); closeCount > 0 {
+		return fmt.Errorf("the number of closes of %s is %d, expected 0", id, closeCount)
+	}
+	return nil
+}
+
+func TestCloseByHandKeepsMeasuredLoad(t *testing.T) {
+	for loadedBus, parentBus := range map[string]string{"a4": "a1", "b1": "b1"} {
+		t.Run(loadedBus, func(t *testing.T) {
+			f := startFixture(t, rateBackup(3500), addLateral(parentBus, "x"))
+			f.moveByHand("s-x", scenario.PositionOpen)
+			f.scaleLoads(3, loadedBus)
+			f.advanceTime(settleTime)
+			f.playFault("a3")
+			f.checkError(f.checkNeverClosed("ab"))
+			f.moveByHand("s-x", scenario.PositionClosed)
+			f.advanceTime(settleTime)
+			f.checkError(f.checkNeverClosed("ab"))
+		})
+	}
+}
+
+func TestRadioOutageKeepsMeasuredLoad(t *testing.T) {
+	f := startFixture(t, rateBackup(3500))
+	f.scaleLoads(3, "a4")
+	f.advanceTime(settleTime)
+	restoreRadio := f.cutRadio("a34")
+	f.scaleLoads(0.8, "a1")
+	f.advanceTime(settleTime)
+	restoreRadio()
+	f.advanceTime(2 * settleTime)
+	f.playFault("a3")
+	f.checkError(f.checkNeverClosed("ab"))
+}
