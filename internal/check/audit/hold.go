@@ -16,6 +16,8 @@ type hold struct {
 	reportedAt time.Duration
 	// opened is the record of the person's open that began it, or nil.
 	opened *trace.Record
+	// requestedAt is when an operator first sent a request that opened may carry out, or forever.
+	requestedAt time.Duration
 	// island lists the segments that closed switches joined to that switch, if the open de-energized any.
 	island []grid.SegmentIndex
 	// mayHaveSeemedLive: a side of that switch was live, or its loss of supply was unreported.
@@ -42,9 +44,21 @@ func (r *replay) findPersonHold(index grid.SwitchIndex, record *trace.Record, is
 		return nil
 	}
 	return &hold{
-		reportedAt: min(r.findReportTime(index, r.now), r.findMarkTime(index)), opened: record, isUncertain: !isCertain,
+		reportedAt: min(r.findReportTime(index, r.now), r.findMarkTime(index)), opened: record, requestedAt: r.findOpenRequestTime(index), isUncertain: !isCertain,
 		mayHaveSeemedLive: slices.ContainsFunc(r.model.Switches[index].Segments[:], func(side grid.SegmentIndex) bool { return r.mayAppearInState(side, true, r.now) }),
 	}
+}
+
+// findOpenRequestTime returns when the first request to open a switch was sent, of those since its last move that are neither refused nor failed, or forever.
+func (r *replay) findOpenRequestTime(index grid.SwitchIndex) time.Duration {
+	requestedAt := forever
+	for _, event := range r.timeline.operations.eventsByAction[scenario.ActionOperateSwitch] {
+		if e, w := &r.scenario.Events[event], &r.timeline.operations.writes[event]; e.Position == scenario.PositionOpen && slices.Contains(e.Switches, r.model.Switches[index].ID) &&
+			w.mayPrecede(r.findReportTime(index, r.now)) && w.answeredAt >= r.switches[index].movedAt && r.findFailureTime(w.plan) > r.now {
+			requestedAt = min(requestedAt, w.sentAt)
+		}
+	}
+	return requestedAt
 }
 
 // findMarkTime returns when the first mark of a switch as open from now on is accepted, or forever.
@@ -73,6 +87,9 @@ func (r *replay) holdSwitch(index grid.SwitchIndex, h *hold, lost []grid.Segment
 		}
 	}
 	holdUnordered(r.findLossThrough(index))
+	if h.requestedAt != forever {
+		r.holdRequestedLoad(index, h, lost)
+	}
 	// An open further out may seem to follow this one. A reported trip cannot, since it needs a supply.
 	for _, segment := range lost {
 		for _, outer := range r.model.Segments[segment].Switches {
@@ -81,6 +98,21 @@ func (r *replay) holdSwitch(index grid.SwitchIndex, h *hold, lost []grid.Segment
 			}
 		}
 	}
+}
+
+// holdRequestedLoad allows a hold on the segments behind a switch that seemed live when its open was requested, and that lost supply before it opened.
+func (r *replay) holdRequestedLoad(index grid.SwitchIndex, h *hold, lost []grid.SegmentIndex) {
+	_, behind := r.findLossThrough(index)
+	behind = slices.Concat(lost, behind)
+	for next := 0; next < len(behind); next++ {
+		for _, outer := range r.model.Segments[behind[next]].Switches {
+			if _, further := r.findLossThrough(outer); !slices.Contains(behind, r.model.Switches[outer].Across(behind[next])) {
+				behind = append(behind, slices.DeleteFunc(further, func(segment grid.SegmentIndex) bool { return slices.Contains(behind, segment) })...)
+			}
+		}
+	}
+	behind = slices.DeleteFunc(behind[len(lost):], func(segment grid.SegmentIndex) bool { return !r.mayAppearInState(segment, true, h.requestedAt) })
+	r.holdSegments(behind, hold{reportedAt: h.reportedAt, isUncertain: true})
 }
 
 // getSimultaneityWindow returns the longest time between two changes that one switch, whose clock counts milliseconds, may be unable to order.

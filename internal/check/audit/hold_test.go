@@ -11,6 +11,7 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 	release := func(bus string) string { return abort + "," + makeOperation(30, `"release_hold", "bus": "`+bus+`"`) }
 	openTie := makeOperation(3, `"operate_switch", "switches": ["tieB"], "position": "open"`)
 	const openBreaker = `"operate_switch", "switches": ["cbA"], "position": "open"`
+	const openSectionalizer = `"operate_switch", "switches": ["sA2"], "position": "open"`
 	withoutTieC := []string{`"from": "c1", "to": "a4"`, `"from": "c1", "to": "b1"`}
 	const divided = isolation + "10.9 close cbA\n11 open sA3\n"
 	cases := []struct {
@@ -35,6 +36,9 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 		{"release through a closed switch", []string{"a3", "a4"}, story{events: release("a4"),
 			script: "10 fault a1\n10.1 trip cbA\n10.3 grant sA1\n11 open sA2\n19 plan 1 running tieB=closed\n20.1 operator 0\n30.1 operator 1"}},
 		{"trip during an operator's open", nil, story{events: makeOperation(10, openBreaker), script: isolation + "10.5 operator 0"}},
+		{"upstream trip during an operator's open", nil, story{events: makeOperation(10, openSectionalizer), script: "10 fault a1\n10.05 operator 0\n10.1 trip cbA\n10.3 grant sA1\n11 open sA2"}},
+		{"operator's open after an upstream trip's report", []string{"a3", "a4"}, story{events: makeOperation(20, openSectionalizer),
+			script: "10 fault a1\n10.1 trip cbA\n10.3 grant sA1\n20.1 operator 0\n21 open sA2"}},
 		{"open accepted before the trip's report", nil, story{events: makeOperation(11, openBreaker), script: isolation + "11.1 operator 0"}},
 		{"open accepted after the trip's report", []string{"a1", "a3", "a4"}, story{events: makeOperation(20, openBreaker), script: isolation + "20.1 operator 0"}},
 		{"trip after a failed open", []string{"a1", "a3", "a4"}, story{events: makeOperation(3, openBreaker), script: "3.1 operator 0 id=7\n8 plan 7 failed cbA=open" + isolation}},
