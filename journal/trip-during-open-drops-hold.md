@@ -1,14 +1,13 @@
-# A trip upstream during an operator's open lets automation backfeed the load that the open was to drop
+# A trip upstream during an operator's open let automation backfeed the load that the open was to drop
 
-Found by a tester (a model), with `fenmark up` at `f441640`.
+Found by a tester (a model). The answer to the open named two segments, and said that automation would not undo it. The breaker tripped while the switch
+was opening, and automation supplied both segments through a tie.
 
-**Steps.** Feeder fa is `cba a1 sa2 a2 sa3 a3 sa4 a4`, and the tie tab joins a4 to b1 on feeder fb. sa3 has `open_ms` 3000, which only widens the window. Run
-`switches open sa3`, and at once fault a1.
+**Cause.** Only the start of an outage could hold its segment, and this one began with the trip.
 
-**Seen.** The command prints "Opening sa3 drops 200 customers on fa (a3 and a4). Automation does not undo this until you release the hold." Its plan is
-`applied`. Automation closes tab 0.6 s after sa3 opened, so a3 and a4 are live. If the fault follows the open, they stay held.
+**Fix.** The operator's plan lists the live segments behind its switch. Automation energizes none of them while the plan runs, and the dead ones are held
+once the switch opens. If the open fails, they are restored. The auditor now allows this hold, though promise 8 does not require it.
 
-**Likely cause.** Segments are held only by the origin of their outage (`listOriginChanges` in `execute/observe/holds.go`), which is the trip of cba. The
-operator's plan does not record the segments that its answer named.
+**Cost.** After such a trip, restoration waits for the end of the operator's plan.
 
-**Open.** `TestTripDuringAnOpenHoldsTheDroppedLoad` in `internal/supervisor/execute` is expected to fail.
+**Tests.** `TestTripDuringAnOpenHoldsTheDroppedLoad` and `TestTripDuringAnOpenThatFailsHoldsNothing` in `internal/supervisor/execute`.

@@ -7,20 +7,8 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
-
-// expectPositionBug requires that the bug bugName keeps the switch id from having the position isClosedExpected.
-func (f *fixture) expectPositionBug(bugName, id string, isClosedExpected bool) {
-	f.t.Helper()
-	knownbug.ExpectFailure(f.t, bugName, func() error {
-		if isClosed := f.getSwitch(id).Closed; isClosed != isClosedExpected {
-			return fmt.Errorf("whether %s is closed is %v, expected %v", id, isClosed, isClosedExpected)
-		}
-		return nil
-	})
-}
 
 func TestEarlyClosedMarkProtectsALaterTag(t *testing.T) {
 	f := startFixture(t, removeController("a23"))
@@ -101,8 +89,24 @@ func TestManualOpenLeavesUpstreamRestorable(t *testing.T) {
 }
 
 func TestTripDuringAnOpenHoldsTheDroppedLoad(t *testing.T) {
+	for _, openMS := range []float64{100, 3000} {
+		t.Run(fmt.Sprint(openMS), func(t *testing.T) {
+			f := startFixture(t, chainFeeders, changeSwitch("a23", func(record *grid.SwitchRecord) { record.OpenMS = &openMS }))
+			f.expectEffects(&fenmarkv1.OperateSwitchRequest{Switch: "a23", Position: fenmarkv1.Position_POSITION_OPEN}, "a3 and a4")
+			f.playFault("a1")
+			expectEqual(t, "whether ab is closed", f.getSwitch("ab").Closed, false)
+			f.expectHeld("a3 a4")
+			f.releaseHold("a3")
+			expectEqual(t, "whether ab is closed after the release", f.getSwitch("ab").Closed, true)
+		})
+	}
+}
+
+func TestTripDuringAnOpenThatFailsHoldsNothing(t *testing.T) {
 	f := startFixture(t, chainFeeders)
-	f.expectEffects(&fenmarkv1.OperateSwitchRequest{Switch: "a23", Position: fenmarkv1.Position_POSITION_OPEN}, "a3 and a4")
+	f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a23"}})
+	f.sendWrite(&fenmarkv1.OperateSwitchRequest{Switch: "a23", Position: fenmarkv1.Position_POSITION_OPEN}, "")
 	f.playFault("a1")
-	f.expectPositionBug("trip-during-open-drops-hold", "ab", false)
+	f.advanceTime(settleTime)
+	f.expectDead("a1")
 }

@@ -137,6 +137,9 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 	if !isClosed {
 		o.noteFreedCapacity(sw)
 	}
+	if !isClosed && active.GetPurpose() == statepb.Purpose_PURPOSE_OPERATOR {
+		o.droppedSegments = append(o.droppedSegments, active.Segments...)
+	}
 	o.MovedSwitches = append(o.MovedSwitches, sw)
 }
 

@@ -83,6 +83,16 @@ func (o *Observer) HoldSegment(segment grid.SegmentIndex) {
 	o.putOrigin(originChange{segment: segment, isHeld: true})
 }
 
+// holdDroppedSegments holds the dead ones of droppedSegments, whatever began their outages.
+func (o *Observer) holdDroppedSegments() {
+	for _, index := range o.droppedSegments {
+		if segment := grid.SegmentIndex(index); !isOriginSettled(o.Draft.Segment(segment)) {
+			o.HoldSegment(segment)
+		}
+	}
+	o.droppedSegments = nil
+}
+
 // ReleaseSegment hands the present outage of segment to automation, whatever began it.
 func (o *Observer) ReleaseSegment(segment grid.SegmentIndex) {
 	o.putOrigin(originChange{segment: segment, origin: statepb.Origin_ORIGIN_RELEASED})

@@ -33,6 +33,8 @@ type Observer struct {
 	outcomes  []Outcome
 	// changed lists the segments whose supply must be derived again.
 	changed []grid.SegmentIndex
+	// droppedSegments lists the segments of the operators' plans whose switches have opened since the last Step.
+	droppedSegments []int32
 	// inferences holds the silent switches to examine, each at least until its time in inferUntil.
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration

@@ -27,6 +27,7 @@ func (o *Observer) deriveSupply() {
 		}
 	}
 	o.changed = o.changed[:0]
+	o.holdDroppedSegments()
 }
 
 // sectionSupply is the estimate of one section, and what it shows that the log does not hold.

@@ -102,7 +102,7 @@ func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) 
 		return ErrTagged
 	case record.Dead && !t.IsTagLossExcluded(segment, t.Contacts.IsWitnessChecked):
 		return ErrUnheard
-	case record.Held && authority < ByOperator:
+	case (record.Held || record.Dead && t.AwaitsOperatorOpen(segment)) && authority < ByOperator:
 		return ErrHeld
 	case t.Draft.IsOutageUnexplained(segment) && authority < ByOperator:
 		return ErrUnexplained

@@ -59,6 +59,9 @@ func (h *Handler) AbortPlan(active *statepb.Plan, reason string) {
 
 // listWaitingSegments returns the dead segments of a plan that lie around its unfinished steps, short of a known fault.
 func (h *Handler) listWaitingSegments(active *statepb.Plan) []grid.SegmentIndex {
+	if active.Purpose == statepb.Purpose_PURPOSE_OPERATOR {
+		return nil // Its segments are those that it de-energizes.
+	}
 	isServed := func(segment grid.SegmentIndex) bool {
 		return h.Draft.IsDead(segment) && slices.Contains(active.Segments, int32(segment)) && (active.NeedsApproval || !h.Draft.HoldsKnownFault(segment))
 	}

@@ -33,9 +33,13 @@ func (h *Handler) checkManualMove(sw grid.SwitchIndex, closing bool, authority r
 }
 
 // OperateSwitch starts a plan that moves one switch, which CheckOperation must allow.
-// A switch that an operator opens, and what that de-energizes, is held.
+// A switch that an operator opens, and what that de-energizes, is held. The plan lists those segments, since a trip may de-energize them first.
 func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
-	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_OPERATOR, []plan.Step{{Switch: sw, Close: closing, UnderLoad: !closing}}, nil)
+	var dropped []grid.SegmentIndex
+	if !closing {
+		dropped = slices.DeleteFunc(h.FindInterrupted(sw), h.Draft.IsDead)
+	}
+	return h.releaser.StartSequence(statepb.Purpose_PURPOSE_OPERATOR, []plan.Step{{Switch: sw, Close: closing, UnderLoad: !closing}}, dropped)
 }
 
 // FindProbeSwitch returns a switch that can line-test the suspect segment from a live side.

@@ -1,6 +1,7 @@
 package term
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -54,6 +55,11 @@ func (t *Term) FindInterrupted(sw grid.SwitchIndex) []grid.SegmentIndex {
 		}
 	}
 	return nil
+}
+
+// AwaitsOperatorOpen reports that an operator's unfinished open was requested to de-energize segment.
+func (t *Term) AwaitsOperatorOpen(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(t.Draft.PlansServing(segment), func(id uint64) bool { return t.Draft.ActivePlan(id).Purpose == statepb.Purpose_PURPOSE_OPERATOR })
 }
 
 // GetSettledTime returns a local time after which no command issued before the switch came into doubt can still move it.

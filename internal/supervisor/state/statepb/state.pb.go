@@ -1759,7 +1759,7 @@ type Plan struct {
 	// The history files the plan's events under these. Neither changes once it is set.
 	FeederId string `protobuf:"bytes,90,opt,name=feeder_id,json=feederId,proto3" json:"feederId,omitempty"`
 	Incident uint64 `protobuf:"varint,91,opt,name=incident,proto3" json:"incident,omitempty"`
-	// The dead segments that the plan serves.
+	// The dead segments that the plan serves or, for an operator's open, the live ones that it was requested to de-energize.
 	Segments []int32 `protobuf:"varint,7,rep,packed,name=segments,proto3" json:"segments,omitempty"`
 	// An operator rejected or aborted it, or it could not proceed.
 	Cancelled bool `protobuf:"varint,8,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
