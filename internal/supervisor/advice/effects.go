@@ -152,10 +152,12 @@ func (a *Advisor) warnOfReleasedSteps(active *statepb.Plan) (effects Effects) {
 
 // PredictRepair returns the effects of a repair report.
 func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects) {
-	var left, live, tagged, held, free []grid.SegmentIndex
+	var left, uncertain, live, tagged, held, free []grid.SegmentIndex
 	for _, segment := range segments {
 		left = append(left, a.FindFault(segment)...)
 		switch {
+		case !a.current.IsDead(segment) && a.isBehindPossibleTrip(segment):
+			uncertain = append(uncertain, segment)
 		case !a.current.IsDead(segment):
 			live = append(live, segment)
 		case a.current.IsSegmentTagged(segment):
@@ -174,6 +176,7 @@ func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects)
 		}
 	}
 	addEffect(buildNote, left, "The fault may also lie in %s, which this report does not cover.")
+	addEffect(buildNote, uncertain, "There may be supply in %s, behind a switch that may have tripped.")
 	addEffect(buildNote, live, "There is supply, and no known fault, in %s.")
 	addEffect(buildNote, held, "Automation leaves %s dead until the hold is released.")
 	addEffect(buildWarning, free, "No tag protects %s, which may be energized at once. Everyone must be clear.")

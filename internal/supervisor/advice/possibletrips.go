@@ -29,3 +29,7 @@ func (a *Advisor) ExplainPossibleTrip(sw grid.SwitchIndex) (behind []grid.Segmen
 	}
 	return behind, reason
 }
+
+func (a *Advisor) isBehindPossibleTrip(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(a.walker.FindSupplyPath(a.current.IsClosed, segment), func(sw grid.SwitchIndex) bool { return a.current.Switch(sw).MayHaveTripped })
+}

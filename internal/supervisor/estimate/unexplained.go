@@ -18,9 +18,17 @@ type livePassage struct {
 	earliest, latest eventorder.Stamp
 }
 
+// PossibleTrip is a switch that may have cleared fault current. If it did, the fault lies in Zone.
+type PossibleTrip struct {
+	Switch grid.SwitchIndex
+	Zone   []grid.SegmentIndex
+	// IsMarkedOpen means that its open mark may have followed the current.
+	IsMarkedOpen bool
+}
+
 // ListPossibleTrips returns the switches that cannot report, and may have cleared fault current that passed sw and that no known
 // trip explains. It skips each passage of the last reportTime, and then sets isIncomplete.
-func (e *Estimate) ListPossibleTrips(sw grid.SwitchIndex, reportTime time.Duration) (candidates []grid.SwitchIndex, isIncomplete bool) {
+func (e *Estimate) ListPossibleTrips(sw grid.SwitchIndex, reportTime time.Duration) (candidates []PossibleTrip, isIncomplete bool) {
 	s := e.getSwitch(sw)
 	for index := 1; index < len(s.Events); index++ {
 		for _, entry := range []terminal{{s, grid.From}, {s, grid.To}} {
@@ -53,7 +61,7 @@ func (e *Estimate) isBehindPossibleTrip(s *segmentState, isOnPath func(*switchSt
 }
 
 // listTripCandidates searches up to the next indicators that flagged nothing or, if that yields no candidate, beyond them.
-func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (candidates []grid.SwitchIndex) {
+func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (candidates []PossibleTrip) {
 	for _, trustsIndicators := range []bool{true, false} {
 		region, _ := e.findIsland(p.entry.device.Segments[p.entry.side], func(t terminal) bool {
 			return t.index != p.entry.index && t.mayBeClosed() && (!trustsIndicators || t.HasBadIndicator || !e.isCompleteBeyond(t.switchState, p.latest))
@@ -65,7 +73,8 @@ func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (
 				case e.explainsPassage(t, p):
 					return nil
 				case e.mayHaveCleared(t, p, reportTime):
-					candidates = append(candidates, t.index)
+					isMarkedOpen := !t.device.Remote && t.IsHeld && t.Sighting != nil && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest)
+					candidates = append(candidates, PossibleTrip{t.index, e.listTripZone(t, p), isMarkedOpen})
 				}
 			}
 		}
@@ -74,6 +83,14 @@ func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (
 		}
 	}
 	return candidates
+}
+
+// listTripZone returns the segments behind t whose nearest protection it may have been at p.
+func (e *Estimate) listTripZone(t terminal, p livePassage) []grid.SegmentIndex {
+	zone, _ := e.walk(t.getFarSegment(), func(other terminal) bool {
+		return !other.device.IsProtective() && (other.mayBeClosed() || e.getPositionAt(other.switchState, p.earliest, true) != Open)
+	})
+	return listIndexes(zone)
 }
 
 // explainsPassage reports that the switch of t passed the current on, or is known to have tripped on it.

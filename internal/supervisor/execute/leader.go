@@ -155,3 +155,10 @@ func (l *Leader) Explain(segment grid.SegmentIndex) plan.Reason { return l.resto
 func (l *Leader) FindExplanation(segment grid.SegmentIndex, validAt time.Duration) (plan.Reason, bool) {
 	return l.restorer.FindExplanation(segment, validAt)
 }
+
+// CarryModelFindings is CarryFindings for a change of the model, which also drops the events around live segments.
+func (l *Leader) CarryModelFindings(seeds []grid.SegmentIndex) state.Findings {
+	findings := l.CarryFindings(seeds)
+	findings.PendingPassages = l.observer.ListPendingPassages()
+	return findings
+}

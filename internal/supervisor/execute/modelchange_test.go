@@ -12,6 +12,13 @@ import (
 // applyModelEdit commits an edit of the supervisor's model. The plant keeps its own, so the edit must keep the fixture's indexes valid.
 func (f *fixture) applyModelEdit(edit func(*grid.Network)) {
 	f.t.Helper()
+	expectEqual(f.t, "the refusal of the model", f.requestModelEdit(edit), "")
+	f.advanceTime(settleTime)
+}
+
+// requestModelEdit returns the reason for which edit was refused, or "".
+func (f *fixture) requestModelEdit(edit func(*grid.Network)) string {
+	f.t.Helper()
 	base, _ := f.replica.GetModelVersion(f.now)
 	network := base.Model.Network()
 	edit(network)
@@ -23,8 +30,7 @@ func (f *fixture) applyModelEdit(edit func(*grid.Network)) {
 	id := f.lastID
 	f.replica.HandleModelRequest(f.now, id, administrator, supervisor.ModelRequest{Change: change})
 	f.waitUntil(func() bool { return f.response.ID == id })
-	expectEqual(f.t, "the refusal of the model", f.response.Refusal.GetReason(), "")
-	f.advanceTime(settleTime)
+	return f.response.Refusal.GetReason()
 }
 
 func removeTieAC(network *grid.Network) {

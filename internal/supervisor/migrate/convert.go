@@ -85,6 +85,11 @@ func (c *conversion) collectFindings(carryFindings FindingCarrier) {
 		}
 		f.Finding.CanClear, f.Finding.CanRise = false, false // The remaining events alone could revise it.
 	}
+	for _, sw := range findings.PendingPassages {
+		if dropsEvents && c.isSwitchAffected(int32(sw)) {
+			c.addObstacle("fault current has just passed switch %q, and its reports are still arriving; try again in a few seconds", c.base.Switches[sw].ID)
+		}
+	}
 	for _, test := range findings.Tests {
 		c.tests[test.Id] = test
 	}
@@ -96,6 +101,7 @@ func (c *conversion) convertSwitches() {
 		earlier, exists := c.base.SwitchByID[device.ID]
 		if exists {
 			record = c.current.Switch(earlier).CloneVT()
+			record.TripZone = c.listSuccessors(record.TripZone)
 		}
 		switch wasRemote := exists && c.base.Switches[earlier].Remote; {
 		case device.Remote && wasRemote:

@@ -9,6 +9,8 @@ import (
 type Findings struct {
 	Segments []SegmentFinding
 	Tests    []*statepb.FailedTest
+	// PendingPassages lists, for a change of the model, the switches whose events may yet show a possible trip.
+	PendingPassages []grid.SwitchIndex
 }
 
 // SegmentFinding is the new value of a segment's finding, which is nil if it needs none.

@@ -16,7 +16,9 @@ import (
 // recordState logs what a status shows beyond its events, all of which the draft holds.
 func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 	record, status := o.Draft.Switch(sw), &link.Status
-	o.setMayHaveTripped(sw, record.MayHaveTripped && o.Contacts.IsSilent(sw))
+	if record.MayHaveTripped && !o.Contacts.IsSilent(sw) {
+		o.clearPossibleTrip(sw)
+	}
 	if status.Local != record.Local {
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Local = status.Local })
 	}

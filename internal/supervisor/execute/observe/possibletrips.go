@@ -1,10 +1,12 @@
 package observe
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
@@ -20,36 +22,67 @@ func (o *Observer) recordPossibleTrips(sw grid.SwitchIndex) {
 		o.passages.Schedule(sw, o.Now+inferenceInterval)
 	}
 	for _, candidate := range candidates {
-		o.setMayHaveTripped(candidate, true)
+		zone := slices.Concat(o.Draft.Switch(candidate.Switch).TripZone, state.ConvertIndexes[int32](candidate.Zone))
+		slices.Sort(zone)
+		nowMS := term.RoundUpMS(o.StampLogTime())
+		o.Draft.UpdateSwitch(candidate.Switch, func(record *statepb.Switch) {
+			record.MayHaveTripped, record.TripZone, record.TripBeforeMs = true, slices.Compact(zone), nowMS
+		})
+		for _, segment := range candidate.Zone {
+			// The mark may have relied on a repair report that this current, which was reported late, has overtaken.
+			if candidate.IsMarkedOpen && o.Draft.Segment(segment).RepairedMs != 0 {
+				o.markInZone(segment)
+			}
+		}
 	}
 }
 
-func (o *Observer) setMayHaveTripped(sw grid.SwitchIndex, mayHaveTripped bool) {
-	if o.Draft.Switch(sw).MayHaveTripped != mayHaveTripped {
-		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.MayHaveTripped = mayHaveTripped })
+// ListPendingPassages returns the switches whose events hold fault current that recordPossibleTrips has yet to examine. It changes nothing.
+func (o *Observer) ListPendingPassages() (switches []grid.SwitchIndex) {
+	for sw := range grid.SwitchIndex(len(o.Model.Switches)) {
+		if o.passages.IsScheduled(sw) {
+			switches = append(switches, sw)
+		}
+	}
+	return switches
+}
+
+func (o *Observer) clearPossibleTrip(sw grid.SwitchIndex) {
+	if o.Draft.Switch(sw).MayHaveTripped {
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
+			record.MayHaveTripped, record.TripZone, record.TripBeforeMs = false, nil, 0
+		})
 	}
 }
 
-// resolvePossibleTrip precedes a person's report of the position of sw. If it was found open, the fault lies behind it.
+// resolvePossibleTrip precedes a person's report of the position of sw. If it was found open, the fault lies behind it, unless it has been repaired.
 // A report that it has been closed again resolves nothing, since it may have tripped between the close and the report.
 func (o *Observer) resolvePossibleTrip(sw grid.SwitchIndex, isClosed bool) {
-	wasClosed := o.Draft.IsClosed(sw)
-	if !o.Draft.Switch(sw).MayHaveTripped || isClosed && !wasClosed {
+	previous := *o.Draft.Switch(sw)
+	if !previous.MayHaveTripped || isClosed && !previous.Closed {
 		return
 	}
-	if o.setMayHaveTripped(sw, false); isClosed == wasClosed {
+	if o.clearPossibleTrip(sw); isClosed == previous.Closed {
 		o.carrySettledFindings(sw)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 	}
 	if isClosed {
 		return
 	}
-	behind := o.FindInterrupted(sw)
-	zone := o.Walker.WalkClosed(func(other grid.SwitchIndex) bool {
-		return o.Draft.MayBeClosed(other) && !o.Model.Switches[other].IsProtective()
-	}, behind[:min(1, len(behind))]...).Segments
-	for _, segment := range zone {
-		finding := &statepb.Finding{Verdict: statepb.Finding_VERDICT_IN_ZONE, LogTimeMs: term.RoundUpMS(o.StampLogTime())}
-		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Finding = finding })
+	joined := o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments
+	mayHaveTrippedAgain := slices.ContainsFunc(o.ListPendingPassages(), func(other grid.SwitchIndex) bool {
+		return slices.ContainsFunc(o.Model.Switches[other].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) })
+	})
+	for _, segment := range state.ConvertIndexes[grid.SegmentIndex](previous.TripZone) {
+		if mayHaveTrippedAgain || o.Draft.Segment(segment).RepairedMs < previous.TripBeforeMs {
+			o.markInZone(segment)
+		}
 	}
+}
+
+func (o *Observer) markInZone(segment grid.SegmentIndex) {
+	finding := &statepb.Finding{Verdict: statepb.Finding_VERDICT_IN_ZONE, LogTimeMs: term.RoundUpMS(o.StampLogTime())}
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Finding = finding })
+	o.changed = append(o.changed, segment)
+	o.WakeSegment(segment)
 }

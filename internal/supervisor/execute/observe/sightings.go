@@ -83,7 +83,7 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	}
 	isClosed, previous := inference.Position == estimate.Closed, *o.Draft.Switch(sw)
 	o.Logger.Debug("position inferred", "switch", o.Model.Switches[sw].ID, "closed", isClosed)
-	o.setMayHaveTripped(sw, false)
+	o.clearPossibleTrip(sw)
 	cause := switchio.CauseNone
 	switch {
 	case isClosed && !o.Draft.IsInDoubt(sw):

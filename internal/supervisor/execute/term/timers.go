@@ -86,6 +86,9 @@ func (t *Timers[K]) Schedule(key K, due time.Duration) {
 // Cancel removes key.
 func (t *Timers[K]) Cancel(key K) { t.setDue(key, notDue) }
 
+// IsScheduled reports that key has a timer.
+func (t *Timers[K]) IsScheduled(key K) bool { return t.getDue(key) != notDue }
+
 // GetDeadline returns the earliest due time, or NoDeadline.
 func (t *Timers[K]) GetDeadline() time.Duration {
 	for len(t.heap) > 0 {

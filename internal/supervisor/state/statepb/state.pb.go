@@ -593,6 +593,9 @@ type Switch struct {
 	WitnessInDoubt bool `protobuf:"varint,31,opt,name=witness_in_doubt,json=witnessInDoubt,proto3" json:"witnessInDoubt,omitempty"`
 	// Fault current that no reported trip explains may have opened this switch, which cannot report.
 	MayHaveTripped bool `protobuf:"varint,60,opt,name=may_have_tripped,json=mayHaveTripped,proto3" json:"mayHaveTripped,omitempty"`
+	// With may_have_tripped: the segments in which the fault then lies, and a log time after that current.
+	TripZone     []int32 `protobuf:"varint,61,rep,packed,name=trip_zone,json=tripZone,proto3" json:"tripZone,omitempty"`
+	TripBeforeMs uint64  `protobuf:"varint,62,opt,name=trip_before_ms,json=tripBeforeMs,proto3" json:"tripBeforeMs,omitempty"`
 }
 
 func (x *Switch) Reset() {
@@ -753,6 +756,20 @@ func (x *Switch) GetMayHaveTripped() bool {
 		return x.MayHaveTripped
 	}
 	return false
+}
+
+func (x *Switch) GetTripZone() []int32 {
+	if x != nil {
+		return x.TripZone
+	}
+	return nil
+}
+
+func (x *Switch) GetTripBeforeMs() uint64 {
+	if x != nil {
+		return x.TripBeforeMs
+	}
+	return 0
 }
 
 // Sighting dates a position that the neighbours' voltages proved, or that a person reported.
@@ -2743,8 +2760,10 @@ func (m *Switch) CloneVT() *Switch {
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
 	r.MayHaveTripped = m.MayHaveTripped
+	r.TripBeforeMs = m.TripBeforeMs
 	r.Pending = protobuf_go_lite.CloneVTValue(m.Pending)
 	r.Inferred = protobuf_go_lite.CloneVTValue(m.Inferred)
+	r.TripZone = protobuf_go_lite.CloneSlice(m.TripZone)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3699,6 +3718,20 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.TripBeforeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TripBeforeMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if len(m.TripZone) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.TripZone)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
 	}
 	if m.MayHaveTripped {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.MayHaveTripped)
@@ -5944,6 +5977,8 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeFixed32NonZero(2, m.Boot)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.WitnessInDoubt)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.TripZone)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.TripBeforeMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MovedByAutomation)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldUnderLoad)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Returning)
@@ -7145,6 +7180,45 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.MayHaveTripped = bool(v)
+		case 61:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.TripZone = append(m.TripZone, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.TripZone) == 0 {
+					m.TripZone = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.TripZone = append(m.TripZone, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TripZone", wireType)
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TripBeforeMs", wireType)
+			}
+			m.TripBeforeMs = 0
+			m.TripBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MovedByAutomation", wireType)
