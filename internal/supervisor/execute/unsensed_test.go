@@ -1,0 +1,84 @@
+package execute_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
+)
+
+func convertToFuse(id string) func(*grid.Network) {
+	return changeSwitch(id, func(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) })
+}
+
+func (f *fixture) checkLoggedLive(bus string) error {
+	if record := f.getSegment(bus); record.Dead {
+		return fmt.Errorf("segment %s is logged as dead with %v, expected live", bus, record.Condition)
+	}
+	return nil
+}
+
+func TestReplacedFuseLeavesItsLateralLive(t *testing.T) {
+	f := startFixture(t, convertToFuse("a12"), removeController("a23"), addFusedLateral("a2", "x"))
+	f.playFault("a4")
+	expectEqual(t, "the next action for a2", f.getNextAction("a2").Kind, fenmarkv1.NextAction_KIND_MARK_CLOSED)
+	f.moveByHand("a12", scenario.PositionClosed)
+	f.advanceTime(2 * time.Second)
+	f.markPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.advanceTime(settleTime)
+	f.expectTripsAndFailedTests(1, 0)
+	knownbug.ExpectFailure(t, "replaced-fuse-invents-fault", func() error { return f.checkLoggedLive("x") })
+}
+
+func TestFaultBehindAManualSwitchAndAFuseIsLocated(t *testing.T) {
+	f := startFixture(t, addLateral("a1", "x"), removeController("s-x"), addFusedLateral("x", "y"))
+	f.playFault("y")
+	f.expectDead("y")
+	knownbug.ExpectFailure(t, "fuse-behind-manual-switch-hides-fault", func() error {
+		if condition := f.getSegment("y").Condition; condition == statepb.Condition_CONDITION_NONE {
+			return fmt.Errorf("segment y has %v, expected a fault", condition)
+		}
+		return nil
+	})
+}
+
+func TestSegmentBesideABlownFuseReturnsWithItsFeeder(t *testing.T) {
+	f := startFixture(t, addLateral("a1", "x"), removeController("s-x"), addFusedLateral("x", "y"))
+	f.playFault("y")
+	f.playFault("a3")
+	f.checkError(f.checkLoggedLive("a1"))
+	f.checkError(f.checkLoggedLive("x"))
+}
+
+func TestOutageBehindTwoFusesDoesNotBlameTheRadio(t *testing.T) {
+	f := startFixture(t, convertToFuse("a12"), convertToFuse("a23"))
+	f.playFault("a3")
+	action := f.getNextAction("a3")
+	knownbug.ExpectFailure(t, "doubtful-fuse-blamed-on-radio", func() error {
+		if strings.Contains(action.Text, "radio") {
+			return fmt.Errorf("the next action is %q, although no controller is silent", action.Text)
+		}
+		return nil
+	})
+}
+
+func TestUnprovedLateralIsAdvisedAPatrol(t *testing.T) {
+	f := startFixture(t, addLateral("a1", "x"), removeController("s-x"))
+	f.moveByHand("s-x", scenario.PositionOpen)
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "x"}, "")
+	f.advanceTime(settleTime)
+	action := f.getNextAction("x")
+	knownbug.ExpectFailure(t, "unproved-lateral-advised-to-repair", func() error {
+		if action.Kind == fenmarkv1.NextAction_KIND_UNSPECIFIED {
+			return fmt.Errorf("the next action is %q, expected one with a write", action.Text)
+		}
+		return nil
+	})
+}
