@@ -60,8 +60,9 @@ func (e *Estimate) isBehindPossibleTrip(s *segmentState, isOnPath func(*switchSt
 	})
 }
 
-// listTripCandidates searches up to the next indicators that flagged nothing or, if that yields no candidate, beyond them.
+// listTripCandidates searches up to the next indicators that flagged nothing or, if that yields neither a candidate nor a fuse since marked open, beyond them.
 func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (candidates []PossibleTrip) {
+	hasOpenMark := false
 	for _, trustsIndicators := range []bool{true, false} {
 		region, _ := e.findIsland(p.entry.device.Segments[p.entry.side], func(t terminal) bool {
 			return t.index != p.entry.index && t.mayBeClosed() && (!trustsIndicators || t.HasBadIndicator || !e.isCompleteBeyond(t.switchState, p.latest))
@@ -73,16 +74,22 @@ func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (
 				case e.explainsPassage(t, p):
 					return nil
 				case e.mayHaveCleared(t, p, reportTime):
-					isMarkedOpen := !t.device.Remote && t.IsHeld && t.Sighting != nil && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest)
-					candidates = append(candidates, PossibleTrip{t.index, e.listTripZone(t, p), isMarkedOpen})
+					candidates = append(candidates, PossibleTrip{t.index, e.listTripZone(t, p), e.isFuseMarkedOpen(t, p)})
+				case e.isFuseMarkedOpen(t, p):
+					hasOpenMark = true
 				}
 			}
 		}
-		if len(candidates) > 0 {
+		if len(candidates) > 0 || hasOpenMark {
 			break
 		}
 	}
 	return candidates
+}
+
+// isFuseMarkedOpen reports a fuse whose open mark may have followed p.
+func (e *Estimate) isFuseMarkedOpen(t terminal, p livePassage) bool {
+	return !t.device.Remote && t.device.IsProtective() && t.IsHeld && t.Sighting != nil && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest)
 }
 
 // listTripZone returns the segments behind t whose nearest protection it may have been at p.

@@ -58,3 +58,13 @@ func TestModelChangeWaitsForAPossibleTrip(t *testing.T) {
 	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
 	f.expectOutages("x:faulted y:possible_trip")
 }
+
+func TestNewLeaderSuspectsNoFurtherFuseAfterAnOpenMark(t *testing.T) {
+	f := startFixture(t, addFusedLateral("a2", "x"), addFusedLateral("a2", "y"), addFusedLateral("a3", "z"))
+	f.playFault("x")
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.restartReplica()
+	f.advanceTime(compactionTime)
+	f.expectOutages("x:faulted")
+}
