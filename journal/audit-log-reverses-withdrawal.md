@@ -1,11 +1,11 @@
-# The audit log records the withdrawal of a return as a request for it
+# The audit log recorded a withdrawal as a request
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. `return-to-normal --withdraw` appeared as "requested the return".
 
-**Steps.** Run `outages return-to-normal FEEDER`, then the same with `--withdraw`, then `history --audit`.
+**Cause.** The sentence ignored the field `withdraw`.
 
-**Seen.** Both rows say "admin requested the return of feeder fa to normal". Only the event's `request` field, which the table omits, differs.
+**Fix.** A withdrawal has its own sentence.
 
-**Likely cause.** `writeArguments` in `internal/history/writes.go` has no `Withdraw` field, and `describeWrite` has one sentence for `ReturnToNormal`.
+**Cost.** None.
 
-**Open.** `TestWithdrawalOfAReturnIsNotAuditedAsARequest`.
+**Test.** `TestWithdrawalOfAReturnIsAuditedAsOne`.

@@ -1,11 +1,11 @@
-# The history says that a crew's open isolated a fault
+# The history said that an open by hand isolated a fault
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. The switch had no controller, and there was no fault.
 
-**Steps.** The feeder is `cba a1 sa2 a2 sa3 a3`, and sa2 has no controller. With no fault, open sa2 by hand, and run `history` 6 s later.
+**Cause.** Every open that was not a trip, commanded or held was taken for one under a grant.
 
-**Seen.** It says "sa2 opened without a command, to isolate a fault".
+**Fix.** An inferred open is given no purpose.
 
-**Likely cause.** `describeMove` takes every open that is neither a trip, commanded nor held for one under a grant. An inferred open is not held, and a switch with no controller has no grant.
+**Cost.** None.
 
-**Open.** `TestInferredOpenByHandIsNotCalledAnIsolation`.
+**Test.** `TestInferredOpenHasNoPurpose`.

@@ -1,12 +1,11 @@
-# A model change removes an interruption that is reported late from the indices
+# A model change dropped an interruption that was reported late
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. An outage began before the change, and was logged after it. It lost its first part, and counted in neither SAIFI nor MAIFI.
 
-**Steps.** Leave a fault unrepaired on one feeder. Cut the radio of a second feeder for 18 s, and fault its first segment, b1. After 10 s, apply a model that adds a customer on a third feeder.
-When the radio has returned, run `report -o report.csv`.
+**Cause.** The report cut every interruption that spanned the change, although only those logged before it have an earlier part.
 
-**Seen.** The interruption of b1 begins at the model change, 10 s late. It is a continuation with no first part, so it counts in neither SAIFI nor MAIFI. The report names no gap.
+**Fix.** One that was first logged later stays whole, unless a revision names it as the successor. That covers corrections too.
 
-**Likely cause.** `collector.addEarlierPart` cuts every interruption that spans the change, but only the segments that were logged as dead then have a `KIND_OUTAGE_REVISED` event for the earlier part.
+**Cost.** If a change splits a dead segment, a later correction of a part that is not the successor counts that part twice.
 
-**Open.** `TestLateInterruptionAcrossAModelChangeIsCounted`.
+**Test.** `TestInterruptionLoggedAfterAModelChangeStaysWhole`.

@@ -1,11 +1,11 @@
-# The report counts a segment's avoided minutes once for each open fault
+# The report counted avoided minutes once for each open fault
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. With two faults on a feeder, 100 customers avoided 200 customer-minutes a minute, even while they were out again.
 
-**Steps.** The feeder is `cba a1 sa2 a2 sa3 a3`. Fault a3, and 6 s later a2. Each fault interrupts a1 for about 1 s. Repair neither, and run `report -o report.csv`.
+**Cause.** Each row had a baseline of its own.
 
-**Seen.** Both rows of a1 gain avoided minutes at once, so its 100 customers avoid 200 customer-minutes in each minute. They continue to do so after a third fault has left a1 itself dead.
+**Fix.** The avoided time of a row ends at the next interruption of its segment, which takes over the rest of the baseline.
 
-**Likely cause.** `Report.buildRow` gives each row its own `BaselineEnd`, and does not cut the avoided time at the segment's next interruption.
+**Cost.** None.
 
-**Open.** `TestAvoidedMinutesDoNotExceedThePeriod`.
+**Test.** `TestSegmentAvoidsEachMinuteOnce`.

@@ -1,12 +1,11 @@
-# The advice for a healthy lateral behind a manual switch is to repair a fault
+# A healthy lateral behind a manual switch was advised a repair
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. The advice was to repair a fault that no list held, and named no command.
 
-**Steps.** The feeder is `cba a1 sa2 a2`, and sa2 has no controller. With no fault, open sa2 by hand, mark it open, and release the hold on a2.
+**Cause.** Every refusal of a close by hand had one text.
 
-**Seen.** The next action is "Do NOT close sa2 by hand: ... Repair the fault, or use another supply", with no command. `repairs` is empty, and there is no other supply.
-`outages repair a2` does make the close pass, but nothing says so. 31 of 96 random feeders with fuses and manual switches, on which every next action was followed, ended in this advice.
+**Fix.** If only a line test is lacking, the advice is a patrol of the refused segment and its repair report.
 
-**Likely cause.** `Advisor.adviseManualClose` has one text for every error of admission. A segment that only lacks a line test needs the patrol and the repair report that `explainUntested` advises.
+**Cost.** None.
 
-**Open.** `TestUnprovedLateralIsAdvisedAPatrol`.
+**Test.** `TestUnprovedLateralIsAdvisedAPatrol`.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/report"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
@@ -37,13 +36,13 @@ func (f fixture) checkTextAbsent(fragment string) error {
 func TestWithdrawalOfAReturnIsNotAuditedAsARequest(t *testing.T) {
 	f := createRecorder(t, 0)
 	f.applyEntries([]*statepb.Entry{{Receipts: []*statepb.Receipt{{Caller: "ann", Action: "ReturnToNormal", Request: `{"feeder":"f","withdraw":true}`}}}}, 0)
-	knownbug.ExpectFailure(t, "audit-log-reverses-withdrawal", func() error { return f.checkTextAbsent("ann requested the return") })
+	check(t, f.checkTextAbsent("ann requested the return"))
 }
 
 func TestInferredOpenByHandIsNotCalledAnIsolation(t *testing.T) {
 	f, _ := playEvents(t, strings.Replace(networkText, `"to": "b"`, `"to": "b", "remote": false`, 1),
 		`{"at_s": 1, "type": "manual_switch", "switches": ["s1"], "position": "open"}`)
-	knownbug.ExpectFailure(t, "history-calls-hand-open-isolation", func() error { return f.checkTextAbsent("to isolate a fault") })
+	check(t, f.checkTextAbsent("to isolate a fault"))
 }
 
 func TestCloseThatIsReportedLateStaysInItsTimeline(t *testing.T) {
@@ -51,12 +50,9 @@ func TestCloseThatIsReportedLateStaysInItsTimeline(t *testing.T) {
 	restoration := &statepb.Entry{WallMs: story[2].WallMs, Segments: story[2].Segments}
 	story[1].Plans[0].Incident, story[1].Plans[0].FeederId, story[2].Segments = 1, "f", nil
 	f.applyEntries([]*statepb.Entry{story[0], story[1], restoration, story[2]}, 0)
-	knownbug.ExpectFailure(t, "incident-timeline-omits-close", func() error {
-		if topic := GetIncidentTopic(1); !f.hasText(topic, "cb closed") {
-			return fmt.Errorf("the timeline is %q, expected the close of cb", f.listTexts(topic))
-		}
-		return nil
-	})
+	if topic := GetIncidentTopic(1); !f.hasText(topic, "cb closed") {
+		t.Errorf("the timeline is %q, expected the close of cb", f.listTexts(topic))
+	}
 }
 
 func TestAvoidedMinutesDoNotExceedThePeriod(t *testing.T) {
@@ -67,12 +63,9 @@ func TestAvoidedMinutesDoNotExceedThePeriod(t *testing.T) {
 			minutesPerCustomer += row.AvoidedMinutes / float64(row.Customers)
 		}
 	}
-	knownbug.ExpectFailure(t, "report-repeats-avoided-minutes", func() error {
-		if minutesPerCustomer > built.Duration.Minutes() {
-			return fmt.Errorf("each customer of segment a avoids %.2f minutes in a period of %v", minutesPerCustomer, built.Duration)
-		}
-		return nil
-	})
+	if minutesPerCustomer > built.Duration.Minutes() {
+		t.Errorf("each customer of segment a avoids %.2f minutes in a period of %v", minutesPerCustomer, built.Duration)
+	}
 }
 
 // Segment c is dead throughout. The outage of b, from 10 s to 30 s, is logged at 40 s, and the model changes at 20 s.
@@ -87,10 +80,7 @@ func TestLateInterruptionAcrossAModelChangeIsCounted(t *testing.T) {
 		OutageCorrections: []*statepb.OutageCorrection{{Segment: 2, Incident: 2, StartWallMs: originMS + 10_000, EndWallMs: originMS + 30_000}}})
 	check(t, f.saveEvents())
 	built := f.buildReport(0, 60)
-	knownbug.ExpectFailure(t, "model-change-drops-late-interruption", func() error {
-		if built.MomentaryCustomers != 20 {
-			return fmt.Errorf("MomentaryCustomers is %d, expected 20", built.MomentaryCustomers)
-		}
-		return nil
-	})
+	if built.MomentaryCustomers != 20 {
+		t.Errorf("MomentaryCustomers is %d, expected 20", built.MomentaryCustomers)
+	}
 }

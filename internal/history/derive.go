@@ -132,6 +132,10 @@ func (d *derivation) locateTag(tag *statepb.Tag) location {
 
 func (d *derivation) compareSwitch(previous, record *statepb.Switch) {
 	at := d.locateSwitch(grid.SwitchIndex(record.Index))
+	// A neighbour's report of the supply may have ended the incident of both segments already.
+	if plan := d.before.ActivePlan(previous.Pending.GetPlan()); plan != nil && at.incident == 0 {
+		at.incident = plan.Incident
+	}
 	addChange := func(changed bool, text string) {
 		if changed {
 			d.addEvent(fenmarkv1.Event_KIND_SWITCH, at, "%s %s", at.element, text)
@@ -153,7 +157,7 @@ func describeMove(previous, record *statepb.Switch) string {
 		return "tripped"
 	case command != nil && command.Close == record.Closed:
 		return fmt.Sprintf("%s under plan %d", verb, command.Plan)
-	case record.Closed || record.Held:
+	case record.Closed || record.Held || record.Inferred != nil:
 		return verb + " without a command"
 	default:
 		return "opened without a command, to isolate a fault"

@@ -16,7 +16,7 @@ const maxClockStep = time.Hour
 
 // BuildReport returns the report of a period, and the gaps in which one of its interruptions may have ended.
 func (r *Recorder) BuildReport(ctx context.Context, from, to time.Time) (*report.Report, []*fenmarkv1.HistoryGap, error) {
-	c := collector{refutedCounts: map[string]int{}, Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: time.Since(from)}}
+	c := collector{refutedCounts: map[string]int{}, loggedCounts: map[string]int{}, Input: report.Input{Origin: from, Duration: to.Sub(from), KnownDuration: time.Since(from)}}
 	var version uint64
 	r.ReadState(func(current *state.State) {
 		version, c.Network, c.servedCount = current.Version, current.Model.Name, report.CountCustomers(current.Model)
@@ -47,7 +47,9 @@ type collector struct {
 	servedCount int
 	// refutedCounts holds, by segment, how many of the next restorations are withdrawn.
 	refutedCounts map[string]int
-	// revisionVersion is that of the last revision taken. laterParts indexes, by segment, the Interruptions that continue from it.
+	// loggedCounts holds, by segment, the index in Interruptions below which its own were first logged after the events still to come.
+	loggedCounts map[string]int
+	// revisionVersion is that of the last revision taken. laterParts indexes, by segment, the Interruptions that span it.
 	revisionVersion uint64
 	laterParts      map[string]int
 	// Interruptions from the index firstUncut on may continue from a revision that is still to come.
@@ -73,7 +75,11 @@ func (c *collector) addEvent(event *fenmarkv1.Event) {
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && c.refutedCounts[event.Element] > 0:
 		c.refutedCounts[event.Element]--
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED:
-		c.addInterruption(event)
+		if c.addInterruption(event); event.RestoredUnixMs != 0 {
+			c.loggedCounts[event.Element] = len(c.Interruptions)
+		}
+	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_LOST:
+		c.loggedCounts[event.Element] = len(c.Interruptions)
 	case event.Kind == fenmarkv1.Event_KIND_OUTAGE_REVISED:
 		c.addEarlierPart(event)
 	case event.EarlierCustomersServed != nil:
@@ -95,7 +101,9 @@ func (c *collector) addEarlierPart(event *fenmarkv1.Event) {
 		c.laterParts = map[string]int{}
 		for i := c.firstUncut; i < len(c.Interruptions); i++ {
 			if later := &c.Interruptions[i]; later.Start <= at && (later.IsOpen || later.End >= at) {
-				later.IsContinuation, later.EarlierTime, later.Start, c.laterParts[later.Segment] = true, at-later.Start, at, i
+				if c.laterParts[later.Segment] = i; i >= c.loggedCounts[later.Segment] {
+					cutEarlierPart(later, at)
+				}
 			}
 		}
 		c.revisionVersion, c.firstUncut = event.Version, len(c.Interruptions)
@@ -103,6 +111,12 @@ func (c *collector) addEarlierPart(event *fenmarkv1.Event) {
 	part := c.addInterruption(event)
 	if index, isContinued := c.laterParts[event.Successor]; isContinued {
 		later := &c.Interruptions[index]
+		cutEarlierPart(later, at)
 		part.Rest, part.HeldFault = cmp.Or(later.Rest, &report.Rest{End: later.End, IsOpen: later.IsOpen}), part.HeldFault || later.HeldFault
 	}
+}
+
+// cutEarlierPart makes later a continuation from the time at. It is idempotent.
+func cutEarlierPart(later *report.Interruption, at time.Duration) {
+	later.IsContinuation, later.EarlierTime, later.Start = true, later.EarlierTime+at-later.Start, at
 }

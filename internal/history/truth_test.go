@@ -167,3 +167,46 @@ func TestEntryThatCannotBeDerivedIsAGap(t *testing.T) {
 		t.Errorf("the gaps are %v and the events %q, expected a gap for entry 1, and the write", gaps, f.listTexts(""))
 	}
 }
+
+func TestWithdrawalOfAReturnIsAuditedAsOne(t *testing.T) {
+	f := createRecorder(t, 0)
+	f.applyEntries([]*statepb.Entry{{Receipts: []*statepb.Receipt{{Caller: "ann", Action: "ReturnToNormal", Request: `{"feeder":"f","withdraw":true}`}}}}, 0)
+	expectTexts(t, f.listTexts(""), []string{"1 ann withdrew the request to return feeder f to normal"})
+}
+
+func TestInferredOpenHasNoPurpose(t *testing.T) {
+	f := createRecorder(t, 0)
+	f.applyEntries([]*statepb.Entry{{Switches: []*statepb.Switch{{Index: 1, Inferred: &statepb.Sighting{LogTimeMs: 1}}}}}, 0)
+	expectTexts(t, f.listTexts(""), []string{"1 s1 opened without a command"})
+}
+
+func TestCloseReportedAfterItsSupplyKeepsItsIncident(t *testing.T) {
+	f, log := createRecorder(t, 0), buildStories(1)[:3]
+	log[1].Plans[0].Incident, log[1].Plans[0].FeederId = 1, "f"
+	supply := &statepb.Entry{WallMs: log[2].WallMs, Segments: log[2].Segments}
+	log[2].Segments = nil
+	f.applyEntries(slices.Insert(log, 2, supply), 0)
+	if texts := f.listTexts(GetIncidentTopic(1)); !slices.Contains(texts, "4 cb closed under plan 2") {
+		t.Errorf("incident 1 has the events %q, expected the close of cb", texts)
+	}
+}
+
+func TestInterruptionLoggedAfterAModelChangeStaysWhole(t *testing.T) {
+	for name, late := range map[string]*statepb.Entry{
+		"a late loss":  {Segments: []*statepb.Segment{{Index: 2, Dead: true, Incident: 5, DeadSinceWallMs: originMS + 300_000}, {Index: 2}}},
+		"a correction": {OutageCorrections: []*statepb.OutageCorrection{{Segment: 2, Incident: 5, StartWallMs: originMS + 300_000, EndWallMs: originMS + 420_000}}},
+	} {
+		f := createRecorder(t, 0)
+		f.applyEntries(buildStories(1)[:3], 0)
+		next, err := grid.Parse("next", []byte(strings.Replace(networkText, "10", "11", 1)))
+		check(t, err)
+		f.Model, late.WallMs = next, originMS+420_000
+		f.publishEntry(4, &statepb.Entry{WallMs: originMS + 360_000, Model: &statepb.Model{}, Receipts: []*statepb.Receipt{{Action: "ChangeModel", Version: 4}},
+			Segments: []*statepb.Segment{{Index: 3, Dead: true, Incident: 1, DeadSinceWallMs: originMS}}})
+		f.publishEntry(5, late)
+		check(t, f.saveEvents())
+		if built := f.buildReport(240, 480); built.MomentaryCustomers != 20 || math.Abs(built.CustomerMinutes-(70*4+20*2)) > 1e-9 {
+			t.Errorf("%s: the totals are %+v, expected 20 momentary customers and 320 minutes", name, built.Totals)
+		}
+	}
+}

@@ -23,7 +23,7 @@ type writeArguments struct {
 	ID                              uint64 `json:"id,string"`
 	Position, Mode, Decision, Mark  string
 	MoreBuses                       []string `json:"more_buses"`
-	Stopped                         bool
+	Stopped, Withdraw               bool
 	ReturnToNormal                  bool `json:"return_to_normal"`
 	Profile                         []struct {
 		AtS   float64 `json:"at_s"`
@@ -102,6 +102,9 @@ func (d *derivation) describeWrite(receipt *statepb.Receipt, arguments writeArgu
 		}
 		return "reported " + equipment + " repaired"
 	case "ReturnToNormal":
+		if arguments.Withdraw {
+			return "withdrew the request to return " + equipment + " to normal"
+		}
 		return "requested the return of " + equipment + " to normal"
 	case "SetForecast":
 		var steps []string

@@ -150,12 +150,25 @@ func Build(input Input) *Report {
 			repairEnds[interruption.Incident] = r.getWhole(interruption).End
 		}
 	}
-	for _, interruption := range input.Interruptions {
+	sorted := slices.SortedStableFunc(slices.Values(input.Interruptions), compareSegmentAndStart)
+	// baselineEnds holds, by segment, until when its interruptions so far would have lasted without automation.
+	baselineEnds := map[string]time.Duration{}
+	for _, interruption := range sorted {
 		// A period of the history excludes its end, which belongs to the next.
 		if interruption.Start > r.Duration || interruption.Start == r.Duration && !r.Origin.IsZero() {
 			continue
 		}
-		if row := r.buildRow(interruption, repairEnds); !row.hasEndedBefore() || row.AvoidedMinutes > 0 {
+		baselineEnd := baselineEnds[interruption.Segment]
+		if repairEnd, hasFault := repairEnds[interruption.Incident]; hasFault && !interruption.HeldFault {
+			baselineEnd = max(baselineEnd, min(repairEnd, interruption.Start-interruption.EarlierTime+ManualSwitchingTime))
+			baselineEnds[interruption.Segment] = baselineEnd
+		}
+		// The segment's next interruption counts the time from its own start on.
+		after := Interruption{Segment: interruption.Segment, Start: max(interruption.End, interruption.Start+1)}
+		if next, _ := slices.BinarySearchFunc(sorted, after, compareSegmentAndStart); next < len(sorted) && sorted[next].Segment == interruption.Segment {
+			baselineEnd = min(baselineEnd, sorted[next].Start)
+		}
+		if row := r.buildRow(interruption, baselineEnd); !row.hasEndedBefore() || row.AvoidedMinutes > 0 {
 			r.Rows = append(r.Rows, row)
 		}
 	}
@@ -174,6 +187,10 @@ func Build(input Input) *Report {
 	r.CAIDI = divideOrZero(r.SustainedMinutes, float64(sustainedCustomers))
 	r.PeakCustomersOut = slices.Max(r.samplePeaks(1, func(row *Row) time.Duration { return row.End }))
 	return r
+}
+
+func compareSegmentAndStart(a, b Interruption) int {
+	return cmp.Or(cmp.Compare(a.Segment, b.Segment), cmp.Compare(a.Start, b.Start))
 }
 
 func divideOrZero(dividend, divisor float64) float64 {
@@ -209,15 +226,15 @@ func (r *Report) getWhole(part Interruption) Rest {
 	return whole
 }
 
-func (r *Report) buildRow(part Interruption, repairEnds map[uint64]time.Duration) Row {
+func (r *Report) buildRow(part Interruption, baselineEnd time.Duration) Row {
 	row, whole, wholeStart := Row{Interruption: part}, r.getWhole(part), part.Start-part.EarlierTime
 	row.ServedCount, row.End = cmp.Or(row.ServedCount, r.CustomerCount), max(row.End, row.Start)
 	if part.Rest == nil {
 		row.End = whole.End
 	}
 	row.BaselineEnd = row.End
-	if repairEnd, hasFault := repairEnds[row.Incident]; hasFault && !row.HeldFault && part.Rest == nil {
-		row.BaselineEnd = max(row.End, min(repairEnd, wholeStart+ManualSwitchingTime))
+	if part.Rest == nil {
+		row.BaselineEnd = max(row.End, baselineEnd)
 	}
 	row.IsOpen = row.IsOpen || row.End > r.Duration
 	row.End, row.BaselineEnd = min(row.End, r.Duration), min(row.BaselineEnd, r.Duration)

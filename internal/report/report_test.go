@@ -129,3 +129,16 @@ func TestAdjacentPeriodsAddUp(t *testing.T) {
 		}
 	}
 }
+
+func TestSegmentAvoidsEachMinuteOnce(t *testing.T) {
+	const minute = time.Minute
+	r := report.Build(report.Input{Duration: 50 * minute, Interruptions: []report.Interruption{
+		{Incident: 1, Segment: "c", IsOpen: true, HeldFault: true},
+		{Incident: 2, Segment: "b", Start: 10 * minute, IsOpen: true, HeldFault: true},
+		{Incident: 4, Segment: "a", Customers: 1, Start: 30 * minute, IsOpen: true, HeldFault: true},
+		{Incident: 3, Segment: "a", Customers: 1, Start: 20 * minute, End: 21 * minute}, // a transfer
+		{Incident: 2, Segment: "a", Customers: 1, Start: 10 * minute, End: 11 * minute},
+		{Incident: 1, Segment: "a", Customers: 1, End: minute},
+	}})
+	expectClose(t, "AvoidedMinutes", r.AvoidedMinutes, 27)
+}

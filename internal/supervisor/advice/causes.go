@@ -69,6 +69,7 @@ var leaderAdvice = map[string]string{
 	"fault_zone":           "Have a crew patrol the zone, then report each of its segments repaired.",
 	"unheard":              "Check the radio links of the switches around it.",
 	"switch_in_doubt":      "Check the radio links of the switches around it.",
+	"position_unknown":     "Have a crew inspect the fuses and manual switches on its supply path, then record each position.",
 	causeRefused:           "Remove what the refusal names; the close is then tried again.",
 }
 

@@ -1,11 +1,13 @@
 package advice
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/wording"
 )
 
@@ -69,6 +71,11 @@ func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex
 		return Advise("Do not close %s by hand until the leader has checked that close: see `fenmark outages`.", id), true
 	}
 	if err := a.admitManualClose(sw, start); err != nil {
+		if refusal, isRefusal := errors.AsType[*estimate.Refusal](err); isRefusal && refusal.Verdict.AllowsLineTest() {
+			action = a.adviseReport([]grid.SegmentIndex{refusal.Segment})
+			action.Text = fmt.Sprintf("Do NOT close %s by hand: %v. Have a crew patrol %s, then report it repaired.", id, err, action.Bus)
+			return action, false
+		}
 		return Advise("Do NOT close %s by hand: %v. Repair the fault, or use another supply.", id, err), false
 	}
 	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_CLOSED, sw, "Closing %s passes the check for faults, tags, holds and limits, which reserves nothing. "+

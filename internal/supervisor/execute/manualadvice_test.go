@@ -105,3 +105,25 @@ func TestMarkAfterACloseByHandHasItsTrueEffects(t *testing.T) {
 	f.moveByHand("ab", "closed")
 	f.expectEffects(newClosedMark("ab"), `\(true\) DANGER: .*the fault in a4`)
 }
+
+func TestAdvisedPatrolLetsACloseByHandPass(t *testing.T) {
+	f := startFixture(t, addLateral("a2", "x"), removeController("s-x"))
+	f.moveByHand("s-x", "open")
+	f.markPosition("s-x", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "x"}, "")
+	f.advanceTime(settleTime)
+	action := f.getNextAction("x")
+	f.expectMatch(action.Text, "^Do NOT close s-x by hand: .* Have a crew patrol x,")
+	expectEqual(t, "the kind of the next action", action.Kind, fenmarkv1.NextAction_KIND_REPORT_REPAIR)
+	f.reportRepair("x")
+	f.expectMatch(f.getNextAction("x").Text, "^Closing s-x passes")
+}
+
+func TestFuseInDoubtIsAdvisedAnInspection(t *testing.T) {
+	makeFuse := func(record *grid.SwitchRecord) { record.Kind, record.Remote = "recloser", new(false) }
+	f := startFixture(t, changeSwitch("a12", makeFuse), changeSwitch("a23", makeFuse), func(network *grid.Network) {
+		network.Switches = slices.DeleteFunc(network.Switches, func(record grid.SwitchRecord) bool { return record.ID == "ac" })
+	})
+	f.playFault("a3")
+	f.expectMatch(f.getNextAction("a3").Text, "^Have a crew inspect")
+}

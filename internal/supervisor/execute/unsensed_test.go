@@ -60,12 +60,9 @@ func TestOutageBehindTwoFusesDoesNotBlameTheRadio(t *testing.T) {
 	f := startFixture(t, convertToFuse("a12"), convertToFuse("a23"))
 	f.playFault("a3")
 	action := f.getNextAction("a3")
-	knownbug.ExpectFailure(t, "doubtful-fuse-blamed-on-radio", func() error {
-		if strings.Contains(action.Text, "radio") {
-			return fmt.Errorf("the next action is %q, although no controller is silent", action.Text)
-		}
-		return nil
-	})
+	if strings.Contains(action.Text, "radio") {
+		t.Errorf("the next action is %q, although no controller is silent", action.Text)
+	}
 }
 
 func TestUnprovedLateralIsAdvisedAPatrol(t *testing.T) {
@@ -75,10 +72,7 @@ func TestUnprovedLateralIsAdvisedAPatrol(t *testing.T) {
 	f.sendWrite(&fenmarkv1.ReleaseHoldRequest{Bus: "x"}, "")
 	f.advanceTime(settleTime)
 	action := f.getNextAction("x")
-	knownbug.ExpectFailure(t, "unproved-lateral-advised-to-repair", func() error {
-		if action.Kind == fenmarkv1.NextAction_KIND_UNSPECIFIED {
-			return fmt.Errorf("the next action is %q, expected one with a write", action.Text)
-		}
-		return nil
-	})
+	if action.Kind == fenmarkv1.NextAction_KIND_UNSPECIFIED {
+		t.Errorf("the next action is %q, expected one with a write", action.Text)
+	}
 }

@@ -28,6 +28,7 @@ const (
 	causeFailedTest     = "failed_line_test"
 	causeUnreportedTest = "unreported_line_test"
 	causeInDoubt        = "switch_in_doubt"
+	causeManualInDoubt  = "position_unknown"
 	causeRefused        = "close_refused"
 	causeRestoring      = "restoring"
 	causeApproval       = "awaiting_approval"
@@ -49,6 +50,7 @@ var causeDetails = map[string]string{
 	causeFailedTest:       "a line test failed, and no operable switch can test fewer of its segments",
 	causeUnreportedTest:   "a close went unanswered and energized nothing, so its line test may have failed",
 	causeInDoubt:          "a switch on its boundary may be closed, and its controller is silent",
+	causeManualInDoubt:    "a switch on its boundary may be closed, and has no controller",
 	causeRestoring:        "a plan is restoring it",
 	causeApproval:         "its plan waits for approval",
 }
@@ -139,6 +141,8 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 		return causeApproval, grid.None
 	case !isUnrestored:
 		return causeRestoring, grid.None
+	case inDoubt != grid.None && !v.Model.Switches[inDoubt].Remote:
+		return causeManualInDoubt, inDoubt
 	case inDoubt != grid.None:
 		return causeInDoubt, inDoubt
 	case set >= 0 && v.failedSets[set].IsUnanswered:
