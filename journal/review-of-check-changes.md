@@ -1,6 +1,6 @@
 # Review of the changes to checks and tests
 
-A model that wrote none of them read the changes from `6ad9d68` to `a04d2af` to the auditor, the truth monitor, the simulator, the fuzzer, the soak test and the existing tests.
+A model that wrote none of them read the changes from `6ad9d68` to `1d9df2c` to the auditor, the truth monitor, the simulator, the fuzzer, the soak test and the existing tests.
 Each had to be as strict as before, unless the contract (the promises and their terms) now says otherwise. No exemption may rest on the leader's log, or lack a time limit.
 
 ## Too loose, and tightened
@@ -52,6 +52,7 @@ These are the review's own commits, which nobody else has checked:
 | `7c439d3` Audit the time limits with the quorums of witnesses | The contract's terms allow it, and the quorums are the design's. It uses the first witness set, not the log, so it ignores later changes of the set. A replica outside the timely majority counts as down. |
 | `649673e` Rank repairs by the load that the leader would use | `confirmDialog` confirms a changed effect again, so most browser tests would miss a needless prompt. |
 | `1e2aa18` Audit the stricter promise 1, and zones that outlast a neighbour's repair | Stricter on promise 1. The longer zones and the replaced tests follow the contract's blocked rule. The case that a stuck switch is free in another history has no direct replacement. |
+| `b94f06f` Allow a hold on load that trips during its requested open | A new excuse that the contract does not name: load that trips while its open is requested may stay held. It rests on the trace, and a request after the trip's report has none. The auditor allows that hold, but does not require it. |
 
 The auditor has three more:
 
@@ -98,6 +99,9 @@ The auditor has three more:
 | `4a8799b` Record that a refused restore replaces the administrator's token | New tests of new finds, expected to fail. |
 | `b4ef3b8` Record nine bugs of marks, holds and returns to normal | New tests of new finds, expected to fail. |
 | `d412c51` Limit returns, approvals and operators' requests to what they named | It drops the assertion on a field that was removed before any release. |
+| `94e9713` Add four cases of unrestored load as expected to fail | It adds four cases as expected to fail, which were not run at `6ad9d68`. |
+| `c260271` Record ten bugs in outage lists, advice and the history | New tests of new finds, nine of them expected to fail. |
+| `9be0bee` Keep measured load across a close by hand and a silent meter | A browser test waits for the text that it then matches. |
 
 These only add cases or assertions, turn expected failures into plain tests, or follow a changed fixture, signature or count of fields.
 `TestLaterFaultStartsNoRetestOfTheLastSuspect` had its network changed twice, and passes on both earlier ones too.
@@ -153,6 +157,11 @@ These only add cases or assertions, turn expected failures into plain tests, or 
 - `4da92f1` Read a failed line test from the events after a reboot
 - `c0798a0` Poll for the status that can refute an inferred loss
 - `aabab99` Keep early closed marks, and hold no outage for an old cause
+- `1537524` Reroute a substation whose replies come too late for a command
+- `e43f806` Hold the load of an operator's open that a trip drops first
+- `0f75170` Log a possible trip with its zone and time
+- `b1c5d08` Suspect no further fuse once one is marked open
+- `3a22148` Correct seven answers of the history, the report and the advice
 
 Of the 32 failing seeds whose markers were gone at `2f25cea`, 31 pass 200 seeds under both conditions. `seed-81491808` [fails a newer check](verdict-tightens-without-observation.md).
 
