@@ -346,8 +346,10 @@ const (
 	// Waits for an operator's approval.
 	Plan_STATE_PROPOSED Plan_State = 1
 	Plan_STATE_RUNNING  Plan_State = 2
-	// Every step was read back. This state and the following ones are final.
-	Plan_STATE_APPLIED   Plan_State = 3
+	// Every step was read back. This state is final.
+	Plan_STATE_APPLIED Plan_State = 3
+	// A failed or cancelled plan sends no further command. It becomes applied if its
+	// missing moves are observed within 5 minutes.
 	Plan_STATE_FAILED    Plan_State = 4
 	Plan_STATE_CANCELLED Plan_State = 5
 )
@@ -1208,7 +1210,7 @@ type DeadSegment struct {
 	Kw              float64 `protobuf:"fixed64,3,opt,name=kw,proto3" json:"kw,omitempty"`
 	Customers       int32   `protobuf:"varint,4,opt,name=customers,proto3" json:"customers,omitempty"`
 	DeadSinceUnixMs int64   `protobuf:"varint,5,opt,name=dead_since_unix_ms,json=deadSinceUnixMs,proto3" json:"dead_since_unix_ms,omitempty"`
-	// A stable keyword, such as faulted, tagged, no_tie or limit.
+	// A stable keyword, such as faulted, tagged, no_path or limit.
 	Cause string `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`
 	// The cause in a sentence, with the limit that binds.
 	Detail string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
