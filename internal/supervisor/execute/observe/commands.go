@@ -100,7 +100,6 @@ func (o *Observer) newOutcome(sw grid.SwitchIndex, command *statepb.Command, res
 }
 
 func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) {
-	isStillStuck := o.Draft.Switch(sw).Stuck && result == fieldlink.ResultNoMotion
 	command := o.Draft.Switch(sw).Pending
 	outcome := o.newOutcome(sw, command, result)
 	o.Counters["command_"+result.String()]++
@@ -120,11 +119,7 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 	if command.Close && !o.Draft.IsClosed(sw) {
 		o.noteFreedCapacity(sw)
 	}
-	if isStillStuck { // Nothing has moved, so the samples of the currents stay valid.
-		o.scheduleReview(sw)
-	} else {
-		o.noteChange(sw)
-	}
+	o.noteChange(sw)
 }
 
 // recordBoot logs a controller's restart. An old disk looks like an intact one, so every restart

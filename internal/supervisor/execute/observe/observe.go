@@ -100,17 +100,7 @@ func (o *Observer) NextDeadline() time.Duration {
 func (o *Observer) noteChange(sw grid.SwitchIndex) {
 	for _, segment := range o.Model.Switches[sw].Segments {
 		if o.Model.Segments[segment].Source == grid.None {
-			o.Times[segment].ChangedBefore = o.Now
-		}
-	}
-	o.scheduleReview(sw)
-}
-
-// scheduleReview has the supply, the plans and the events at sw examined again.
-func (o *Observer) scheduleReview(sw grid.SwitchIndex) {
-	for _, segment := range o.Model.Switches[sw].Segments {
-		if o.Model.Segments[segment].Source == grid.None {
-			o.changed = append(o.changed, segment)
+			o.changed, o.Times[segment].ChangedBefore = append(o.changed, segment), o.Now
 		}
 	}
 	o.WakeSwitch(sw)
