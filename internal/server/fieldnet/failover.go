@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/cluster"
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/gateway"
 )
 
@@ -19,8 +20,6 @@ const (
 	alarmLag = 5 * time.Second
 	// maxEvidenceAge is how long after the last delivery both gateways are tried again.
 	maxEvidenceAge = 10 * time.Second
-	// After maxUnansweredCount urgent datagrams with no reply, both are tried for that controller: the better one may fail toward the field.
-	maxUnansweredCount = 2
 )
 
 // gatewaySet has a bit for each gateway of a substation.
@@ -41,6 +40,7 @@ type substationRoute struct {
 	delayedSince [cluster.MaxGateways]atomic.Int64
 	// acceptsBundles is whether this gateway's last delivery was in a bundle.
 	acceptsBundles [cluster.MaxGateways]atomic.Bool
+	downlink       downlinkMonitor
 }
 
 // getLag returns for how long only the other gateway has delivered.
@@ -48,8 +48,11 @@ func (r *substationRoute) getLag(index int) time.Duration {
 	return r.measureSince(r.behindSince[index].Load())
 }
 
-// isFailing reports that a gateway has been silent or delayed for alarmLag.
+// isFailing reports that a gateway has been silent or delayed for alarmLag. If only the delayed one reaches the field, the other is failing instead.
 func (r *substationRoute) isFailing(index int) bool {
+	if fallback, found := r.findFallbackGateway(); found && r.downlink.hasFailed() {
+		return index != fallback
+	}
 	return max(r.getLag(index), r.measureSince(r.delayedSince[index].Load())) > alarmLag
 }
 
@@ -77,14 +80,13 @@ type controllerRoute struct {
 	substation *substationRoute
 	// deliverers holds the gateways that delivered the controller's last datagram, and so know its address.
 	deliverers atomic.Uint32
-	// unansweredCount urgent datagrams have been sent since the controller's last reply.
-	unansweredCount atomic.Uint32
 	// That datagram's timestamp, hash and first arrival belong to the receiving goroutine.
 	lastTimeMS    uint32
 	lastHash      uint64
 	lastArrivalAt time.Duration
 	// The gateways of the last urgent and routine datagrams belong to the sending goroutine.
 	urgentGateway, routineGateway uint8
+	requests                      requestState
 }
 
 // recordSecondCopy reports whether data is the controller's last datagram, from the
@@ -99,8 +101,8 @@ func (r *controllerRoute) recordSecondCopy(now time.Duration, index int, data []
 	return true
 }
 
-// recordDelivery notes that the gateway with that index delivered an authentic datagram with the timestamp timeMS.
-func (r *controllerRoute) recordDelivery(now time.Duration, index int, data []byte, timeMS uint32, isBundled bool) {
+// recordDelivery notes that the gateway with that index delivered an authentic datagram with those flags and the timestamp timeMS.
+func (r *controllerRoute) recordDelivery(now time.Duration, index int, data []byte, flags fieldlink.Flags, timeMS uint32, isBundled bool) {
 	if accepts := &r.substation.acceptsBundles[index]; accepts.Load() != isBundled {
 		accepts.Store(isBundled)
 	}
@@ -117,16 +119,20 @@ func (r *controllerRoute) recordDelivery(now time.Duration, index int, data []by
 	r.substation.behindSince[index].Store(0)
 	r.substation.behindSince[1-index].CompareAndSwap(0, int64(now))
 	r.substation.lastDeliveryAt.Store(int64(now))
+	r.recordReport(now, flags)
 }
 
 // chooseGateway returns the index of the gateway for the next datagram. Between two that
 // work it alternates, so that a retransmission avoids one that fails only toward the field.
+// A delayed gateway takes part only while requests through the other go unanswered.
 func (r *controllerRoute) chooseGateway(now time.Duration, isUrgent bool) int {
 	if len(r.substation.addresses) == 1 {
 		return 0
 	}
 	usable := bothGateways
-	if now-time.Duration(r.substation.lastDeliveryAt.Load()) < maxEvidenceAge && r.unansweredCount.Load() < maxUnansweredCount {
+	fallback, hasFallback := r.substation.findFallbackGateway()
+	allowsFallback := hasFallback && r.recordDownlink(now, isUrgent)
+	if !allowsFallback && now-time.Duration(r.substation.lastDeliveryAt.Load()) < maxEvidenceAge {
 		var delayed gatewaySet
 		for index := range r.substation.addresses {
 			if r.substation.getLag(index) > failoverLag {
@@ -145,6 +151,9 @@ func (r *controllerRoute) chooseGateway(now time.Duration, isUrgent bool) int {
 	}
 	if other := 1 - *last; usable&(1<<other) != 0 {
 		*last = other
+	}
+	if allowsFallback && int(*last) == fallback {
+		r.requests.fallbackUntil.Store(int64(now + maxUsefulDelay))
 	}
 	return int(*last)
 }

@@ -92,7 +92,7 @@ func TestDelayedGatewayIsAvoidedAndReported(t *testing.T) {
 			for end := now + 20*time.Second; now < end; now += step {
 				for _, source := range []netip.AddrPort{prompt, late} {
 					if delay, isRunning := delays[source]; isRunning && (now-delay)%heartbeatInterval == 0 {
-						data := fieldlinktest.SealHeartbeat(t, socket.replica.Manifest().FieldKeys, 0, 0, uint64((now - delay).Milliseconds()))
+						data := sealStatus(t, socket.replica.Manifest().FieldKeys, 0, newReport(uint64((now-delay).Milliseconds()), fieldlink.FlagReply))
 						socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data, fieldlink.ControllerAddress(0)})
 					}
 				}

@@ -142,9 +142,6 @@ func (s *Socket) sendBatch(sender *udpbatch.Sender, batch []fieldlink.Datagram) 
 			continue
 		}
 		index := route.chooseGateway(now, datagram.IsUrgent)
-		if datagram.IsUrgent {
-			route.unansweredCount.Add(1)
-		}
 		if addresses := route.substation.addresses; !addresses[index].GetAddress().IsValid() {
 			index = len(addresses) - 1 - index
 		}

@@ -20,7 +20,6 @@ func TestUnansweredCommandTriesTheSlowerGateway(t *testing.T) {
 	check(t, err)
 	defer socket.udp.Close()
 	address := fieldlink.ControllerAddress(0)
-	socket.sendBatch(udpbatch.NewSender(socket.udp), slices.Repeat([]fieldlink.Datagram{{To: address, Data: []byte("command"), IsUrgent: true}}, maxUnansweredCount))
 	for now := time.Second; now <= 30*time.Second; now += time.Second {
 		data := fieldlinktest.SealHeartbeat(t, socket.replica.Manifest().FieldKeys, 0, 0, uint64(now.Milliseconds()))
 		socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: faster}, data, address})
@@ -32,4 +31,46 @@ func TestUnansweredCommandTriesTheSlowerGateway(t *testing.T) {
 		}
 	}
 	t.Error("no retransmission in 30 s took the slower gateway")
+}
+
+func TestSlowerGatewayIsUsedOnlyWhileTheFasterFailsTowardTheField(t *testing.T) {
+	const step, faster, slower = 2 * failoverLag, 0, 1
+	gateways := []netip.AddrPort{netip.MustParseAddrPort(clustertest.Reserve(t).Field), netip.MustParseAddrPort(clustertest.Reserve(t).Field)}
+	socket, err := Listen(clustertest.Load(t, clustertest.Initialize(t, 1, gateways[faster].String()+","+gateways[slower].String()), 0), new(expvar.Map))
+	check(t, err)
+	defer socket.udp.Close()
+	now, address := time.Minute, fieldlink.ControllerAddress(0)
+	route, deadRoute := socket.getRoute(address), socket.getRoute(fieldlink.ControllerAddress(1))
+	isReplyTime := map[time.Duration]bool{}
+	expectAfterTraffic := func(workingDownlinks, expectedUsed gatewaySet, expectedReported int) {
+		t.Helper()
+		var urgentUsed, routineUsed gatewaySet
+		for end := now + 30*time.Second; now < end; now += step {
+			for _, index := range []int{slower, faster} {
+				if sentAt := now - time.Duration(index)*step; isReplyTime[sentAt] || sentAt%time.Second == 0 {
+					data := sealStatus(t, socket.replica.Manifest().FieldKeys, 0, newReport(uint64(sentAt.Milliseconds()), fieldlink.FlagReply.If(isReplyTime[sentAt])))
+					socket.filterDatagram(now, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: gateways[index]}, data, address})
+				}
+			}
+			if end-now == 15*time.Second {
+				urgentUsed, routineUsed = 0, 0
+			}
+			deadRoute.chooseGateway(now, true)
+			if now%(5*step) == 0 {
+				index := route.chooseGateway(now, true)
+				urgentUsed |= 1 << index
+				isReplyTime[now+time.Duration(1+index)*step] = workingDownlinks&(1<<index) != 0
+			}
+			if now%(3*time.Second) == 0 {
+				routineUsed |= 1 << route.chooseGateway(now, false)
+			}
+		}
+		if reported := socket.ListSilentGateways(); urgentUsed != expectedUsed || routineUsed != expectedUsed || !slices.Equal(reported, gateways[expectedReported:][:1]) {
+			t.Errorf("with the downlinks %02b, requests take %02b, acknowledgements take %02b and %v are reported, expected %02b and %v",
+				workingDownlinks, urgentUsed, routineUsed, reported, expectedUsed, gateways[expectedReported])
+		}
+	}
+	expectAfterTraffic(bothGateways, 1<<faster, slower)
+	expectAfterTraffic(1<<slower, bothGateways, faster)
+	expectAfterTraffic(bothGateways, 1<<faster, slower)
 }

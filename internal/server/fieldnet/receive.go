@@ -108,10 +108,7 @@ func (s *Socket) filterDatagram(now time.Duration, l *lane, datagram receivedDat
 	}
 	if gatewayIndex >= 0 {
 		flags, timeMS, _ := fieldlink.PeekReport(report.Payload)
-		if flags.Has(fieldlink.FlagReply) {
-			route.unansweredCount.Store(0)
-		}
-		route.recordDelivery(now, gatewayIndex, datagram.data, timeMS, isBundled)
+		route.recordDelivery(now, gatewayIndex, datagram.data, flags, timeMS, isBundled)
 	}
 	if urgent {
 		l.urgent.AddReport(report)

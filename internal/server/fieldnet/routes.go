@@ -102,7 +102,7 @@ func (s *Socket) getRoute(address fieldlink.Address) *controllerRoute {
 }
 
 // ListSilentGateways returns, in order, the gateways that have for some seconds delivered
-// none of a substation's datagrams, or delivered them late, compared with its other gateway.
+// none of a substation's datagrams, delivered them late, or failed toward the field, compared with its other gateway.
 func (s *Socket) ListSilentGateways() (silent []netip.AddrPort) {
 	for _, route := range s.routes.Load().substations {
 		for index, address := range route.addresses {
