@@ -8,7 +8,11 @@ Fault a4: sa2 blows, and sa4 opens. As `outages` advises, close sa2 by hand, and
 **Seen.** The mark warns that the indications place a fault in a2. l1, which is live and healthy, is then listed as dead and `faulted`, and still is 50 s later.
 A high alarm says "Fault in l1. Not isolated" and advises opening cba, which drops the whole feeder. It does not happen if sa3 has a controller, or if the mark follows within 50 ms.
 
-**Likely cause.** `Observer.MarkPosition` calls `carrySettledFindings` while sa2 still counts as open and a3 is already measured live. The estimate of that state blames a2, which has no sensor, and the lateral behind it.
-`Estimate.receivesSupply` then passes no supply to a segment with a standing finding behind a fuse.
+**Cause.** The lasting supply of a3 ended the loss that a2 had inherited from it. The fuse was still logged as tripped, and a2 has no record of its own, so `findSightedCut` added a second loss to explain the trip.
+a3 did not share that loss, so no current left its zone, a2 and l1. The mark then carried that verdict.
 
-**Open.** `TestReplacedFuseLeavesItsLateralLive`.
+**Fix.** A fuse's trip implies no further loss of an unmeasured segment if closed manual sectionalizers join it to a segment whose records end live after the trip (`hasJoinedLiveSensor`). Observed losses and carried findings count as before.
+
+**Cost.** This assumes that nobody has opened such a sectionalizer without a mark. The rule does not reach across a second fuse, or across a sectionalizer with a logged sighting.
+
+**Test.** `TestReplacedFuseLeavesItsLateralLive`.

@@ -248,7 +248,27 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 	if l.isProved && (!b.IsSilent || b.startsAfter(l)) {
 		return false // The switch has dropped the events of an outage that is over, or is about to report them.
 	}
+	if l.origin == nil && b.hasInferredFuseTrip() && e.hasJoinedLiveSensor(far, getLogStamp(b.Sighting.LogTime)) && e.hasJoinedLiveSensor(far, e.getLossStamp(l)) {
+		return false // far is the supply side of the fuse.
+	}
 	return len(far.losses) == 0 && isFirstSharedLoss(l, b) || !e.isKnownBeyond(far, e.getLossStamp(l))
+}
+
+// hasInferredFuseTrip reports a switch with no controller whose latest sighting is a trip.
+func (s *switchState) hasInferredFuseTrip() bool {
+	return !s.device.Remote && s.Sighting != nil && s.Sighting.HasTripped
+}
+
+// hasJoinedLiveSensor reports that s is unmeasured, and that closed switches which can neither report nor trip join it to a segment
+// whose records end live after moment. Those records hold every loss of s up to moment, and s has inherited them.
+func (e *Estimate) hasJoinedLiveSensor(s *segmentState, moment eventorder.Stamp) bool {
+	if s.phase != unmeasured {
+		return false
+	}
+	joined, _ := e.walk(s.index, func(t terminal) bool {
+		return e.getSegment(t.device.Segments[t.side]).phase == unmeasured && isJoint(&border{terminal: t}) && t.Sighting == nil && t.isLastClosed()
+	})
+	return slices.ContainsFunc(joined, func(member *segmentState) bool { return isLivePhase(member.phase) && e.isKnownBeyond(member, moment) })
 }
 
 // findTripWhileDead returns the loss that a trip beside a segment implies, if the records still show an earlier outage.
@@ -284,6 +304,9 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
+		if t.hasInferredFuseTrip() && e.hasJoinedLiveSensor(s, sightedAt) {
+			continue
+		}
 		if _, isSupplied := e.findIsland(s.index, terminal.mayBeClosed); !isSupplied && !e.isKnownBeyond(s, sightedAt) {
 			cut := &loss{stamp: e.getClocks().AddInstant()}
 			e.addOrder(cut.stamp, sightedAt)

@@ -8,7 +8,6 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -33,19 +32,20 @@ func TestReplacedFuseLeavesItsLateralLive(t *testing.T) {
 	f.markPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.advanceTime(settleTime)
 	f.expectTripsAndFailedTests(1, 0)
-	knownbug.ExpectFailure(t, "replaced-fuse-invents-fault", func() error { return f.checkLoggedLive("x") })
+	for _, bus := range []string{"a2", "a3", "x"} {
+		f.checkError(f.checkLoggedLive(bus))
+		expectEqual(t, "the condition of "+bus, f.getSegment(bus).Condition, statepb.Condition_CONDITION_NONE)
+	}
+	expectEqual(t, "the condition of a4", f.getSegment("a4").Condition, statepb.Condition_CONDITION_SUSPECT)
 }
 
 func TestFaultBehindAManualSwitchAndAFuseIsLocated(t *testing.T) {
 	f := startFixture(t, addLateral("a1", "x"), removeController("s-x"), addFusedLateral("x", "y"))
 	f.playFault("y")
 	f.expectDead("y")
-	knownbug.ExpectFailure(t, "fuse-behind-manual-switch-hides-fault", func() error {
-		if condition := f.getSegment("y").Condition; condition == statepb.Condition_CONDITION_NONE {
-			return fmt.Errorf("segment y has %v, expected a fault", condition)
-		}
-		return nil
-	})
+	expectEqual(t, "the condition of y", f.getSegment("y").Condition, statepb.Condition_CONDITION_SUSPECT)
+	expectEqual(t, "the condition of x", f.getSegment("x").Condition, statepb.Condition_CONDITION_NONE)
+	f.checkError(f.checkLoggedLive("x"))
 }
 
 func TestSegmentBesideABlownFuseReturnsWithItsFeeder(t *testing.T) {
