@@ -21,7 +21,7 @@ Of 9,500 fuzz seeds, 7,500 of them limited to the features concerned, 4 failed, 
 | `bd8455a` Count a position as fresh only on clocks that provably ran | Its suspend test ignored violations for 0.3 s, which none of 20 seeds needs. It now ignores none. The telemetry tests changed only in signatures. |
 | `88e3a70` Test on real processes that one bad disk loses no acknowledged write | The case of a missing write-ahead log passed with the fix removed. It now fails then. See [below](#stand-ins-for-the-testers-scripts). |
 
-These are the review's own commits, which nobody else has checked:
+These are the review's own commits, which [a second model checked](#second-review):
 
 - `aede560` Exempt an operator's close in the audit only for 10 s
 - `9a6b7d4` End the audit's exemption for a bad indicator with its good mark
@@ -190,3 +190,34 @@ New tests of nine commits ran on their parents' product code: `c7baaf5`, `1f1aad
 - `TestTripCausesNoHold` and `TestBriefSupplyByPersonEndsHold`, which guard against holding too much.
 - `TestOperatorOpenWithSilentNeighboursIsNotBackfed`, which fails before the earlier fix `c7baaf5`.
 - `TestOperatorOpenIsHeldBeforeItsReport`, which shows no bug. Two other tests show that find.
+
+## Second review
+
+A model that wrote none of them checked the first review's own commits, and the changes to tests after `1d9df2c` up to `39099cd`. None of the later commits touches `internal/check` or `internal/sim`.
+No change is looser than before. "Ran both ways" means that the new test passes, and fails with the tightening undone. This review ran no new fuzz seeds, no soak and not the whole regression suite.
+
+| commit | checked | verdict |
+| --- | --- | --- |
+| `aede560` | Read, ran both ways | Stricter. A late close's request stays unmatched, and excuses nothing else. |
+| `9a6b7d4` | Read, ran both ways | Stricter. Only an accepted good mark ends the exemption. |
+| `beb93dd` | Read, ran both ways | Stricter. Charging or negative load anywhere in the network keeps both excuses on every feeder, as before. |
+| `fff511c` | Read, ran both ways | Stricter. The answer's time never exceeds the earlier limit. |
+| `56cf06c` | Read, ran both ways | Stricter. Each move of the marked switch starts the 10 s again. |
+| `58657b6` | Read, ran both ways | Stricter. An unacknowledged list enters only the check of lost tags. |
+| `cb0ba2f` | Only read | Stricter. It adds no test. |
+| `c7c01a5` | Read, ran | Stricter, with the gap below. |
+| `2166faf` | Read, ran | Stricter, with the gap below. |
+| `fefaea6` | Read, ran | Stricter. Every violation fails the test. |
+| `b9b9f15` | Only read | It adds a restart to the shared set-up, and keeps every assertion. The store with no table is no longer tested there. |
+| `a04d2af` | Read the markers, ran | Two new cases. Both fail with the kind that their markers name. |
+| `023a0d2` | Read, ran | As strict. The earlier `TestDelayedGatewayIsAvoidedAndReported` fails on the new code, since `chooseGateway` now counts requests and that fixture never replied. The fixture now replies, with the same assertions. Unanswered commands took both gateways before too. The other edited test drops a set-up that is no longer needed. |
+| `e5d1f6b` | Read, ran once | A new test on real processes for `new-cabinet-drops-events`, which the table of stand-ins predates. `attach` reads its readiness from a stub. It was not run with the fix removed. |
+| `39099cd` | Read, ran | Stricter. Two expected failures become plain tests with more assertions. |
+
+**A marker can still hide a safety failure in the same run**, because `Case.Run` returns only one failure:
+
+- It reports a wrong estimate only if nothing else failed, so marked stranded load or a marked delay hides one.
+- `findFailure` returns the first violation that is not a time limit, so a plan that is seen as applied too late can hide a close onto a fault that is listed after it.
+
+With the order changed to report wrong estimates and unsafe switching first, none of the 45 marked cases showed a hidden one under the ordinary seeds.
+The search of 200 seeds for the expected failure still accepts any kind.
