@@ -94,3 +94,276 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 | [estimator-oracle](estimator-oracle.md) | The estimator against enumerated histories and against the plant, and what that found. |
 | [retests](retests.md) | Suspects that no line test could reach, a voltage bound that was too wide, and needless cuts. |
 | [repair-reports](repair-reports.md) | Ordering a repair report against trips and line tests, and a retry that lost its date. |
+
+## Bugs
+
+Each entry has who found the bug, its cause, its fix and its test.
+
+| entry | bug |
+| --- | --- |
+| [abort-says-held-but-energizes](abort-says-held-but-energizes.md) | `plans abort` promised a hold that a released close defeated |
+| [aborted-return-closes-anyway](aborted-return-closes-anyway.md) | After an aborted return, a new plan closed the cancelled switch |
+| [admin-token-lockout](admin-token-lockout.md) | Ctrl-C during `token add admin` locked the administrator out |
+| [advice-checks-only-first-manual-tie](advice-checks-only-first-manual-tie.md) | The next action checked only the first manual tie |
+| [advice-closes-manual-tie-onto-tag](advice-closes-manual-tie-onto-tag.md) | The next action closed a manual tie onto a tag |
+| [advised-hand-close-assumes-line-test](advised-hand-close-assumes-line-test.md) | The check of a close by hand relied on a line test |
+| [advised-open-refused-by-proposed-plan](advised-open-refused-by-proposed-plan.md) | The advised open was refused, since a proposed plan held it |
+| [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
+| [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
+| [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
+| [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |
+| [audit-log-silently-stale](audit-log-silently-stale.md) | The audit log omitted writes while one disk was low |
+| [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
+| [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | A bad indicator on the path of a fault current strands the load around it (open) |
+| [blown-fuse-raises-no-alarm](blown-fuse-raises-no-alarm.md) | A blown fuse raised no alarm if another lay further down the feeder |
+| [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
+| [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
+| [change-model-errors-lack-refusal](change-model-errors-lack-refusal.md) | `ChangeModel`'s errors lacked the `Refusal`, or its next action |
+| [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
+| [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
+| [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
+| [console-blames-radio-for-missing-line-test](console-blames-radio-for-missing-line-test.md) | A missing line test was blamed on the radio |
+| [console-blames-radio-without-leader](console-blames-radio-without-leader.md) | With no majority, the console blamed the radio |
+| [console-calls-unproved-segment-dead](console-calls-unproved-segment-dead.md) | The console called a tagged segment dead with no proof |
+| [console-history-view](console-history-view.md) | The history view lost clicks, hid failures and misread filters |
+| [console-leftover-messages](console-leftover-messages.md) | The console kept messages that were no longer true |
+| [console-misstates-return](console-misstates-return.md) | The console promised moves that a return does not make |
+| [console-overstates-radio-outage](console-overstates-radio-outage.md) | A radio outage of 14 s was shown as 33 s |
+| [console-reason-reverses-line](console-reason-reverses-line.md) | A tag's reason could reverse the rest of an audit line |
+| [console-repair-queue-misstates-gain](console-repair-queue-misstates-gain.md) | The repair queue misstated what a repair restores |
+| [controller-ignores-new-address](controller-ignores-new-address.md) | A controller fell silent when its own IP address changed |
+| [controller-needs-both-gateways-at-boot](controller-needs-both-gateways-at-boot.md) | A controller exited if one of its two gateways had no route at boot |
+| [corrected-forecast-blocks-restoration](corrected-forecast-blocks-restoration.md) | One mistyped forecast disabled restoration, even after its correction |
+| [crash-restart-forgets-fault](crash-restart-forgets-fault.md) | New cabinets erased part of a located fault |
+| [crash-restart-invents-faults](crash-restart-invents-faults.md) | New cabinets made healthy segments faulted |
+| [damaged-history-fails-client](damaged-history-fails-client.md) | One damaged history failed the command |
+| [delayed-gateway-still-used](delayed-gateway-still-used.md) | A gateway that was seconds behind stayed in use |
+| [delayed-substation-link-never-rerouted](delayed-substation-link-never-rerouted.md) | A leader whose link to one substation was delayed let every command expire |
+| [delayed-write-commits-after-refusal](delayed-write-commits-after-refusal.md) | A refused close ran later |
+| [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
+| [diverged-replica-waits-for-log-index](diverged-replica-waits-for-log-index.md) | A replica with lost automatic entries could not rejoin an idle log |
+| [doubtful-fuse-blamed-on-radio](doubtful-fuse-blamed-on-radio.md) | An outage behind two fuses was blamed on the radio |
+| [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
+| [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
+| [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
+| [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
+| [empty-disk-never-recovers-on-slow-link](empty-disk-never-recovers-on-slow-link.md) | A replica with an empty disk never recovered over a slow link |
+| [empty-witnesses-count-toward-recovery](empty-witnesses-count-toward-recovery.md) | Witnesses with empty disks completed a recovery quorum |
+| [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
+| [failed-close-keeps-return](failed-close-keeps-return.md) | A transfer whose close failed did not withdraw the return to normal |
+| [failed-flush-busy-loop](failed-flush-busy-loop.md) | A failed flush of the log was retried in a busy loop |
+| [failed-open-blocks-later-restoration](failed-open-blocks-later-restoration.md) | A trip completed an operator's failed open |
+| [failed-open-holds-later-trip](failed-open-holds-later-trip.md) | A failed open of a silent breaker turned its later trip into a hold |
+| [failed-probe-counts-as-tested](failed-probe-counts-as-tested.md) | A probe that tested nothing counted as the one test |
+| [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
+| [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
+| [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
+| [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
+| [first-start-ignores-witnesses](first-start-ignores-witnesses.md) | Two initial disks started a second history |
+| [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answer `unknown` just after a new cluster is ready (open) |
+| [forecast-future-step-applies-now](forecast-future-step-applies-now.md) | A forecast that starts in the future applied at once |
+| [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
+| [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
+| [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |
+| [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
+| [go-client-cancel-without-key](go-client-cancel-without-key.md) | The Go client cancelled a key that it had just made up |
+| [go-client-overwrites-key-header](go-client-overwrites-key-header.md) | The Go client replaced a key in the caller's header |
+| [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
+| [group-resize-disables-local-isolation](group-resize-disables-local-isolation.md) | A backup restored into a new cluster left local isolation off |
+| [hand-close-discards-measured-load](hand-close-discards-measured-load.md) | A close by hand discarded measured load, and a pickup overloaded the backup |
+| [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
+| [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
+| [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
+| [held-switch-released-by-unrelated-close](held-switch-released-by-unrelated-close.md) | An unrelated close released a held switch |
+| [history-accepts-unknown-feeder](history-accepts-unknown-feeder.md) | The history of a misspelled feeder was empty |
+| [history-calls-hand-open-isolation](history-calls-hand-open-isolation.md) | The history said that an open by hand isolated a fault |
+| [history-derivation-panic-ends-replicas](history-derivation-panic-ends-replicas.md) | A panic in the derivation of events would end every replica |
+| [history-export-omits-rows-during-copy](history-export-omits-rows-during-copy.md) | An export omitted rows that were being copied |
+| [history-follow-never-fails-over](history-follow-never-fails-over.md) | `history follow` spun on one replica |
+| [history-list-incomplete-without-warning](history-list-incomplete-without-warning.md) | The audit log was exported empty, with no warning |
+| [history-omits-outage-ended-before-report](history-omits-outage-ended-before-report.md) | The report's interruptions differed from the plant's |
+| [hold-dropped-after-partial-resupply](hold-dropped-after-partial-resupply.md) | A partial resupply ended the rest of a hold |
+| [hung-controller-disk-blocks-isolation](hung-controller-disk-blocks-isolation.md) | A hung disk stopped a controller altogether |
+| [idempotency-key-ignores-reason](idempotency-key-ignores-reason.md) | A reused key with another reason returned the first crew's tag |
+| [import-drops-series-ratings](import-drops-series-ratings.md) | Import dropped the ratings of merged switches |
+| [import-drops-tie-switch-impedance](import-drops-tie-switch-impedance.md) | Import lost a tie's impedance, a generator bus's voltage limit and a DC link |
+| [import-hides-absorbed-reactive-power](import-hides-absorbed-reactive-power.md) | Reactive power that a generator absorbs counted toward no limit |
+| [import-ignores-max-loading](import-ignores-max-loading.md) | Import ignored `max_loading_percent` |
+| [import-negative-generator-hides-load](import-negative-generator-hides-load.md) | Negative generation hid load |
+| [import-overrates-parallel-transformers](import-overrates-parallel-transformers.md) | Import overrated a substation with parallel supplies |
+| [import-refuses-three-winding-on-feeder](import-refuses-three-winding-on-feeder.md) | Import refused a three-winding transformer on a feeder |
+| [import-switch-rating-not-referred](import-switch-rating-not-referred.md) | Import left a switch's rating unreferred |
+| [incident-timeline-omits-close](incident-timeline-omits-close.md) | A timeline omitted the close that ended its outage |
+| [indicator-mark-clears-located-fault](indicator-mark-clears-located-fault.md) | Marking an indicator bad closed onto a located fault |
+| [inferred-fault-expires](inferred-fault-expires.md) | A fault behind a blown fuse became testable with no new event |
+| [inferred-supply-ends-hold](inferred-supply-ends-hold.md) | An inferred supply ended a hold |
+| [inferred-trip-awaits-heartbeat](inferred-trip-awaits-heartbeat.md) | A healthy segment behind a manual recloser was a suspect until a heartbeat came |
+| [interrupted-backup-deletes-history](interrupted-backup-deletes-history.md) | An interrupted backup deleted the previous backup's history |
+| [interrupted-revoke-looks-done](interrupted-revoke-looks-done.md) | After a killed `token revoke`, the token looked revoked and still worked |
+| [k1-old-disk-loses-confirmed-write](k1-old-disk-loses-confirmed-write.md) | A bare majority with one old disk lost a confirmed tag |
+| [k10-delayed-report-clears-newer-fault](k10-delayed-report-clears-newer-fault.md) | A delayed repair report could clear a newer fault |
+| [k11-untested-close-onto-hidden-fault](k11-untested-close-onto-hidden-fault.md) | A switch with no line test can close onto a fault that nothing showed |
+| [k12-cold-load-and-new-ratings](k12-cold-load-and-new-ratings.md) | The cold-load bound after a close by hand, and new ratings |
+| [k13-stale-position-after-suspend](k13-stale-position-after-suspend.md) | A stale position passed as fresh after a suspend |
+| [k14-version-falls-after-two-recoveries](k14-version-falls-after-two-recoveries.md) | The version of an answer fell after two unproved recoveries |
+| [k15-plan-shown-applied-late](k15-plan-shown-applied-late.md) | A finished plan was shown as applied over 5 s late (K15) |
+| [k17-restarted-replica-accepts-revoked-token](k17-restarted-replica-accepts-revoked-token.md) | K17: a replica that was down accepted revoked tokens until it reached a peer |
+| [k18-gateway-learns-wrong-address](k18-gateway-learns-wrong-address.md) | One unauthenticated datagram diverted a controller's commands |
+| [k19-recovery-waits-with-no-cause](k19-recovery-waits-with-no-cause.md) | No leader was elected, and nothing said why |
+| [k2-repair-report-clears-nothing](k2-repair-report-clears-nothing.md) | An accepted repair report could clear nothing, with no warning |
+| [k21-pauses-at-scale](k21-pauses-at-scale.md) | Pauses at 12,000 controllers (K21) |
+| [k3-damaged-manifest-drops-table](k3-damaged-manifest-drops-table.md) | One damaged bit could drop the newest table of the log |
+| [k33-contradictions-between-documents](k33-contradictions-between-documents.md) | The documents contradicted each other in 21 places |
+| [k4-restore-loses-later-entries](k4-restore-loses-later-entries.md) | A restore, or the loss of most disks, loses later entries |
+| [k5-line-test-meets-known-fault](k5-line-test-meets-known-fault.md) | A line test met a located fault, or repeated a failed test |
+| [k6-missed-holds](k6-missed-holds.md) | K6: holds that raced a trip were missed |
+| [k7-silent-tie-counted-as-open](k7-silent-tie-counted-as-open.md) | A tie that fell silent as it closed was inferred open |
+| [k8-estimate-too-narrow](k8-estimate-too-narrow.md) | The estimate cleared a shown fault, or excluded an open |
+| [k9-unequal-settings](k9-unequal-settings.md) | Nothing checked that the settings were equal |
+| [key-change-without-leader](key-change-without-leader.md) | A key change with no leader never reissued the grants |
+| [key-commands-use-stale-model](key-commands-use-stale-model.md) | From an older cluster directory, `key revoke` succeeded and revoked nothing |
+| [killed-first-up-cannot-start](killed-first-up-cannot-start.md) | After a kill of the first `up`, its directory never started |
+| [killed-up-drops-holds](killed-up-drops-holds.md) | A kill of `up` ended holds |
+| [killed-up-invents-fault-in-storm](killed-up-invents-fault-in-storm.md) | A clear finding could still rise when a cabinet was replaced |
+| [known-hold-ends-40s-after-trip](known-hold-ends-40s-after-trip.md) | A crew's hold ended after 41 s |
+| [known-leader-loses-one-collector](known-leader-loses-one-collector.md) | A leader that lost one collector restored nothing behind it (K20) |
+| [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
+| [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
+| [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
+| [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
+| [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
+| [light-load-overload-admitted](light-load-overload-admitted.md) | A restoration overloaded a feeder at light load |
+| [list-plans-deposes-leader](list-plans-deposes-leader.md) | Viewers that listed the plans deposed the leader |
+| [load-draws](load-draws.md) | What the fuzzer's new load draws found |
+| [long-forecast-stalls-every-leader](long-forecast-stalls-every-leader.md) | One valid forecast stalled each leader in turn |
+| [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
+| [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
+| [lost-open-widens-hold](lost-open-widens-hold.md) | A hold crossed a tie that was only in doubt |
+| [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault is isolated late when its only report is lost and repeated to a dead replica (open) |
+| [manual-open-blocks-upstream-restoration](manual-open-blocks-upstream-restoration.md) | An open manual switch blocked the restoration of the segments upstream of it |
+| [manual-switch-open-not-held](manual-switch-open-not-held.md) | An open of a switch with no controller was backfed |
+| [many-tags-depose-leader](many-tags-depose-leader.md) | With many tags, `fenmark tags place` deposed each leader in turn |
+| [mark-closed-effects-are-false](mark-closed-effects-are-false.md) | A mark that followed its move printed false effects |
+| [mark-closed-hides-second-fuse-trip](mark-closed-hides-second-fuse-trip.md) | `mark closed` hid a fuse that had blown again |
+| [mark-open-invents-faults](mark-open-invents-faults.md) | A prompt `mark open` placed faults in healthy segments |
+| [measured-load-counted-twice](measured-load-counted-twice.md) | Raising the forecast to the measured load counted that load twice |
+| [merged-skips-exclude-intact-replica](merged-skips-exclude-intact-replica.md) | After 65 restarts within a bare majority, the third replica could not rejoin |
+| [mode-change-heard-late](mode-change-heard-late.md) | Nearly half of the controllers heard a new mode later than 2 s |
+| [model-apply-commits-after-refusal](model-apply-commits-after-refusal.md) | `admin model apply` reported a refusal, and the change committed later |
+| [model-change-drops-hold](model-change-drops-hold.md) | A model change ended a hold |
+| [model-change-drops-late-interruption](model-change-drops-late-interruption.md) | A model change dropped an interruption that was reported late |
+| [model-change-drops-masked-mode](model-change-drops-masked-mode.md) | A strict system mode made a model change drop a feeder's mode |
+| [model-change-erases-interruption](model-change-erases-interruption.md) | Removing a dead segment erased its interruption |
+| [model-change-faults-healthy-segments](model-change-faults-healthy-segments.md) | A model change placed faults in healthy segments |
+| [model-change-forgets-located-fault](model-change-forgets-located-fault.md) | A model change forgot a fault behind a manual switch |
+| [model-change-hides-blown-fuse](model-change-hides-blown-fuse.md) | A model change just after a fuse blew suppressed its alarm |
+| [model-change-moves-manual-switch](model-change-moves-manual-switch.md) | A model change overwrote a manual switch's position |
+| [model-change-needs-unlisted-keys](model-change-needs-unlisted-keys.md) | After a `key revoke`, a model change left an untouched controller unable to take a grant |
+| [model-change-removes-closed-tie](model-change-removes-closed-tie.md) | A model change could remove a tie that carried load |
+| [model-change-rewrites-past-indices](model-change-rewrites-past-indices.md) | A model change altered past indices |
+| [model-change-strands-witness-set](model-change-strands-witness-set.md) | A model change removed the witnesses, and a majority acknowledged nothing |
+| [model-change-upstream-drops-hold](model-change-upstream-drops-hold.md) | A model change on the live side ended a hold |
+| [model-diff-crashes-replicas](model-diff-crashes-replicas.md) | `admin model diff` crashed a majority of the replicas |
+| [new-cabinet-drops-events](new-cabinet-drops-events.md) | The retained events of a new cabinet were discarded |
+| [new-cluster-grants-inhibited](new-cluster-grants-inhibited.md) | After a new `init`, local isolation was off while the cluster was ready |
+| [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
+| [no-relief-after-forecast-raised](no-relief-after-forecast-raised.md) | An overloaded backup got no relief and no alarm if the forecast was right |
+| [normal-exception-only-at-peak](normal-exception-only-at-peak.md) | A later peak made admission less strict |
+| [offline-backup-tail-hides-lost-tag](offline-backup-tail-hides-lost-tag.md) | After the restore of an offline backup, a switch with a lost tag opened |
+| [old-cluster-grant-defeats-tag](old-cluster-grant-defeats-tag.md) | A grant of an earlier cluster opened a switch under a confirmed tag |
+| [older-key-file-no-commands](older-key-file-no-commands.md) | A controller that returned to a valid older key file could not be commanded |
+| [operator-close-runs-after-majority-returns](operator-close-runs-after-majority-returns.md) | An operator's close ran 41 s late, when the majority returned |
+| [operator-open-backfed-before-its-report](operator-open-backfed-before-its-report.md) | An operator's open was backfed before its report |
+| [operator-open-never-times-out](operator-open-never-times-out.md) | An operator's open to a silent controller stayed `running` |
+| [oversize-write-deposes-leader](oversize-write-deposes-leader.md) | A write over its limit deposed the leader |
+| [partial-repair-closes-onto-tested-fault](partial-repair-closes-onto-tested-fault.md) | A neighbour's repair report ended a whole failed test |
+| [partial-repair-energizes-rest-of-zone](partial-repair-energizes-rest-of-zone.md) | A report for one segment energized the rest of its zone |
+| [pending-return-undoes-later-switching](pending-return-undoes-later-switching.md) | An old return to normal undid an operator's later transfer |
+| [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
+| [plan-timeline-ends-at-running](plan-timeline-ends-at-running.md) | A list of events ended with a plan still running |
+| [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
+| [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
+| [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
+| [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
+| [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
+| [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
+| [refused-write-reported-in-effect](refused-write-reported-in-effect.md) | A cancelled write was reported as committed and in effect |
+| [regained-controller-keeps-tag-confirmed](regained-controller-keeps-tag-confirmed.md) | A tag stayed confirmed when its switch gained a controller |
+| [relayed-controller-never-polled-again](relayed-controller-never-polled-again.md) | A relayed controller that fell silent was never polled again |
+| [release-hold-crosses-open-tie](release-hold-crosses-open-tie.md) | A release crossed an open tie |
+| [relief-oscillates-on-picked-up-load](relief-oscillates-on-picked-up-load.md) | Relief dropped a grown load, and restoration picked it up again without end |
+| [relief-repeats-stuck-switch](relief-repeats-stuck-switch.md) | Relief commanded a stuck switch without end |
+| [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
+| [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
+| [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
+| [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | A repair report that was sent before a trip leaves its segment a suspect (open) |
+| [repair-settled-by-dead-sensor](repair-settled-by-dead-sensor.md) | A repair report behind silent switches omitted a segment that had just tripped |
+| [repairs-stale-after-pause](repairs-stale-after-pause.md) | After a pause, the list of repairs was 25 s stale |
+| [repeated-model-apply-acknowledged-unsecured](repeated-model-apply-acknowledged-unsecured.md) | A repeated `admin model apply` succeeded before its change was safe |
+| [repeated-outages-erase-located-fault](repeated-outages-erase-located-fault.md) | Many outages beside a located fault erased it |
+| [repeated-switch-ids-exhaust-memory](repeated-switch-ids-exhaust-memory.md) | A viewer's queries with repeated switch ids ended a replica |
+| [replaced-fuse-invents-fault](replaced-fuse-invents-fault.md) | Replacing a blown fuse as advised places a fault in a live lateral |
+| [replacement-takes-used-address](replacement-takes-used-address.md) | `replace-replica --address` accepted another replica's address |
+| [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
+| [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
+| [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
+| [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
+| [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
+| [restore-gap-misdated](restore-gap-misdated.md) | After a restore, the lost period was reported as complete |
+| [restore-invents-tag-placements](restore-invents-tag-placements.md) | After a restore, every tag was listed as placed again |
+| [restore-lowers-epochs](restore-lowers-epochs.md) | A third restore lowered the epochs |
+| [restore-reuses-controller-address](restore-reuses-controller-address.md) | After a restore, a new switch got another controller's address and key |
+| [restore-revives-revoked-token](restore-revives-revoked-token.md) | A restore from the safe copy revived a token that was revoked before the backup |
+| [restore-runs-beside-live-cluster](restore-runs-beside-live-cluster.md) | After a certificate renewal, the safe copy took running replicas for stopped ones |
+| [restore-shows-unapproved-plan-applied](restore-shows-unapproved-plan-applied.md) | After a restore, a plan that nobody had approved was shown as applied |
+| [restore-stops-isolation](restore-stops-isolation.md) | After a restore, no fault was isolated and no switch could be opened |
+| [restore-twice-reuses-tag-ids](restore-twice-reuses-tag-ids.md) | Two restores of one backup gave out the same ids |
+| [restored-repair-hides-later-fault](restored-repair-hides-later-fault.md) | A restored repair report hid a later fault |
+| [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
+| [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
+| [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
+| [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
+| [return-loads-advisory-backup](return-loads-advisory-backup.md) | One feeder's return approved new load on an advisory backup |
+| [return-releases-hold-silently](return-releases-hold-silently.md) | A return to normal ended a switch's hold, and printed that holds apply |
+| [return-undoes-neighbour-switching](return-undoes-neighbour-switching.md) | Returning one feeder undid an operator's switching on another |
+| [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
+| [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
+| [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
+| [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
+| [silent-meter-lowers-measured-load](silent-meter-lowers-measured-load.md) | A short radio outage left a segment's measured load too low |
+| [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
+| [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan is shown late after a slow recovery and a handover (open) |
+| [stale-approval-energizes-more](stale-approval-energizes-more.md) | An approval at an old version energized a segment that nobody reviewed |
+| [stale-copy-revives-token](stale-copy-revives-token.md) | Repeating a refused command from an older copy of `cluster/` revived revoked tokens |
+| [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
+| [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
+| [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
+| [stuck-tie-voids-measurement](stuck-tie-voids-measurement.md) | A stuck tie's retries kept a feeder from being measured |
+| [stuck-ties-starve-working-tie](stuck-ties-starve-working-tie.md) | Two stuck ties starved a working one |
+| [substation-gateways-break-local-isolation](substation-gateways-break-local-isolation.md) | With a gateway for each substation, controllers beside a tie could not isolate |
+| [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stays dead although the auditor finds a safe way to it |
+| [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
+| [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
+| [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
+| [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
+| [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop leave a healthy segment unproved (open) |
+| [unanswered-test-energizes-suspect](unanswered-test-energizes-suspect.md) | A switch with no line test closed onto the suspect of an unanswered test |
+| [uncommitted-write-stops-all-closing](uncommitted-write-stops-all-closing.md) | A write that never committed stopped all closing |
+| [unmarked-open-proves-fuse-open](unmarked-open-proves-fuse-open.md) | An unmarked open was taken for a blown fuse |
+| [unobserved-tag-shown-as-not-live](unobserved-tag-shown-as-not-live.md) | A tag with silent controllers was listed as not live |
+| [unordered-open-holds-trip-outage](unordered-open-holds-trip-outage.md) | An open that cannot be dated holds a trip's outage (open) |
+| [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
+| [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
+| [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
+| [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stays off (open) |
+| [unsecured-plan-shown-applied](unsecured-plan-shown-applied.md) | The console and the history showed a plan as applied, and it was then lost |
+| [unseen-rollback-sweep](unseen-rollback-sweep.md) | What the fuzzer found once it drew unseen rollbacks |
+| [unsensed-pickup-frees-capacity](unsensed-pickup-frees-capacity.md) | The planner offered a backup's capacity twice, for a moment |
+| [up-cannot-resume-after-new-switch](up-cannot-resume-after-new-switch.md) | `up` could not resume after a model change added a controller |
+| [up-overwrites-deployed-cluster](up-overwrites-deployed-cluster.md) | `up --dir .` overwrote a deployment's cluster directory |
+| [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
+| [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict becomes stricter with no new observation (open) |
+| [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
+| [withdrawal-ends-backup-return](withdrawal-ends-backup-return.md) | Withdrawing one feeder's return ended a separate return of its backup |
+| [witness-set-takes-absent-controllers](witness-set-takes-absent-controllers.md) | A model change made witnesses of controllers that were not installed |
+| [witnesses-lose-disks-after-answering](witnesses-lose-disks-after-answering.md) | Three intact replicas never elected a leader |

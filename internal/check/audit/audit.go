@@ -1,4 +1,4 @@
-// Package audit checks a trace against the system's seven promises and computes
+// Package audit checks a trace against the system's eight promises and computes
 // the run's measures. It reads only the network, the scenario and the trace,
 // and shares no logic with the supervisor. docs/audit.md states each rule.
 package audit

@@ -82,7 +82,7 @@ func (s *Summary) printVerdict(w io.Writer) {
 	if len(broken) > 0 {
 		fmt.Fprintf(w, "\nFAIL: %s.\n", strings.Join(broken, "; "))
 	} else {
-		fmt.Fprintln(w, "\nPASS: all seven promises were kept.")
+		fmt.Fprintln(w, "\nPASS: all eight promises were kept.")
 	}
 	if s.RestoredKW > 0 {
 		fmt.Fprintf(w, "Of the %.0f kW of healthy load that lost supply, %.0f kW has it again.\n", s.RestoredKW+s.UnrestoredKW, s.RestoredKW)

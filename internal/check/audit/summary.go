@@ -12,7 +12,7 @@ import (
 // Kind names the promise that a violation breaks.
 type Kind string
 
-// The kinds of the seven promises, in order, one for a move that a person had forbidden, and one for a trace that cannot be checked.
+// The kinds of the eight promises, in order, and one for a trace that cannot be checked.
 const (
 	CloseOntoFault    Kind = "close_onto_fault"
 	Fencing           Kind = "fencing"
