@@ -97,7 +97,7 @@ Figures here are from the commits that the entries name. [docs/](../docs) descri
 
 ## Bugs
 
-Each entry has who found the bug, its cause, its fix and its test.
+Each entry has who found the bug, its cause, its fix and its test. [open-leads](open-leads.md) lists the suspected ones.
 
 | entry | bug |
 | --- | --- |

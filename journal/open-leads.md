@@ -1,0 +1,35 @@
+# Suspected bugs that nobody has reproduced or refuted
+
+Testers and reviewers (models) noted these. Each is from the code, unless it says that it was seen.
+
+## Switching and fault location
+
+- Seen once, and not in 18 replays: a closed manual sectionalizer was inferred open when a silent recloser beyond it tripped. That state could defeat a tag.
+- Seen: an unreported close by hand of a silent, held, dead switch let automation energize the held segment.
+- `markLive` and a backdated repair report clear `Probed`, so one fault may get a second probe.
+- A line test may still meet a located fault beside a link that loses everything while its collector shows no loss.
+- The fix of `replaced-fuse-invents-fault` does not reach across a second fuse, or a sectionalizer with a mark.
+- Seen: lowering a dead segment's `kw` lowers its measured load too. A segment that is live from an unknown supply raises no alarm.
+- A failed close of a transfer for an outage starts no pause before the next transfer.
+
+## Replicas and the field
+
+- A witness whose disk fails, but which answers, is never replaced. With three substations, one of them with under three controllers, one collector can block the recovery quorum.
+- `findFallbackGateway` compares silence, not delay, with `maxUsefulDelay`, so commands can take a gateway that delivers them expired.
+- With one substation, a leader whose datagrams are delayed may never hand over.
+- A gateway never forgets a controller that moves to another substation. Nothing checks that `--neighbours` is set. A disk that hangs at boot stops a controller.
+- Seen: one whole list of 99,000 tags held the event loop for 184 ms on a busy machine. A model change over a 10 Mbit/s link with a 64 KB queue took 46 s.
+
+## Answers and administration
+
+- Seen: a plan shows as `running` and then as `applied` at the same version, once its entry is secured. The list's own version stays below it until then.
+- After a model change splits a dead segment, a later correction may count part of it twice in the report.
+- Seen: two changes that release `6ad9d68` staged in an older cluster directory outnumber the replicas' manifest of format 1, and `admin sync` then revives a token.
+- Copying a replica's `manifest.json` into an older cluster directory may fail after a rotation of the authority or of the administrator's token.
+
+## Checks
+
+- The auditor still takes a move's mode from the normal feeders, and lets one return request excuse all later returns. The truth monitor exempts a switch moved by hand until its next command.
+- `Case.Run` returns one failure, so a case that is expected to fail can hide a second, unsafe one.
+- `soak` draws no switching procedures.
+- Failing `fuzz` seeds with late or stranded load and no case yet: 7300082, 7300615 and 7300907 at `a04d2af`; 7310065 and 7310113 at `39099cd`.
