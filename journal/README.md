@@ -213,6 +213,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [k2-repair-report-clears-nothing](k2-repair-report-clears-nothing.md) | An accepted repair report could clear nothing, with no warning |
 | [k21-pauses-at-scale](k21-pauses-at-scale.md) | Pauses at 12,000 controllers (K21) |
 | [k3-damaged-manifest-drops-table](k3-damaged-manifest-drops-table.md) | One damaged bit could drop the newest table of the log |
+| [k26-slow-sensors-strand-load](k26-slow-sensors-strand-load.md) | With slow sensors, a healthy segment stays dead |
 | [k33-contradictions-between-documents](k33-contradictions-between-documents.md) | The documents contradicted each other in 21 places |
 | [k4-restore-loses-later-entries](k4-restore-loses-later-entries.md) | A restore, or the loss of most disks, loses later entries |
 | [k5-line-test-meets-known-fault](k5-line-test-meets-known-fault.md) | A line test met a located fault, or repeated a failed test |
