@@ -67,10 +67,10 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 	s.recorder.ReadState(func(current *state.State) { tags, tagModel = current.Tags(), current.Model })
 	var response *fenmarkv1.GetFeederResponse
 	var refusal *fenmarkv1.Refusal
-	var securedVersion uint64
+	var mask supervisor.PlanMask
 	if err := s.host.Inspect(ctx, func(now time.Duration, core *replica.Replica) {
 		response, refusal = core.DescribeFeeder(now, id)
-		securedVersion = core.Status().SecuredIndex
+		mask = core.BuildPlanMask()
 	}); err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 			err = s.buildRefusal(fenmarkv1.Refusal_CODE_STALE, "the network model has just changed")
 			return
 		}
-		addTagsAndFinishedPlans(current, tags, securedVersion, response)
+		addTagsAndFinishedPlans(current, tags, mask, response)
 	})
 	if err != nil {
 		return nil, err
@@ -97,7 +97,7 @@ func (s *Service) describeFeeder(ctx context.Context, id string) (*fenmarkv1.Get
 }
 
 // addTagsAndFinishedPlans does the part of a feeder's detail that needs a scan, off the event loop.
-func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, securedVersion uint64, response *fenmarkv1.GetFeederResponse) {
+func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, mask supervisor.PlanMask, response *fenmarkv1.GetFeederResponse) {
 	model := current.Model
 	switches, segments := map[int32]bool{}, map[string]*fenmarkv1.SegmentDetail{}
 	for _, detail := range response.Switches {
@@ -122,8 +122,10 @@ func addTagsAndFinishedPlans(current *state.State, tags []*statepb.Tag, securedV
 	for _, plan := range slices.Backward(current.FinishedPlans(0)) {
 		// A later plan may still be listed as unfinished.
 		if plan.Version <= response.Version && slices.ContainsFunc(plan.Steps, func(step *statepb.Step) bool { return switches[step.Switch] }) {
-			described := supervisor.DescribePlan(model, plan)
-			described.State = supervisor.GetSecuredPlanState(plan, securedVersion)
+			described := mask.MaskPlan(supervisor.DescribePlan(model, plan))
+			if described == nil {
+				continue
+			}
 			if response.Plans = append(response.Plans, described); len(response.Plans) == limit {
 				break
 			}

@@ -5,6 +5,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -18,7 +19,8 @@ func TestFeederShowsAPlanAsAppliedOnlyOnceItIsSecured(t *testing.T) {
 	current.Apply(0, &statepb.Entry{Plans: []*statepb.Plan{{Id: 1, Version: 7, State: statepb.PlanState_PLAN_STATE_APPLIED, Steps: []*statepb.Step{{}}}}})
 	for securedVersion, expected := range map[uint64]fenmarkv1.Plan_State{6: fenmarkv1.Plan_STATE_RUNNING, 7: fenmarkv1.Plan_STATE_APPLIED} {
 		response := &fenmarkv1.GetFeederResponse{Version: 7, Switches: []*fenmarkv1.SwitchDetail{{State: &fenmarkv1.SwitchState{Id: model.Switches[0].ID}}}}
-		if addTagsAndFinishedPlans(current, nil, securedVersion, response); len(response.Plans) != 1 || response.Plans[0].State != expected {
+		mask := supervisor.PlanMask{SecuredVersion: securedVersion, Previous: map[uint64]*fenmarkv1.Plan{1: {Id: 1, Version: 5, State: fenmarkv1.Plan_STATE_RUNNING}}}
+		if addTagsAndFinishedPlans(current, nil, mask, response); len(response.Plans) != 1 || response.Plans[0].State != expected {
 			t.Errorf("with version %d secured, the plans are %v, expected %v", securedVersion, response.Plans, expected)
 		}
 	}

@@ -16,6 +16,7 @@ type fieldController struct {
 	isCutOff bool
 	// moveCount counts the moves that the controller has requested.
 	moveCount int
+	lastMove  switchio.Request
 }
 
 func (c *fieldController) Load() ([]byte, error) { return c.record, nil }
@@ -89,8 +90,16 @@ func (g *modelGroup) flushField() {
 				c.reading.InhibitVersion = request.InhibitVersion
 				c.HandleReading(g.now, c.reading)
 			} else {
-				c.moveCount++
+				c.moveCount, c.lastMove = c.moveCount+1, request
 			}
 		}
 	}
+}
+
+// finishOpen completes the open that c last requested.
+func (g *modelGroup) finishOpen(c *fieldController) {
+	c.reading.Number++
+	c.reading.RequestID, c.reading.Outcome = c.lastMove.ID, switchio.OutcomeDone
+	c.reading.Event = switchio.Event{Sequence: c.reading.Event.Sequence + 1, Time: g.now, Live: [2]bool{true, false}, Cause: switchio.CauseCommand}
+	c.HandleReading(g.now, c.reading)
 }

@@ -179,7 +179,7 @@ func (r *Replica) ServeRead(now time.Duration, message proto.Message) (proto.Mes
 		if r.supervisor.HasUnsecuredPlanThrough(r.status.TermStartIndex) { // An earlier leader may have shown it as applied, or a rollback may still remove it.
 			return nil, supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "the state of a plan is unknown until every replica, or a quorum of the witness controllers, answers")
 		}
-		return r.supervisor.MaskUnsecuredPlans(r.supervisor.ListPlans(r.now, read)), nil
+		return r.supervisor.ListSecuredPlans(r.now, read), nil
 	case *fenmarkv1.GetSettingsRequest:
 		return r.supervisor.GetSettings(r.now), nil
 	case *fenmarkv1.ListOutagesRequest:

@@ -69,6 +69,9 @@ func (r *Replica) DescribeFeeder(now time.Duration, id string) (*fenmarkv1.GetFe
 	return r.supervisor.DescribeFeeder(now, id)
 }
 
+// BuildPlanMask returns what hides the unsecured plans of the committed state.
+func (r *Replica) BuildPlanMask() supervisor.PlanMask { return r.supervisor.BuildPlanMask() }
+
 // RefuseAsStale returns the refusal of a replica that cannot prove its view.
 func RefuseAsStale(index int) *fenmarkv1.Refusal {
 	return supervisor.Refuse(fenmarkv1.Refusal_CODE_STALE, "replica %d cannot prove that its view is fresh", index)

@@ -65,6 +65,8 @@ type Supervisor struct {
 	lastChangeIndex uint64
 	// confirmedAt holds, for a tagged segment, a local time at or after the last confirmation of a tag on it.
 	confirmedAt map[grid.SegmentIndex]time.Duration
+	// supersededPlans is ascending by appliedVersion, and includes every one above SecuredVersion that no snapshot hides.
+	supersededPlans []supersededPlan
 	// Committed is replaced when a snapshot is installed, and Links too when the model changes.
 	Committed *state.State
 	Links     *telemetry.Table
@@ -97,6 +99,9 @@ func (s *Supervisor) Apply(now time.Duration, index uint64, data []byte) (*state
 	}
 	s.lastChangeIndex = index
 	entry, err := state.Decode(data)
+	if err == nil {
+		s.retainSupersededPlans(entry)
+	}
 	switch {
 	case err != nil:
 	case entry.Model != nil:
@@ -132,7 +137,7 @@ func (s *Supervisor) Snapshot() ([]byte, error) { return s.Committed.EncodeSnaps
 
 // Restore replaces the committed state with a snapshot taken at index.
 func (s *Supervisor) Restore(now time.Duration, index uint64, data []byte) error {
-	s.lastChangeIndex = 0
+	s.lastChangeIndex, s.supersededPlans = 0, nil
 	snapshot, err := state.Decode(data)
 	if err == nil {
 		err = s.replaceState(now, index, snapshot)

@@ -1,8 +1,8 @@
 package supervisor
 
 import (
-	"cmp"
 	"slices"
+	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
@@ -11,28 +11,74 @@ import (
 	"fenmark.example/fenmark/internal/witnessset"
 )
 
-// GetSecuredPlanState returns the state to show for plan. An applied plan keeps its earlier state while its entry is above securedVersion.
-func GetSecuredPlanState(plan *statepb.Plan, securedVersion uint64) fenmarkv1.Plan_State {
-	switch {
-	case plan.State != statepb.PlanState_PLAN_STATE_APPLIED || plan.Version <= securedVersion:
-		return fenmarkv1.Plan_State(plan.State)
-	case plan.FailedMs == 0:
-		return fenmarkv1.Plan_STATE_RUNNING
-	case plan.Cancelled:
-		return fenmarkv1.Plan_STATE_CANCELLED
-	}
-	return fenmarkv1.Plan_STATE_FAILED
+// supersededPlan is the last record of a plan before the entry at appliedVersion made it applied. Its indexes are those of model.
+type supersededPlan struct {
+	model          *grid.Model
+	record         *statepb.Plan
+	appliedVersion uint64
 }
 
-// MaskUnsecuredPlans gives each applied plan of response its earlier state, until its entry is secured.
-func (s *Supervisor) MaskUnsecuredPlans(response *fenmarkv1.ListPlansResponse) *fenmarkv1.ListPlansResponse {
-	for _, plan := range s.Committed.FinishedPlans(s.SecuredVersion) {
-		index, isListed := slices.BinarySearchFunc(response.Plans, plan.Id, func(listed *fenmarkv1.Plan, id uint64) int { return cmp.Compare(listed.Id, id) })
-		if !isListed || plan.State != statepb.PlanState_PLAN_STATE_APPLIED {
+// retainSupersededPlans runs before entry changes the committed state.
+func (s *Supervisor) retainSupersededPlans(entry *statepb.Entry) {
+	for len(s.supersededPlans) > 0 && s.supersededPlans[0].appliedVersion <= s.SecuredVersion {
+		s.supersededPlans = s.supersededPlans[1:]
+	}
+	for _, plan := range entry.Plans {
+		if plan.State != statepb.PlanState_PLAN_STATE_APPLIED || plan.Version != s.Committed.Version {
 			continue
 		}
-		response.Plans[index].State = GetSecuredPlanState(plan, s.SecuredVersion)
-		response.Version = min(response.Version, plan.Version-1) // The next request must list the plan again.
+		record := s.Committed.ActivePlan(plan.Id)
+		if record == nil && plan.FailedMs != 0 {
+			finished := s.Committed.FinishedPlans(0)
+			if index := slices.IndexFunc(finished, func(failed *statepb.Plan) bool { return failed.Id == plan.Id }); index >= 0 {
+				record = finished[index]
+			}
+		}
+		if record != nil {
+			s.supersededPlans = append(s.supersededPlans, supersededPlan{s.Committed.Model, record, plan.Version})
+		}
+	}
+}
+
+// PlanMask hides that a plan is applied until its entry is secured. It shares no memory with the Supervisor.
+type PlanMask struct {
+	SecuredVersion uint64
+	// Previous holds, by id, the previous version of each plan that was applied after SecuredVersion.
+	Previous map[uint64]*fenmarkv1.Plan
+}
+
+// BuildPlanMask returns the mask for the committed state.
+func (s *Supervisor) BuildPlanMask() PlanMask {
+	mask := PlanMask{s.SecuredVersion, map[uint64]*fenmarkv1.Plan{}}
+	for _, superseded := range s.supersededPlans {
+		if superseded.appliedVersion > s.SecuredVersion {
+			mask.Previous[superseded.record.Id] = DescribePlan(superseded.model, superseded.record)
+		}
+	}
+	return mask
+}
+
+// MaskPlan returns the version of plan to show: plan itself, its previous version, or nil if it has none.
+func (m PlanMask) MaskPlan(plan *fenmarkv1.Plan) *fenmarkv1.Plan {
+	if plan.State != fenmarkv1.Plan_STATE_APPLIED || plan.Version <= m.SecuredVersion {
+		return plan
+	}
+	return m.Previous[plan.Id]
+}
+
+// ListSecuredPlans is ListPlans with each applied plan at its previous version, until its entry is secured.
+func (s *Supervisor) ListSecuredPlans(now time.Duration, request *fenmarkv1.ListPlansRequest) *fenmarkv1.ListPlansResponse {
+	response, mask := s.ListPlans(now, request), s.BuildPlanMask()
+	committed := response.Plans
+	response.Plans = committed[:0]
+	for _, plan := range committed {
+		shown := mask.MaskPlan(plan)
+		if shown != plan {
+			response.Version = min(response.Version, plan.Version-1) // The next request must list the plan again.
+		}
+		if shown.GetVersion() > request.GetAfterVersion() {
+			response.Plans = append(response.Plans, shown)
+		}
 	}
 	return response
 }
