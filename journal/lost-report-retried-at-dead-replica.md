@@ -1,10 +1,12 @@
-# A fault is isolated late when its only report is lost and repeated to a dead replica (open)
+# A fault was isolated late when its only report was lost and repeated to a dead replica
 
-Found by `fenmark fuzz`. A recloser trips while its controller and three others are down, and one follower fails. The fault is isolated after 3.196 s, against a limit of 3 s.
+Found by `fenmark fuzz`. A recloser tripped while its controller and three others were down, and one follower failed. The fault was isolated after 3.196 s, against a limit of 3 s.
 
-**Cause.** One working controller sees the outage, and its peers cannot complete a local isolation. Its first report never arrives. It repeats the report to the replicas in turn:
-1.2 s after the trip to the dead follower, and 2.8 s after it to a live one. The leader then opens the switch in 0.23 s.
+**Cause.** One working controller saw the outage, and its first report was lost. A loss of voltage is repeated four times more slowly than a move, because the leader
+normally hears of the outage from a neighbour and polls. The repeats went to the dead follower after 1.2 s, and to a live one after 2.8 s.
 
-**Why it stays.** Earlier or wider repeats change the load on every collector in a storm, and need their own measurements. None was tried. The tripped recloser keeps the fault dead meanwhile.
+**Fix.** A controller whose peer has left three requests for evidence unanswered repeats its report on the schedule of a move, for the first 3 s of the outage.
 
-**Test.** `TestRegressions/lost-report-retried-at-dead-replica` in `internal/check/fuzz`, expected to fail.
+**Cost.** Earlier repeats, only from controllers that have a silent peer and no acknowledgement.
+
+**Tests.** `TestLossReportIsRepeatedEarlyOnlyIfAPeerIsSilent` in `internal/controller`, and `TestRegressions/lost-report-retried-at-dead-replica` in `internal/check/fuzz`.

@@ -94,8 +94,7 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 	if now < r.getDeadline() {
 		return false
 	}
-	// On a narrow collector the leader, which knows the queue, asks again for what it needs before this wait ends.
-	wait := (schedule.RoundTrip + schedule.BurstTime + fieldlink.GetMaxDeferral(schedule.BurstTime)/10) << r.sentCount
+	wait := c.getRetryDelay(r.sentCount)
 	if r.urgency < urgencyMove {
 		wait *= time.Duration(c.pacing.RoutineRetryFactor)
 	}
@@ -106,6 +105,21 @@ func (c *Controller) advanceChangeTimer(now time.Duration) bool {
 		c.counters.add(eventRetries)
 	}
 	return true
+}
+
+// getRetryDelay returns the wait before an urgent report is repeated, after retryCount earlier repeats.
+// On a narrow collector the leader, which knows the queue, asks again for what it needs before this wait ends.
+func (c *Controller) getRetryDelay(retryCount int) time.Duration {
+	schedule := &c.uplink.schedule
+	return (schedule.RoundTrip + schedule.BurstTime + fieldlink.GetMaxDeferral(schedule.BurstTime)/10) << retryCount
+}
+
+// expediteRetry repeats an unacknowledged report as early as that of a move. It follows a peer's failure to answer
+// about an outage: only the leader can then isolate the fault, and no other controller may be left to tell it.
+func (c *Controller) expediteRetry(now time.Duration) {
+	if r := &c.changes; r.sentCount > 0 && now >= r.sentAt+c.getRetryDelay(r.sentCount-1) {
+		r.dueAt = now
+	}
 }
 
 // getChangeDetourCount returns through how many peers the report that advanceChangeTimer has just counted is copied.

@@ -15,6 +15,8 @@ const (
 	// Requests for evidence back off only after this long, which is the time
 	// limit for isolation.
 	eagerRequestWindow = 3 * time.Second
+	// A peer counts as silent after silentPeerRequestCount unanswered requests for evidence.
+	silentPeerRequestCount = 3
 )
 
 // peerSchedule times the reports to one peer.
@@ -120,7 +122,9 @@ func (c *Controller) sendPeerReport(now time.Duration, side int, p *peer) {
 		s.dueAt = now + c.pacing.CopyGap
 	case !report.ReplyRequested:
 	case report.Dead && report.DeadFor < eagerRequestWindow:
-		s.dueAt = now + max(c.pacing.PeerRetry, report.DeadFor/8)
+		if s.dueAt = now + max(c.pacing.PeerRetry, report.DeadFor/8); s.sentCount > silentPeerRequestCount {
+			c.expediteRetry(now)
+		}
 	case report.Dead:
 		s.dueAt = now + report.DeadFor/2
 	case s.sentCount < maxGreetings:

@@ -169,3 +169,17 @@ func TestPollIsNotAnsweredWhileTheReportWaitsInTheCollector(t *testing.T) {
 		}
 	}
 }
+
+func TestLossReportIsRepeatedEarlyOnlyIfAPeerIsSilent(t *testing.T) {
+	for _, isPeerSilent := range []bool{false, true} {
+		a, b, c := createSegment(t)
+		a.acknowledgeHeartbeat(0b111)
+		tripFeeder(1, a, b, c)
+		hearing, expectedReplicas := []*fixture{a, b, c}, []int{1}
+		if isPeerSilent {
+			hearing, expectedReplicas = hearing[:2], []int{1, 2}
+		}
+		exchangeReports(700*ms, hearing...)
+		a.expectReplicas(expectedReplicas...)
+	}
+}
