@@ -15,7 +15,4 @@ At ac84c17, `fenmark fuzz` broke promise 6 in about 10 of 100,000 seeds. These a
 
 ## What is left
 
-- With no majority, a boundary switch is closed by hand after it has isolated (seeds 81008079, 81022024). Letting the grant outlast any close by hand fixed neither, and was dropped.
-  The likely reason is that the leader had also commanded that open, and any command ends a grant.
-- With no majority, a close by hand energizes the fault again within the limit (81344407, 81359472). In the second, a 3.9 s open has to start again with 1.8 s left.
-- A boundary controller is dead, the replicas' links are slow, and the leader pauses 0.85 s after the fault. Isolation takes 3.2 s (81280179).
+See [K22](k22-late-isolation.md).

@@ -1,10 +1,13 @@
-# Two trips in a loop leave a healthy segment unproved (open)
+# Two trips in a loop left a healthy segment unproved
 
-Found by `fenmark fuzz`. A crew has closed a loop by hand, two faults follow each other by 0.2 s, and no switch has a line test. Both currents pass through one healthy segment, whose 1,553 kW stay off.
+Found by `fenmark fuzz`. A crew had closed a loop by hand, two faults followed each other by 0.2 s, and no switch had a line test. Both currents passed through one healthy segment, which stayed dead.
 
-**Cause.** The segment has two entries and two exits, and its verdict is `unproved`. In a loop, `hasSurplusExit` counts exits for 160 ms before the loss and entries for 240 ms,
-so that it never counts an exit without its entry. By the logged times, the first trip lies between the two, which leaves two entries and one exit.
+**Cause.** In a loop, `hasSurplusExit` counted exits for 160 ms before the loss and entries for 240 ms, so that it never counted an exit without its entry.
+The first trip lay between the two, which left two entries and one exit.
 
-**Why it stays.** A rule that pairs those passages would allow an untested close, and needs a proof for loops. None was tried. The segment waits for a repair report.
+**Fix.** The argument holds for any pair of windows that differ by twice `sense_ms`: each counted exit has its entry counted, and so has the last trip. With as many exits as
+entries, the last trip's current left too. A second pair, 320 and 400 ms, now applies if an exit was sensed together with the loss. It wholly contains any trip that the first pair divides.
 
-**Test.** `TestRegressions/two-trips-in-loop-strand-segment` in `internal/check/fuzz`, expected to fail.
+**Cost.** None found.
+
+**Tests.** `TestRegressions/two-trips-in-loop-strand-segment` and `seed-930044892` (K25) in `internal/check/fuzz`.

@@ -11,10 +11,11 @@ import (
 const (
 	// authorityWindow is how long after a loss of voltage a grant may act on it.
 	authorityWindow = time.Minute
-	// A close by hand within earlyCloseWindow of a loss of voltage precedes any report of the fault, and
-	// any line test, so the grant still isolates. A later one is the crew's decision, and is left to the supervisor.
-	// The window also covers a commanded close that ended just before the loss, and was sensed after it.
-	earlyCloseWindow = 500 * time.Millisecond
+	// A close by hand within earlyCloseWindow of a loss of voltage precedes any patrol or repair, so the grant isolates
+	// again. The window covers the time limit for isolation with slow switches. A later close is left to the supervisor.
+	earlyCloseWindow = 10 * time.Second
+	// lateSensingWindow covers a commanded close that ended just before the loss, and was sensed after it.
+	lateSensingWindow = 500 * time.Millisecond
 	// maxSensingSkew is how much more than sense_ms apart two switches may date one loss of voltage.
 	maxSensingSkew    = 250 * time.Millisecond
 	grantOpenLifetime = time.Second
@@ -185,7 +186,7 @@ func (c *Controller) getGrantCheckDeadline() time.Duration {
 }
 
 // hasAuthority reports whether the grant lets the controller open for the
-// side's present loss of voltage. Any command or move since the loss ends it, except a close within earlyCloseWindow.
+// side's present loss of voltage. Any command or move since the loss ends it. A close by hand within earlyCloseWindow renews it.
 func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 	view, s := &c.isolation.sides[side], &c.sensor
 	lossIndex, moveIndex := s.findLoss(side), s.findMove()
@@ -193,9 +194,17 @@ func (c *Controller) hasAuthority(now time.Duration, side int) bool {
 		return false
 	}
 	loss := &s.events[lossIndex]
-	isUnmoved := moveIndex < lossIndex || s.events[moveIndex].Time-loss.Time < earlyCloseWindow
-	isCommanded := c.durable.commandCabinet == s.Cabinet && c.durable.commandSequence >= loss.Sequence
-	return isUnmoved && !isCommanded && now-loss.Time <= authorityWindow
+	start := loss
+	if moveIndex >= lossIndex {
+		switch move := &s.events[moveIndex]; {
+		case move.Cause == switchio.CauseManual && move.Time-loss.Time < earlyCloseWindow:
+			start = move
+		case move.Time-loss.Time >= lateSensingWindow:
+			return false
+		}
+	}
+	isCommanded := c.durable.commandCabinet == s.Cabinet && c.durable.commandSequence >= start.Sequence
+	return !isCommanded && now-loss.Time <= authorityWindow
 }
 
 // hasEvidence reports whether the peer has reported the side's present outage.

@@ -330,3 +330,15 @@ func TestCommandedOpenTakesTheFailureOfTheOpenThatItWaitedFor(t *testing.T) {
 	f.expectRequestCount(1)
 	f.expectResult(10, fieldlink.ResultNoMotion, false)
 }
+
+func TestEarlyCloseByHandRenewsTheGrantAfterACommand(t *testing.T) {
+	f := createFixture(t, 0, true)
+	grantSegment(f)
+	tripFeeder(1, f)
+	f.answerRequest(switchio.OutcomeDone)
+	f.sendCommand(f.buildCommand(1, false))
+	f.advanceTime(2 * time.Second)
+	f.expectRequestCount(1)
+	f.closeByHand()
+	f.expectRequestCount(2)
+}

@@ -49,7 +49,7 @@ func (e *Estimate) findStandingFinding(s *segmentState) *CarriedFinding {
 	if f == nil || record.RepairedAt != 0 && record.RepairedAt >= f.LogTime {
 		return nil
 	}
-	if f.FirstOutage != 0 && s.provedPhase > getDeadPhase(max(f.FirstOutage, f.LastOutage)) {
+	if f.FirstOutage != 0 && max(s.provedPhase, s.testedPhase) > getDeadPhase(max(f.FirstOutage, f.LastOutage)) {
 		return nil
 	}
 	// An inherited loss may never have happened.

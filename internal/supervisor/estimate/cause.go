@@ -2,6 +2,7 @@ package estimate
 
 import (
 	"slices"
+	"time"
 )
 
 // A trip has shown a fault in a segment only under this hypothesis about one of the segment's supply paths:
@@ -117,13 +118,20 @@ func (e *Estimate) hasCurrentLeft(l *loss, boundary []*border, own flow) bool {
 }
 
 // hasSurplusExit reports that the recent exits through one border need all the entries through the others.
+// An earlier trip of which only the entry lies within the first window lies wholly within the second.
 func (e *Estimate) hasSurplusExit(exit *border, boundary []*border) bool {
+	return e.hasSurplusExitWithin(exit, boundary, e.getOverlapTime()) ||
+		e.hasFinalExit(exit) && e.hasSurplusExitWithin(exit, boundary, e.getOverlapTime()+4*e.settings.SenseTime)
+}
+
+// hasSurplusExitWithin counts the exits up to maxExitAge. It counts entries for longer, by as much as two switches can differ on an age, so that it has the entry of each exit.
+func (e *Estimate) hasSurplusExitWithin(exit *border, boundary []*border, maxExitAge time.Duration) bool {
 	exitCount, entryCount := 0, 0
 	for _, b := range boundary {
 		for _, p := range slices.Concat(b.passages, b.reversed) {
-			if b == exit && !p.isEntry && p.age <= e.getOverlapTime() {
+			if b == exit && !p.isEntry && p.age <= maxExitAge {
 				exitCount++
-			} else if b != exit && p.isEntry && p.age <= e.getOverlapTime()+2*e.settings.SenseTime {
+			} else if b != exit && p.isEntry && p.age <= maxExitAge+2*e.settings.SenseTime {
 				entryCount++
 			}
 		}

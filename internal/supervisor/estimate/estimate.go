@@ -61,6 +61,8 @@ type segmentState struct {
 	firstPhase, phase int
 	// provedPhase is the latest supply that outlasted a trip, or unmeasured.
 	provedPhase int
+	// testedPhase is the result of findTestedPhase.
+	testedPhase int
 	// losses holds the observed losses of voltage in order, then the inherited ones.
 	losses []*loss
 	// phaseStarts holds the start of each phase from firstPhase to phase+1, once the timeline has them.

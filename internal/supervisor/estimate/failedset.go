@@ -15,7 +15,7 @@ type FailedSet struct {
 	// Suspects are the members of Possible that have had neither supply nor a repair since. Each needs a line test,
 	// even if another member is known to hold a fault, since the test may have met two.
 	Suspects []grid.SegmentIndex
-	// Exonerated are those that have had a lasting supply since, and no repair before it.
+	// Exonerated are those that have had a lasting supply or passed a line test since, and no repair before it.
 	Exonerated []grid.SegmentIndex
 	// IsVoid means that the test restricts no close: it never happened, or no segment is suspect.
 	IsVoid bool
@@ -68,7 +68,7 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 			set.Exonerated = append(set.Exonerated, segment)
 		case e.isRepairedSince(segment, set):
 			set.repaired = append(set.repaired, segment)
-		case e.hasHadLastingSupplySince(e.getSegment(segment), set):
+		case e.hasHadLastingSupplySince(e.getSegment(segment), set) || e.hasPassedTestSince(e.getSegment(segment), set):
 			set.Exonerated = append(set.Exonerated, segment)
 		case !e.isConfirmedLive(e.getSegment(segment)):
 			set.Suspects = append(set.Suspects, segment)
@@ -138,6 +138,10 @@ func (e *Estimate) getPositionInTest(set *FailedSet, t terminal) Position {
 		return Open
 	}
 	position := e.getPositionAt(t.switchState, set.moment, false)
+	if position == Unknown && t.Sighting == nil && e.isCompleteBeyond(t.switchState, set.moment) {
+		// The losses of voltage that relate the clock of t to that of the tester may lie several segments apart.
+		position = e.getRecordedPosition(t.switchState, set.moment, e.isBeforeByLongChain)
+	}
 	if position == Unknown && !t.IsSilent && !e.isCompleteBeyond(t.switchState, getLogStamp(set.SettledAt)) {
 		set.Awaited = append(set.Awaited, t.index)
 	}
@@ -176,6 +180,11 @@ func (e *Estimate) hasHadLastingSupplySince(s *segmentState, set *FailedSet) boo
 		}
 		return phase >= s.firstPhase && phase != unmeasured && e.isBefore(start, e.getPhaseStart(s, phase+1))
 	})
+}
+
+// hasPassedTestSince reports that a segment has passed a line test that provably followed the test of set.
+func (e *Estimate) hasPassedTestSince(s *segmentState, set *FailedSet) bool {
+	return s.testedPhase != unmeasured && e.isBefore(set.moment, e.getPhaseStart(s, s.testedPhase+1))
 }
 
 // mayRepeat reports whether a close onto segments, the adjacent one first, may reach all that the test of set did. A switch that

@@ -84,6 +84,7 @@ func (e *Estimate) readHistory(s *segmentState) {
 		likelyPhase = max(likelyPhase, e.findLastingSupply(t, e.settings.UsualTripTime))
 	}
 	s.firstPhase, s.provedPhase = max(s.firstPhase, s.phase-maxPhases), provedPhase
+	s.testedPhase = e.findTestedPhase(s)
 	for phase := s.firstPhase | 1; phase <= s.phase && phase > 0; phase += 2 {
 		observed := e.addLoss(s, phase, nil)
 		observed.isProved, observed.isOutlasted = phase < provedPhase, phase < likelyPhase

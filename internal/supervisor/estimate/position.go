@@ -116,12 +116,9 @@ func (e *Estimate) hasEarlierPassage(l *loss) bool {
 }
 
 // mayIsolate reports whether the boundary controllers may have placed a fault in the segment of l, so that the switch
-// of b opens under its grant. They do if one sensed an entry at the loss, and their balances add up to more than 0. A grant is not used after a move.
+// of b opens under its grant. They do if one sensed an entry at the loss, and their balances add up to more than 0.
 func (e *Estimate) mayIsolate(l *loss, b *border) bool {
-	if lossIndex := b.findPhaseStart(l.phase); lossIndex >= 0 && slices.ContainsFunc(b.Events[lossIndex:], func(event switchio.Event) bool {
-		// A move that was sensed together with the loss may have preceded it.
-		return isCommandedEvent(event) && event.Time-b.Events[lossIndex].Time > e.settings.SenseTime
-	}) {
+	if e.hasCommandEndedGrant(b, l.phase) {
 		return false
 	}
 	hasEntry, hasUnreported, maxBalance := false, false, 0
@@ -143,6 +140,20 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	return len(paths) == 0 || e.mayHaveLoop(l) || slices.ContainsFunc(paths, func(path []*border) bool {
 		return !path[0].isReported // With a false flag, its entries outweigh any exit.
 	})
+}
+
+// hasCommandEndedGrant reports a commanded move of the switch of b in the outage of phase, with no close by hand after it.
+func (e *Estimate) hasCommandEndedGrant(b *border, phase int) bool {
+	lossIndex := b.findPhaseStart(phase)
+	for index := len(b.Events) - 1; index >= lossIndex && lossIndex >= 0; index-- {
+		switch event := &b.Events[index]; {
+		case event.Closed && event.Cause == switchio.CauseManual:
+			return false
+		case isCommandedEvent(*event): // A move that was sensed together with the loss may have preceded it.
+			return event.Time-b.Events[lossIndex].Time > e.settings.SenseTime
+		}
+	}
+	return false
 }
 
 // boundIndication returns upper bounds on what the controller of b, at any time, has told its peers about the outage of a phase.
@@ -172,13 +183,13 @@ func (e *Estimate) getPositionAt(s *switchState, moment eventorder.Stamp, isOpen
 	case s.Sighting != nil && e.isBefore(getLogStamp(s.Sighting.LogTime), moment):
 		position = toPosition(s.Sighting.IsClosed)
 	case e.isCompleteBeyond(s, moment):
-		return e.getRecordedPosition(s, moment)
+		return e.getRecordedPosition(s, moment, e.isBefore)
 	case s.Sighting != nil && !s.Sighting.HasStayedOpen:
 		return Unknown
 	case len(s.Events) == 0:
 		position = toPosition(s.IsClosed)
 	default:
-		position = e.getRecordedPosition(s, moment)
+		position = e.getRecordedPosition(s, moment, e.isBefore)
 	}
 	if command := s.Command; command != nil && !e.isBefore(moment, getLogStamp(command.ReleasedAt)) {
 		if command.CanClose {
@@ -195,19 +206,19 @@ func (e *Estimate) getPositionAt(s *switchState, moment eventorder.Stamp, isOpen
 }
 
 // getRecordedPosition returns the positions of the parts of a switch's record in which a moment may lie.
-func (e *Estimate) getRecordedPosition(s *switchState, moment eventorder.Stamp) (position Position) {
+func (e *Estimate) getRecordedPosition(s *switchState, moment eventorder.Stamp, isBefore func(a, b eventorder.Stamp) bool) (position Position) {
 	for index, event := range slices.Backward(s.Events) {
 		isMove := index > 0 && event.Closed != s.Events[index-1].Closed
 		if !isMove && !s.startsRun(index) {
 			continue
 		}
-		if e.isBefore(e.getLatestCause(s, event.Time), moment) {
+		if isBefore(e.getLatestCause(s, event.Time), moment) {
 			return position | toPosition(event.Closed)
 		}
-		if s.startsRun(index) && (index == 0 || !e.isBefore(moment, e.getEarliestCause(s, s.Events[index-1].Time))) {
+		if s.startsRun(index) && (index == 0 || !isBefore(moment, e.getEarliestCause(s, s.Events[index-1].Time))) {
 			return Unknown
 		}
-		if !e.isBefore(moment, e.getEarliestCause(s, event.Time)) {
+		if !isBefore(moment, e.getEarliestCause(s, event.Time)) {
 			position |= toPosition(event.Closed)
 		}
 	}

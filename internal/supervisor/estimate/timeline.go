@@ -45,6 +45,15 @@ func (e *Estimate) isBeforeBy(a, b eventorder.Stamp, minDelay time.Duration) boo
 	return e.getClocks().IsBefore(a, b, minDelay)
 }
 
+// isBeforeByLongChain is isBefore with a longer and slower search.
+func (e *Estimate) isBeforeByLongChain(a, b eventorder.Stamp) bool {
+	if e.isBefore(a, b) {
+		return true
+	}
+	delay, isBounded := e.getClocks().GetMinDelay(a, b)
+	return isBounded && delay >= 0
+}
+
 // addOrder records that a is not later than b.
 func (e *Estimate) addOrder(a, b eventorder.Stamp) {
 	e.getClocks().AddConstraint(a, b, 0, eventorder.Unbounded)

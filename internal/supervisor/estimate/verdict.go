@@ -108,12 +108,12 @@ func (e *Estimate) judgeLosses(s *segmentState, isOnPath func(*switchState) bool
 	return max(verdict, carried.revise(coveredVerdict, max(verdict, coveredVerdict), hasFirstLoss)), supplyCount + carried.SupplyCount
 }
 
-// listOpenLosses returns, latest first, the losses of s that neither a repair nor a lasting supply has followed, and that no carried finding decides.
+// listOpenLosses returns, latest first, the losses of s that no repair, lasting supply or passed line test has followed, and that no carried finding decides.
 func (e *Estimate) listOpenLosses(s *segmentState) (open []*loss) {
 	repairedPhase := 0
 	for _, l := range slices.Backward(s.losses) {
 		switch {
-		case l.isProved || l.phase != 0 && l.phase < repairedPhase || e.isDecidedByFinding(l):
+		case l.isProved || l.precedesPassedTest() || l.phase != 0 && l.phase < repairedPhase || e.isDecidedByFinding(l):
 		case e.isRepaired(l):
 			repairedPhase = max(repairedPhase, l.phase)
 		default:
@@ -133,10 +133,10 @@ func (e *Estimate) HasOneSupplyLeft(segment grid.SegmentIndex) bool {
 }
 
 // mayHaveTrippedOnSupply reports whether the return of supply to the segment of l may have energized a fault that is still there.
-// Only a supply that outlasts MaxTripTime rules that out, since protection may be slower than UsualTripTime.
+// Only a line test, or a supply that outlasts MaxTripTime, rules that out, since protection may be slower than UsualTripTime.
 func (e *Estimate) mayHaveTrippedOnSupply(l *loss) bool {
 	previous := l.findPrevious()
-	return previous != nil && !previous.isProved && e.mayBeTrip(l)
+	return previous != nil && !previous.isProved && !previous.precedesPassedTest() && e.mayBeTrip(l)
 }
 
 // ListMissingReports returns the switches in contact whose next report could change the verdict of segment.

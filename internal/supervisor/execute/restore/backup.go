@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 )
 
@@ -51,27 +52,56 @@ func (h faultHistory) mayBeSingle(incident uint64, now time.Duration) bool {
 func (v *planView) openBackups(zone []grid.SegmentIndex) {
 	var opens []plan.Step
 	for _, segment := range zone {
-		lostAfter := v.getLossTime(segment)
-		if lostAfter < v.Now-isolationLimit || !v.recentFaults.mayBeSingle(v.Draft.Segment(segment).Incident, v.Now) {
+		if !v.hasIsolationLimit(segment) {
 			continue
 		}
 		for _, sw := range v.Model.Segments[segment].Switches {
 			if !v.Draft.IsClosed(sw) || v.IsClosed(sw) || !v.IsDeadSwitch(sw) {
 				continue
 			}
-			readBackAt := max(v.Now, lostAfter+v.getOpenTime(sw)+v.Links.RoundTrip(sw))
+			readBackAt := max(v.Now, v.getLossTime(segment)+v.getOpenTime(sw)+v.Links.RoundTrip(sw))
 			_, ring := v.findEnclosure([]grid.SegmentIndex{v.Model.Switches[sw].Across(segment)})
 			for _, open := range ring {
-				dueAt := lostAfter + isolationLimit - min(v.getOpenTime(open.Switch), includedOpenTime) - backupMargin - 2*v.Progress.CommitLatency
-				if readBackAt >= dueAt {
+				if v.scheduleBackup(segment, open.Switch, readBackAt) {
 					opens = append(opens, open)
-				} else if v.backupAt == 0 || dueAt < v.backupAt {
-					v.backupAt = dueAt
 				}
 			}
 		}
 	}
 	v.addSteps(opens...)
+}
+
+// maxOverdueReports is the most controllers whose missing reports suggest their own failure. More suggest a slow collector, which needless opens would slow further.
+const maxOverdueReports = 2
+
+// encloseOverdueZones opens the switches that have reported around each segment in which awaited reports could
+// still locate a fault, once a longer wait would miss the isolation limit. A new leader starts that wait anew.
+func (v *planView) encloseOverdueZones() {
+	for index, segment := range v.area {
+		if v.segments[index].verdict != estimate.Pending || !v.hasIsolationLimit(segment) || v.awaitsReturn(segment) {
+			continue
+		}
+		missing := slices.Compact(slices.Sorted(slices.Values(v.estimate.ListMissingReports(segment))))
+		for _, sw := range v.Model.Segments[segment].Switches {
+			if len(missing) <= maxOverdueReports && !slices.Contains(missing, sw) && v.IsClosed(sw) && v.CanOpen(sw) && v.scheduleBackup(segment, sw, v.Now) {
+				v.addSteps(plan.Step{Switch: sw})
+			}
+		}
+	}
+}
+
+// hasIsolationLimit reports that isolationLimit may apply to a fault in segment, and has not passed.
+func (v *planView) hasIsolationLimit(segment grid.SegmentIndex) bool {
+	return v.getLossTime(segment) >= v.Now-isolationLimit && v.recentFaults.mayBeSingle(v.Draft.Segment(segment).Incident, v.Now)
+}
+
+// scheduleBackup reports whether the open of sw for a fault in segment is due by the time decidedAt. Otherwise it lowers backupAt to the due time.
+func (v *planView) scheduleBackup(segment grid.SegmentIndex, sw grid.SwitchIndex, decidedAt time.Duration) (isDue bool) {
+	dueAt := v.getLossTime(segment) + isolationLimit - min(v.getOpenTime(sw), includedOpenTime) - backupMargin - 2*v.Progress.CommitLatency
+	if decidedAt < dueAt && (v.backupAt == 0 || dueAt < v.backupAt) {
+		v.backupAt = dueAt
+	}
+	return decidedAt >= dueAt
 }
 
 func (v *planView) getOpenTime(sw grid.SwitchIndex) time.Duration {

@@ -27,6 +27,7 @@ func (v *planView) isolateFaults() {
 		v.getSegment(segment).isExcluded = true
 	}
 	v.openBackups(append(zone, v.encloseSegments(doubtful)...))
+	v.encloseOverdueZones()
 }
 
 // bordersUnreportedOutage reports an unproved segment that a silent switch joins to one whose loss of supply no controller has reported.

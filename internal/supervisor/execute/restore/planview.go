@@ -145,7 +145,7 @@ func (v *planView) excludeUnsettled() {
 	for index, segment := range v.area {
 		unexplained := v.findUnexplainedSwitch(segment)
 		v.segments[index].isExcluded = unexplained != grid.None
-		if v.isUnsettled(segment) || v.awaitsReturn(segment) || unexplained != grid.None && !v.Contacts.IsSilent(unexplained) || len(v.listUncheckedWitnesses(segment)) > 0 {
+		if v.isUnsettled(segment) || v.awaitsReturn(segment) || v.awaitsTestExtent(segment) || unexplained != grid.None && !v.Contacts.IsSilent(unexplained) || len(v.listUncheckedWitnesses(segment)) > 0 {
 			unsettled = append(unsettled, segment)
 		}
 	}
@@ -155,6 +155,14 @@ func (v *planView) excludeUnsettled() {
 		s := v.getSegment(segment)
 		s.awaitsEvidence, s.isExcluded = !s.isExcluded, true
 	}
+}
+
+// awaitsTestExtent reports a suspect beside a switch with no line test, of a failed test whose extent polls have yet to establish.
+// A close now would have to test too few of the suspects, and each later retest would interrupt their customers.
+func (v *planView) awaitsTestExtent(segment grid.SegmentIndex) bool {
+	return v.getSegment(segment).bordersUntestedSwitch && slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
+		return !set.IsUnanswered && len(set.Awaited) > 0 && slices.Contains(set.Suspects, segment)
+	})
 }
 
 // listUncheckedWitnesses returns the controllers in contact that could still rule out a lost tag on segment.

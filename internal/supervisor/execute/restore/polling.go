@@ -56,6 +56,7 @@ func (d *decision) choosePolls() time.Duration {
 	for _, set := range d.failedSets {
 		for _, sw := range set.Awaited {
 			d.addPoll(sw, 0, false)
+			wakeIfLater(d.Now + d.Links.RoundTrip(sw)) // An answer with no event wakes no area.
 		}
 	}
 	return wakeAt
