@@ -7,7 +7,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,21 +26,6 @@ const strandedLimitS = 25
 // maxQuietCloses is how often one switch may be closed in the quiet end of a case.
 const maxQuietCloses = 3
 
-// The kinds of Failure that are not an audit.Kind.
-const (
-	KindStranded    = "stranded"
-	KindOscillation = "oscillation"
-	// KindUnconfirmed: the plant refutes a counterexample of the auditor.
-	KindUnconfirmed = "unconfirmed_counterexample"
-	// KindWrongEstimate: the leader's estimate excluded the state of the plant, although no promise broke.
-	KindWrongEstimate = "wrong_estimate"
-	// KindSilentOverload: a rating is exceeded at the end, and the leader has logged no overload.
-	KindSilentOverload = "silent_overload"
-	// KindLostWrite: a leader lacked an acknowledged write.
-	KindLostWrite = "lost_write"
-	KindRunFailed = "run_failed"
-)
-
 // undecidableCounterPrefix and a kind name the counter of the cases that have an undecidable segment of that kind.
 const undecidableCounterPrefix = "audit.cases_undecidable."
 
@@ -51,17 +36,20 @@ type Case struct {
 	Options  virtual.Options
 }
 
-// Failure is the first thing that went wrong in a case.
-type Failure struct {
-	Kind    string
-	Message string
-}
-
 // Outcome is the result of a case.
 type Outcome struct {
 	*virtual.Result
-	// Failure is nil if the case passed.
+	// Failures lists all that went wrong, the most severe first.
+	Failures []*Failure
+	// Failure is the first of Failures, or nil if the case passed.
 	Failure *Failure
+}
+
+// newOutcome sorts failures, and omits the nil ones.
+func newOutcome(result *virtual.Result, failures ...*Failure) *Outcome {
+	failures = slices.DeleteFunc(failures, func(f *Failure) bool { return f == nil })
+	slices.SortStableFunc(failures, func(a, b *Failure) int { return cmp.Compare(b.getSeverity(), a.getSeverity()) })
+	return &Outcome{result, failures, cmp.Or(failures...)}
 }
 
 // Run simulates and audits the case. The error is that of ctx.
@@ -70,10 +58,11 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	options.Monitor = monitor
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
-		return &Outcome{result, &Failure{KindRunFailed, err.Error()}}, ctx.Err()
+		return newOutcome(result, &Failure{KindRunFailed, err.Error()}), ctx.Err()
 	}
+	var failures []*Failure
 	if result.LostWrite != "" {
-		return &Outcome{result, &Failure{KindLostWrite, result.LostWrite}}, nil
+		failures = append(failures, &Failure{KindLostWrite, result.LostWrite})
 	}
 	summary := audit.Check(c.Model, c.Scenario, result.Records)
 	result.Counters["audit.faults"] = uint64(summary.Faults)
@@ -87,11 +76,12 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 		result.Counters[undecidableCounterPrefix+undecidable.Kind] = 1
 	}
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
-	failure := cmp.Or(findFailure(summary, result.Outages), findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records))
-	if err := monitor.Check(summary); err != nil && failure == nil {
-		failure = &Failure{KindWrongEstimate, err.Error()}
+	failures = append(failures, listAuditFailures(summary, result.Outages)...)
+	if err := monitor.Check(summary); err != nil {
+		failures = append(failures, &Failure{KindWrongEstimate, err.Error()})
 	}
-	return &Outcome{result, cmp.Or(failure, monitor.findSilentOverload(c, result.Records))}, nil
+	failures = append(failures, findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records), monitor.findSilentOverload(c, result.Records))
+	return newOutcome(result, failures...), nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise
@@ -118,33 +108,18 @@ func findOscillation(records []trace.Record, quietFrom time.Duration) *Failure {
 	return nil
 }
 
-// findFailure prefers a safety violation to a late isolation or restoration, and any
-// failure to one of kind audit.UntestedSuspect. outages only explain a failure.
-func findFailure(summary *audit.Summary, outages map[string]virtual.Outage) *Failure {
-	var late, labelled *Failure
+// listAuditFailures returns the violations and the stranded segments. outages only explain a failure.
+func listAuditFailures(summary *audit.Summary, outages map[string]virtual.Outage) (failures []*Failure) {
 	for _, violation := range summary.Violations {
-		switch failure := describeViolation(violation); {
-		case violation.Kind != audit.TimeLimit:
-			return failure
-		case violation.Label == "":
-			late = cmp.Or(late, failure)
-		default:
-			labelled = cmp.Or(labelled, failure)
-		}
+		failures = append(failures, describeViolation(violation))
 	}
 	for _, dead := range summary.Stranded {
-		outage := outages[dead.Segment]
-		failure := &Failure{cmp.Or(dead.Label, KindStranded), fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s; stated cause: %s\n  %s",
-			dead.Segment, dead.RestorableS, strings.Join(dead.Path, " "), outage.Cause, outage.Detail)}
-		switch {
-		case dead.Undecidable != "" || dead.RestorableS <= strandedLimitS:
-		case dead.Label == "":
-			late = cmp.Or(late, failure)
-		default:
-			labelled = cmp.Or(labelled, failure)
+		if outage := outages[dead.Segment]; dead.Undecidable == "" && dead.RestorableS > strandedLimitS {
+			failures = append(failures, &Failure{cmp.Or(dead.Label, KindStranded), fmt.Sprintf("segment %s is dead at the end after %.1f s unblocked; path: %s; stated cause: %s\n  %s",
+				dead.Segment, dead.RestorableS, strings.Join(dead.Path, " "), outage.Cause, outage.Detail)})
 		}
 	}
-	return cmp.Or(late, labelled)
+	return failures
 }
 
 func (c *Case) findUnconfirmed(summary *audit.Summary, records []trace.Record) *Failure {
@@ -158,13 +133,4 @@ func (c *Case) findUnconfirmed(summary *audit.Summary, records []trace.Record) *
 
 func describeViolation(violation audit.Violation) *Failure {
 	return &Failure{cmp.Or(violation.Label, string(violation.Kind)), fmt.Sprintf("at %.3f s: %s", violation.T, violation.Message)}
-}
-
-// particulars matches runs of numbers and of ids, all of which contain a digit in a drawn case.
-var particulars = regexp.MustCompile(`(\S*\d\S* ?)+`)
-
-// Classify returns a text that is equal for failures that differ only in ids and numbers.
-func (f *Failure) Classify() string {
-	line, _, _ := strings.Cut(f.Message, "\n")
-	return f.Kind + ": " + particulars.ReplaceAllString(line, "_ ")
 }

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -48,12 +49,10 @@ func TestRegressions(t *testing.T) {
 				t.Parallel()
 				for _, changeScenario := range regressionConditions {
 					for failure := range iterateRegressionFailures(t, entry.Name(), changeScenario, *regressionSeedCount) {
-						if isSafetyFailure(failure.Failure) && !strings.HasSuffix(bugName, " "+failure.Kind) {
-							t.Errorf("the marker %q does not name the kind of %v", bugName, failure)
-						}
+						checkMarkerCovers(t, bugName, failure)
 					}
 				}
-				knownbug.ExpectFailure(t, bugName, func() error { return findRegressionFailure(t, entry.Name()) })
+				knownbug.ExpectFailure(t, bugName, func() error { return findRegressionFailure(t, entry.Name(), bugName) })
 			})
 			continue
 		}
@@ -77,12 +76,24 @@ func readKnownBugName(t *testing.T, name string) string {
 	return strings.TrimSpace(string(data))
 }
 
-// findRegressionFailure returns the first failure of the case in knownBugSeedCount seeds of each condition.
-func findRegressionFailure(t *testing.T, name string) error {
-	if err := playRegression(t, name, regressionConditions["reference"], knownBugSeedCount); err != nil {
-		return err
+// checkMarkerCovers fails the test for each safety failure of a run whose kind the marker does not name.
+func checkMarkerCovers(t *testing.T, marker string, run seedError) {
+	for _, failure := range run.failures {
+		if failure.getSeverity() == severitySafety && !slices.Contains(strings.Fields(marker)[1:], failure.Kind) {
+			t.Errorf("seed %d: the marker %q does not name the kind %s: %s", run.seed, marker, failure.Kind, failure.Message)
+		}
 	}
-	return playRegression(t, name, regressionConditions["ideal"], knownBugSeedCount)
+}
+
+// findRegressionFailure returns the first failed run of the case in knownBugSeedCount seeds of each condition.
+func findRegressionFailure(t *testing.T, name, marker string) error {
+	for _, conditions := range []string{"reference", "ideal"} {
+		for failure := range iterateRegressionFailures(t, name, regressionConditions[conditions], knownBugSeedCount) {
+			checkMarkerCovers(t, marker, failure)
+			return failure
+		}
+	}
+	return nil
 }
 
 // playRegression plays one case under its original options and seedCount fixed seeds, and returns the first failure.
@@ -93,26 +104,14 @@ func playRegression(t *testing.T, name string, changeScenario func(*scenario.Sce
 	return nil
 }
 
-// seedError is the failure of a case under one seed.
+// seedError holds the failures of a case under one seed.
 type seedError struct {
-	*Failure
-	seed uint64
+	failures []*Failure
+	seed     uint64
 }
 
-func (e seedError) Error() string { return fmt.Sprintf("seed %d: %s: %s", e.seed, e.Kind, e.Message) }
-
-// isSafetyFailure reports unsafe switching, a lost write, a wrong answer or estimate, or a failed run, as opposed to a delay or a refusal.
-func isSafetyFailure(failure *Failure) bool {
-	switch audit.Kind(failure.Kind) {
-	case audit.CloseOntoFault, audit.Fencing, audit.Ratings, audit.NoMajorityNoClose, audit.ForbiddenMove, audit.InvalidTrace, KindLostWrite, KindWrongEstimate, KindRunFailed:
-		return true
-	case audit.AppliedMeansDone:
-		return !strings.Contains(failure.Message, "not seen as applied within")
-	case audit.FreshOrRefused:
-		return !strings.Contains(failure.Message, "outside failure transitions")
-	default:
-		return false
-	}
+func (e seedError) Error() string {
+	return fmt.Sprintf("seed %d: %s: %s", e.seed, e.failures[0].Kind, e.failures[0].Message)
 }
 
 // iterateRegressionFailures plays the seeds of playRegression on demand, and yields each failure.
@@ -132,7 +131,7 @@ func iterateRegressionFailures(t *testing.T, name string, changeScenario func(*s
 			if err != nil {
 				t.Fatal(err)
 			}
-			if outcome.Failure != nil && !yield(seedError{outcome.Failure, options.Seed}) {
+			if outcome.Failure != nil && !yield(seedError{outcome.Failures, options.Seed}) {
 				return
 			}
 		}

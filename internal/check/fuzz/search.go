@@ -26,10 +26,12 @@ type Search struct {
 	OnProgress func(*Report)
 }
 
-// FailedSeed is a seed and what went wrong in its case.
+// FailedSeed is a seed and the most severe failure of its case.
 type FailedSeed struct {
 	Seed uint64
 	Failure
+	// Kinds lists the distinct kinds of all of its failures.
+	Kinds []string
 }
 
 // Report is the result of a search.
@@ -101,7 +103,12 @@ func (r *Report) addOutcome(seed uint64, outcome *Outcome) {
 		r.Counters[name] += value
 	}
 	if outcome.Failure != nil {
-		r.Failures = append(r.Failures, FailedSeed{seed, *outcome.Failure})
+		var kinds []string
+		for _, failure := range outcome.Failures {
+			kinds = append(kinds, failure.Kind)
+		}
+		slices.Sort(kinds)
+		r.Failures = append(r.Failures, FailedSeed{seed, *outcome.Failure, slices.Compact(kinds)})
 	}
 }
 
@@ -133,14 +140,16 @@ func (r *Report) CountUndecidable() map[string]uint64 {
 }
 
 // CountFailures returns the number of failed seeds for each promise, and for each kind of failure that has no promise.
+// A seed counts once for each kind that it has.
 func (r *Report) CountFailures() map[string]uint64 {
 	counts := map[string]uint64{}
 	for _, failed := range r.Failures {
-		name := failed.Kind
-		if promise := audit.Kind(name).GetPromise(); promise != 0 {
-			name = fmt.Sprintf("promise %d (%s)", promise, name)
+		for _, name := range failed.Kinds {
+			if promise := audit.Kind(name).GetPromise(); promise != 0 {
+				name = fmt.Sprintf("promise %d (%s)", promise, name)
+			}
+			counts[name]++
 		}
-		counts[name]++
 	}
 	return counts
 }
