@@ -32,16 +32,20 @@ type automaticMove struct {
 	isClose bool
 	// affected holds the segments that it energized, tested or interrupted.
 	affected []grid.SegmentIndex
+	// supplier is the feeder that gained or lost their load, or was to gain it, or None.
+	supplier grid.FeederIndex
 }
 
 // checkRestrictions checks an automatic move against what operators and crews have forbidden.
 // affected begins beside the switch. What only an unreported close by hand joined to that does not count.
 func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record, affected []grid.SegmentIndex) {
-	if unreported := r.listUnreportedMoves(r.getCommandTime(index, record)); len(unreported) > 0 && len(affected) > 0 {
-		intended := r.collectComponent(affected[0], r.undoMoves(unreported))
-		affected = slices.DeleteFunc(slices.Clone(affected), func(segment grid.SegmentIndex) bool { return !slices.Contains(intended, segment) })
+	move := automaticMove{Record: record, index: index, isClose: record.Position != trace.Open, supplier: grid.None}
+	if len(affected) > 0 {
+		reported := r.undoMoves(r.listUnreportedMoves(r.getCommandTime(index, record)))
+		intended := r.collectComponent(affected[0], reported)
+		move.affected = slices.DeleteFunc(slices.Clone(affected), func(segment grid.SegmentIndex) bool { return !slices.Contains(intended, segment) })
+		_, move.supplier = r.findSupplyIn(reported, r.model.Switches[index].Across(affected[0]))
 	}
-	move := automaticMove{record, index, record.Position != trace.Open, affected}
 	for _, x := range r.timeline.operations.restrictions {
 		if !x.appliesTo(record.Epoch, r.getCommandTime(index, record)) {
 			continue
@@ -75,12 +79,12 @@ func (r *replay) isForbiddenByMode(event *scenario.Event, move automaticMove) bo
 	isOnFeeder, affectsFeeder := slices.ContainsFunc(s.Segments[:], hasMode), slices.ContainsFunc(move.affected, hasMode)
 	isReturnToNormal := move.isClose != s.NormallyOpen && r.timeline.operations.firstReturnRequestAt <= r.now
 	switch {
-	case !isOnFeeder && !affectsFeeder:
+	case !isOnFeeder && !affectsFeeder && !coversFeeder(r.model, event, move.supplier):
 		return false
 	case event.Mode == modeAdvisory:
 		return !isReturnToNormal && !r.mayBeApproved(move.Plan)
 	case event.Mode == modeSupplyOnly:
-		return affectsFeeder || !s.NormallyOpen || (!move.isClose && !isReturnToNormal)
+		return affectsFeeder || (isOnFeeder && !s.NormallyOpen) || (!move.isClose && !isReturnToNormal)
 	}
 	return true
 }

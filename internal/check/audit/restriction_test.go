@@ -37,3 +37,20 @@ func TestAutomaticMovesObeyRestrictions(t *testing.T) {
 		{"open by hand released", "", story{events: makeOperation(15, `"release_hold", "bus": "a4"`), script: "5 manual sA3 open\n15.1 operator 0\n20 close sA3"}},
 	})
 }
+
+func TestModeBindsTheSupplyingFeeder(t *testing.T) {
+	// Feeder B carries a4 when its mode is set. Switch sA3 and segment a3 belong to feeder A.
+	const pickedUp = isolation + "10.6 open sA3\n11 close tieB\n15.1 operator 0 version=1\n"
+	play := func(feeder, mode, script string) story {
+		return story{events: makeOperation(15, `"set_mode", "feeder": "`+feeder+`", "mode": "`+mode+`"`), script: pickedUp + script}
+	}
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"disabled feeder gains load", "mode disabled", play("B", "disabled", "20 close sA3")},
+		{"disabled feeder tests a line", "mode disabled", play("B", "disabled", "19 fault a3\n20 line_test_failed sA3")},
+		{"disabled feeder loses load", "mode disabled", play("B", "disabled", "12 close sA3\n20 open sA3")},
+		{"advisory feeder gains load", "mode advisory", play("B", "advisory", "20 close sA3")},
+		{"supply-only feeder gains load", "", play("B", "supply_only", "20 close sA3")},
+		{"supply-only feeder loses load", "mode supply_only", play("B", "supply_only", "12 close sA3\n20 open sA3")},
+		{"mode of a feeder that supplies nothing", "", play("C", "disabled", "20 close sA3")},
+	})
+}

@@ -25,7 +25,7 @@ const (
 	InvalidTrace      Kind = "invalid_trace"
 )
 
-var promises = []Kind{CloseOntoFault, Fencing, Ratings, AppliedMeansDone, NoMajorityNoClose, TimeLimit, FreshOrRefused}
+var promises = []Kind{CloseOntoFault, Fencing, Ratings, AppliedMeansDone, NoMajorityNoClose, TimeLimit, FreshOrRefused, ForbiddenMove}
 
 // GetPromise returns the number of the kind's promise, or 0 if it has none.
 func (k Kind) GetPromise() int { return slices.Index(promises, k) + 1 }
@@ -36,7 +36,7 @@ const maxViolationsPerKind = 1000
 // Violation is one broken promise.
 type Violation struct {
 	Kind Kind `json:"kind"`
-	// Promise is the promise's number, from 1 to 7; 0 for ForbiddenMove and InvalidTrace.
+	// Promise is the promise's number, from 1 to 8; 0 for InvalidTrace.
 	Promise int     `json:"promise"`
 	T       float64 `json:"t"`
 	// Elements are the ids of the switches, buses, plans and other elements involved.
