@@ -23,11 +23,12 @@ func (d *runData) getCommandTime(index grid.SwitchIndex, record *trace.Record) t
 	return record.CommandT
 }
 
-// checkAuthority checks promises 2 and 5 on a switch or line_test_failed record, before it takes effect.
+// checkAuthority checks promises 2 and 5, and the expiry of a request, on a switch or line_test_failed record, before it takes effect.
 func (r *replay) checkAuthority(index grid.SwitchIndex, record *trace.Record) {
 	isTest, elements := record.Type == trace.TypeLineTestFailed, []string{record.Switch}
 	if state := &r.switches[index]; isTest || record.Cause == trace.CauseCommand {
 		r.checkEpoch(index, record)
+		r.checkRequestExpiry(index, record)
 		state.hasEpoch, state.lastEpoch = true, max(state.lastEpoch, record.Epoch)
 	}
 	if record.Cause == trace.CauseManual {

@@ -29,3 +29,20 @@ func TestStaleOpenMarkExcusesNoLaterTrip(t *testing.T) {
 		{"trip 30 s after it", "never restored", story{network: network, events: mark, script: script + "20 manual sA1 closed"}},
 	})
 }
+
+func TestExpiredRequestNeverRuns(t *testing.T) {
+	const expired, accepted = "had failed or expired", "5 open sA3\n18.1 operator 0 id=7\n"
+	request := makeOperation(18, `"operate_switch", "switches": ["sA3"], "position": "closed"`)
+	probe := makeOperation(18, `"probe_segment", "bus": "a4"`)
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"prompt close", "", story{events: request, script: accepted + "20 close sA3 plan=7"}},
+		{"late close under no hold", expired, story{events: request, script: accepted + "58 close sA3 plan=7"}},
+		{"late open", expired, story{events: makeOperation(18, `"operate_switch", "switches": ["sA2"], "position": "open"`), script: accepted + "58 open sA2 plan=7"}},
+		{"close after a loss of the majority", expired, story{events: request + "," + killReplicas("kept"),
+			script: accepted + "18.2 failure_start 1 0 1\n57 failure_end 1 0 1\n58 close sA3 plan=7"}},
+		{"close after a late answer", expired, story{events: request, script: "5 open sA3\n18.2 plan 7 running sA3=closed\n57 operator 0 id=7\n58 close sA3 plan=7"}},
+		{"close after its plan failed", expired, story{events: request, script: accepted + "22 plan 7 failed sA3=closed\n23 close sA3 plan=7"}},
+		{"prompt probe", "", story{events: probe, script: "5 open sA3\n18.1 operator 0\n20 close sA3 probe"}},
+		{"late probe", expired, story{events: probe, script: "5 open sA3\n18.1 operator 0\n58 close sA3 probe"}},
+	})
+}

@@ -57,6 +57,9 @@ type operations struct {
 	// closePlannedAt is when a plan with a close of the switch was last seen.
 	closePlannedAt map[grid.SwitchIndex]time.Duration
 
+	// sightings lists the records of each plan, by its id.
+	sightings map[string][]*trace.Record
+
 	// restrictions, proposedAt (by plan id) and firstReturnRequestAt decide which automatic moves were forbidden.
 	restrictions         []*restriction
 	proposedAt           map[string]time.Duration
@@ -68,7 +71,7 @@ func (t *timeline) addOperations(d *runData) {
 		writes: make([]write, len(d.scenario.Events)), eventsByAction: map[string][]int{},
 		notRestored: make([]intervalSet, len(d.model.Feeders)), notSupplying: make([]intervalSet, len(d.model.Feeders)),
 		tags: map[grid.SegmentIndex]intervalSet{}, proposedAt: map[string]time.Duration{}, firstReturnRequestAt: forever,
-		closePlannedAt: map[grid.SwitchIndex]time.Duration{},
+		closePlannedAt: map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{},
 	}
 	t.collectWrites(d)
 	o := &t.operations
@@ -122,6 +125,7 @@ func (t *timeline) collectWrites(d *runData) {
 }
 
 func (o *operations) addSighting(model *grid.Model, plan *trace.Record) {
+	o.sightings[plan.ID] = append(o.sightings[plan.ID], plan)
 	if _, wasProposed := o.proposedAt[plan.ID]; !wasProposed && plan.State == trace.PlanProposed {
 		o.proposedAt[plan.ID] = plan.T
 	}

@@ -48,12 +48,41 @@ func (r *replay) matchOpenRequest(index grid.SwitchIndex) (isPossible, isCertain
 
 // findFailureTime returns when a plan was first seen as failed or cancelled, or forever.
 func (d *runData) findFailureTime(plan string) time.Duration {
-	for i := range d.records {
-		if sighting := &d.records[i]; sighting.ID == plan && (sighting.State == trace.PlanFailed || sighting.State == trace.PlanCancelled) {
+	return d.findSightingTime(plan, trace.PlanFailed, trace.PlanCancelled)
+}
+
+// findSightingTime returns when a plan was first seen in one of states, or forever.
+func (d *runData) findSightingTime(plan string, states ...trace.PlanState) time.Duration {
+	for _, sighting := range d.timeline.operations.sightings[plan] {
+		if slices.Contains(states, sighting.State) {
 			return sighting.T
 		}
 	}
 	return forever
+}
+
+// checkRequestExpiry forbids a command of an operator's plan or of a probe that starts after the plan has failed,
+// or over operatorMatchTime after the request was logged. A loss of the majority does not extend that time.
+func (r *replay) checkRequestExpiry(index grid.SwitchIndex, record *trace.Record) {
+	o, loggedAt := &r.timeline.operations, -forever
+	for _, event := range o.eventsByAction[scenario.ActionOperateSwitch] {
+		if w := &o.writes[event]; w.plan != "" && w.plan == record.Plan {
+			loggedAt = w.answeredAt
+		}
+	}
+	for _, event := range o.eventsByAction[scenario.ActionProbeSegment] {
+		if w := &o.writes[event]; record.Probe && w.mayPrecede(r.now) {
+			loggedAt = max(loggedAt, w.answeredAt)
+		}
+	}
+	if loggedAt == -forever {
+		return
+	}
+	loggedAt = min(loggedAt, r.findSightingTime(record.Plan, trace.PlanRunning))
+	if expiredAt := min(loggedAt+operatorMatchTime, r.findSightingTime(record.Plan, trace.PlanFailed)); r.getCommandTime(index, record) > expiredAt {
+		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
+			"plan %s operated switch %q, although the operator's request had failed or expired at t=%.3f", record.Plan, record.Switch, expiredAt.Seconds())
+	}
 }
 
 // isProbe reports whether record is a deliberate test of a segment for which an operator has asked for one.
