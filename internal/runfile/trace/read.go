@@ -96,6 +96,7 @@ type wireRecord struct {
 	ID       planID              `json:"id"`
 	State    PlanState           `json:"state"`
 	Steps    []SwitchPosition    `json:"steps"`
+	Purpose  string              `json:"purpose"`
 	Count    int                 `json:"count"`
 }
 
@@ -128,7 +129,7 @@ func (r *Record) UnmarshalJSON(data []byte) error {
 		T: convertSeconds(w.T), Type: w.Type, Bus: w.Bus,
 		Switch: w.Switch, Position: w.Position, Cause: w.Cause, Plan: string(w.Plan), CommandT: convertSeconds(w.CommandT), Probe: w.Probe,
 		Replicas: w.Replicas, SentT: convertSeconds(w.SentT), Replica: w.Replica, Refused: w.Refused, Version: w.Version,
-		Dead: w.Dead, Reason: w.Reason, ID: string(w.ID), State: w.State, Count: w.Count,
+		Dead: w.Dead, Reason: w.Reason, ID: string(w.ID), State: w.State, Purpose: w.Purpose, Count: w.Count,
 	}
 	if w.Epoch != nil {
 		r.Epoch = *w.Epoch

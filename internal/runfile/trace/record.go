@@ -25,7 +25,7 @@ const (
 	TypeFailureStart   Type = "failure_start"    // Event, Replicas
 	TypeFailureEnd     Type = "failure_end"      // Event, Replicas
 	TypeQuery          Type = "query"            // SentT, Replica, Refused, Version, Switches
-	TypePlan           Type = "plan"             // ID, State, Steps
+	TypePlan           Type = "plan"             // ID, State, Steps, Purpose
 	TypeTagConfirmed   Type = "tag_confirmed"    // Bus
 	TypeTagReleased    Type = "tag_released"     // Bus
 	TypeRepairReported Type = "repair_reported"  // Bus: the API accepted the report of a repair, or with SentT, of a patrol at that time
@@ -87,6 +87,9 @@ const (
 	PlanLost      PlanState = "lost"
 )
 
+// PurposeReturnToNormal is the Purpose of a plan that carries out a return to normal.
+const PurposeReturnToNormal = "return_to_normal"
+
 // SwitchPosition is one step of a plan, or one switch in a query's answer.
 type SwitchPosition struct {
 	Switch   string   `json:"switch"`
@@ -123,6 +126,8 @@ type Record struct {
 	ID    string
 	State PlanState
 	Steps []SwitchPosition
+	// Purpose is the plan's purpose as the API names it, in lower case, or "" if it is unknown.
+	Purpose string
 
 	Count int
 }

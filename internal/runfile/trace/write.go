@@ -91,6 +91,9 @@ func (r *Record) AppendJSON(buffer []byte) []byte {
 		e.putString("id", r.ID)
 		e.putString("state", string(r.State))
 		e.putValue("steps", append([]SwitchPosition{}, r.Steps...))
+		if r.Purpose != "" {
+			e.putString("purpose", r.Purpose)
+		}
 	case TypeOperator:
 		if e.putInt("event", r.Event); r.ID != "" {
 			e.putString("id", r.ID)

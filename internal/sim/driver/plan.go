@@ -22,6 +22,7 @@ type seenPlan struct {
 	id      uint64
 	version uint64
 	state   trace.PlanState
+	purpose string
 	steps   []trace.SwitchPosition
 }
 
@@ -82,6 +83,9 @@ func (d *Driver) observePlan(plan *fenmarkv1.Plan) {
 		d.plans.byID[plan.Id] = seen
 	}
 	seen.version = plan.Version
+	if plan.Purpose != fenmarkv1.Plan_PURPOSE_UNSPECIFIED {
+		seen.purpose = strings.ToLower(strings.TrimPrefix(plan.Purpose.String(), "PURPOSE_"))
+	}
 	if state == seen.state && slices.Equal(steps, seen.steps) {
 		return
 	}
@@ -107,5 +111,5 @@ func (d *Driver) findLostPlans(response *fenmarkv1.ListPlansResponse) {
 }
 
 func (d *Driver) recordPlan(seen *seenPlan) {
-	d.writeRecord(trace.Record{Type: trace.TypePlan, ID: strconv.FormatUint(seen.id, 10), State: seen.state, Steps: seen.steps})
+	d.writeRecord(trace.Record{Type: trace.TypePlan, ID: strconv.FormatUint(seen.id, 10), State: seen.state, Steps: seen.steps, Purpose: seen.purpose})
 }
