@@ -50,6 +50,11 @@ func (h history) isClosedAt(index grid.SwitchIndex, t time.Duration) bool {
 	return h.getPosition(index, h.findPeriod(index, t)) == trace.Closed
 }
 
+// listMovesBetween returns the switch's moves after time start and before time end.
+func (h history) listMovesBetween(index grid.SwitchIndex, start, end time.Duration) []*trace.Record {
+	return h.moves[index][h.findPeriod(index, min(start, end-1)):h.findPeriod(index, end-1)]
+}
+
 // findFirstMove returns the time of the switch's first move to position, or forever.
 func (h history) findFirstMove(index grid.SwitchIndex, position trace.Position) time.Duration {
 	for _, move := range h.moves[index] {

@@ -199,7 +199,7 @@ func (r *replay) getSegmentHold(segment grid.SegmentIndex) *hold {
 
 // checkHolds checks promise 8: an automatic close neither undoes a person's open, nor energizes what that de-energized.
 func (r *replay) checkHolds(index grid.SwitchIndex, record *trace.Record) {
-	if h := r.switches[index].hold; h.isStanding() && record.CommandT >= h.getBindingTime() && !r.mayBeReleasedByReturn(index, h) {
+	if h := r.switches[index].hold; h.isStanding() && record.CommandT >= h.getBindingTime() && (h.isByHand() || !r.isCoveredByReturn(index, record)) {
 		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
 			"plan %s closed switch %q, which was opened by hand or by an operator at t=%.3f and not released", record.Plan, record.Switch, h.opened.T.Seconds())
 		return

@@ -53,6 +53,11 @@ func (r *replay) listUnreportedMoves(commandT time.Duration) (moves []*manualMov
 	return moves
 }
 
+// isUnreportedByHand reports a move by hand that can exempt a command that starts at commandT.
+func (d *runData) isUnreportedByHand(move *trace.Record, commandT time.Duration) bool {
+	return move.Cause == trace.CauseManual && commandT < d.findReportTime(d.model.SwitchByID[move.Switch], move.T)+commandLifetime
+}
+
 // listSupplyingMoves returns the unreported closes by hand between a live segment and its source.
 func (r *replay) listSupplyingMoves(segment grid.SegmentIndex) []*manualMove {
 	return slices.DeleteFunc(r.listUnreportedMoves(r.now), func(move *manualMove) bool {

@@ -57,21 +57,22 @@ type operations struct {
 	// closePlannedAt is when a plan with a close of the switch was last seen.
 	closePlannedAt map[grid.SwitchIndex]time.Duration
 
+	// repairAnswers lists, by bus, when the report of a repair event was answered.
+	repairAnswers map[string][]time.Duration
 	// sightings lists the records of each plan, by its id.
 	sightings map[string][]*trace.Record
 
-	// restrictions, proposedAt (by plan id) and firstReturnRequestAt decide which automatic moves were forbidden.
-	restrictions         []*restriction
-	proposedAt           map[string]time.Duration
-	firstReturnRequestAt time.Duration
+	// restrictions and returns decide which automatic moves were forbidden.
+	restrictions []*restriction
+	returns      []returnRequest
 }
 
 func (t *timeline) addOperations(d *runData) {
 	t.operations = operations{
 		writes: make([]write, len(d.scenario.Events)), eventsByAction: map[string][]int{},
 		notRestored: make([]intervalSet, len(d.model.Feeders)), notSupplying: make([]intervalSet, len(d.model.Feeders)),
-		tags: map[grid.SegmentIndex]intervalSet{}, proposedAt: map[string]time.Duration{}, firstReturnRequestAt: forever,
-		closePlannedAt: map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{},
+		tags:           map[grid.SegmentIndex]intervalSet{},
+		closePlannedAt: map[grid.SwitchIndex]time.Duration{}, sightings: map[string][]*trace.Record{}, repairAnswers: map[string][]time.Duration{},
 	}
 	t.collectWrites(d)
 	o := &t.operations
@@ -79,7 +80,7 @@ func (t *timeline) addOperations(d *runData) {
 		switch event := &d.scenario.Events[index]; {
 		case t.eventStarts[index] == forever:
 		case event.Type == scenario.Repair, event.Action == scenario.ActionReturnToNormal:
-			o.firstReturnRequestAt = min(o.firstReturnRequestAt, t.eventStarts[index])
+			t.addReturn(d, event, o.writes[index])
 		case event.Type == scenario.Tag:
 			segment := d.model.GetSegmentOfBus(event.Bus)
 			o.tags[segment] = unite(o.tags[segment], []interval{t.getScheduledInterval(index, event)})
@@ -118,6 +119,10 @@ func (t *timeline) collectWrites(d *runData) {
 			w.sentAt, w.answeredAt, w.version, w.isAccepted = record.SentT, record.T, record.Version, !record.Refused
 			w.plan = record.ID
 			w.hasNoEffect = record.Refused && len(d.scenario.Events[record.Event].Switches) <= 1
+		case trace.TypeRepairReported:
+			if record.SentT == 0 { // Only the record of a patrol, which requests no return, has SentT.
+				o.repairAnswers[record.Bus] = append(o.repairAnswers[record.Bus], record.T)
+			}
 		case trace.TypePlan:
 			o.addSighting(d.model, record)
 		}
@@ -126,9 +131,6 @@ func (t *timeline) collectWrites(d *runData) {
 
 func (o *operations) addSighting(model *grid.Model, plan *trace.Record) {
 	o.sightings[plan.ID] = append(o.sightings[plan.ID], plan)
-	if _, wasProposed := o.proposedAt[plan.ID]; !wasProposed && plan.State == trace.PlanProposed {
-		o.proposedAt[plan.ID] = plan.T
-	}
 	for _, step := range plan.Steps {
 		if step.Position == trace.Closed {
 			o.closePlannedAt[model.SwitchByID[step.Switch]] = plan.T
@@ -213,6 +215,8 @@ func (r *replay) scheduleOperations() {
 			for _, target := range event.ResolveSwitches(r.model) {
 				r.operatorRequests[target] = append(r.operatorRequests[target], index)
 			}
+		case event.Action == scenario.ActionApprovePlan && !w.hasNoEffect:
+			r.setTimer(w.sentAt, func() { r.addApproval(event, w) })
 		case event.Action == scenario.ActionAbortPlan, event.Action == scenario.ActionRejectPlan:
 			r.setTimer(w.getAcceptanceTime(), func() { r.holdRefusedPlan(event, w.sentAt) })
 		case event.Action == scenario.ActionReleaseHold:

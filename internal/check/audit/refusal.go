@@ -15,7 +15,7 @@ import (
 // holdRefusedPlan holds the dead segments around the plan that an accepted abort_plan or reject_plan named. The write acted
 // on the plan's steps, and on the supply that had been reported, at some time between sentAt and now.
 func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
-	plan := r.findRefusedPlan(event, sentAt)
+	plan := r.findDecidedPlan(event, sentAt)
 	if plan == nil {
 		return
 	}
@@ -81,11 +81,11 @@ func (r *replay) listServedSegments(step trace.SwitchPosition, t time.Duration) 
 	return served
 }
 
-// findRefusedPlan returns the last sighting before sentAt of the plan that event decides on, or nil:
+// findDecidedPlan returns the last sighting before sentAt of the plan that event decides on, or nil:
 // the oldest in the right state that moves a switch of the event's feeder, if it names one.
-func (d *runData) findRefusedPlan(event *scenario.Event, sentAt time.Duration) *trace.Record {
+func (d *runData) findDecidedPlan(event *scenario.Event, sentAt time.Duration) *trace.Record {
 	state := trace.PlanRunning
-	if event.Action == scenario.ActionRejectPlan {
+	if event.Action != scenario.ActionAbortPlan {
 		state = trace.PlanProposed
 	}
 	isOnFeeder := func(step trace.SwitchPosition) bool {

@@ -32,6 +32,9 @@ type replay struct {
 	manualMoves                    []*manualMove
 	// operatorRequests lists each switch's operate_switch events that no move has been matched to.
 	operatorRequests map[grid.SwitchIndex][]int
+	// personMoves holds the moves so far that were made by hand or at an operator's request.
+	personMoves map[*trace.Record]bool
+	approvals   []*approval
 	// refusedPlans holds the ids of the plans that operators have aborted or rejected.
 	refusedPlans []string
 	// inDoubtBySource lists the switches that have been in doubt beside each source's island.
@@ -109,6 +112,7 @@ func newReplay(d *runData) *replay {
 		segments:          make([]segmentState, len(d.model.Segments)),
 		switches:          make([]switchState, len(d.model.Switches)),
 		operatorRequests:  map[grid.SwitchIndex][]int{},
+		personMoves:       map[*trace.Record]bool{},
 		coldLoadCheckedAt: make([]time.Duration, len(d.model.Sources)),
 		canReverseFlow:    canReverseFlow(d.model),
 		switchedSources:   make([]bool, len(d.model.Sources)),

@@ -39,6 +39,7 @@ type automaticMove struct {
 // checkRestrictions checks an automatic move against what operators and crews have forbidden.
 // affected begins beside the switch. What only an unreported close by hand joined to that does not count.
 func (r *replay) checkRestrictions(index grid.SwitchIndex, record *trace.Record, affected []grid.SegmentIndex) {
+	r.checkReturnScope(index, record)
 	move := automaticMove{Record: record, index: index, isClose: record.Position != trace.Open, supplier: grid.None}
 	if len(affected) > 0 {
 		reported := r.undoMoves(r.listUnreportedMoves(r.getCommandTime(index, record)))
@@ -77,23 +78,14 @@ func (r *replay) isForbiddenByMode(event *scenario.Event, move automaticMove) bo
 	}
 	s := &r.model.Switches[move.index]
 	isOnFeeder, affectsFeeder := slices.ContainsFunc(s.Segments[:], hasMode), slices.ContainsFunc(move.affected, hasMode)
-	isReturnToNormal := move.isClose != s.NormallyOpen && r.timeline.operations.firstReturnRequestAt <= r.now
+	isReturnToNormal := r.isCoveredByReturn(move.index, move.Record)
 	switch {
 	case !isOnFeeder && !affectsFeeder && !coversFeeder(r.model, event, move.supplier):
 		return false
 	case event.Mode == modeAdvisory:
-		return !isReturnToNormal && !r.mayBeApproved(move.Plan)
+		return !isReturnToNormal && !r.isApproved(move)
 	case event.Mode == modeSupplyOnly:
 		return affectsFeeder || (isOnFeeder && !s.NormallyOpen) || (!move.isClose && !isReturnToNormal)
 	}
 	return true
-}
-
-// mayBeApproved reports whether an operator sent an approval after the plan was seen as proposed.
-func (r *replay) mayBeApproved(plan string) bool {
-	o := &r.timeline.operations
-	proposedAt, wasProposed := o.proposedAt[plan]
-	return wasProposed && slices.ContainsFunc(o.eventsByAction[scenario.ActionApprovePlan], func(event int) bool {
-		return o.writes[event].sentAt >= proposedAt && o.writes[event].mayPrecede(r.now)
-	})
 }

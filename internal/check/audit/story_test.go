@@ -113,6 +113,8 @@ func parseLine(t testing.TB, serial int, words []string) []trace.Record {
 			record.CommandT = scenario.Seconds(parseNumber(value))
 		case key == "plan":
 			record.Plan = value
+		case key == "purpose":
+			record.Purpose = value
 		case key == "id":
 			record.ID = value
 		case key == "version":

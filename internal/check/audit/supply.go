@@ -164,6 +164,9 @@ func (r *replay) handleMove(record *trace.Record) {
 	}
 	isRequested := record.Cause == trace.CauseCommand && r.matchOperatorMove(index, record)
 	isAutomatic := record.Cause == trace.CauseCommand && !isRequested
+	if isRequested || record.Cause == trace.CauseManual {
+		r.personMoves[record] = true
+	}
 	if isClose && isAutomatic {
 		r.checkHolds(index, record)
 	}

@@ -1,0 +1,70 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// returnRequest is a request for a return to normal. The report of a repair event makes one too.
+type returnRequest struct {
+	write
+	feeder grid.FeederIndex
+}
+
+func (t *timeline) addReturn(d *runData, event *scenario.Event, w write) {
+	request := returnRequest{w, d.model.FeederByID[event.Feeder]}
+	if event.Bus != "" {
+		request.feeder = d.model.Segments[d.model.GetSegmentOfBus(event.Bus)].Feeder
+	}
+	if event.Type == scenario.Repair {
+		request.answeredAt = t.findRepairAnswerTime(event.Bus, w.sentAt)
+	}
+	t.operations.returns = append(t.operations.returns, request)
+}
+
+// findRepairAnswerTime returns the latest time at which the report of a repair of bus at repairedAt may have been answered.
+// A crew withholds its report while the segment holds another fault, so the first answer counts however late it is.
+func (t *timeline) findRepairAnswerTime(bus string, repairedAt time.Duration) time.Duration {
+	deadline := t.majority.unreachable.findGapEnd(repairedAt, operatorMatchTime)
+	answeredAt, isAnswered := deadline, false
+	for _, reportedAt := range t.operations.repairAnswers[bus] {
+		if reportedAt >= repairedAt && (!isAnswered || reportedAt <= deadline) {
+			answeredAt, isAnswered = reportedAt, true
+		}
+	}
+	return answeredAt
+}
+
+// isCoveredByReturn reports a command toward the normal position of a switch that was off normal at the request of a
+// return, on the request's feeder or through automation, and has not moved since. Unreported moves by hand do not count.
+func (r *replay) isCoveredByReturn(index grid.SwitchIndex, record *trace.Record) bool {
+	device, commandT := &r.model.Switches[index], r.getCommandTime(index, record)
+	if (record.Position == trace.Open) != device.NormallyOpen {
+		return false
+	}
+	return slices.ContainsFunc(r.timeline.operations.returns, func(request returnRequest) bool {
+		period := r.history.findPeriod(index, min(request.answeredAt, r.now-1))
+		if !request.mayPrecede(commandT) || r.history.getPosition(index, period) == r.history.getPosition(index, 0) {
+			return false
+		}
+		isOnFeeder := slices.ContainsFunc(device.Segments[:], func(side grid.SegmentIndex) bool { return r.model.Segments[side].Feeder == request.feeder })
+		return (isOnFeeder || !r.personMoves[r.history.moves[index][period-1]]) &&
+			!slices.ContainsFunc(r.history.listMovesBetween(index, request.answeredAt, r.now), func(move *trace.Record) bool { return !r.isUnreportedByHand(move, commandT) })
+	})
+}
+
+// checkReturnScope checks promise 8 on an automatic move: the plan of a return moves only a switch that a request covers, or undoes its own move.
+func (r *replay) checkReturnScope(index grid.SwitchIndex, record *trace.Record) {
+	sightings := r.timeline.operations.sightings[record.Plan]
+	if len(sightings) == 0 || sightings[0].Purpose != trace.PurposeReturnToNormal || r.isCoveredByReturn(index, record) {
+		return
+	}
+	if earlier := r.history.listMovesBetween(index, -forever, r.now); len(earlier) == 0 || earlier[len(earlier)-1].Plan != record.Plan {
+		r.summary.addViolation(ForbiddenMove, r.now, []string{record.Switch, record.Plan},
+			"plan %s operated switch %q for a return to normal, but no request covers that move", record.Plan, record.Switch)
+	}
+}
