@@ -36,14 +36,7 @@ func Check(model *grid.Model, s *scenario.Scenario, records []trace.Record) *Sum
 	if problems.Err() != nil {
 		return summary
 	}
-	isSorted := slices.IsSortedFunc(records, func(a, b trace.Record) int { return cmp.Compare(a.T, b.T) })
-	if !isSorted || records[len(records)-1].Type != trace.TypeEnd {
-		records = trace.Merge(records)
-	}
-	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary, hasLineTest: s.ResolveLineTests(model)}
-	run.history = buildHistory(model, records)
-	run.timeline = buildTimeline(run)
-
+	run := newRunData(model, s, records, summary)
 	countRecords(run)
 	r := playShards(run, min(1+summary.Faults/faultsPerShard, maxShardCount))
 	r.finishFaults()
@@ -96,6 +89,17 @@ type runData struct {
 	summary  *Summary
 	// hasLineTest is what each switch has in the plant, which can differ from the model.
 	hasLineTest []bool
+}
+
+func newRunData(model *grid.Model, s *scenario.Scenario, records []trace.Record, summary *Summary) *runData {
+	isSorted := slices.IsSortedFunc(records, func(a, b trace.Record) int { return cmp.Compare(a.T, b.T) })
+	if !isSorted || records[len(records)-1].Type != trace.TypeEnd {
+		records = trace.Merge(records)
+	}
+	run := &runData{model: model, scenario: s, records: records, end: records[len(records)-1].T, summary: summary, hasLineTest: s.ResolveLineTests(model)}
+	run.history = buildHistory(model, records)
+	run.timeline = buildTimeline(run)
+	return run
 }
 
 // hasReferenceRadio reports whether no radio setting is worse than its default.

@@ -77,7 +77,7 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	}
 	quietFrom := scenario.Seconds(c.Scenario.DurationS - quietTailS)
 	failures = append(failures, listAuditFailures(summary, result.Outages)...)
-	if err := monitor.Check(summary); err != nil {
+	if err := monitor.Check(summary, audit.NewEvidence(c.Model, c.Scenario, result.Records)); err != nil {
 		failures = append(failures, &Failure{KindWrongEstimate, err.Error()})
 	}
 	failures = append(failures, findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records), monitor.findSilentOverload(c, result.Records))

@@ -75,7 +75,7 @@ func playStory(t *testing.T, told *story, played *scenario.Scenario, seed uint64
 	for _, violation := range summary.Violations {
 		problems = append(problems, violation.String())
 	}
-	if err := monitor.Check(summary); err != nil {
+	if err := monitor.Check(summary, audit.NewEvidence(told.model, played, result.Records)); err != nil {
 		problems = append(problems, err.Error())
 	}
 	observer := newObserver(told.model, result.Records)

@@ -12,7 +12,12 @@ func (c comparison) checkColdLoad(segment grid.SegmentIndex) {
 		return
 	}
 	factor, bound := settings.GetFactor(actual.restoredAt-actual.lostAt), c.leader.NewLoadView(c.leader.Now).GetColdFactor(index)
-	if bound < factor-coldFactorTolerance && c.isSupplyReported(segment) {
-		c.fail("segment %q has a cold load of %.3f, but admission allows for %.3f", c.model.SegmentID(segment), factor, bound)
+	if bound >= factor-coldFactorTolerance {
+		return
 	}
+	var exemptions []exemption
+	if !c.isSupplyReported(segment) {
+		exemptions = append(exemptions, c.exemptUntilSupplyReported(segment, 0))
+	}
+	c.failUnlessExempt(exemptions, "segment %q has a cold load of %.3f, but admission allows for %.3f", c.model.SegmentID(segment), factor, bound)
 }

@@ -1,24 +1,50 @@
 package truth
 
 import (
+	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
-// checkHold requires the committed hold of a segment to last until its release, or until the plant supplies the segment.
-// An unproved election may have lost its entry.
+// checkHold requires the committed hold of a segment to last until an operator releases it, or until the plant supplies the segment.
+// A new leader may lack its entry after the loss of a disk.
 func (c comparison) checkHold(segment grid.SegmentIndex) {
-	actual := &c.segments[segment]
-	switch record := c.leader.Committed.Segment(c.convertSegment(segment)); {
-	case record.Held && record.HeldMs == actual.heldMS:
-	case record.Origin == statepb.Origin_ORIGIN_HOLD_SUSPENDED && !record.Dead: // No close is admitted onto a live segment.
-	case record.Held:
-		if actual.heldMS, actual.heldOutage = record.HeldMs, 0; !c.hasUnloggedOutage(segment) && c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs == record.HeldMs {
-			actual.heldOutage = actual.outageCount
+	actual, record := &c.segments[segment], c.leader.Committed.Segment(c.convertSegment(segment))
+	if record.Held {
+		if actual.heldTerm = c.leader.Number; record.HeldMs != actual.heldMS {
+			if actual.heldMS, actual.heldOutage = record.HeldMs, 0; c.leader.Draft.Segment(c.convertSegment(segment)).HeldMs == record.HeldMs {
+				actual.heldOutage, actual.mayHoldEarlierOutage = actual.outageCount, c.exemptEarlierOutage(segment)
+			}
 		}
-	case record.Origin == statepb.Origin_ORIGIN_RELEASED || c.leader.UnprovedElection:
-		actual.heldOutage = 0
-	case actual.isDead && actual.heldOutage == actual.outageCount:
-		c.fail("the hold of segment %q has ended with no release and no supply", c.model.SegmentID(segment))
+		return
+	}
+	if !actual.isDead || actual.heldOutage != actual.outageCount {
+		return
+	}
+	exemptions, lostAt := []exemption{actual.mayHoldEarlierOutage}, actual.lostAt
+	if record.Origin == statepb.Origin_ORIGIN_HOLD_SUSPENDED && !record.Dead { // No close is admitted onto a live segment.
+		c.failUnlessExempt(append(exemptions, c.exemptUntilSupplyReported(segment, actual.agreedAt)), "the hold of dead segment %q stays suspended", c.model.SegmentID(segment))
+		return
+	}
+	if record.Origin == statepb.Origin_ORIGIN_RELEASED {
+		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeReleased(segment, at) })
+	}
+	if c.leader.UnprovedElection && c.leader.Number != actual.heldTerm {
+		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayLoseEntries(lostAt, at) })
+	}
+	if !record.Dead {
+		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeMarkedSupplied(segment, at) })
+	}
+	actual.heldOutage = 0
+	c.failUnlessExempt(exemptions, "the hold of segment %q has ended with no release and no supply", c.model.SegmentID(segment))
+}
+
+// exemptEarlierOutage applies if a hold that is committed now may belong to the previous outage, since the supply between the two is unreported.
+func (c comparison) exemptEarlierOutage(segment grid.SegmentIndex) exemption {
+	isUnlogged, isUnreported, heldAt := c.segments[segment].outageCount > 1 && c.hasUnloggedOutage(segment), c.exemptUntilSupplyReported(segment, 0), c.now
+	return func(evidence audit.Evidence, _ time.Duration) bool {
+		return isUnlogged && isUnreported(evidence, heldAt)
 	}
 }

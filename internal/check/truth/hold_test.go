@@ -1,46 +1,83 @@
 package truth
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
-	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
-	"fenmark.example/fenmark/internal/switchio"
 )
 
-func TestHoldEndsOnlyWithReleaseOrSupply(t *testing.T) {
+// buildRun returns two feeders of one segment each, and a scenario of 60 s with events.
+func buildRun(t *testing.T, events string) (*grid.Model, *scenario.Scenario) {
+	t.Helper()
 	model, err := (&grid.Network{
-		Sources: []grid.SourceRecord{{ID: "t", Bus: "a0", KV: 10}}, Feeders: []grid.FeederRecord{{ID: "a", Breaker: "cb"}},
-		Buses: []grid.BusRecord{{ID: "a0"}, {ID: "a1"}}, Switches: []grid.SwitchRecord{{ID: "cb", Kind: "breaker", From: "a0", To: "a1"}},
+		Sources: []grid.SourceRecord{{ID: "t", Bus: "a0", KV: 10}}, Feeders: []grid.FeederRecord{{ID: "a", Breaker: "cbA"}, {ID: "b", Breaker: "cbB"}},
+		Buses:    []grid.BusRecord{{ID: "a0"}, {ID: "a1"}, {ID: "b1"}},
+		Switches: []grid.SwitchRecord{{ID: "cbA", Kind: "breaker", From: "a0", To: "a1"}, {ID: "cbB", Kind: "breaker", From: "a0", To: "b1"}},
 	}).Build()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, ending := range []string{"release", "supply", "inference"} {
+	played, err := scenario.Parse("scenario", fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 60, "events": [%s]}`, events), model)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return model, played
+}
+
+func moveBreakerByHand(at time.Duration, position trace.Position) trace.Record {
+	return trace.Record{T: at, Type: trace.TypeSwitch, Switch: "cbA", Position: position, Cause: trace.CauseManual}
+}
+
+func TestHoldEndsOnlyWithReleaseOrSupply(t *testing.T) {
+	const released, suspended = statepb.Origin_ORIGIN_RELEASED, statepb.Origin_ORIGIN_HOLD_SUSPENDED
+	const release, kill = `{"at_s": 3, "type": "operator", "action": "release_hold", "bus": %q}`, `{"at_s": 3, "type": "replica_kill", "replicas": [0], "disk": %q}`
+	answerAt := func(at time.Duration) []trace.Record {
+		return []trace.Record{{T: at, SentT: at, Type: trace.TypeOperator}}
+	}
+	failure := []trace.Record{{T: 3 * time.Second, Type: trace.TypeFailureStart, Replicas: []int{0}}}
+	for _, test := range []struct {
+		name, event             string
+		records                 []trace.Record
+		origin                  statepb.Origin
+		isUnproved, isViolation bool
+	}{
+		{name: "release", origin: released, event: fmt.Sprintf(release, "a1"), records: answerAt(40 * time.Second)},
+		{name: "release that nobody sent", origin: released, isViolation: true},
+		{name: "release of another segment", origin: released, event: fmt.Sprintf(release, "b1"), records: answerAt(40 * time.Second), isViolation: true},
+		{name: "release long before", origin: released, event: fmt.Sprintf(release, "a1"), records: answerAt(3 * time.Second), isViolation: true},
+		{name: "supply", records: []trace.Record{moveBreakerByHand(3*time.Second, trace.Closed), moveBreakerByHand(4*time.Second, trace.Open)}},
+		{name: "inference", isViolation: true},
+		{name: "election after a lost disk", isUnproved: true, event: fmt.Sprintf(kill, "old"), records: failure},
+		{name: "election with every disk intact", isUnproved: true, event: fmt.Sprintf(kill, "kept"), records: failure, isViolation: true},
+		{name: "suspension with no controller in contact", origin: suspended, event: `{"at_s": 3, "type": "radio_down", "switches": ["cbA"]}`, records: failure},
+		{name: "suspension with a controller in contact", origin: suspended, isViolation: true},
+	} {
+		model, played := buildRun(t, test.event)
 		draft, segment := state.NewDraft(state.New(model, 0), 1), model.GetSegmentOfBus("a1")
 		c := comparison{NewMonitor(model), &term.Term{Config: term.Config{Committed: draft.State}, Model: model, Draft: draft}}
-		moveBreaker := func(position trace.Position) {
-			c.ObserveRecord(trace.Record{Type: trace.TypeSwitch, Switch: "cb", Position: position, Cause: trace.CauseManual})
-		}
-		moveBreaker(trace.Open)
-		draft.PutObservation(0, estimate.Observation{Events: []switchio.Event{{LossCounts: [2]uint32{0, 1}}}}, true)
+		opened := moveBreakerByHand(time.Second, trace.Open)
+		c.ObserveRecord(opened)
 		draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Dead, record.Held, record.HeldMs = true, true, 1 })
 		c.checkHold(segment)
-		draft.UpdateSegment(segment, func(record *statepb.Segment) {
-			if record.Held = false; ending == "release" {
-				record.Origin = statepb.Origin_ORIGIN_RELEASED
-			}
-		})
-		if ending == "supply" {
-			moveBreaker(trace.Closed)
-			moveBreaker(trace.Open)
+		for _, record := range test.records {
+			c.ObserveRecord(record)
 		}
-		if c.checkHold(segment); (c.err != nil) != (ending == "inference") {
-			t.Errorf("a hold that ends by %s gives the error %v", ending, c.err)
+		draft.UpdateSegment(segment, func(record *statepb.Segment) {
+			record.Dead, record.Held, record.Origin = test.origin != suspended, false, test.origin
+		})
+		c.now, c.leader.Number, c.leader.UnprovedElection = 40*time.Second, 2, test.isUnproved
+		c.checkHold(segment)
+		records := trace.Merge(test.records, []trace.Record{opened, {T: time.Minute, Type: trace.TypeEnd}})
+		if err := c.Check(&audit.Summary{}, audit.NewEvidence(model, played, records)); (err != nil) != test.isViolation {
+			t.Errorf("a hold that ends by %s gives the error %v", test.name, err)
 		}
 	}
 }

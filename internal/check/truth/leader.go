@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -40,9 +41,13 @@ func (m *Monitor) ObserveLeader(now time.Duration, leader *term.Term) {
 	for i := range m.faults {
 		f := &m.faults[i]
 		// The estimate assumes no unreported close by hand, and promise 1 exempts what only such a close made unsafe.
-		f.handCloses = slices.DeleteFunc(f.handCloses, func(sw grid.SwitchIndex) bool { return !m.switches[sw].isCloseUnlogged })
-		if !f.isGone && len(f.handCloses) == 0 && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
-			f.clearAt = now
+		f.handCloses = slices.DeleteFunc(f.handCloses, func(h handClose) bool { return !m.switches[h.sw].isCloseUnlogged })
+		if !f.isGone && c.allowsAnyClose(leader.Model.GetSegmentOfBus(f.bus), hasLogged) {
+			clearing := difference{at: now}
+			for _, h := range f.handCloses {
+				clearing.exemptions = append(clearing.exemptions, h.exemption)
+			}
+			f.clearings = append(f.clearings, clearing)
 		}
 	}
 	for segment := range m.segments {
@@ -79,25 +84,31 @@ func (c comparison) convertSegment(segment grid.SegmentIndex) grid.SegmentIndex 
 	return c.leader.Model.GetSegmentOfBus(c.model.SegmentID(segment))
 }
 
-// checkPosition requires the estimate to allow the position of sw. An open that no
-// command caused counts once the log holds the latest outage of both sides. An open switch
-// beside an unreported close by hand is excused until the log agrees, since the estimate assumes no such close.
+// checkPosition requires the estimate to allow the position of sw. A move by hand counts once it is reported, and an open that no command
+// caused once the latest outages of both sides are. An open switch is also exempt beside an unreported close by hand, since the estimate assumes no such close.
 func (c comparison) checkPosition(sw grid.SwitchIndex) {
-	actual, index, position := &c.switches[sw], c.convertSwitch(sw), estimate.Open
-	switch {
-	case actual.isClosed == c.leader.Draft.IsClosed(index) || actual.isMovedByHand:
-		actual.isExcused = false
-		return
-	case actual.isClosed && !(release.WorstCase{LoadView: term.LoadView{Term: c.leader}, Opened: grid.None}).IsClosed(index):
-		c.fail("switch %q is closed, but admission counts it as open", c.model.Switches[sw].ID)
-	case actual.isClosed:
-		position = estimate.Closed
-	case actual.cause != trace.CauseCommand && slices.ContainsFunc(c.model.Switches[sw].Segments[:], c.hasUnloggedOutage):
+	actual, index, position := &c.switches[sw], c.convertSwitch(sw), estimate.Closed
+	if actual.isClosed == c.leader.Draft.IsClosed(index) {
+		actual.joinedCloses = nil
 		return
 	}
-	actual.isExcused = actual.isExcused || !actual.isClosed && c.isJoinedToUnreportedClose(sw)
-	if !actual.isExcused && c.leader.NewEstimate().GetPosition(index)&position == 0 {
-		c.fail("switch %q is %s by %s, which the estimate excludes", c.model.Switches[sw].ID, trace.PositionOf(actual.isClosed), actual.cause)
+	var exemptions []exemption
+	if actual.isMovedByHand {
+		exemptions = append(exemptions, c.exemptUntilMoveReported(sw))
+	}
+	if !actual.isClosed {
+		c.noteJoinedCloses(sw)
+		position, exemptions = estimate.Open, slices.AppendSeq(exemptions, maps.Values(actual.joinedCloses))
+		for _, side := range c.model.Switches[sw].Segments {
+			if actual.cause != trace.CauseCommand && c.hasUnloggedOutage(side) {
+				exemptions = append(exemptions, c.exemptUntilSupplyReported(side, 0))
+			}
+		}
+	} else if !(release.WorstCase{LoadView: term.LoadView{Term: c.leader}, Opened: grid.None}).IsClosed(index) {
+		c.failUnlessExempt(exemptions, "switch %q is closed, but admission counts it as open", c.model.Switches[sw].ID)
+	}
+	if c.leader.NewEstimate().GetPosition(index)&position == 0 {
+		c.failUnlessExempt(exemptions, "switch %q is %s by %s, which the estimate excludes", c.model.Switches[sw].ID, trace.PositionOf(actual.isClosed), actual.cause)
 	}
 }
 
@@ -109,17 +120,19 @@ func (c comparison) hasLoggedHandClose(sw grid.SwitchIndex) bool {
 	})
 }
 
-// isJoinedToUnreportedClose reports that closed switches join a side of sw to one that a person has closed, and that is logged as open.
-func (c comparison) isJoinedToUnreportedClose(sw grid.SwitchIndex) bool {
+// noteJoinedCloses adds to the joinedCloses of sw each switch that a person has closed, that is logged as open, and that closed switches join to a side of sw.
+func (c comparison) noteJoinedCloses(sw grid.SwitchIndex) {
+	if c.switches[sw].joinedCloses == nil {
+		c.switches[sw].joinedCloses = map[grid.SwitchIndex]exemption{}
+	}
 	for other := range grid.SwitchIndex(len(c.switches)) {
 		if c.switches[other].isMovedByHand && c.switches[other].isClosed && c.convertSwitch(other) != grid.None && !c.leader.Draft.IsClosed(c.convertSwitch(other)) {
 			joined := c.listJoined(c.model.Switches[other].Segments[grid.From])
 			if slices.ContainsFunc(c.model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return slices.Contains(joined, side) }) {
-				return true
+				c.switches[sw].joinedCloses[other] = c.exemptUntilMoveReported(other)
 			}
 		}
 	}
-	return false
 }
 
 func (c comparison) hasUnloggedOutage(segment grid.SegmentIndex) bool {
@@ -148,7 +161,7 @@ func (c comparison) allowsAnyClose(segment grid.SegmentIndex, hasLogged bool) bo
 func (c comparison) checkFailedTest(test failedTest) {
 	target := c.convertSegment(test.reached[0])
 	for index, logged := range c.leader.Draft.FailedTestsOf(target) {
-		if logged.Epoch != test.epoch || grid.SwitchIndex(logged.Switch) != c.convertSwitch(test.sw) || slices.ContainsFunc(test.reached, c.bordersMoveByHand) || slices.ContainsFunc(test.reached, c.bordersRemovedSwitch) {
+		if logged.Epoch != test.epoch || grid.SwitchIndex(logged.Switch) != c.convertSwitch(test.sw) || slices.ContainsFunc(test.reached, c.bordersRemovedSwitch) {
 			continue
 		}
 		set := c.leader.NewEstimate().ListFailedSets(target)[index]
@@ -156,7 +169,7 @@ func (c comparison) checkFailedTest(test failedTest) {
 			segment := grid.SegmentIndex(i)
 			isReached, member := slices.Contains(test.reached, segment), c.convertSegment(segment)
 			if isReached && !slices.Contains(set.Possible, member) || !isReached && slices.Contains(set.Reached, member) {
-				c.fail("it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
+				c.failUnlessExempt(c.exemptBorderingMoves(test.reached), "it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
 			}
 		}
 	}
@@ -166,17 +179,31 @@ func (c comparison) bordersRemovedSwitch(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.convertSwitch(sw) == grid.None })
 }
 
-func (c comparison) bordersMoveByHand(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.switches[sw].isMovedByHand })
+// exemptBorderingMoves returns an exemption for each move by hand on the boundary of segments.
+func (c comparison) exemptBorderingMoves(segments []grid.SegmentIndex) (exemptions []exemption) {
+	for _, segment := range segments {
+		for _, sw := range c.model.Segments[segment].Switches {
+			if c.switches[sw].isMovedByHand {
+				exemptions = append(exemptions, c.exemptUntilMoveReported(sw))
+			}
+		}
+	}
+	return exemptions
 }
 
-// checkSupply requires the log to agree with the plant on whether a segment is dead, if a switch in contact has measured that.
+// checkSupply requires the log to agree with the plant on whether a segment is dead, once a switch has reported that or its report is due.
 func (c comparison) checkSupply(segment grid.SegmentIndex) {
-	actual, index := &c.segments[segment], c.convertSegment(segment)
-	if actual.isDead == c.leader.Draft.IsDead(index) || !c.isSupplyReported(segment) {
+	const format = "segment %q stays logged with dead=%t, against the plant and a switch in contact"
+	switch actual := &c.segments[segment]; {
+	case actual.isDead == c.leader.Draft.IsDead(c.convertSegment(segment)):
+		actual.mismatchCount, actual.agreedAt = 0, c.now
+	case !c.isSupplyReported(segment):
 		actual.mismatchCount = 0
-	} else if actual.mismatchCount++; actual.mismatchCount > maxMismatchCount {
-		c.fail("segment %q stays logged with dead=%t, against the plant and a switch in contact", c.model.SegmentID(segment), !actual.isDead)
+		c.failUnlessExempt([]exemption{c.exemptUntilSupplyReported(segment, actual.agreedAt)}, format, c.model.SegmentID(segment), !actual.isDead)
+	default:
+		if actual.mismatchCount++; actual.mismatchCount > maxMismatchCount {
+			c.fail(format, c.model.SegmentID(segment), !actual.isDead)
+		}
 	}
 }
 

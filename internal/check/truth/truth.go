@@ -24,7 +24,8 @@ type Monitor struct {
 	// checkedVersion is the log index of the last step, and supplyCheckedAt the time of the last comparison of the dead segments.
 	checkedVersion  uint64
 	supplyCheckedAt time.Duration
-	err             error
+	differences     []difference
+	lastByMessage   map[string]difference
 }
 
 type switchState struct {
@@ -34,10 +35,11 @@ type switchState struct {
 	closeEpoch uint64
 	// isMovedByHand means that no commanded move has followed a move by hand.
 	isMovedByHand bool
+	movedByHandAt time.Duration
 	// isCloseUnlogged means that the log has never shown the latest close by hand.
 	isCloseUnlogged bool
-	// isExcused means that the log has differed since a close by hand was unreported.
-	isExcused bool
+	// joinedCloses holds, by switch, the exemption of each unreported close by hand beside it since the log began to differ.
+	joinedCloses map[grid.SwitchIndex]exemption
 }
 
 type segmentState struct {
@@ -47,19 +49,29 @@ type segmentState struct {
 	lostAt, restoredAt time.Duration
 	// mismatchCount counts the consecutive comparisons in which the log contradicted a switch in contact.
 	mismatchCount int
+	// agreedAt is the time of the last comparison in which the log agreed with isDead.
+	agreedAt time.Duration
 	// heldMS is the log time of the latest committed hold, and heldOutage the number of its outage, or 0 if that is unknown.
 	heldMS     uint64
 	heldOutage uint32
+	// heldTerm is the term of the last leader whose log had the hold.
+	heldTerm             uint64
+	mayHoldEarlierOutage exemption
 }
 
 type fault struct {
 	bus    string
 	start  time.Duration
 	isGone bool
-	// clearAt is the last time at which any switch was allowed to energize the fault.
-	clearAt time.Duration
-	// handCloses lists the switches whose unlogged close by hand was joined to the fault at a trip.
-	handCloses []grid.SwitchIndex
+	// clearings lists the steps at which any switch was allowed to energize the fault.
+	clearings []difference
+	// handCloses lists the unlogged closes by hand that were joined to the fault at a trip.
+	handCloses []handClose
+}
+
+type handClose struct {
+	sw        grid.SwitchIndex
+	exemption exemption
 }
 
 type failedTest struct {
@@ -70,7 +82,7 @@ type failedTest struct {
 
 // NewMonitor returns the Monitor of one simulation.
 func NewMonitor(model *grid.Model) *Monitor {
-	m := &Monitor{model: model, suspects: newSuspectState(), segments: make([]segmentState, len(model.Segments))}
+	m := &Monitor{model: model, lastByMessage: map[string]difference{}, suspects: newSuspectState(), segments: make([]segmentState, len(model.Segments))}
 	for i := range model.Switches {
 		m.switches = append(m.switches, switchState{isClosed: !model.Switches[i].NormallyOpen})
 	}
@@ -99,6 +111,9 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		}
 		s.isClosed, s.cause = record.Position == trace.Closed, record.Cause
 		s.isMovedByHand = s.cause == trace.CauseManual || s.isMovedByHand && s.cause != trace.CauseCommand
+		if s.cause == trace.CauseManual {
+			s.movedByHandAt = record.T
+		}
 		if s.isClosed {
 			s.closeEpoch, s.isCloseUnlogged = max(s.closeEpoch, record.Epoch), s.cause == trace.CauseManual
 		}
@@ -117,7 +132,7 @@ func (m *Monitor) recordHandCloses(tripped grid.SwitchIndex) {
 		}
 		for _, sw := range switches {
 			if m.switches[sw].isClosed && m.switches[sw].isCloseUnlogged && slices.Contains(switches, tripped) {
-				f.handCloses = append(f.handCloses, sw)
+				f.handCloses = append(f.handCloses, handClose{sw, m.exemptUntilMoveReported(sw)})
 			}
 		}
 	}
@@ -154,21 +169,24 @@ func (m *Monitor) updateSupply(at time.Duration) {
 	}
 }
 
-// fail keeps the first difference.
-func (m *Monitor) fail(format string, arguments ...any) {
-	if m.err == nil {
-		m.err = fmt.Errorf("at %.3f s: %s", m.now.Seconds(), fmt.Sprintf(format, arguments...))
-	}
-}
-
-// Check returns a step at which the estimate excluded the truth, or nil. summary is the audit of the same run.
-func (m *Monitor) Check(summary *audit.Summary) error {
+// Check returns a step at which the estimate excluded the truth, or nil. summary and evidence are those of the same run.
+func (m *Monitor) Check(summary *audit.Summary, evidence audit.Evidence) error {
 	for _, shown := range summary.ShownFaults {
 		for _, f := range m.faults {
-			if f.bus == shown.Bus && f.start == shown.Start && f.clearAt > shown.ShownAt {
-				return fmt.Errorf("at %.3f s: the estimate clears the fault on bus %q, which was shown at %.3f s", f.clearAt.Seconds(), f.bus, shown.ShownAt.Seconds())
+			if f.bus != shown.Bus || f.start != shown.Start {
+				continue
+			}
+			for _, d := range slices.Backward(f.clearings) {
+				if d.at > shown.ShownAt && !d.isExempt(evidence) {
+					return fmt.Errorf("at %.3f s: the estimate clears the fault on bus %q, which was shown at %.3f s", d.at.Seconds(), f.bus, shown.ShownAt.Seconds())
+				}
 			}
 		}
 	}
-	return m.err
+	for _, d := range m.differences {
+		if !d.isExempt(evidence) {
+			return fmt.Errorf("at %.3f s: %s", d.at.Seconds(), d.message)
+		}
+	}
+	return nil
 }

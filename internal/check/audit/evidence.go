@@ -1,0 +1,86 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
+)
+
+// reportTimeout is the unbroken contact with a majority after which a leader must know of a change. It exceeds contactTime to allow for slow radios.
+const reportTimeout = 3 * contactTime
+
+// Evidence tells from a trace alone what the supervisor had to know, and what it may have been told.
+type Evidence struct{ *runData }
+
+// NewEvidence takes the arguments of Check.
+func NewEvidence(model *grid.Model, s *scenario.Scenario, records []trace.Record) Evidence {
+	return Evidence{newRunData(model, s, records, &Summary{})}
+}
+
+// IsReportDue reports whether the controller of a switch has had reportTimeout in touch with a majority between changedAt and now.
+func (e Evidence) IsReportDue(index grid.SwitchIndex, changedAt, now time.Duration) bool {
+	return unite(e.timeline.switches[index].noUplink, e.timeline.majority.unreachable).findGapEnd(changedAt, reportTimeout) <= now
+}
+
+// IsMarkDue reports whether the move by hand at movedAt had been marked for reportTimeout at time now, with no contrary mark since.
+func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) bool {
+	o, position := &e.timeline.operations, trace.PositionOf(e.history.isClosedAt(index, movedAt))
+	hasMark := func(position trace.Position, accepts func(*write) bool) bool {
+		return slices.ContainsFunc(o.eventsByAction[scenario.ActionMarkSwitch], func(event int) bool {
+			mark := &e.scenario.Events[event]
+			return mark.Mode == string(position) && slices.Contains(mark.Switches, e.model.Switches[index].ID) && accepts(&o.writes[event])
+		})
+	}
+	return hasMark(position, func(w *write) bool {
+		return w.isAccepted && e.timeline.majority.unreachable.findGapEnd(max(movedAt, w.answeredAt), reportTimeout) <= now &&
+			!hasMark(trace.PositionOf(position == trace.Open), func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
+	})
+}
+
+// MayBeReleased reports whether a release that is recent at time now may cover segment.
+func (e Evidence) MayBeReleased(segment grid.SegmentIndex, now time.Duration) bool {
+	joined := []grid.SegmentIndex{segment}
+	for next := 0; next < len(joined); next++ {
+		for _, index := range e.model.Segments[joined[next]].Switches {
+			if far := e.model.Switches[index].Across(joined[next]); e.model.Segments[far].Source == grid.None && !slices.Contains(joined, far) && e.mayAppearClosed(index, now) {
+				joined = append(joined, far)
+			}
+		}
+	}
+	return e.hasRecentWrite(scenario.ActionReleaseHold, now, func(event *scenario.Event) bool { return slices.Contains(joined, e.model.GetSegmentOfBus(event.Bus)) })
+}
+
+// MayBeMarkedSupplied reports a segment that no controller senses, and a mark of a switch on its feeder as closed that is recent at time now. Such a mark may precede the close.
+func (e Evidence) MayBeMarkedSupplied(segment grid.SegmentIndex, now time.Duration) bool {
+	return !slices.ContainsFunc(e.model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return e.model.Switches[index].Remote }) &&
+		e.hasRecentWrite(scenario.ActionMarkSwitch, now, func(event *scenario.Event) bool {
+			return event.Mode == scenario.PositionClosed && slices.ContainsFunc(event.ResolveSwitches(e.model), func(index grid.SwitchIndex) bool {
+				return e.model.Switches[index].Feeder == e.model.Segments[segment].Feeder
+			})
+		})
+}
+
+// hasRecentWrite reports an operator event that matches, whose write was under way at time now or answered within reportTimeout.
+func (e Evidence) hasRecentWrite(action string, now time.Duration, matches func(*scenario.Event) bool) bool {
+	o := &e.timeline.operations
+	return slices.ContainsFunc(o.eventsByAction[action], func(event int) bool {
+		w := &o.writes[event]
+		return w.mayPrecede(now) && now <= e.timeline.majority.unreachable.findGapEnd(w.answeredAt, reportTimeout) && matches(&e.scenario.Events[event])
+	})
+}
+
+func (e Evidence) mayAppearClosed(index grid.SwitchIndex, now time.Duration) bool {
+	movedAt := e.history.getPeriodStart(index, e.history.findPeriod(index, now))
+	return e.history.isClosedAt(index, now) || movedAt > -forever && !e.IsReportDue(index, movedAt, now) && !e.IsMarkDue(index, movedAt, now)
+}
+
+// MayLoseEntries reports whether a replica was down with a lost disk at some time from start to end.
+func (e Evidence) MayLoseEntries(start, end time.Duration) bool {
+	return slices.ContainsFunc(e.timeline.failures, func(f failure) bool {
+		return f.event.Type == scenario.ReplicaKill && f.start <= end && f.end >= start &&
+			slices.Contains([]string{scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt}, f.event.Disk)
+	})
+}

@@ -1,0 +1,56 @@
+package truth
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// sampleInterval is the least time between two stored occurrences of one difference that may be exempt.
+const sampleInterval = 500 * time.Millisecond
+
+// exemption reports whether the trace of the finished run excuses a difference at time at. The leader's
+// state may decide that no exemption is needed, but never grants one.
+type exemption func(evidence audit.Evidence, at time.Duration) bool
+
+// difference is a disagreement between the leader and the plant. It is a failure unless one of its exemptions applies.
+type difference struct {
+	at         time.Duration
+	message    string
+	exemptions []exemption
+}
+
+func (d difference) isExempt(evidence audit.Evidence) bool {
+	return slices.ContainsFunc(d.exemptions, func(applies exemption) bool { return applies(evidence, d.at) })
+}
+
+// fail records a difference that nothing excuses.
+func (m *Monitor) fail(format string, arguments ...any) {
+	m.failUnlessExempt(nil, format, arguments...)
+}
+
+func (m *Monitor) failUnlessExempt(exemptions []exemption, format string, arguments ...any) {
+	d := difference{m.now, fmt.Sprintf(format, arguments...), exemptions}
+	if last, isRepeat := m.lastByMessage[d.message]; !isRepeat || d.at >= last.at+sampleInterval || len(exemptions) < len(last.exemptions) {
+		m.differences, m.lastByMessage[d.message] = append(m.differences, d), d
+	}
+}
+
+// exemptUntilMoveReported lasts until the report or the mark of the latest move of sw by hand is due.
+func (m *Monitor) exemptUntilMoveReported(sw grid.SwitchIndex) exemption {
+	movedAt := m.switches[sw].movedByHandAt
+	return func(evidence audit.Evidence, at time.Duration) bool {
+		return !evidence.IsReportDue(sw, movedAt, at) && !evidence.IsMarkDue(sw, movedAt, at)
+	}
+}
+
+// exemptUntilSupplyReported lasts until a report of the latest change of segment's supply is due from one of its controllers. Only contact after since counts.
+func (m *Monitor) exemptUntilSupplyReported(segment grid.SegmentIndex, since time.Duration) exemption {
+	changedAt := max(since, m.segments[segment].lostAt, m.segments[segment].restoredAt)
+	return func(evidence audit.Evidence, at time.Duration) bool {
+		return !slices.ContainsFunc(m.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return evidence.IsReportDue(sw, changedAt, at) })
+	}
+}

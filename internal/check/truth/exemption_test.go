@@ -1,0 +1,57 @@
+package truth
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/runfile/trace"
+	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+)
+
+// doctoredMonitor observes records that the plant never makes, so the leader seems to ignore them.
+type doctoredMonitor struct {
+	*Monitor
+	pending []trace.Record
+}
+
+func (m *doctoredMonitor) ObserveLeader(now time.Duration, leader *term.Term) {
+	for ; len(m.pending) > 0 && m.pending[0].T <= now; m.pending = m.pending[1:] {
+		m.ObserveRecord(m.pending[0])
+	}
+	m.Monitor.ObserveLeader(now, leader)
+}
+
+func TestUnloggedMoveIsExemptOnlyUntilItsReportIsDue(t *testing.T) {
+	const silence = `{"at_s": 1, "type": "radio_down", "switches": ["cbA"]}`
+	for _, test := range []struct {
+		name, event string
+		at          time.Duration
+		cause       trace.Cause
+		isViolation bool
+	}{
+		{"recent open by hand", "", 55 * time.Second, trace.CauseManual, false},
+		{"open by hand of a silent switch", silence, 5 * time.Second, trace.CauseManual, false},
+		{"overdue open by hand", "", 5 * time.Second, trace.CauseManual, true},
+		{"recent trip", "", 55 * time.Second, trace.CauseProtection, false},
+		{"overdue trip", "", 5 * time.Second, trace.CauseProtection, true},
+	} {
+		model, played := buildRun(t, test.event)
+		added := []trace.Record{{T: test.at, Type: trace.TypeSwitch, Switch: "cbA", Position: trace.Open, Cause: test.cause}}
+		monitor := &doctoredMonitor{NewMonitor(model), added}
+		result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Monitor: monitor})
+		if err != nil {
+			t.Fatal(err)
+		}
+		evidence := audit.NewEvidence(model, played, trace.Merge(result.Records, added))
+		for _, message := range []string{"which the estimate excludes", "stays logged with dead=false"} {
+			isViolation := slices.ContainsFunc(monitor.differences, func(d difference) bool { return strings.Contains(d.message, message) && !d.isExempt(evidence) })
+			if isViolation != test.isViolation {
+				t.Errorf("%s: the failure %q is reported: %t, expected %t", test.name, message, isViolation, test.isViolation)
+			}
+		}
+	}
+}
