@@ -19,7 +19,15 @@ type approval struct {
 
 // addApproval follows the sending of an approval.
 func (r *replay) addApproval(event *scenario.Event, w *write) {
-	a := &approval{write: w, plan: r.findDecidedPlan(event, w.sentAt)}
+	a := &approval{write: w}
+	if w.plan == "" {
+		a.plan = r.findDecidedPlan(event, w.sentAt)
+	}
+	for _, sighting := range r.timeline.operations.sightings[w.plan] {
+		if sighting.State == trace.PlanProposed && sighting.T <= w.sentAt {
+			a.plan = sighting
+		}
+	}
 	if a.plan == nil {
 		return
 	}

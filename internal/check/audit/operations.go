@@ -23,7 +23,7 @@ type write struct {
 	hasNoEffect bool
 	// version is that of the answer, or 0 if the trace has none.
 	version uint64
-	// plan is the id of the plan that it started, or "" if the trace has none.
+	// plan is the id of the plan that it started or approved, or "" if the trace has none.
 	plan string
 }
 

@@ -1,6 +1,9 @@
 package audit
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestReturnCoversAFixedList(t *testing.T) {
 	const uncovered, returned = "no request covers", "\n49 plan 9 running tieB=open sA3=closed purpose=return_to_normal\n50 open tieB plan=9\n51 close sA3 plan=9"
@@ -36,6 +39,7 @@ func TestApprovalCoversAFixedList(t *testing.T) {
 	}
 	runPromiseCases(t, ForbiddenMove, []promiseCase{
 		{"approved step", "", play("21 close tieB plan=1")},
+		{"plan that the answer names", "", story{events: play("").events, script: strings.Replace(play("21 close cbA plan=2").script, "operator 1", "operator 1 id=2", 1)}},
 		{"other proposed plan", "mode advisory", play("21 close cbA plan=2")},
 		{"step added later", "mode advisory", play("21 close tieB plan=1\n22 plan 1 running tieB=closed sA3=closed\n23 close sA3 plan=1")},
 		{"step repeated", "mode advisory", play("21 close tieB plan=1\n22 manual tieB open\n23 close tieB plan=1")},

@@ -19,13 +19,25 @@ func collectWrites(calls []*Call) (writes []*Call) {
 			byKey[call.Key] = new(*call)
 			writes = append(writes, byKey[call.Key])
 		case write.Outcome != Accepted:
-			write.Outcome, write.Returned, write.Version = call.Outcome, call.Returned, call.Version
+			write.Outcome, write.Returned, write.Version, write.ID = call.Outcome, call.Returned, call.Version, call.ID
 		}
 	}
 	return writes
 }
 
 func (p *ProposedPlan) formatID() string { return strconv.FormatUint(p.ID, 10) }
+
+// formatPlanID returns the id of the plan that an accepted write approved or started, or "".
+func (c *Call) formatPlanID() string {
+	switch {
+	case c.Method == DecidePlan:
+		return c.Plan.formatID()
+	case c.Method == OperateSwitch && c.ID != 0:
+		return strconv.FormatUint(c.ID, 10)
+	default:
+		return ""
+	}
+}
 
 // describeWrites returns the events and the trace records that tell the auditor
 // about the result of collectWrites. The first event gets the index firstIndex.
@@ -36,7 +48,7 @@ func describeWrites(writes []*Call, firstIndex int, end time.Duration) (events [
 		}
 		if write.Outcome == Accepted && write.Returned < end {
 			records = append(records, trace.Record{
-				T: write.Returned, Type: trace.TypeOperator, Event: firstIndex + len(events), SentT: write.Sent, Version: write.Version,
+				T: write.Returned, Type: trace.TypeOperator, Event: firstIndex + len(events), SentT: write.Sent, Version: write.Version, ID: write.formatPlanID(),
 			})
 			if plan := write.Plan; plan != nil { // The run's own client may not have polled while the plan was proposed.
 				records = append(records, trace.Record{T: write.Sent, Type: trace.TypePlan, ID: plan.formatID(), State: trace.PlanProposed, Steps: plan.Steps})
