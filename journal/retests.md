@@ -100,7 +100,7 @@ At ac84c17, `untested_suspect` failed 33 of 100,000 fuzz seeds, and 3 of 24 `no-
 | cd67b35 | A switch that denies its modelled line test may close dead in a retest. |
 
 **4b2fd26 broke promise 1.** It stopped counting a supply that outlasted the usual trip time. With the default `trip_ms` setting of 20 and protection that takes 450 ms, a fourth close energized the same fault.
-No seed could show that, because the simulator tells the replicas the plant's exact trip time. `virtual.Options.MinTripTime` now separates the two for the case `slow-protection-with-false-indicators`. The fuzzer does not draw it yet.
+No seed could show that, because the simulator tells the replicas the plant's exact trip time. `switching.min_trip_ms` now separates the two for the case `slow-protection-with-false-indicators`. The fuzzer draws it as `slow-protection`.
 
 ### Remaining suspects
 

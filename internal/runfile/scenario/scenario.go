@@ -55,6 +55,8 @@ type Switching struct {
 	CloseMS float64 `json:"close_ms"`
 	// SenseMS is the longest delay with which a switch senses a change.
 	SenseMS float64 `json:"sense_ms"`
+	// MinTripMS, if not 0, replaces TripMS in the replicas' settings, so that protection is slower than its shortest time.
+	MinTripMS float64 `json:"min_trip_ms,omitzero"`
 	// TravelSpread shortens each travel by a uniform draw from 0 to this share of its nominal time.
 	TravelSpread float64 `json:"travel_spread,omitzero"`
 }

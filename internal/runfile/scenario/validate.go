@@ -67,6 +67,7 @@ func (s *Scenario) validate(model *grid.Model, problems *input.Error) {
 	v.checkRange("switching.open_ms", s.Switching.OpenMS, 0, maxMilliseconds)
 	v.checkRange("switching.close_ms", s.Switching.CloseMS, 0, maxMilliseconds)
 	v.checkRange("switching.sense_ms", s.Switching.SenseMS, 0, maxMilliseconds)
+	v.checkRange("switching.min_trip_ms", s.Switching.MinTripMS, 0, max(s.Switching.TripMS, 0))
 	v.checkRange("switching.travel_spread", s.Switching.TravelSpread, 0, 1)
 	if model != nil {
 		for _, id := range s.LineTestMismatch {

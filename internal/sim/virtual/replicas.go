@@ -50,7 +50,7 @@ func (s *simulation) createReplicas() {
 func (s *simulation) createSettings() supervisor.Settings {
 	settings, coldLoad := supervisor.DefaultSettings(), s.scenario.Load.ColdLoad
 	settings.CloseTime = scenario.Milliseconds(s.scenario.Switching.CloseMS)
-	settings.TripTime = cmp.Or(s.MinTripTime, scenario.Milliseconds(s.scenario.Switching.TripMS))
+	settings.TripTime = scenario.Milliseconds(cmp.Or(s.scenario.Switching.MinTripMS, s.scenario.Switching.TripMS))
 	settings.SenseTime = scenario.Milliseconds(s.scenario.Switching.SenseMS)
 	settings.PeakScale = s.scenario.Load.PeakScaleFrom(0)
 	settings.CollectorKbitS = s.scenario.Radio.CollectorKbitS

@@ -52,8 +52,6 @@ type Options struct {
 	Workers workers.Pool
 	// BatchWindow, if not 0, is the least time between two flushes of a replica, as if it were busy.
 	BatchWindow time.Duration
-	// MinTripTime, if not 0, replaces the scenario's trip_ms in the replicas' settings, so that protection can be slower than its shortest time.
-	MinTripTime time.Duration
 	// Log, if set, receives every node's debug log, stamped with virtual time.
 	Log io.Writer
 	// OmitDebugLog leaves out of Log the records below level Info.
