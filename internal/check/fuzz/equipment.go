@@ -10,7 +10,10 @@ import (
 )
 
 const (
-	maxSenseMS = 60
+	maxSenseMS  = 60
+	slowSenseMS = 200
+	// slowTripMS is the longest trip time that the supervisor allows for under any setting.
+	slowTripMS = 500
 	// slowTravelMS is the travel time of the slowest motor-driven switch.
 	slowTravelMS = 4000
 	// slowTravelCount is the number of slow travels in series that a case allows before its quiet end.
@@ -23,6 +26,17 @@ func (d *drawer) drawSenseTime() {
 	if d.DrawBool(0.3) {
 		d.scenario.Switching.SenseMS = seeded.DrawElement(d, 0.0, 1, maxSenseMS)
 	}
+}
+
+func (d *drawer) drawSlowSensors() {
+	d.scenario.Switching.SenseMS = float64(d.DrawInteger(maxSenseMS+1, slowSenseMS))
+}
+
+// drawSlowProtection makes protection slower than the replicas' setting. It favors the default setting of a deployment.
+func (d *drawer) drawSlowProtection() {
+	times := &d.scenario.Switching
+	times.MinTripMS = seeded.DrawElement(d, 20, 20, float64(d.DrawInteger(1, 100)))
+	times.TripMS = math.Round(d.DrawLogUniform(times.MinTripMS, slowTripMS))
 }
 
 // shortenTravels makes each travel take 70 to 100% of its nominal time.

@@ -76,6 +76,21 @@ func (d *drawer) drawCrews() {
 	}
 }
 
+// drawMarkTiming opens and closes a switch with no controller. Each mark may follow long after its move, and the closed one may precede it.
+func (d *drawer) drawMarkTiming() {
+	const maxMarkDelayS = 40
+	for _, index := range d.Perm(len(d.model.Switches)) {
+		if device := &d.model.Switches[index]; !device.Remote && !device.NormallyOpen {
+			e := scenario.Event{AtS: d.drawUniform(0.5, 12), Type: scenario.ManualSwitch, Switches: []string{device.ID}, Position: scenario.PositionOpen}
+			openDelayS, closeDelayS := d.DrawLogUniform(0.1, maxMarkDelayS), seeded.DrawElement(d, -1.0, 1)*d.DrawLogUniform(0.1, maxMarkDelayS)
+			d.addMoveByHand(e, openDelayS)
+			e.AtS, e.Position = e.AtS+openDelayS+d.drawUniform(1, 10)+max(-closeDelayS, 0), scenario.PositionClosed
+			d.addMoveByHand(e, closeDelayS)
+			return
+		}
+	}
+}
+
 // addMoveByHand adds a manual_switch event and, if its switch has no controller, the mark that follows after markDelayS.
 func (d *drawer) addMoveByHand(e scenario.Event, markDelayS float64) {
 	d.addEvent(e)

@@ -52,3 +52,20 @@ func (d *drawer) drawOperatorAction() {
 	}
 	d.addEvent(e)
 }
+
+// drawApprovals puts a faulted feeder, its backup or the system in advisory mode, and approves whatever is proposed, at first and after later events.
+func (d *drawer) drawApprovals() {
+	f := seeded.DrawElement(d, d.faults...)
+	mode := scenario.Event{AtS: f.atS + d.drawUniform(-3, 1), Type: scenario.Operator, Action: scenario.ActionSetMode, Mode: "advisory"}
+	if d.DrawBool(0.7) {
+		mode.Feeder = d.model.Feeders[d.model.Segments[seeded.DrawElement(d, f.segment, d.drawBackupSegment(f.segment))].Feeder].ID
+	}
+	d.addEvent(mode)
+	atS := f.atS + 1
+	for range 1 + d.IntN(6) {
+		atS += d.DrawLogUniform(0.1, 8)
+		d.addEvent(scenario.Event{AtS: atS, Type: scenario.Operator, Action: scenario.ActionApprovePlan})
+	}
+	mode.AtS, mode.Mode = atS+d.drawUniform(1, 10), "automatic"
+	d.addEvent(mode)
+}

@@ -83,9 +83,15 @@ func (d *drawer) drawReplicaDelay() {
 }
 
 // drawSuspend stops a minority of the replicas together with their clocks.
-func (d *drawer) drawSuspend() {
+func (d *drawer) drawSuspend() { d.addSuspend(0) }
+
+// drawMajoritySuspend stops a majority of the replicas, or all, together with their clocks.
+func (d *drawer) drawMajoritySuspend() { d.addSuspend(d.scenario.Replicas/2 + d.IntN(2)) }
+
+// addSuspend suspends a minority of the replicas, and extraCount more.
+func (d *drawer) addSuspend(extraCount int) {
 	e, _ := d.placeEvent(scenario.ReplicaPause)
-	e.Replicas, e.ClockStopped = d.drawReplicas(d.drawCount(d.scenario.Replicas/2)), true
+	e.Replicas, e.ClockStopped = d.drawReplicas(extraCount+d.drawCount(d.scenario.Replicas/2)), true
 	if d.DrawBool(0.5) {
 		e.ForS = d.drawUniform(5, 30)
 	}
