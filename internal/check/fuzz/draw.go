@@ -170,6 +170,9 @@ func (d *drawer) findQuietTime() float64 {
 
 // addEvent rounds times to milliseconds, which keeps the scenario file readable.
 func (d *drawer) addEvent(e scenario.Event) {
+	if e.Type == scenario.Fault {
+		d.faults = append(d.faults, fault{e.AtS, d.model.GetSegmentOfBus(e.Bus), len(d.scenario.Events)})
+	}
 	for _, seconds := range []*float64{&e.AtS, &e.ForS, &e.DelayS} {
 		*seconds = math.Round(max(*seconds, 0)*1000) / 1000
 	}

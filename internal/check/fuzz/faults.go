@@ -16,7 +16,6 @@ type fault struct {
 }
 
 func (d *drawer) addFault(atS float64, segment grid.SegmentIndex) {
-	d.faults = append(d.faults, fault{atS, segment, len(d.scenario.Events)})
 	d.addEvent(scenario.Event{AtS: atS, Type: scenario.Fault, Bus: d.drawBus(segment)})
 }
 

@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"fenmark.example/fenmark/internal/check/procedure"
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/seeded"
@@ -91,14 +92,9 @@ func (d *drawer) drawMarkTiming() {
 	}
 }
 
-// addMoveByHand adds a manual_switch event and, if its switch has no controller, the mark that follows after markDelayS.
-func (d *drawer) addMoveByHand(e scenario.Event, markDelayS float64) {
-	d.addEvent(e)
-	if !d.model.Switches[d.model.SwitchByID[e.Switches[0]]].Remote {
-		d.addEvent(scenario.Event{
-			Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: e.Switches, Mode: e.Position,
-			AtS: e.AtS + markDelayS, After: e.After,
-		})
+func (d *drawer) addMoveByHand(move scenario.Event, markDelayS float64) {
+	for _, e := range procedure.ListMoveByHandEvents(d.model, move, markDelayS) {
+		d.addEvent(e)
 	}
 }
 

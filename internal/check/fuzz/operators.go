@@ -1,6 +1,7 @@
 package fuzz
 
 import (
+	"fenmark.example/fenmark/internal/check/procedure"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/sim/seeded"
 )
@@ -68,4 +69,11 @@ func (d *drawer) drawApprovals() {
 	}
 	mode.AtS, mode.Mode = atS+d.drawUniform(1, 10), "automatic"
 	d.addEvent(mode)
+}
+
+func (d *drawer) drawProcedure() {
+	startS := d.drawUniform(0.5, 8)
+	for _, e := range procedure.Draw(d.Random, d.model, startS, d.model.Segments[d.drawSegment()].Feeder) {
+		d.addEvent(e)
+	}
 }

@@ -1,6 +1,8 @@
-package fuzz
+// Package procedure draws switching procedures for the fuzzer and the soak test.
+package procedure
 
 import (
+	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -8,12 +10,14 @@ import (
 	"fenmark.example/fenmark/internal/sim/seeded"
 )
 
-const minProcedureSteps, maxProcedureSteps = 3, 12
+const minStepCount, maxStepCount = 3, 12
 
 // procedure is a sequence of related actions of operators and crews on one feeder and its neighbours.
 type procedure struct {
-	*drawer
-	atS float64
+	seeded.Random
+	model  *grid.Model
+	events []scenario.Event
+	atS    float64
 	// segments and switches are those of the feeder, and the far sides of its ties.
 	segments []grid.SegmentIndex
 	switches []grid.SwitchIndex
@@ -21,22 +25,41 @@ type procedure struct {
 	opened []grid.SwitchIndex
 }
 
-func (d *drawer) drawProcedure() {
-	p := &procedure{drawer: d, atS: d.drawUniform(0.5, 8)}
-	for _, segment := range d.model.Feeders[d.model.Segments[d.drawSegment()].Feeder].Segments {
+// Draw returns 3 to 12 opens, closes, releases, mode changes and returns around feeder from startS on, with their marks and with faults between them.
+func Draw(random seeded.Random, model *grid.Model, startS float64, feeder grid.FeederIndex) []scenario.Event {
+	p := &procedure{Random: random, model: model, atS: startS}
+	for _, segment := range model.Feeders[feeder].Segments {
 		p.addSegment(segment)
-		for _, sw := range d.model.Segments[segment].Switches {
-			p.addSegment(d.model.Switches[sw].Across(segment))
+		for _, sw := range model.Segments[segment].Switches {
+			p.addSegment(model.Switches[sw].Across(segment))
 		}
 	}
-	for range minProcedureSteps + d.IntN(maxProcedureSteps-minProcedureSteps+1) {
-		seeded.DrawElement(d, p.drawOpen, p.drawOpen, p.drawOpen, p.drawOpen, p.drawClose, p.drawClose, p.drawClose, p.drawRelease, p.drawRelease, p.drawMode, p.drawReturn)()
-		pauseS := d.DrawLogUniform(0.3, 10)
-		if d.DrawBool(0.15) { // Its trip races the step, or lies between two.
-			d.addFault(p.atS+seeded.DrawElement(d, d.drawUniform(-0.2, 0.2), pauseS/2), seeded.DrawElement(d, p.segments...))
+	for range minStepCount + p.IntN(maxStepCount-minStepCount+1) {
+		seeded.DrawElement(p, p.drawOpen, p.drawOpen, p.drawOpen, p.drawOpen, p.drawClose, p.drawClose, p.drawClose, p.drawRelease, p.drawRelease, p.drawMode, p.drawReturn)()
+		pauseS := p.DrawLogUniform(0.3, 10)
+		if p.DrawBool(0.15) { // Its trip races the step, or lies between two.
+			faultS := p.atS + seeded.DrawElement(p, math.Round(p.DrawUniform(-0.2, 0.2)*1000)/1000, pauseS/2)
+			p.addEvent(scenario.Event{AtS: faultS, Type: scenario.Fault, Bus: p.drawBus(seeded.DrawElement(p, p.segments...))})
 		}
 		p.atS += pauseS
 	}
+	return p.events
+}
+
+// ListMoveByHandEvents returns a manual_switch event and, if its switch has no controller, the mark that follows after markDelayS.
+func ListMoveByHandEvents(model *grid.Model, move scenario.Event, markDelayS float64) []scenario.Event {
+	if model.Switches[model.SwitchByID[move.Switches[0]]].Remote {
+		return []scenario.Event{move}
+	}
+	return []scenario.Event{move, {
+		Type: scenario.Operator, Action: scenario.ActionMarkSwitch, Switches: move.Switches, Mode: move.Position, AtS: move.AtS + markDelayS, After: move.After,
+	}}
+}
+
+func (p *procedure) addEvent(e scenario.Event) { p.events = append(p.events, e) }
+
+func (p *procedure) drawBus(segment grid.SegmentIndex) string {
+	return p.model.Buses[seeded.DrawElement(p, p.model.Segments[segment].Buses...)].ID
 }
 
 func (p *procedure) addSegment(segment grid.SegmentIndex) {
@@ -80,7 +103,7 @@ func (p *procedure) drawMove(sw grid.SwitchIndex, position string, handProbabili
 	e := scenario.Event{AtS: p.atS, Type: scenario.ManualSwitch, Switches: []string{p.model.Switches[sw].ID}, Position: position}
 	if p.DrawBool(handProbability) || handProbability > 0 && !p.model.Switches[sw].Remote {
 		markDelayS := p.DrawLogUniform(0.1, 8)
-		p.addMoveByHand(e, markDelayS)
+		p.events = append(p.events, ListMoveByHandEvents(p.model, e, markDelayS)...)
 		p.atS += markDelayS
 		return
 	}
