@@ -82,6 +82,8 @@ type Config struct {
 	Settings Settings          `json:"settings"`
 	// HistoryDays is the age at which events are deleted from the history. 0 keeps them all.
 	HistoryDays int `json:"history_days,omitempty"`
+	// SnapshotEntries, unless 0, replaces the number of log entries between two compactions.
+	SnapshotEntries uint32 `json:"snapshot_entries,omitempty"`
 }
 
 // GetHistoryRetention returns HistoryDays as a duration.

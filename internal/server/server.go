@@ -92,6 +92,8 @@ func New(directory *cluster.Replica, store replication.Store, fileSystem vfs.FS,
 		Logger:       logger,
 		Workers:      workers.Pool(runtime.GOMAXPROCS(0)),
 		Observer:     s.recorder,
+
+		SnapshotEntries: int(directory.Config.SnapshotEntries),
 	}, s.readClock())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.DataDirectory(), err)

@@ -25,6 +25,8 @@ type Scenario struct {
 	Radio       Radio        `json:"radio"`
 	Switching   Switching    `json:"switching"`
 	Load        LoadSettings `json:"load"`
+	// SnapshotEntries, unless 0, replaces the number of log entries between two compactions.
+	SnapshotEntries uint32 `json:"snapshot_entries,omitzero"`
 	// LineTestMismatch lists the switches whose line test in the plant is the opposite of the network file's.
 	LineTestMismatch []string `json:"line_test_mismatch,omitempty"`
 	// Events keep the order of the file, which need not be by time.

@@ -164,7 +164,7 @@ func (h *host) configureReplica(index int) (*replicaProcess, error) {
 	members := h.cluster.Manifest.Replicas
 	config := cluster.Config{
 		Format: cluster.ConfigFormat, Index: index, Peers: make([]string, len(members)), Gateways: map[string]string{},
-		Settings: h.buildSettings(),
+		Settings: h.buildSettings(), SnapshotEntries: h.Scenario.SnapshotEntries,
 	}
 	for substation, gateways := range h.listReplicaGateways() {
 		config.Gateways[h.Model.Substations[substation].ID] = gateways

@@ -85,8 +85,8 @@ func (w *Workload) checkEvents() error {
 		if event.ClockStopped {
 			problems.Addf("events[%d] (%s): clock_stopped needs `fenmark simulate`; real processes use the machine's clock", index, event.Type)
 		}
-		if event.Disk == scenario.DiskCorrupt || event.Disk == scenario.DiskTorn {
-			problems.Addf("events[%d] (%s): disk %q needs `fenmark simulate`; real processes take kept, empty or old", index, event.Type, event.Disk)
+		if (event.Disk == scenario.DiskCorrupt && event.Type != scenario.ReplicaKill) || event.Disk == scenario.DiskTorn {
+			problems.Addf("events[%d] (%s): disk %q needs `fenmark simulate`; real processes take kept, empty or old, and replicas also corrupt", index, event.Type, event.Disk)
 		}
 	}
 	return problems.Err()

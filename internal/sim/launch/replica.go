@@ -79,6 +79,9 @@ func (r *replicaProcess) saveOldDisk() error {
 }
 
 func (r *replicaProcess) replaceDisk(disk string) error {
+	if disk == scenario.DiskCorrupt {
+		return r.corruptWriteAheadLogs()
+	}
 	if disk != scenario.DiskEmpty && disk != scenario.DiskOld {
 		return nil
 	}
@@ -87,6 +90,22 @@ func (r *replicaProcess) replaceDisk(disk string) error {
 		return err
 	}
 	return copyDurably(data, filepath.Join(r.directory, oldDataDirectory))
+}
+
+// corruptWriteAheadLogs changes one byte near the start of each write-ahead log of the replicated log's store.
+func (r *replicaProcess) corruptWriteAheadLogs() error {
+	const corruptOffset = 24
+	directory := filepath.Join(r.directory, dataDirectory, "log")
+	names, err := fs.Glob(os.DirFS(directory), "*.log")
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		data, readErr := os.ReadFile(path)
+		if err = errors.Join(err, readErr); len(data) > corruptOffset {
+			data[corruptOffset]++
+			err = errors.Join(err, os.WriteFile(path, data, 0o600))
+		}
+	}
+	return err
 }
 
 // copyDurably copies a directory tree that only the owner can enter, and syncs the copy,

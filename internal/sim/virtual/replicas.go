@@ -80,7 +80,7 @@ func (s *simulation) startReplica(node *replicaNode) {
 		Seed:            s.random.Uint64(),
 		Settings:        s.createSettings(),
 		Workers:         s.Workers,
-		SnapshotEntries: s.tuning.snapshotEntries,
+		SnapshotEntries: cmp.Or(int(s.scenario.SnapshotEntries), s.tuning.snapshotEntries),
 		Logger:          s.logger.With("node", node.index),
 	}, node.clock.anchorLocal)
 	if err != nil {
