@@ -22,6 +22,8 @@ type release struct {
 	// backupVersion is that of storm.backup, whose history has eventCount events.
 	backupVersion uint64
 	eventCount    int
+	// storesCabinets is false if the simulated switches resume with new cabinets, without their events.
+	storesCabinets bool
 }
 
 // upgrade is a deployment with the fixture of a release.
@@ -33,8 +35,8 @@ type upgrade struct {
 func runForEachRelease(t *testing.T, test func(upgrade)) {
 	t.Parallel()
 	for _, earlier := range []release{
-		{"first-release", []string{" 5=STATE_APPLIED", " 7=STATE_FAILED"}, 1886843502067799, 84},
-		{"second-release", []string{" 4=STATE_APPLIED", " 8=STATE_FAILED"}, 1886892828131417, 81},
+		{"first-release", []string{" 5=STATE_APPLIED", " 7=STATE_FAILED"}, 1886843502067799, 84, false},
+		{"second-release", []string{" 4=STATE_APPLIED", " 8=STATE_FAILED"}, 1886892828131417, 81, true},
 	} {
 		t.Run(earlier.name, func(t *testing.T) { test(upgrade{extractRelease(t, earlier.name), earlier}) })
 	}
@@ -58,6 +60,12 @@ func extractRelease(t *testing.T, name string) *deployment {
 func (d *deployment) resumeUtility() *exec.Cmd {
 	redateAuthority(d.t, d.joinPath("up/cluster"), time.Now())
 	utility := d.startProcess("fenmark", "up", "--network", "network.json", "--dir", "up")
+	d.t.Cleanup(func() {
+		if d.t.Failed() {
+			output, _ := d.tryScript("cat up/trace-local.jsonl; fenmark history --limit 10000 | tail -n 40")
+			d.t.Logf("the plant's trace and the history:\n%s", output)
+		}
+	})
 	d.waitForOutput("cat up/console.url", "http")
 	return utility
 }
@@ -109,8 +117,13 @@ func (d *deployment) expectWorkContinues(utility *exec.Cmd) {
 }
 
 // expectInterruptedPlanFinished checks feeder i, whose closes were under way at the stop.
-func (d *deployment) expectInterruptedPlanFinished(utility *exec.Cmd) {
+// A new cabinet cannot tell whether its line test failed, so those segments wait for a patrol.
+func (d upgrade) expectInterruptedPlanFinished(utility *exec.Cmd) {
 	d.t.Helper()
+	if !d.storesCabinets {
+		d.waitForOutput(listOutages, storedOutages+" i1=unreported_line_test i2=faulted i3=unreported_line_test]")
+		d.run("fenmark outages repair i1; fenmark outages repair i3")
+	}
 	d.waitForOutput(listOutages, storedOutages+" i2=faulted]")
 	d.expectWorkContinues(utility)
 	d.expect("grep line_test_failed up/trace-local.jsonl", 1)

@@ -102,6 +102,9 @@ func (o *Observer) newOutcome(sw grid.SwitchIndex, command *statepb.Command, res
 func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) {
 	command := o.Draft.Switch(sw).Pending
 	outcome := o.newOutcome(sw, command, result)
+	if outcome.Result == fieldlink.ResultUnknown && !outcome.IsReached && !o.hasEventsSince(sw, command) {
+		o.assumeFailedTest(sw)
+	}
 	o.Counters["command_"+result.String()]++
 	if command.Close && (result == fieldlink.ResultUnknown || command.Epoch <= o.inheritedVersion || o.Now > o.GetSettledTime(sw)) {
 		o.Counters["in_doubt_close_resolved"]++

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
@@ -90,11 +91,17 @@ func (o *Observer) assumeFailedTest(sw grid.SwitchIndex) {
 }
 
 // resolveUnansweredTests removes the failures assumed for sw that its events have not confirmed by the end of their commands.
-// One stays if the event that would have confirmed it may be lost.
+// One stays if the event that would have confirmed it may be lost. Its command has ended, so any later repair report counts.
 func (o *Observer) resolveUnansweredTests(sw grid.SwitchIndex, status *fieldlink.Status) {
 	for _, test := range o.listTestsBy(sw) {
-		if _, isResolved := getResult(test.Command, status); isResolved && test.Assumed && o.hasEventsSince(sw, test.Command) {
+		switch _, isResolved := getResult(test.Command, status); {
+		case !isResolved || !test.Assumed:
+		case o.hasEventsSince(sw, test.Command):
 			o.removeTest(test)
+		case o.ToLocalTime(test.SettledMs) > o.Now+time.Millisecond:
+			ended := test.CloneVT()
+			ended.SettledMs = term.RoundUpMS(o.StampLogTime())
+			o.putTest(ended)
 		}
 	}
 }
