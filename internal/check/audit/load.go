@@ -23,13 +23,13 @@ type coldLoad struct {
 	manualMoves []*manualMove
 }
 
-// computePickupMultiplier returns the cold-load multiplier of a dead segment that is energized now.
-func (r *replay) computePickupMultiplier(o *outage) float64 {
+// computePickupMultiplier returns the cold-load multiplier of a dead segment that is energized after deadTime.
+func (r *replay) computePickupMultiplier(deadTime time.Duration) float64 {
 	settings, progress := r.scenario.Load.ColdLoad, 1.0
 	if settings.HoldS == 0 {
 		return 1
 	}
-	if deadS := (r.now - o.start).Seconds(); deadS < settings.RampS {
+	if deadS := deadTime.Seconds(); deadS < settings.RampS {
 		progress = deadS / settings.RampS
 	}
 	return 1 + (settings.Factor-1)*progress
@@ -39,7 +39,9 @@ func (r *replay) computePickupMultiplier(o *outage) float64 {
 func (r *replay) getColdMultiplier(segment grid.SegmentIndex, c *loadCase) float64 {
 	state, multiplier := &r.segments[segment], 1.0
 	if state.outage != nil {
-		multiplier = r.computePickupMultiplier(state.outage)
+		multiplier = r.computePickupMultiplier(r.now - state.outage.start)
+	} else if slices.Contains(c.interruption.segments, segment) {
+		multiplier = r.computePickupMultiplier(c.interruption.duration)
 	}
 	for _, earlier := range state.coldLoads {
 		if r.now < earlier.end+c.coldLoadLag && !c.undoesAny(earlier.manualMoves) {
@@ -51,7 +53,7 @@ func (r *replay) getColdMultiplier(segment grid.SegmentIndex, c *loadCase) float
 
 func (r *replay) beginColdLoad(segment grid.SegmentIndex, o *outage) {
 	state := &r.segments[segment]
-	next := coldLoad{r.computePickupMultiplier(o), r.now + scenario.Seconds(r.scenario.Load.ColdLoad.HoldS), state.supplyingMoves}
+	next := coldLoad{r.computePickupMultiplier(r.now - o.start), r.now + scenario.Seconds(r.scenario.Load.ColdLoad.HoldS), state.supplyingMoves}
 	state.coldLoads = slices.DeleteFunc(state.coldLoads, func(earlier coldLoad) bool { return earlier.end <= r.now })
 	state.coldLoads = append(state.coldLoads, next)
 	r.setTimer(next.end, func() {
@@ -139,6 +141,12 @@ type loadLevel struct {
 	withoutColdLoad bool
 }
 
+// interruption is a loss of supply that live segments would have before a load case.
+type interruption struct {
+	segments []grid.SegmentIndex
+	duration time.Duration
+}
+
 // loadCase is a powerflow.State: a variant of the present state, at one forecast scale.
 type loadCase struct {
 	replay *replay
@@ -147,6 +155,7 @@ type loadCase struct {
 	// coldLoadLag prolongs every cold load.
 	coldLoadLag    time.Duration
 	withUnforecast bool
+	interruption   interruption
 	// onlyFeeder, if not nil, is the one feeder whose breaker may be closed.
 	onlyFeeder *grid.FeederIndex
 }

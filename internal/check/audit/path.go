@@ -143,6 +143,11 @@ type rejection struct {
 
 // checkPrefix returns why the first length groups of the present path are not within the limits, or nil.
 func (s *pathSearch) checkPrefix(length int) *rejection {
+	return s.checkPrefixAfter(interruption{}, length)
+}
+
+// checkPrefixAfter is checkPrefix with the cold load of interrupted.
+func (s *pathSearch) checkPrefixAfter(interrupted interruption, length int) *rejection {
 	s.loadFlowCount++
 	source := s.model.Feeders[s.feeder].Source
 	positions := map[grid.SwitchIndex]bool{}
@@ -157,7 +162,7 @@ func (s *pathSearch) checkPrefix(length int) *rejection {
 		positions[index] = true
 	}
 	s.closeSwitchesInDoubt(source, positions)
-	c := loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true}
+	c := loadCase{replay: s.replay, variant: variant{positions: positions}, withUnforecast: true, interruption: interrupted}
 	// Most paths fail on their own feeder. With no source impedance, its siblings then need not be solved or watched.
 	if !s.hasImpedance(source) {
 		alone := c

@@ -78,3 +78,20 @@ func TestSuspectIsUndecidableOnlyIfNoLineTestDecidesIt(t *testing.T) {
 		}
 	}
 }
+
+// Only cbB can test a3. Feeder B would then carry 6,000 kW with the cold load of b1, and 5,000 kW without it.
+func TestSuspectIsUndecidableIfItsRetestWouldBreakARating(t *testing.T) {
+	const (
+		script   = isolation + "10.5 fault a4\n11 close cbA\n11 line_test_failed tieC\n12 open sA3\n13 fault_cleared a4\n14 close tieB\n13.5 patrol a4"
+		settings = `"line_test_mismatch": ["sA3", "tieB"], "load": {"cold_load": {"factor": 2, "ramp_s": 2}}`
+	)
+	for _, c := range []struct {
+		network      []string
+		expectedKind string
+	}{{limitFeederB(6500), ""}, {limitFeederB(5500), UndividedFailedTest}} {
+		s := story{network: c.network, settings: settings, script: script}.audit(t)
+		if len(s.Stranded) != 1 || s.Stranded[0].Undecidable != c.expectedKind || (len(s.Violations) == 0) != (c.expectedKind != "") {
+			t.Errorf("with %q: violations = %+v and stranded = %+v, expected a3 with kind %q", c.network, s.Violations, s.Stranded, c.expectedKind)
+		}
+	}
+}

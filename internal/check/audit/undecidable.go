@@ -179,6 +179,7 @@ func (s *safeSearch) isRefutedEarlier(a *alternative, closer int) bool {
 
 // findTesterUpstream returns the nearest operable switch with a line test between closer and the source, with the side
 // that it supplies, or false. After dead closes, it can test for any fault that was not shown.
+// It also returns false if the cold load of the segments that this switch interrupts would break promise 3.
 func (s *safeSearch) findTesterUpstream(closer int) (attempt, bool) {
 	upstream := slices.Clone(s.pathSwitches[:closer])
 	slices.Reverse(upstream)
@@ -191,10 +192,18 @@ func (s *safeSearch) findTesterUpstream(closer int) (attempt, bool) {
 			supplied = s.model.Switches[index].Across(supplied)
 		}
 		if s.hasLineTest[index] && s.isOperable(index) {
-			return attempt{index: index, target: target, isTest: true}, true
+			return attempt{index: index, target: target, isTest: true}, i < closer || s.isRetestWithinLimits(index, target, closer)
 		}
 	}
 	return attempt{}, false
+}
+
+// isRetestWithinLimits reports whether the present path keeps the limits after tester has interrupted target, and all that it supplies,
+// for a dead close of pathSwitches[closer] and its own close. No supervisor can rule out that one of the two commands starts at the end of its lifetime.
+func (s *safeSearch) isRetestWithinLimits(tester grid.SwitchIndex, target grid.SegmentIndex, closer int) bool {
+	interrupted := s.buildTree(tester, target, func(index grid.SwitchIndex) bool { return s.switches[index].closed })
+	duration := commandLifetime + s.getCloseTime(s.pathSwitches[closer]) + s.getCloseTime(tester)
+	return s.checkPrefixAfter(interruption{interrupted.segments, duration}, len(s.pathGroups)) == nil
 }
 
 func (s *safeSearch) hasLineTestUpstream(closer int) bool {
