@@ -27,16 +27,24 @@ func (e Evidence) IsReportDue(index grid.SwitchIndex, changedAt, now time.Durati
 
 // IsMarkDue reports whether the move by hand at movedAt had been marked for reportTimeout at time now, with no contrary mark since.
 func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) bool {
-	o, position := &e.timeline.operations, trace.PositionOf(e.history.isClosedAt(index, movedAt))
-	hasMark := func(position trace.Position, accepts func(*write) bool) bool {
-		return slices.ContainsFunc(o.eventsByAction[scenario.ActionMarkSwitch], func(event int) bool {
-			mark := &e.scenario.Events[event]
-			return mark.Mode == string(position) && slices.Contains(mark.Switches, e.model.Switches[index].ID) && accepts(&o.writes[event])
-		})
-	}
-	return hasMark(position, func(w *write) bool {
+	position := trace.PositionOf(e.history.isClosedAt(index, movedAt))
+	return e.hasMark(index, position, func(w *write) bool {
 		return w.isAccepted && e.timeline.majority.unreachable.findGapEnd(max(movedAt, w.answeredAt), reportTimeout) <= now &&
-			!hasMark(trace.PositionOf(position == trace.Open), func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
+			!e.hasMark(index, trace.PositionOf(position == trace.Open), func(other *write) bool { return other.mayPrecede(now) && other.answeredAt >= w.sentAt })
+	})
+}
+
+// IsCloseAnnounced reports an open switch that has been marked closed since its last move before time now. Such a mark may precede the close.
+func (e Evidence) IsCloseAnnounced(index grid.SwitchIndex, now time.Duration) bool {
+	movedAt := e.history.getPeriodStart(index, e.history.findPeriod(index, now))
+	return !e.history.isClosedAt(index, now) && e.hasMark(index, trace.Closed, func(w *write) bool { return w.mayPrecede(now) && w.answeredAt >= movedAt })
+}
+
+func (e Evidence) hasMark(index grid.SwitchIndex, position trace.Position, matches func(*write) bool) bool {
+	o := &e.timeline.operations
+	return slices.ContainsFunc(o.eventsByAction[scenario.ActionMarkSwitch], func(event int) bool {
+		mark := &e.scenario.Events[event]
+		return mark.Mode == string(position) && slices.Contains(mark.Switches, e.model.Switches[index].ID) && matches(&o.writes[event])
 	})
 }
 

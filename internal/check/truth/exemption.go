@@ -54,3 +54,23 @@ func (m *Monitor) exemptUntilSupplyReported(segment grid.SegmentIndex, since tim
 		return !slices.ContainsFunc(m.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return evidence.IsReportDue(sw, changedAt, at) })
 	}
 }
+
+// exemptAnnouncedClose applies if, at time markedBy, sw was marked closed ahead of its close.
+func exemptAnnouncedClose(sw grid.SwitchIndex, markedBy time.Duration) exemption {
+	return func(evidence audit.Evidence, _ time.Duration) bool { return evidence.IsCloseAnnounced(sw, markedBy) }
+}
+
+// exemptBorderingMoves returns an exemption for each move by hand on the boundary of segments that has been made or announced by time now.
+func (m *Monitor) exemptBorderingMoves(segments []grid.SegmentIndex, now time.Duration) (exemptions []exemption) {
+	for _, segment := range segments {
+		for _, sw := range m.model.Segments[segment].Switches {
+			if m.switches[sw].isMovedByHand {
+				exemptions = append(exemptions, m.exemptUntilMoveReported(sw))
+			}
+			if !m.model.Switches[sw].Remote {
+				exemptions = append(exemptions, exemptAnnouncedClose(sw, now))
+			}
+		}
+	}
+	return exemptions
+}

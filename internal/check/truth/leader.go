@@ -99,6 +99,7 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 	if !actual.isClosed {
 		c.noteJoinedCloses(sw)
 		position, exemptions = estimate.Open, slices.AppendSeq(exemptions, maps.Values(actual.joinedCloses))
+		exemptions = append(exemptions, exemptAnnouncedClose(sw, c.now))
 		for _, side := range c.model.Switches[sw].Segments {
 			if actual.cause != trace.CauseCommand && c.hasUnloggedOutage(side) {
 				exemptions = append(exemptions, c.exemptUntilSupplyReported(side, 0))
@@ -169,7 +170,7 @@ func (c comparison) checkFailedTest(test failedTest) {
 			segment := grid.SegmentIndex(i)
 			isReached, member := slices.Contains(test.reached, segment), c.convertSegment(segment)
 			if isReached && !slices.Contains(set.Possible, member) || !isReached && slices.Contains(set.Reached, member) {
-				c.failUnlessExempt(c.exemptBorderingMoves(test.reached), "it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
+				c.failUnlessExempt(slices.Concat(test.exemptions, c.exemptBorderingMoves(test.reached, c.now)), "it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
 			}
 		}
 	}
@@ -177,18 +178,6 @@ func (c comparison) checkFailedTest(test failedTest) {
 
 func (c comparison) bordersRemovedSwitch(segment grid.SegmentIndex) bool {
 	return slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.convertSwitch(sw) == grid.None })
-}
-
-// exemptBorderingMoves returns an exemption for each move by hand on the boundary of segments.
-func (c comparison) exemptBorderingMoves(segments []grid.SegmentIndex) (exemptions []exemption) {
-	for _, segment := range segments {
-		for _, sw := range c.model.Segments[segment].Switches {
-			if c.switches[sw].isMovedByHand {
-				exemptions = append(exemptions, c.exemptUntilMoveReported(sw))
-			}
-		}
-	}
-	return exemptions
 }
 
 // checkSupply requires the log to agree with the plant on whether a segment is dead, once a switch has reported that or its report is due.

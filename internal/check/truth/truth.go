@@ -78,6 +78,8 @@ type failedTest struct {
 	sw      grid.SwitchIndex
 	epoch   uint64
 	reached []grid.SegmentIndex
+	// exemptions are those of the moves by hand that preceded the test.
+	exemptions []exemption
 }
 
 // NewMonitor returns the Monitor of one simulation.
@@ -101,7 +103,8 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 	case trace.TypeLineTestFailed:
 		for _, side := range m.model.Switches[sw].Segments {
 			if m.segments[side].isDead {
-				m.tests = append(m.tests, failedTest{sw, record.Epoch, m.listJoined(side)})
+				reached := m.listJoined(side)
+				m.tests = append(m.tests, failedTest{sw, record.Epoch, reached, m.exemptBorderingMoves(reached, record.T)})
 			}
 		}
 	case trace.TypeSwitch:
