@@ -106,9 +106,16 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 	o.WakeSwitch(sw)
 }
 
-// canEndHold reports a suspended hold whose segment has supply by its own switches or, if none has a controller, by the marked positions.
-func canEndHold(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	return isHoldSuspended(t.Draft.Segment(segment)) && (e.IsMeasuredLive(segment) || !e.IsMeasured(segment))
+// isSupplyProved reports that the switches of a held segment show its supply or, if none has a controller, that the marked positions do.
+// Unless they have just reported the end of an outage, their records must reach beyond the start of the hold: a silent switch's record stays live.
+func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
+	if !slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote }) {
+		return true
+	}
+	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
+	return e.IsMeasuredLive(segment) && (hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return t.IsLogged(sw) && t.Links.Link(sw).SampledAfter > heldAt
+	}))
 }
 
 // endSuspendedHold follows the return of supply to a held segment, which only a person can cause. A switch that an operator

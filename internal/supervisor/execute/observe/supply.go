@@ -41,7 +41,9 @@ type sectionSupply struct {
 	lossTimes []time.Duration
 	// unconfirmed lists the live segments for which a heartbeat, which is no event, may yet show that the supply has not reached them.
 	unconfirmed []grid.SegmentIndex
-	origins     []originChange
+	// supplied lists the segments whose hold ends.
+	supplied []grid.SegmentIndex
+	origins  []originChange
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
@@ -52,13 +54,17 @@ func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
 		if len(e.ListOutages(segment, t.Draft.Segment(segment).OutageCount)) > 0 {
 			s.ended = append(s.ended, segment)
 		}
-		if !e.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) {
+		record := t.Draft.Segment(segment)
+		isHeldLive := (record.Held || isHoldSuspended(record)) && !isDead(t, e, segment)
+		if isHeldLive && isSupplyProved(t, e, segment, slices.Contains(s.ended, segment)) {
+			s.supplied = append(s.supplied, segment)
+		} else if isHeldLive || !e.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) {
 			s.unconfirmed = append(s.unconfirmed, segment)
 		}
 		switch dead, wasDead := isDead(t, e, segment), t.Draft.IsDead(segment); {
 		case dead && wasDead:
 			s.stillDead, s.lossTimes = append(s.stillDead, segment), append(s.lossTimes, t.BoundLossTime(e, segment))
-		case dead || wasDead || hasLiveTest(t, segment) || canEndHold(t, e, segment):
+		case dead || wasDead || hasLiveTest(t, segment) || slices.Contains(s.supplied, segment):
 			s.changed = append(s.changed, segment)
 		}
 	}
@@ -98,7 +104,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
 	}
 	for _, segment := range s.changed {
-		o.recordSupply(s.estimate, segment)
+		if o.recordSupply(s.estimate, segment); slices.Contains(s.supplied, segment) && isHoldSuspended(o.Draft.Segment(segment)) {
+			o.endSuspendedHold(segment)
+		}
 	}
 	o.recordOrigins(s.origins)
 	for i := range earlier {
@@ -121,9 +129,6 @@ func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex)
 		o.markLive(e, segment)
 	default:
 		o.removeVoidTests(e, segment)
-	}
-	if canEndHold(o.Term, e, segment) {
-		o.endSuspendedHold(segment)
 	}
 }
 

@@ -92,6 +92,7 @@ var (
 	ErrTagged      = errors.New("it carries a do-not-energize tag")
 	ErrUnheard     = errors.New("log entries may have been lost, and a controller that may have witnessed its tag has not been heard since")
 	ErrHeld        = errors.New("a person opened its switch or rejected its plan")
+	ErrSilentHeld  = errors.New("only a held switch divides it from a held or tagged segment, and its controller is silent, so a person may have closed it")
 	ErrUnexplained = errors.New("no reported trip or command explains its outage, so a person may have opened a switch")
 )
 
@@ -106,8 +107,23 @@ func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) 
 		return ErrHeld
 	case t.Draft.IsOutageUnexplained(segment) && authority < ByOperator:
 		return ErrUnexplained
+	case authority < ByOperator && FindSilentHeldSwitch(t, segment) != grid.None:
+		return ErrSilentHeld
 	}
 	return nil
+}
+
+// FindSilentHeldSwitch returns a held switch with a silent controller between segment and a dead one that is held or tagged, or grid.None.
+// A crew may be at that switch, and no sensor shows its close while both sides are dead.
+func FindSilentHeldSwitch(t *term.Term, segment grid.SegmentIndex) grid.SwitchIndex {
+	for _, sw := range t.Model.Segments[segment].Switches {
+		if device := &t.Model.Switches[sw]; t.Draft.Switch(sw).Held && device.Remote && t.Contacts.IsSilent(sw) {
+			if far := device.Across(segment); t.Draft.IsDead(far) && (t.Draft.Segment(far).Held || t.Draft.IsSegmentTagged(far)) {
+				return sw
+			}
+		}
+	}
+	return grid.None
 }
 
 // CheckClose returns why a close of sw that needs supply now would not be admitted, or nil.

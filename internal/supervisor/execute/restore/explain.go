@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -127,6 +128,8 @@ func (v *planView) findCause(segment grid.SegmentIndex, isUnrestored bool) (stri
 		return causeZone, silent
 	case s.holdsFault:
 		return causeFaulted, grid.None
+	case errors.Is(obstacle, release.ErrSilentHeld):
+		return causeInDoubt, release.FindSilentHeldSwitch(v.Term, segment)
 	case obstacle != nil:
 		return obstacleCauses[obstacle], grid.None
 	case v.isUnsettled(segment):
