@@ -29,7 +29,7 @@ func (r *replay) isSingle(start, end time.Duration) bool {
 }
 
 func (f *fault) getIsolationLimit() time.Duration {
-	return isolateLimit + max(0, f.isolatingOpenTime-includedOpenTime)
+	return f.unsensedTime + isolateLimit + max(0, f.isolatingOpenTime-includedOpenTime)
 }
 
 func (r *replay) finishFaults() {

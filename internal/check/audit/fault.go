@@ -24,6 +24,8 @@ type fault struct {
 	endedAt time.Duration
 
 	onLiveBus bool
+	// unsensedTime runs from start to the supply that first tripped on the fault, if an open had cut an earlier one before protection could act.
+	unsensedTime time.Duration
 	// shownAt is the time of the first trip that showed the fault, or forever.
 	shownAt           time.Duration
 	indicatorsCorrect bool // on the whole feeder, at shownAt

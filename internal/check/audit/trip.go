@@ -45,7 +45,9 @@ func (r *replay) recordTrip(loss *episode) *trip {
 		}
 	}
 	for _, f := range loss.faults {
-		f.trippedAt = min(f.trippedAt, r.now)
+		if f.trippedAt == forever {
+			f.trippedAt, f.unsensedTime = r.now, max(f.start, r.segments[f.segment].energizedAt)-f.start
+		}
 		if t.findProtection(f.segment) != t.root {
 			continue
 		}
