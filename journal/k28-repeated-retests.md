@@ -10,3 +10,8 @@ To avoid a repeat, it closed onto one segment. No other switch could test, so ea
 **Cost.** One round trip after such a failed test.
 
 **Test.** `TestRegressions/seed-81220685` in `internal/check/fuzz`.
+
+## A second cause
+
+In `failed-test-after-untested-pickup`, a tie with no line test tripped its backup, whose breaker then failed a test. The search took six more failed tests through the healthy backup, and five retests to restore it.
+It now first cuts off the segments whose brief supply preceded that trip. A lasting supply also ends a suspect if only a long chain of clocks orders it after the test, which saves a needless cut and retest.

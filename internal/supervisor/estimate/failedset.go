@@ -178,7 +178,7 @@ func (e *Estimate) hasHadLastingSupplySince(s *segmentState, set *FailedSet) boo
 		if len(t.Events) > 0 {
 			phase = e.findLastingSupply(t, e.settings.MaxTripTime)
 		}
-		return phase >= s.firstPhase && phase != unmeasured && e.isBefore(start, e.getPhaseStart(s, phase+1))
+		return phase >= s.firstPhase && phase != unmeasured && e.isBeforeByLongChain(start, e.getPhaseStart(s, phase+1))
 	})
 }
 

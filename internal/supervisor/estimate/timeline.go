@@ -47,8 +47,8 @@ func (e *Estimate) isBeforeBy(a, b eventorder.Stamp, minDelay time.Duration) boo
 
 // isBeforeByLongChain is isBefore with a longer and slower search.
 func (e *Estimate) isBeforeByLongChain(a, b eventorder.Stamp) bool {
-	if e.isBefore(a, b) {
-		return true
+	if isBefore := e.isBefore(a, b); isBefore || e.isBeforeBy(b, a, timeResolution) {
+		return isBefore
 	}
 	delay, isBounded := e.getClocks().GetMinDelay(a, b)
 	return isBounded && delay >= 0

@@ -104,3 +104,17 @@ func TestCloseWaitsForAnOpenInItsSection(t *testing.T) {
 	f.expectDead("a3")
 	f.expectTripsAndFailedTests(0, 0)
 }
+
+func TestFailedCloseOfATransferPausesTheNextTransfer(t *testing.T) {
+	f := startFixture(t)
+	f.playFault("c1")
+	f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"ab"}})
+	f.advanceTime(settleTime)
+	steps := []plan.Step{{Switch: f.model.SwitchByID["a34"], UnderLoad: true}, {Switch: f.model.SwitchByID["ab"], Close: true}}
+	release.New(f.getTerm()).StartSequence(statepb.Purpose_PURPOSE_TRANSFER, steps, []grid.SegmentIndex{f.model.GetSegmentOfBus("c1")})
+	f.waitUntil(func() bool { return f.getSwitch("ab").Stuck })
+	f.advanceTime(settleTime)
+	f.expectDead("c1")
+	pause := f.getTerm().ToLocalTime(f.getSegment("c1").Transfers.GetNotBeforeMs()) - f.getTerm().Now
+	expectEqual(t, "whether the next transfer waits over 30 s", pause > 30*time.Second, true)
+}

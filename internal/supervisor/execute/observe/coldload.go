@@ -13,7 +13,12 @@ import (
 
 // recordColdLoads logs the cold load of each outage of segment that its switches have newly shown to have ended.
 func (o *Observer) recordColdLoads(e *estimate.Estimate, segment grid.SegmentIndex, section []grid.SegmentIndex) {
-	for _, outage := range e.ListOutages(segment, o.Draft.Segment(segment).OutageCount) {
+	outages := e.ListOutages(segment, o.Draft.Segment(segment).OutageCount)
+	for _, outage := range outages {
+		if !outage.IsBounded && len(outages) == 1 && e.IsMeasuredLive(segment) {
+			deadTime, isBounded := o.GetRetainedDeadTime(segment)
+			outage.MaxDuration, outage.IsBounded = telemetry.Lengthen(deadTime), isBounded
+		}
 		factor := o.Settings.ColdLoad.GetFactor(o.Settings.ColdLoad.Ramp)
 		if outage.IsBounded {
 			factor = o.Settings.ColdLoad.GetFactor(outage.MaxDuration)

@@ -76,8 +76,8 @@ func (r *Releaser) advanceRestoration(active *statepb.Plan) {
 // on, it is cancelled, and restoration picks up whatever it has interrupted.
 func (r *Releaser) advanceSequence(active *statepb.Plan) {
 	index := slices.IndexFunc(active.Steps, func(step *statepb.Step) bool { return !isDone(step) })
-	if index > 0 && isFailed(active.Steps[index]) { // The plan has interrupted customers in vain.
-		r.WithdrawReturnsAt(active)
+	if index > 0 && isFailed(active.Steps[index]) {
+		r.preventRepeat(active)
 	}
 	if index < 0 || !slices.ContainsFunc(active.Steps, IsWaiting) {
 		return
@@ -109,12 +109,16 @@ func (r *Releaser) advanceSequence(active *statepb.Plan) {
 	}
 }
 
-// cancelSequence cancels an ordered plan. One that interrupted customers in vain is not tried again at once.
+// cancelSequence cancels an ordered plan.
 func (r *Releaser) cancelSequence(active *statepb.Plan, reason string) {
 	r.CancelPlan(active.Id, reason)
-	if !isDone(active.Steps[0]) {
-		return
+	if isDone(active.Steps[0]) {
+		r.preventRepeat(active)
 	}
+}
+
+// preventRepeat keeps an ordered plan that has interrupted customers in vain from being tried again at once.
+func (r *Releaser) preventRepeat(active *statepb.Plan) {
 	r.WithdrawReturnsAt(active)
 	if active.Purpose == statepb.Purpose_PURPOSE_TRANSFER {
 		r.FailedTransfers = append(r.FailedTransfers, state.ConvertIndexes[grid.SegmentIndex](active.Segments)...)

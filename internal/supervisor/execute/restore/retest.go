@@ -182,8 +182,9 @@ func (v *planView) reopenJoints() {
 	}
 }
 
+// wasSuspectBefore reports a reason, other than the set later, to expect a fault in segment.
 func (v *planView) wasSuspectBefore(segment grid.SegmentIndex, later *estimate.FailedSet) bool {
-	return v.getSegment(segment).verdict == estimate.Unproved || slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
+	return v.getSegment(segment).verdict == estimate.Unproved || v.estimate.HasHadBriefSupply(segment) || slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool {
 		return set.ID < later.ID && slices.Contains(set.Suspects, segment)
 	})
 }

@@ -85,6 +85,9 @@ func (v LoadView) GetDeadTime(segment grid.SegmentIndex) time.Duration {
 // BoundLossTime returns the value of SegmentTimes.LostAfter that an estimate proves.
 func (t *Term) BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) time.Duration {
 	deadTime, isBounded := e.GetDeadTime(segment)
+	if !isBounded && e.IsMeasured(segment) {
+		deadTime, isBounded = t.GetRetainedDeadTime(segment)
+	}
 	if !isBounded {
 		return state.Never
 	}
@@ -93,6 +96,16 @@ func (t *Term) BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) ti
 		deadTime = max(deadTime, t.Draft.GetOutageAge(record))
 	}
 	return t.Now - deadTime
+}
+
+// GetRetainedDeadTime bounds, on the local clock, the logged outage of segment by the last value of SegmentTimes.LostAfter, for when
+// replaced cabinets no longer date it. It returns false if there is none, or if the local clock may have stopped since.
+func (t *Term) GetRetainedDeadTime(segment grid.SegmentIndex) (time.Duration, bool) {
+	record := t.Draft.Segment(segment)
+	if !record.Dead || t.Times[segment].LostAfter <= t.steadySince {
+		return 0, false
+	}
+	return max(t.Now-t.Times[segment].LostAfter, t.Draft.GetOutageAge(record)), true
 }
 
 // GetCloseDelay is the longest time from the release of any close until it is sensed.
