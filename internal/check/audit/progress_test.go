@@ -13,8 +13,8 @@ func TestPromise6Time(t *testing.T) {
 	const tag = `{"at_s": 5, "type": "tag", "bus": "b1"}`
 	runPromiseCases(t, TimeLimit, []promiseCase{
 		{"clean", "", story{script: restoration}},
-		{"open before the trip", "", story{settings: `"line_test_mismatch": ["sA3"]`, script: "10 fault a4\n10.03 open sA3\n20 close sA3\n20.1 trip cbA\n22.9 open sA3\n24 close cbA"}},
-		{"late isolation after an open before the trip", "isolated after 13.100 s", story{settings: `"line_test_mismatch": ["sA3"]`, script: "10 fault a4\n10.03 open sA3\n20 close sA3\n20.1 trip cbA\n23.1 open sA3\n24 close cbA"}},
+		{"open before the trip", "", story{settings: `"line_test_mismatch": ["sA2"]`, script: "10 fault a4\n10.03 open sA2\n20 close sA2\n20.1 trip cbA\n22.9 open sA3\n24 close cbA"}},
+		{"late isolation after an open before the trip", "isolated after 13.100 s", story{settings: `"line_test_mismatch": ["sA2"]`, script: "10 fault a4\n10.03 open sA2\n20 close sA2\n20.1 trip cbA\n23.1 open sA3\n24 close cbA"}},
 		{"late isolation", "isolated after 3.100 s", story{script: lateIsolation}},
 		{"slow boundary switch", "", story{network: []string{`"to": "a3"}`, `"to": "a3", "open_ms": 1100}`}, script: lateIsolation}},
 		{"slow boundary switch with a delayed uplink", "", story{network: []string{`"to": "a3"}`, `"to": "a3", "open_ms": 1100}`}, events: delayedUplink, script: "1 failure_start 0\n" + lateIsolation}},
