@@ -130,9 +130,9 @@ type Manager struct {
 	sweepStart int
 	collectors []collector // by substation
 	shards     []shard
-	// updates joins those of the shards.
-	updates       []grid.SwitchIndex
-	witnessRounds witnessRounds
+	// updates and deadSided join those of the shards.
+	updates, deadSided []grid.SwitchIndex
+	witnessRounds      witnessRounds
 }
 
 // NewManager starts a term. The first Begin returns every switch whose status is ahead of the log.
@@ -213,16 +213,20 @@ func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
 	m.minMatch = minMatch
 	m.runShards(func(s *shard) int { return len(s.received) }, (*Manager).beginShard)
 	m.pollOverdueHeartbeats()
-	m.updates = m.updates[:0]
+	m.updates, m.deadSided = m.updates[:0], m.deadSided[:0]
 	for index := range m.shards {
 		s := &m.shards[index]
 		m.updates, s.updates = append(m.updates, s.updates...), s.updates[:0]
+		m.deadSided, s.deadSided = append(m.deadSided, s.deadSided...), s.deadSided[:0]
 	}
 	for _, sw := range m.updates {
 		m.contacts[sw].hasUpdate = false
 	}
 	return m.updates
 }
+
+// ListDeadSided returns the switches of which the last Begin took in a status with a dead side, changed or not.
+func (m *Manager) ListDeadSided() []grid.SwitchIndex { return m.deadSided }
 
 // SetTime takes the place of Begin before a Flush that follows only commits.
 func (m *Manager) SetTime(now time.Duration) {

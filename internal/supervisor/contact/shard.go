@@ -16,6 +16,8 @@ import (
 type shard struct {
 	received, updates, due []grid.SwitchIndex
 	timers                 timerHeap
+	// deadSided holds those of received whose status shows a dead side.
+	deadSided []grid.SwitchIndex
 	// busyCollectors have queued messages, of which the first is due at drainAt.
 	busyCollectors []*collector
 	drainAt        time.Duration
@@ -68,6 +70,9 @@ func (m *Manager) beginShard(s *shard) {
 			prefetch.LoadObject(&m.overdueAt[next])
 		}
 		m.takeStatus(sw)
+		if m.Links.Link(sw).Status.Live != [2]bool{true, true} {
+			s.deadSided = append(s.deadSided, sw)
+		}
 	}
 	s.received = s.received[:0]
 	m.runTimers(s)

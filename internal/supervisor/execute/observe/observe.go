@@ -45,6 +45,8 @@ type Observer struct {
 	passages term.Timers[grid.SwitchIndex]
 	// unconfirmed holds the segments that count as live although their own switches have not shown that.
 	unconfirmed term.Timers[grid.SegmentIndex]
+	// anchorChecks holds the dead segments whose verdicts may depend on the anchors of an unlogged status.
+	anchorChecks term.Timers[grid.SegmentIndex]
 	// unanchored holds the times of the first and the last repair report beside each switch that had not been heard
 	// by then. An anchor bounds the cabinet clock only at later log times, so the first one serves the reports between them.
 	unanchored map[grid.SwitchIndex][]moment
@@ -80,6 +82,7 @@ func (o *Observer) Step() []Outcome {
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.passages.RunDue(o.Now, nil, o.recordPossibleTrips)
+	o.anchorChecks.RunDue(o.Now, nil, o.recordDecisiveAnchors)
 	compactionCount := 0
 	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep }, o.compactEvents)
 	o.deriveSupply()
@@ -93,7 +96,7 @@ func (o *Observer) NextDeadline() time.Duration {
 	if len(o.changed)+len(o.outcomes)+len(o.inherited) > 0 {
 		return o.Now
 	}
-	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline())
+	return min(o.inferences.GetDeadline(), o.passages.GetDeadline(), o.compactions.GetDeadline(), o.unconfirmed.GetDeadline(), o.anchorChecks.GetDeadline())
 }
 
 // noteChange follows new observations of sw.

@@ -1,0 +1,40 @@
+package estimate
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// loggedAnchorRecords is Records without the StatusAnchors, which the next status replaces.
+type loggedAnchorRecords struct{ Records }
+
+func (r loggedAnchorRecords) GetSwitchRecord(sw grid.SwitchIndex) SwitchRecord {
+	record := r.Records.GetSwitchRecord(sw)
+	record.StatusAnchorCount = 0
+	return record
+}
+
+// ListDecisiveAnchors returns the switches around the section of segment that have StatusAnchors, if
+// a verdict or a failed set of the section would differ without those anchors. Otherwise it returns nil.
+func (e *Estimate) ListDecisiveAnchors(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
+	logged := e.memory.allocateEstimate(e.model, e.settings, loggedAnchorRecords{e.records})
+	if !slices.ContainsFunc(e.getMatchedSegment(segment).section, func(member *segmentState) bool {
+		return e.GetVerdict(member.index) != logged.GetVerdict(member.index) || e.NeedsLineTest(member.index) != logged.NeedsLineTest(member.index) ||
+			!slices.EqualFunc(e.ListFailedSets(member.index), logged.ListFailedSets(member.index), haveSameMembers)
+	}) {
+		return nil
+	}
+	for _, member := range e.ListDependentSegments([]grid.SegmentIndex{segment}) {
+		for _, t := range e.getSegment(member).terminals {
+			if t.StatusAnchorCount > 0 && !slices.Contains(switches, t.index) {
+				switches = append(switches, t.index)
+			}
+		}
+	}
+	return switches
+}
+
+func haveSameMembers(a, b *FailedSet) bool {
+	return slices.Equal(a.Reached, b.Reached) && slices.Equal(a.Suspects, b.Suspects)
+}

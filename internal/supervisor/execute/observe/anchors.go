@@ -1,0 +1,33 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+)
+
+// A status with no event is not logged, yet its anchors can prove an order of past events that those of the next status
+// do not. If a verdict depends on them, they are logged, so that the proof outlasts the status and the leader.
+
+// anchorCheckDelay is the time from a segment's latest event to its first check. The reports of that time log their own anchors.
+const anchorCheckDelay = time.Second
+
+// ScheduleAnchorChecks follows a new status of sw.
+func (o *Observer) ScheduleAnchorChecks(sw grid.SwitchIndex) {
+	for _, segment := range o.Model.Switches[sw].Segments {
+		// If every switch reports, the outage numbers match the losses, and only a failed test needs the clocks.
+		if o.Draft.IsDead(segment) && (len(o.Draft.FailedTestsOf(segment)) > 0 || slices.ContainsFunc(o.Model.Segments[segment].Switches, o.Contacts.IsSilent)) {
+			o.anchorChecks.Schedule(segment, max(o.Now, o.Times[segment].ChangedBefore+anchorCheckDelay))
+		}
+	}
+}
+
+func (o *Observer) recordDecisiveAnchors(segment grid.SegmentIndex) {
+	for _, sw := range o.NewEstimate().ListDecisiveAnchors(segment) {
+		o.Counters["decisive_anchors_logged"]++
+		o.putObservation(sw, estimate.Observation{CompleteUntil: o.Links.Link(sw).Status.Time}, false)
+		o.WakeSwitch(sw)
+	}
+}
