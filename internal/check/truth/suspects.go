@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -34,6 +35,7 @@ type switchInput struct {
 type suspectState struct {
 	inputs          map[grid.SwitchIndex]switchInput
 	sequences       map[uint32]uint64 // by cabinet
+	observations    map[grid.SwitchIndex]*estimate.Observation
 	badMarks        map[grid.SwitchIndex]bool
 	repairedMS      uint64
 	unansweredCount int
@@ -43,7 +45,15 @@ type suspectState struct {
 }
 
 func newSuspectState() suspectState {
-	return suspectState{inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, badMarks: map[grid.SwitchIndex]bool{}, restrictions: map[string][]restriction{}}
+	return suspectState{
+		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, observations: map[grid.SwitchIndex]*estimate.Observation{},
+		badMarks: map[grid.SwitchIndex]bool{}, restrictions: map[string][]restriction{},
+	}
+}
+
+// hasLoggedHeartbeat reports that present extends earlier by a status with no event, and drops nothing.
+func hasLoggedHeartbeat(earlier, present *estimate.Observation) bool {
+	return earlier != nil && present.CompleteUntil > earlier.CompleteUntil && len(present.Anchors) > len(earlier.Anchors) && slices.Equal(earlier.Events, present.Events)
 }
 
 // readInputs returns the set of silent controllers, and whether the log has gained an observation or a report, or an indicator mark has changed.
@@ -57,6 +67,8 @@ func (c comparison) readInputs() (silence string, hasObservation, hasMark bool) 
 		record := c.leader.Draft.Switch(index)
 		input := switchInput{max(record.Inferred.GetLogTimeMs(), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed, record.Unverified}
 		hasObservation = hasObservation || input != s.inputs[sw] || record.Cabinet != 0 && record.Sequence != s.sequences[record.Cabinet]
+		observation := c.leader.Draft.Observation(index)
+		hasObservation, s.observations[sw] = hasObservation || hasLoggedHeartbeat(s.observations[sw], observation), observation
 		hasMark = hasMark || record.IndicatorBad != s.badMarks[sw]
 		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw] = input, record.Sequence, record.IndicatorBad
 		if c.leader.Contacts.IsSilent(index) || !c.leader.IsLogged(index) {
