@@ -7,6 +7,7 @@ import (
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/replica"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 var administrator = replica.Caller{Name: "admin", Role: fenmarkv1.Role_ROLE_ADMINISTRATOR}
@@ -46,6 +47,40 @@ func TestOneProbeIsAllowedInEachOutage(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "already been tested")
 	f.expectTripsAndFailedTests(1, 1)
+}
+
+func TestRepairReportThatClearsNothingAllowsNoSecondProbe(t *testing.T) {
+	f := startFixture(t)
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2", Options: &fenmarkv1.WriteOptions{DryRun: true}}, "")
+	options := &fenmarkv1.WriteOptions{CheckedLogTimeMs: f.response.Message.(*fenmarkv1.WriteResponse).LogTimeMs}
+	f.advanceTime(time.Second)
+	f.playFault("a2")
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "")
+	f.advanceTime(settleTime)
+	f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a2", Options: options}, "")
+	f.advanceTime(settleTime)
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "already been tested")
+}
+
+func TestBriefSupplyAllowsNoSecondProbe(t *testing.T) {
+	f := startFixture(t)
+	f.playFault("a2")
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "")
+	f.advanceTime(settleTime)
+	f.moveByHand("a12", scenario.PositionClosed)
+	f.advanceTime(settleTime)
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "already been tested")
+}
+
+// The record of a3 is that of a probe with no answer, which leaves no known fault.
+func TestUnansweredProbeOutlastsABriefSupply(t *testing.T) {
+	f := startFixture(t)
+	f.moveByHand("a23", scenario.PositionOpen)
+	f.playFault("a3")
+	f.getTerm().Draft.UpdateSegment(f.model.GetSegmentOfBus("a3"), func(record *statepb.Segment) { record.Probed = true })
+	f.moveByHand("a23", scenario.PositionClosed)
+	f.advanceTime(settleTime)
+	f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a3"}, "already been tested")
 }
 
 func TestHoldLastsUntilItIsReleased(t *testing.T) {

@@ -114,9 +114,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	}
 }
 
-// isDead reports that segment has no supply. One that holds a known fault counts as dead until it has outlasted a trip.
+// isDead reports that segment has no supply. One that holds a known fault, or was probed, counts as dead until it has outlasted a trip.
 func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	return e.IsDead(segment) || t.Draft.HoldsKnownFault(segment) && !e.IsSettled(segment)
+	return e.IsDead(segment) || (t.Draft.HoldsKnownFault(segment) || t.Draft.IsDead(segment) && t.Draft.Segment(segment).Probed) && !e.IsSettled(segment)
 }
 
 func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {

@@ -105,7 +105,7 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 	for _, segment := range report.segments {
 		h.observer.RecordPassedSegments(segment)
 		h.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-			record.RepairedMs, record.Probed = max(record.RepairedMs, report.arrivedMS), false
+			record.RepairedMs = max(record.RepairedMs, report.arrivedMS)
 			if record.Dead {
 				record.Condition = statepb.Condition_CONDITION_REPAIRED
 			}
@@ -115,13 +115,19 @@ func (h *Handler) RecordRepair(report *RepairReport) (uncleared []grid.SegmentIn
 		}
 	}
 	e := h.NewEstimate()
-	return slices.DeleteFunc(slices.Clone(report.segments), func(segment grid.SegmentIndex) bool {
+	uncleared = slices.DeleteFunc(slices.Clone(report.segments), func(segment grid.SegmentIndex) bool {
 		if h.Draft.IsDead(segment) {
 			return e.GetVerdict(segment) == estimate.Clear && !e.NeedsLineTest(segment)
 		}
 		return h.isSampledAfterTrip(h.Model.Segments[segment].Switches, report.arrivedAt) ||
 			!h.isUnheard(segment) && (!report.isBackdated || h.isSampledAfterTrip(h.listSensors(segment), report.arrivedAt))
 	})
+	for _, segment := range report.segments {
+		if h.Draft.Segment(segment).Probed && !slices.Contains(uncleared, segment) {
+			h.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.Probed = false })
+		}
+	}
+	return uncleared
 }
 
 // isUnheard reports that this replica has not heard a controller that may yet report an earlier trip of segment.
