@@ -11,8 +11,9 @@ A high alarm says "Fault in l1. Not isolated" and advises opening cba, which dro
 **Cause.** The lasting supply of a3 ended the loss that a2 had inherited from it. The fuse was still logged as tripped, and a2 has no record of its own, so `findSightedCut` added a second loss to explain the trip.
 a3 did not share that loss, so no current left its zone, a2 and l1. The mark then carried that verdict.
 
-**Fix.** A fuse's trip implies no further loss of an unmeasured segment if closed manual sectionalizers join it to a segment whose records end live after the trip (`hasJoinedLiveSensor`). Observed losses and carried findings count as before.
+**Fix.** A fuse's trip implies no further loss of an unmeasured segment if switches with no controller that count as closed join it to a segment that is measured live (`sharesUnknownSupply`).
+The first version did not reach across a sectionalizer with a mark, and needed the sensor to have echoed a message that followed the trip's entry. A model reproduced the same fault in both cases. Observed losses and carried findings count as before.
 
-**Cost.** This assumes that nobody has opened such a sectionalizer without a mark. The rule does not reach across a second fuse, or across a sectionalizer with a logged sighting.
+**Cost.** This assumes that nobody has opened such a switch without a mark.
 
-**Test.** `TestReplacedFuseLeavesItsLateralLive`.
+**Tests.** `TestReplacedFuseLeavesItsLateralLive`, and the same with `BesideAMarkedSwitch` and `BesideASecondFuse`. The last passed with the first version too.

@@ -259,16 +259,30 @@ func (s *switchState) hasInferredFuseTrip() bool {
 	return !s.device.Remote && s.Sighting != nil && s.Sighting.HasTripped
 }
 
+// listJoinedSensors returns, if s is unmeasured, the nearest measured segments that switches with no controller, for which conducts holds, join to it.
+func (e *Estimate) listJoinedSensors(s *segmentState, conducts func(terminal) bool) []*segmentState {
+	if s.phase != unmeasured {
+		return nil
+	}
+	joined, _ := e.walk(s.index, func(t terminal) bool {
+		return e.getSegment(t.device.Segments[t.side]).phase == unmeasured && !t.device.Remote && conducts(t)
+	})
+	return slices.DeleteFunc(joined, func(member *segmentState) bool { return member.phase == unmeasured })
+}
+
 // hasJoinedLiveSensor reports that s is unmeasured, and that closed switches which can neither report nor trip join it to a segment
 // whose records end live after moment. Those records hold every loss of s up to moment, and s has inherited them.
 func (e *Estimate) hasJoinedLiveSensor(s *segmentState, moment eventorder.Stamp) bool {
-	if s.phase != unmeasured {
-		return false
-	}
-	joined, _ := e.walk(s.index, func(t terminal) bool {
-		return e.getSegment(t.device.Segments[t.side]).phase == unmeasured && isJoint(&border{terminal: t}) && t.Sighting == nil && t.isLastClosed()
+	sensors := e.listJoinedSensors(s, func(t terminal) bool { return !t.device.IsProtective() && t.Sighting == nil && t.isLastClosed() })
+	return e.containsLiveBeyond(sensors, moment)
+}
+
+// sharesUnknownSupply reports that s, which has no known supply, is unmeasured, and that switches with no controller that count as closed
+// join it to a segment that is measured live, now or after moment. A crew has then replaced the fuse that supplies both.
+func (e *Estimate) sharesUnknownSupply(s *segmentState, moment eventorder.Stamp) bool {
+	return slices.ContainsFunc(e.listJoinedSensors(s, func(t terminal) bool { return t.isKnownClosed() }), func(member *segmentState) bool {
+		return isLivePhase(member.phase) && (member.hasSensor() && member.phase > 0 || e.isKnownBeyond(member, moment))
 	})
-	return slices.ContainsFunc(joined, func(member *segmentState) bool { return isLivePhase(member.phase) && e.isKnownBeyond(member, moment) })
 }
 
 // findTripWhileDead returns the loss that a trip beside a segment implies, if the records still show an earlier outage.
@@ -304,7 +318,7 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
-		if t.hasInferredFuseTrip() && e.hasJoinedLiveSensor(s, sightedAt) {
+		if t.hasInferredFuseTrip() && e.sharesUnknownSupply(s, sightedAt) {
 			continue
 		}
 		if _, isSupplied := e.findIsland(s.index, terminal.mayBeClosed); !isSupplied && !e.isKnownBeyond(s, sightedAt) {

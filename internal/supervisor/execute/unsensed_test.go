@@ -39,6 +39,41 @@ func TestReplacedFuseLeavesItsLateralLive(t *testing.T) {
 	expectEqual(t, "the condition of a4", f.getSegment("a4").Condition, statepb.Condition_CONDITION_SUSPECT)
 }
 
+func TestReplacedFuseLeavesItsLateralLiveBesideAMarkedSwitch(t *testing.T) {
+	for _, isMarkedFirst := range []bool{false, true} {
+		f := startFixture(t, convertToFuse("a12"), removeController("a23"), addFusedLateral("a2", "x"))
+		if !isMarkedFirst {
+			f.playFault("a4")
+		}
+		f.moveByHand("a23", scenario.PositionOpen)
+		f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+		f.moveByHand("a23", scenario.PositionClosed)
+		f.markPosition("a23", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+		if isMarkedFirst {
+			f.playFault("a4")
+		}
+		f.moveByHand("a12", scenario.PositionClosed)
+		f.advanceTime(2 * time.Second)
+		f.markPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+		f.advanceTime(settleTime)
+		f.expectOutages("a4:faulted")
+	}
+}
+
+// Only a34, behind the second fuse a23, measures the new supply of a2.
+func TestReplacedFuseLeavesItsLateralLiveBesideASecondFuse(t *testing.T) {
+	f := startFixture(t, convertToFuse("a12"), convertToFuse("a23"), addFusedLateral("a2", "x"),
+		addLateral("a2", "w"), removeController("s-w"), addLateral("w", "y"), removeTieAC, removeController("ab"))
+	f.playFault("y")
+	f.moveByHand("s-w", scenario.PositionOpen)
+	f.markPosition("s-w", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	f.moveByHand("a12", scenario.PositionClosed)
+	f.advanceTime(2 * time.Second)
+	f.markPosition("a12", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	f.advanceTime(settleTime)
+	f.expectDead("w y")
+}
+
 func TestFaultBehindAManualSwitchAndAFuseIsLocated(t *testing.T) {
 	f := startFixture(t, addLateral("a1", "x"), removeController("s-x"), addFusedLateral("x", "y"))
 	f.playFault("y")
