@@ -4,11 +4,8 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Switching and fault location
 
-- Seen once, and not in 18 replays: a closed manual sectionalizer was inferred open when a silent recloser beyond it tripped. That state could defeat a tag.
 - Seen: an unreported close by hand of a silent, held, dead switch let automation energize the held segment.
-- `markLive` and a backdated repair report clear `Probed`, so one fault may get a second probe.
 - A line test may still meet a located fault beside a link that loses everything while its collector shows no loss.
-- The fix of `replaced-fuse-invents-fault` does not reach across a second fuse, or a sectionalizer with a mark.
 - Seen: lowering a dead segment's `kw` lowers its measured load too. A segment that is live from an unknown supply raises no alarm.
 - A failed close of a transfer for an outage starts no pause before the next transfer.
 

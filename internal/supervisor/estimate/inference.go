@@ -117,6 +117,9 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 		deads, deadJoints := e.listEquipotential(segment, s)
 		for _, dead := range deads {
 			for phase := dead.firstPhase | 1; phase <= dead.phase; phase += 2 {
+				if !s.device.Remote && phase < dead.phase {
+					continue // An unmarked close of s may have ended this outage.
+				}
 				lives, liveJoints := e.listEquipotential(other, s)
 				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
 				if s.Command == nil && e.mayHaveUnmarkedOpen(series[1:], dead, phase) || e.mayAwaitMarkedClose(s, dead, phase) {
@@ -319,7 +322,7 @@ func (e *Estimate) isUnmovedSince(s *switchState, moment eventorder.Stamp) bool 
 			return e.isBefore(e.getLatestCause(s, event.Time), moment)
 		}
 	}
-	return true
+	return !e.mayPrecedeDroppedSighting(s, moment)
 }
 
 // checkSupply reports whether a side of s that no other switch is known to supply is measured live, after s could last

@@ -251,10 +251,15 @@ func (e *Estimate) mayHaveClosedLoop(t terminal) bool {
 	return !t.device.Remote && t.isKnownClosed() && (t.device.NormallyOpen || t.Sighting != nil)
 }
 
+// mayPrecedeDroppedSighting reports whether a move of s whose sighting has been dropped may have followed moment.
+func (e *Estimate) mayPrecedeDroppedSighting(s *switchState, moment eventorder.Stamp) bool {
+	return s.SightingDroppedAt != 0 && !e.isBefore(getLogStamp(s.SightingDroppedAt), moment)
+}
+
 // mayHaveClosedSince reports whether the switch may have closed after a moment.
 func (e *Estimate) mayHaveClosedSince(s *switchState, moment eventorder.Stamp) bool {
 	if s.Command != nil && s.Command.CanClose && !e.isBefore(getLogStamp(s.Command.SettledAt), moment) ||
-		s.Sighting != nil && s.Sighting.IsClosed && !e.isBefore(getLogStamp(s.Sighting.LogTime), moment) {
+		s.Sighting != nil && s.Sighting.IsClosed && !e.isBefore(getLogStamp(s.Sighting.LogTime), moment) || e.mayPrecedeDroppedSighting(s, moment) {
 		return true
 	}
 	for index, event := range slices.Backward(s.Events) {

@@ -61,7 +61,9 @@ type SwitchRecord struct {
 	// IsClosed is the position of a switch with neither Events nor a Sighting.
 	IsClosed bool
 	Sighting *Sighting
-	Command  *Command
+	// SightingDroppedAt, unless 0, is when an earlier Sighting was dropped. The switch may have moved until then.
+	SightingDroppedAt time.Duration
+	Command           *Command
 	// IsMoving means that the mechanism was in motion at CompleteUntil.
 	IsMoving bool
 	// IsSilent means that the controller does not answer now. IsUnreachable means that it has

@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -48,7 +49,8 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 		o.compactions.Schedule(sw, o.Now+compactionDelay) // No supply depends on sw, so nothing shows that the crew has closed it yet.
 	case hasLiveMark:
 		o.putFindings(o.carryFindingsAt(sw))
-		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
+		nowMS := term.RoundUpMS(o.StampLogTime())
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred, record.SightingDroppedMs = nil, nowMS })
 	case !o.IsLogged(sw) || o.Contacts.IsSilent(sw):
 	case e.IsMisaligned(sw):
 		o.startRecord(sw)

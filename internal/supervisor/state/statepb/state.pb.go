@@ -586,6 +586,8 @@ type Switch struct {
 	ToLossOffset   uint32 `protobuf:"fixed32,19,opt,name=to_loss_offset,json=toLossOffset,proto3" json:"toLossOffset,omitempty"`
 	// Present while `closed` rests on something later than the switch's own events.
 	Inferred *Sighting `protobuf:"bytes,20,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	// The log time at which compaction last dropped `inferred`, or 0. Nothing earlier proves the present position.
+	SightingDroppedMs uint64 `protobuf:"varint,63,opt,name=sighting_dropped_ms,json=sightingDroppedMs,proto3" json:"sightingDroppedMs,omitempty"`
 	// The controller's latest boot.
 	Boot uint32 `protobuf:"fixed32,30,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
@@ -735,6 +737,13 @@ func (x *Switch) GetInferred() *Sighting {
 		return x.Inferred
 	}
 	return nil
+}
+
+func (x *Switch) GetSightingDroppedMs() uint64 {
+	if x != nil {
+		return x.SightingDroppedMs
+	}
+	return 0
 }
 
 func (x *Switch) GetBoot() uint32 {
@@ -2757,6 +2766,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.Sequence = m.Sequence
 	r.FromLossOffset = m.FromLossOffset
 	r.ToLossOffset = m.ToLossOffset
+	r.SightingDroppedMs = m.SightingDroppedMs
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
 	r.MayHaveTripped = m.MayHaveTripped
@@ -3718,6 +3728,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.SightingDroppedMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SightingDroppedMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.TripBeforeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TripBeforeMs))
@@ -5979,6 +5996,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MayHaveTripped)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.TripZone)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.TripBeforeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.SightingDroppedMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MovedByAutomation)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldUnderLoad)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Returning)
@@ -7216,6 +7234,15 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TripBeforeMs = 0
 			m.TripBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SightingDroppedMs", wireType)
+			}
+			m.SightingDroppedMs = 0
+			m.SightingDroppedMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
