@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/observe"
 )
 
 // A suspect ends only for its own reason. So while nothing new is observed or reported, no log entry may change what is allowed
@@ -37,6 +38,7 @@ type suspectState struct {
 	sequences       map[uint32]uint64 // by cabinet
 	observations    map[grid.SwitchIndex]*estimate.Observation
 	badMarks        map[grid.SwitchIndex]bool
+	markCount       uint64
 	repairedMS      uint64
 	unansweredCount int
 	observedAt      time.Duration
@@ -75,6 +77,9 @@ func (c comparison) readInputs() (silence string, hasObservation, hasMark bool) 
 			key[sw] = 1
 		}
 	}
+	// One step may set a mark and remove it.
+	markCount := c.leader.Counters[observe.CounterIndicatorMarks]
+	hasMark, s.markCount = hasMark || markCount > s.markCount, markCount
 	var repairedMS uint64
 	unansweredCount := 0
 	for segment := range grid.SegmentIndex(len(c.segments)) {
@@ -108,7 +113,7 @@ func (c comparison) checkSuspects() {
 	e, present := c.leader.NewEstimate(), make([]restriction, len(c.segments))
 	for segment := range grid.SegmentIndex(len(c.segments)) {
 		if index := c.convertSegment(segment); c.segments[segment].isDead && c.leader.Draft.IsDead(index) {
-			present[segment] = getRestriction(e, index)
+			present[segment] = c.getStrictestRestriction(e, segment)
 		}
 		if earlier != nil && !isAllowedChange(earlier[segment], present[segment], hasMark) {
 			c.fail("segment %q needed %s, and with no new observation or report needs %s", c.model.SegmentID(segment), restrictionNames[earlier[segment]], restrictionNames[present[segment]])
@@ -119,6 +124,18 @@ func (c comparison) checkSuspects() {
 
 func isAllowedChange(earlier, present restriction, hasMark bool) bool {
 	return earlier == present || earlier == restrictionUnknown || present == restrictionUnknown || hasMark && present > earlier
+}
+
+// getStrictestRestriction covers all the parts into which the leader's model divides segment.
+func (c comparison) getStrictestRestriction(e *estimate.Estimate, segment grid.SegmentIndex) (strictest restriction) {
+	for _, bus := range c.model.Segments[segment].Buses {
+		part := getRestriction(e, c.leader.Model.GetSegmentOfBus(c.model.Buses[bus].ID))
+		if part == restrictionUnknown {
+			return part
+		}
+		strictest = max(strictest, part)
+	}
+	return strictest
 }
 
 func getRestriction(e *estimate.Estimate, segment grid.SegmentIndex) restriction {
