@@ -2,6 +2,7 @@
 
 Seen once by a tester (a model) on real processes, and then reproduced in virtual time. A crew opened a manual sectionalizer and closed it again, and marked both moves.
 At a later fault nearby, the log showed it as open. Admission would then have let a close reach a tagged segment through it.
+Another tester then showed that in plain use (`closed-manual-tie-inferred-open`): a switch beside an unrepaired fault keeps its events too.
 
 **Cause.** Compaction drops a closed mark once supply depends on the switch, and with it the time of the close. A controller that was silent then kept, or later reported, the events of the
 earlier outage. Their difference of voltage proved the switch open, since no close was known to follow. A late report of fault current did the same to a replaced fuse.

@@ -89,9 +89,10 @@ func (e *Estimate) isDecidedByFinding(l *loss) bool {
 }
 
 // isFirstLoss reports that l begins the first outage of f, and that a record reaches back to before it.
-func (e *Estimate) isFirstLoss(l *loss, f *CarriedFinding) bool {
+// An inherited loss has no number, so it may be another one than that on which f rests.
+func isFirstLoss(l *loss, f *CarriedFinding) bool {
 	phase := getDeadPhase(f.FirstOutage)
-	return l.segment.firstPhase < phase && (l.phase == phase || l.phase == 0 && e.isCovered(l))
+	return l.segment.firstPhase < phase && l.phase == phase
 }
 
 // ListDependentSegments returns the segments whose verdicts may rest on the events of the switches around seeds.
@@ -161,11 +162,26 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 
 // lacksReports reports that a switch around the zone of l may yet report on it, or that the verdict depends on the way of the next supply.
 func (e *Estimate) lacksReports(l *loss) bool {
+	return l.phase == 0 || len(e.judgeLoss(l).trippers) > 0 || len(e.listUnreportedBorders(l)) > 0
+}
+
+// listUnreportedBorders returns the borders of the zone of l whose switches may yet report on it.
+func (e *Estimate) listUnreportedBorders(l *loss) (unreported []border) {
 	zone, _ := e.collectZone(l, isUnindicated)
-	return l.phase == 0 || len(e.judgeLoss(l).trippers) > 0 || slices.ContainsFunc(zone, func(member *loss) bool {
-		return slices.ContainsFunc(member.borders, func(b border) bool {
-			return b.device.Remote && !b.isFinal && (member.phase == 0 || b.isReported || b.getLastPhase() < member.phase)
-		})
+	for _, member := range zone {
+		for _, b := range member.borders {
+			if b.device.Remote && !b.isFinal && (member.phase == 0 || b.isReported || b.getLastPhase() < member.phase) {
+				unreported = append(unreported, b)
+			}
+		}
+	}
+	return unreported
+}
+
+// MayGainIndications reports whether a switch that may have carried fault current may yet report on an open outage of segment.
+func (e *Estimate) MayGainIndications(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(e.listOpenLosses(e.getMatchedSegment(segment)), func(l *loss) bool {
+		return slices.ContainsFunc(e.listUnreportedBorders(l), func(b border) bool { return b.conducts })
 	})
 }
 

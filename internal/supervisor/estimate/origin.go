@@ -45,6 +45,29 @@ func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
 	return origins
 }
 
+// ListUndatedSwitches returns the switches around the segments that may have lost voltage together with segment, if
+// the events of that loss have been dropped at one of them since a finding was carried. Otherwise it returns nil.
+func (e *Estimate) ListUndatedSwitches(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
+	losses := e.listPresentLosses(e.getMatchedSegment(segment))
+	isDropped := false
+	for _, l := range losses {
+		if !e.isCovered(l) {
+			return nil
+		}
+		trip, _ := e.collectTrip(l)
+		for _, member := range trip {
+			isDropped = isDropped || member.precedesRecord()
+			for _, b := range member.borders {
+				switches = append(switches, b.index)
+			}
+		}
+	}
+	if !isDropped {
+		return nil
+	}
+	return switches
+}
+
 // listPresentLosses returns the losses with which the present outage of s may have begun.
 func (e *Estimate) listPresentLosses(s *segmentState) []*loss {
 	present := slices.DeleteFunc(slices.Clone(s.losses), func(l *loss) bool { return l.phase != 0 && l.phase != s.phase || l.phase == 0 && l.isProved })

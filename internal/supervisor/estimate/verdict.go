@@ -93,7 +93,7 @@ func (e *Estimate) judgeLosses(s *segmentState, isOnPath func(*switchState) bool
 		if f := e.judgeLoss(l); f.verdict != Unproved || len(f.trippers) == 0 || slices.ContainsFunc(f.trippers, func(s *switchState) bool { return !isOnPath(s) }) {
 			lossVerdict = f.verdict
 		}
-		hasFirstLoss = hasFirstLoss || carried != nil && e.isFirstLoss(l, carried)
+		hasFirstLoss = hasFirstLoss || carried != nil && isFirstLoss(l, carried)
 		if e.isCovered(l) {
 			coveredVerdict = max(coveredVerdict, lossVerdict)
 			continue
@@ -204,7 +204,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	isAwaited := containsBorder(zone, func(b border) bool { return !b.isReported && slices.Contains(l.finding.awaited, b.index) })
 	flow := e.countPassages(boundary)
 	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
-	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && isCutByUnseenTrip(l, boundary)
+	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && e.isCutByUnseenTrip(l, boundary)
 	mayBeLocated := (flow.entryCount > 0 || flow.isPartial) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
 	switch {
 	case hasEnded && (l.isOutlasted || !isAwaited && e.isContradicted(l)):
@@ -258,9 +258,11 @@ func (b border) leadsInto(zone []*loss) bool {
 func isOverdue(b *border) bool { return !b.isReported && b.IsSilent && !b.IsUnreachable }
 
 // isCutByUnseenTrip reports that no switch on the boundary of the zone of l saw its supply cut, and that one there has been
-// inferred to have tripped. One beside an observed loss counts too, since the zone may extend past it into unmeasured segments.
-func isCutByUnseenTrip(l *loss, boundary []*border) bool {
-	hasTripped := func(b border) bool { return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped }
-	return (slices.ContainsFunc(boundary, func(b *border) bool { return hasTripped(*b) }) || l.phase != 0 && slices.ContainsFunc(l.borders, hasTripped)) &&
+// inferred to have tripped. One that bounds a part with l and an observed loss counts too, since the zone may extend past it into unmeasured segments.
+func (e *Estimate) isCutByUnseenTrip(l *loss, boundary []*border) bool {
+	hasTripped := func(b *border) bool { return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped }
+	part, partBoundary := e.collectZone(l, func(b *border) bool { return isUnindicated(b) && !hasTripped(b) })
+	isObserved := slices.ContainsFunc(part, func(member *loss) bool { return member.phase != 0 })
+	return (slices.ContainsFunc(boundary, hasTripped) || isObserved && slices.ContainsFunc(partBoundary, hasTripped)) &&
 		!slices.ContainsFunc(boundary, func(b *border) bool { return b.hasCutSupply })
 }

@@ -21,6 +21,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/plant"
 	"fenmark.example/fenmark/internal/sim/radio"
 	"fenmark.example/fenmark/internal/supervisor"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
@@ -167,8 +168,8 @@ func (f *fixture) runTick() {
 	for _, datagram := range f.radio.Flush(f.now) {
 		if datagram.To.IsReplica() {
 			f.replica.HandleDatagram(f.now, datagram.Data)
-		} else {
-			f.cabinets[datagram.To.Index()].HandleDatagram(f.now, datagram.Data)
+		} else if c := f.cabinets[datagram.To.Index()]; c.Controller != nil {
+			c.HandleDatagram(f.now, datagram.Data)
 		}
 	}
 	for sw, c := range f.cabinets {
@@ -256,6 +257,10 @@ func (f *fixture) getSwitch(id string) *statepb.Switch {
 
 func (f *fixture) getSegment(bus string) *statepb.Segment {
 	return f.getTerm().Draft.Segment(f.model.GetSegmentOfBus(bus))
+}
+
+func (f *fixture) getVerdict(bus string) estimate.Verdict {
+	return f.getTerm().NewEstimate().GetVerdict(f.model.GetSegmentOfBus(bus))
 }
 
 func (f *fixture) listEvents(id string) []switchio.Event {

@@ -79,3 +79,14 @@ func TestNewLateralKeepsAFaultBeyondATie(t *testing.T) {
 	f.closeSwitch("a34", "place a fault")
 	f.expectTripsAndFailedTests(2, 0)
 }
+
+func TestModelChangeHoldsNoTrippedSegment(t *testing.T) {
+	f := startFixture(t)
+	f.openSwitch("a34")
+	f.playFault("b1")
+	f.applyModelEdit(func(network *grid.Network) {
+		addLateral("b1", "x")(network)
+		removeController("s-x")(network)
+	})
+	expectEqual(t, "whether a4 and b1 are held", [2]bool{f.getSegment("a4").Held, f.getSegment("b1").Held}, [2]bool{true, false})
+}

@@ -111,3 +111,27 @@ func TestUnprovedLateralIsAdvisedAPatrol(t *testing.T) {
 		t.Errorf("the next action is %q, expected one with a write", action.Text)
 	}
 }
+
+func TestEarlierFuseTripDoesNotClearAnUnsensedFault(t *testing.T) {
+	f := startFixture(t, addLateral("b1", "w"), removeController("s-w"), addFusedLateral("w", "x"), addLateral("x", "y"))
+	f.playFault("x")
+	f.playFault("w")
+	f.reportRepair("b1")
+	f.moveByHand("s-w", scenario.PositionOpen)
+	f.markPosition("s-w", fenmarkv1.MarkSwitchRequest_MARK_OPEN)
+	for _, delay := range []time.Duration{4 * time.Second, compactionTime} {
+		f.advanceTime(delay)
+		f.checkError(f.checkLoggedLive("b1"))
+		expectEqual(t, "whether a line test may reach w", f.getVerdict("w").AllowsLineTest(), false)
+	}
+}
+
+func TestFaultBehindABlownFuseCoversItsWholeZone(t *testing.T) {
+	f := startFixture(t, addLateral("b1", "v"), removeController("s-v"), addLateral("v", "w"), removeController("s-w"),
+		addFusedLateral("w", "x"), addLateral("x", "y"), removeController("s-y"), addLateral("x", "z"))
+	f.playFault("y")
+	for _, bus := range []string{"x", "y"} {
+		expectEqual(t, "the condition of "+bus, f.getSegment(bus).Condition, statepb.Condition_CONDITION_SUSPECT)
+	}
+	f.expectDead("x y z")
+}

@@ -69,9 +69,16 @@ func (c *conversion) addNote(format string, arguments ...any) {
 
 // collectFindings takes the verdicts on the changed feeders and beyond their ties, since their events may mean something else in the next model.
 func (c *conversion) collectFindings(carryFindings FindingCarrier) {
-	findings := carryFindings(slices.DeleteFunc(c.current.DeadSegments(), func(segment grid.SegmentIndex) bool {
-		return !slices.ContainsFunc(c.base.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.isSwitchAffected(int32(sw)) })
-	}))
+	var seeds []grid.SegmentIndex
+	for segment := range grid.SegmentIndex(len(c.base.Segments)) {
+		// The events around a restored segment still bear on the dead ones of the same trip.
+		if slices.ContainsFunc(c.base.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+			return (c.current.IsDead(segment) || len(c.current.Observation(sw).Events) > 1) && c.isSwitchAffected(int32(sw))
+		}) {
+			seeds = append(seeds, segment)
+		}
+	}
+	findings := carryFindings(seeds)
 	c.findings, c.tests = map[grid.SegmentIndex]*statepb.Finding{}, map[uint64]*statepb.FailedTest{}
 	dropsEvents := slices.Contains(c.isReshaped, true)
 	for _, f := range findings.Segments {
@@ -109,10 +116,11 @@ func (c *conversion) convertSwitches() {
 				record.Pending.Energizes = c.listSuccessors(record.Pending.Energizes)
 			}
 			c.convertEvents(earlier, grid.SwitchIndex(i), record)
+		case device.Remote && exists:
+			c.addController(device, record)
 		case device.Remote:
 			// If it turns out to be open against its normal position, a crew left it so.
-			record.Closed, record.Inferred, record.Unverified, c.hasNewController = false, nil, true, true
-			record.Held = record.Held || !device.NormallyOpen
+			record.Unverified, record.Held, c.hasNewController = true, !device.NormallyOpen, true
 			c.addNote("switch %q is in doubt until its controller reports; run `fenmark admin provision` for its key", device.ID)
 		case !exists:
 			record.Closed = !device.NormallyOpen
@@ -126,9 +134,19 @@ func (c *conversion) convertSwitches() {
 	}
 }
 
-// removeController clears what only a controller reports. A switch that has never reported takes its normal position.
+// addController keeps the recorded position of a switch as a sighting, which its first report replaces. An open one is in doubt until then.
+func (c *conversion) addController(device *grid.Switch, record *statepb.Switch) {
+	record.Inferred = cmp.Or(record.Inferred, &statepb.Sighting{ByPerson: true, LogTimeMs: c.Entry.LogTimeMs})
+	record.Unverified, c.hasNewController = !record.Closed, true
+	c.addNote("switch %q keeps its recorded position until its controller reports; run `fenmark admin provision` for its key", device.ID)
+}
+
+// hasReported reports that the log has held a status of the controller of record.
+func hasReported(record *statepb.Switch) bool { return record.Cabinet != 0 || record.Boot != 0 }
+
+// removeController clears what only a controller reports. A switch whose position has never been recorded takes its normal one.
 func (c *conversion) removeController(device *grid.Switch, record *statepb.Switch) {
-	if record.Unverified {
+	if record.Unverified && record.Inferred == nil {
 		record.Closed = !device.NormallyOpen
 		record.Held = record.Held && !record.Closed
 		c.addNote("the position of switch %q is in doubt, and now counts as its normal one; mark it if that is wrong", device.ID)

@@ -252,6 +252,12 @@ func TestSwitchTagIsConfirmedAgainByANewController(t *testing.T) {
 	expectEqual(t, "the confirmation without and with a controller", []bool{manual.Tag(4).Confirmed, remote.Tag(4).Confirmed}, []bool{true, false})
 }
 
+func TestTieThatALostCommandMayHaveClosedKeepsItsController(t *testing.T) {
+	_, outcome := convert(t, buildState(t, &statepb.Entry{Switches: []*statepb.Switch{{Index: switchTie, Cabinet: 7, Unverified: true}}}),
+		func(n *grid.Network) { n.Switches[switchTie].Remote = new(false) })
+	expectEqual(t, "the obstacles", outcome.Obstacles, []string{`switch "tie" would lose its controller while a lost command may have closed it`})
+}
+
 func TestManualSwitchKeepsItsPositionWhenItsNormalOneChanges(t *testing.T) {
 	manual, _ := convert(t, buildState(t, &statepb.Entry{}), func(n *grid.Network) { n.Switches[switchS2].Remote = new(false) })
 	next, _ := convert(t, manual, func(n *grid.Network) {

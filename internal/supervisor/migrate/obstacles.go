@@ -55,7 +55,10 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	case later == grid.None && device.NormallyOpen && record.Closed:
 		c.addObstacle("tie %q would be removed while it is closed; return its feeders to normal first", device.ID)
 	case isKept || later == grid.None || !device.Remote:
-	case record.Closed == c.next.Switches[later].NormallyOpen && !record.Unverified:
+	case !hasReported(record) && (record.Unverified || record.Inferred != nil): // No command has moved it.
+	case record.Unverified:
+		c.addObstacle("switch %q would lose its controller while a lost command may have closed it", device.ID)
+	case record.Closed == c.next.Switches[later].NormallyOpen:
 		c.addObstacle("switch %q would lose its controller while it is not in its normal position", device.ID)
 	}
 }

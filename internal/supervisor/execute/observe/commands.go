@@ -46,10 +46,14 @@ func (o *Observer) recordState(sw grid.SwitchIndex, link *telemetry.Link) {
 
 // replaceSighting returns to the switch's own record, which now reaches beyond what its neighbours proved.
 func (o *Observer) replaceSighting(sw grid.SwitchIndex, status *fieldlink.Status) {
+	cause := status.Cause
+	if cause == switchio.CauseNone && o.Draft.Switch(sw).Inferred.GetByPerson() {
+		cause = switchio.CauseManual // A crew moved it before it had a controller.
+	}
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred = nil })
 	o.putObservation(sw, estimate.Observation{CompleteUntil: status.Time}, false)
 	if status.Closed != o.Draft.IsClosed(sw) {
-		o.setPosition(sw, status.Closed, status.Cause)
+		o.setPosition(sw, status.Closed, cause)
 	}
 	o.noteChange(sw)
 }

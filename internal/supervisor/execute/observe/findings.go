@@ -60,13 +60,14 @@ func (o *Observer) putFindings(findings state.Findings) {
 }
 
 // freezeFindings follows the drop of the events for which findings were carried. If the remaining
-// events alone now clear a suspect, make one, or locate a doubtful fault, they may not revise its finding that way.
+// events alone now clear a suspect, make one, or locate a fault that no report can, they may not revise its finding that way.
 func (o *Observer) freezeFindings(findings state.Findings) {
 	e := o.NewEstimate()
 	var frozen state.Findings
 	for _, f := range findings.Segments {
 		wasClear := f.Finding.GetVerdict() == statepb.Finding_VERDICT_CLEAR
-		hasLostContradiction := f.Finding.GetVerdict() == statepb.Finding_VERDICT_DOUBTFUL && e.GetVerdict(f.Segment) >= estimate.InZone
+		cannotBeLocated := f.Finding.GetVerdict() == statepb.Finding_VERDICT_DOUBTFUL || f.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && !e.MayGainIndications(f.Segment)
+		hasLostContradiction := cannotBeLocated && e.GetVerdict(f.Segment) >= estimate.InZone
 		if f.Finding == nil || wasClear == (e.CheckJoin([]grid.SegmentIndex{f.Segment}) == nil) && !hasLostContradiction {
 			continue
 		}
@@ -156,11 +157,15 @@ func (o *Observer) raiseFinding(finding *statepb.Finding, verdict statepb.Findin
 	finding.FirstOutage = 0
 }
 
+// CounterIndicatorMarks names the count of the changes by MarkIndicator.
+const CounterIndicatorMarks = "indicator_mark_changed"
+
 // MarkIndicator sets whether the fault indicator of sw is ignored. The mark applies to past events too, but lowers no verdict.
 func (o *Observer) MarkIndicator(sw grid.SwitchIndex, isBad bool) {
 	if o.Draft.Switch(sw).IndicatorBad == isBad {
 		return
 	}
+	o.Counters[CounterIndicatorMarks]++
 	findings, sides := o.carryFindingsAt(sw), o.Model.Switches[sw].Segments
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.IndicatorBad = isBad })
 	e := o.NewEstimate()

@@ -34,6 +34,7 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 		}
 		// The events that explained an outage may have been dropped since.
 		switch {
+		case origin >= estimate.OriginPossiblePerson && !isNewOutage && record.Origin != statepb.Origin_ORIGIN_UNEXPLAINED && isOriginFinal(t, e, segment):
 		case origin == estimate.OriginPerson:
 			change.origin, change.isHeld = statepb.Origin_ORIGIN_UNSPECIFIED, true
 		case origin == estimate.OriginTrip:
@@ -48,6 +49,13 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 		}
 	}
 	return changes
+}
+
+// isOriginFinal reports that events of the start of the outage of segment have been dropped, and that this step logs no person's open around it.
+// Each earlier open was judged with those events, and without them would only seem unordered.
+func isOriginFinal(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
+	undated := e.ListUndatedSwitches(segment)
+	return undated != nil && !slices.ContainsFunc(t.MovedSwitches, func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).Held && slices.Contains(undated, sw) })
 }
 
 // isOriginSettled reports a hold or its release. No event of the same outage changes either.

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -124,5 +125,28 @@ func (o *Observer) removeVoidTests(e *estimate.Estimate, segment grid.SegmentInd
 		if set := sets[index]; set.IsVoid && (set.Switch == grid.None || o.Draft.Switch(set.Switch).Pending.GetEpoch() != test.Epoch) {
 			o.removeTest(test)
 		}
+	}
+}
+
+// hasUnloggedSuspect reports that a close by hand may have extended the test of set to a suspect under which it is not logged.
+func hasUnloggedSuspect(set *estimate.FailedSet) bool {
+	return !set.IsVoid && slices.ContainsFunc(set.Suspects, func(suspect grid.SegmentIndex) bool { return !slices.Contains(set.Segments, suspect) })
+}
+
+// extendTests logs each test of segment under all that it may have reached, since a close finds only the tests of its own segments.
+func (o *Observer) extendTests(segment grid.SegmentIndex) {
+	tests := slices.Clone(o.Draft.FailedTestsOf(segment))
+	for index, set := range o.NewEstimate().ListFailedSets(segment) {
+		if !hasUnloggedSuspect(set) {
+			continue
+		}
+		test := tests[index].CloneVT()
+		for _, member := range set.Possible {
+			if !slices.Contains(set.Segments, member) {
+				test.Segments = append(test.Segments, int32(member))
+			}
+		}
+		o.Draft.PutFailedTest(test)
+		o.WakeSegments(test.Segments)
 	}
 }

@@ -19,6 +19,8 @@ type Survey struct {
 	origins    []originChange
 	// outdated lists the segments whose logged supply or tests the estimate no longer supports.
 	outdated []grid.SegmentIndex
+	// extendsTest means that one of those tests has a suspect under which it is not logged.
+	extendsTest bool
 }
 
 type conditionChange struct {
@@ -32,7 +34,7 @@ type sighting struct {
 }
 
 // ChangesInputs reports that recording the survey changes what the area must be planned from.
-func (s *Survey) ChangesInputs() bool { return len(s.sightings)+len(s.origins) > 0 }
+func (s *Survey) ChangesInputs() bool { return len(s.sightings)+len(s.origins) > 0 || s.extendsTest }
 
 // SurveyArea compares a dead area with its estimate. It changes nothing.
 func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
@@ -52,8 +54,8 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 		if condition := deriveCondition(t, e, segment); condition != t.Draft.Segment(segment).Condition {
 			survey.conditions = append(survey.conditions, conditionChange{segment, condition})
 		}
-		if !isDead(t, e, segment) || hasVoidTest(e, segment) {
-			survey.outdated = append(survey.outdated, segment)
+		if extendsTest := slices.ContainsFunc(e.ListFailedSets(segment), hasUnloggedSuspect); extendsTest || !isDead(t, e, segment) || hasVoidTest(e, segment) {
+			survey.outdated, survey.extendsTest = append(survey.outdated, segment), survey.extendsTest || extendsTest
 		}
 		for _, sw := range t.Model.Segments[segment].Switches {
 			switch {
@@ -142,6 +144,7 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 	}
 	for _, segment := range survey.outdated {
 		o.removeVoidTests(o.NewEstimate(), segment)
+		o.extendTests(segment)
 	}
 	for _, sw := range survey.sensors {
 		sides := o.Model.Switches[sw].Segments
