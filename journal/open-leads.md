@@ -20,7 +20,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 ## Answers and administration
 
 - After a model change splits a dead segment, a later correction may count part of it twice in the report.
-- Seen: two changes that release `6ad9d68` staged in an older cluster directory outnumber the replicas' manifest of format 1, and `admin sync` then revives a token.
 - Copying a replica's `manifest.json` into an older cluster directory may fail after a rotation of the authority or of the administrator's token.
 
 ## Checks

@@ -74,7 +74,7 @@ func (c *renewCertificatesCommand) Run(ctx context.Context, console *Console) er
 type rotateCertificateCommand struct {
 	clusterFlag
 	Replica int    `arg:"" help:"The replica's index."`
-	Offline string `placeholder:"DIR" help:"Contact no replica, and write identity.pem, manifest.json and ca.crt to DIR: the stopped replica's directory, or one to copy them from."`
+	Offline string `placeholder:"DIR" help:"For a stopped replica: write identity.pem, manifest.json and ca.crt to DIR, which is its directory or one to copy them from."`
 }
 
 func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) error {
@@ -82,6 +82,9 @@ func (c *rotateCertificateCommand) Run(ctx context.Context, console *Console) er
 		return c.changeManifest(ctx, console, func(session *adminSession) error { return session.rotateCertificate(ctx, c.Replica) })
 	}
 	return c.useSession(console, func(session *adminSession) error {
+		if _, _, err := session.reconcileManifest(ctx, false); err != nil {
+			return err
+		}
 		if err := session.WriteCredentials(c.Replica, c.Offline); err != nil {
 			return err
 		}

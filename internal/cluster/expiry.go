@@ -54,6 +54,9 @@ func (d *Directory) WriteCredentials(index int, outputDirectory string) error {
 	if existing, err := loadIdentity(identityPath); err == nil && existing.Leaf.Subject.CommonName != client.ServerName(index) {
 		return input.Errorf(identityPath, "the certificate is for %s, expected %s", existing.Leaf.Subject.CommonName, client.ServerName(index))
 	}
+	if err := d.includeStoredManifest(filepath.Join(outputDirectory, manifestFile)); err != nil {
+		return err
+	}
 	identity, err := d.AddCertificate(index)
 	if err != nil {
 		return err

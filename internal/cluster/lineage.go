@@ -6,10 +6,15 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/bits"
+	"os"
 	"slices"
+
+	"fenmark.example/fenmark/internal/input"
 )
 
 // manifestDigestBytes is short, since every manifest lists the digests of all earlier ones, and only the authority makes manifests.
@@ -111,7 +116,8 @@ func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool) error {
 		}
 		return nil
 	}
-	if !d.Manifest.Includes(inForce) {
+	// A higher version number is no proof of descent from a manifest of the first format.
+	if !d.Manifest.getLineage().hasDigest(inForce.computeDigest()) {
 		if !inForce.Includes(d.Manifest) && !discardsStaged {
 			return fmt.Errorf("%w: the directory has version %d, and the replicas version %d", ErrDiverged, d.Manifest.Version, inForce.Version)
 		}
@@ -128,6 +134,25 @@ func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool) error {
 		}
 	}
 	return nil
+}
+
+// includeStoredManifest makes the directory's manifest include the one at path, if that file exists.
+func (d *Directory) includeStoredManifest(path string) error {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// The authority that signed an ancestor may have been removed since.
+	if ancestor := new(Manifest); json.Unmarshal(data, ancestor) == nil && d.Manifest.Includes(ancestor) {
+		return nil
+	}
+	if stored, err := d.ParseManifest(data); err == nil && stored.Includes(d.Manifest) {
+		return d.adoptManifest(stored)
+	}
+	return input.Errorf(path, "the manifest is damaged, or has changes that the cluster directory lacks, such as a revocation. "+
+		"Use the newest cluster directory; if this is that directory, remove the file and repeat the command")
 }
 
 func (d *Directory) adoptManifest(manifest *Manifest) error {

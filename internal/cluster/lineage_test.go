@@ -52,3 +52,20 @@ func TestManifestsOfTheFirstFormatAreOrderedOnlyUpToTheUpgrade(t *testing.T) {
 		}
 	}
 }
+
+// A higher version of the first format may come from an older copy, with a token that the replicas have revoked.
+func TestStagedChangeOfTheFirstFormatIsNotDelivered(t *testing.T) {
+	authority, err := createAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	inForce, staged := createFirstFormatDirectory(t, authority, 5).Manifest, createFirstFormatDirectory(t, authority, 6)
+	held := []*Manifest{inForce, inForce, nil}
+	if err := staged.Reconcile(held, false); !errors.Is(err, ErrDiverged) {
+		t.Errorf("the error is %v, expected %v", err, ErrDiverged)
+	}
+	held[1], held[2] = staged.Manifest, staged.Manifest
+	if err := staged.Reconcile(held, false); err != nil {
+		t.Errorf("with the change at a majority: %v", err)
+	}
+}
