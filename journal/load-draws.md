@@ -16,5 +16,3 @@ load that shares the limit to the dropped segments, and each further one four ti
 
 **Still open.** A pickup that keeps its limits only with a capacitor or a load that a later open could remove is refused, although the auditor finds the path
 feasible. The bound also takes the worst active and the worst reactive flow together. The case `pickup-depends-on-capacitor` is expected to fail.
-So is `relief-margin-outlasts-spike`, in which that margin keeps a segment dead after its load has fallen: nothing measures a dead segment.
-So is `silent-breaker-hides-overload`: excess load between a silent breaker and the next switch is not measured, and raises no alarm.

@@ -2,8 +2,10 @@ package execute_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/runfile/trace"
 )
@@ -43,4 +45,24 @@ func TestRadioOutageKeepsMeasuredLoad(t *testing.T) {
 	f.advanceTime(2 * settleTime)
 	f.playFault("a3")
 	f.checkError(f.checkNeverClosed("ab"))
+}
+
+func TestExcessLoadIsExtrapolatedBehindASilentBreaker(t *testing.T) {
+	f := startFixture(t, func(network *grid.Network) { network.Feeders[0].RatingKVA = 5900 })
+	expectFirstSegment := func(expectedScale float64, isOverloaded bool) {
+		t.Helper()
+		f.advanceTime(2 * settleTime)
+		if scale := f.getSegment("a1").MeasuredScale; math.Abs(scale-expectedScale) > 0.05 {
+			t.Fatalf("the measured scale of a1 is %g, expected %g", scale, expectedScale)
+		}
+		expectEqual(t, "whether feeder a has an overload", f.getTerm().Draft.Feeder(0).Overload != nil, isOverloaded)
+	}
+	f.scaleLoads(1.2, "a1")
+	expectFirstSegment(1.2, false)
+	f.cutRadio("a-cb")
+	endLoadChange := f.beginEvent(scenario.Event{Type: scenario.LoadChange, Feeder: "a", Factor: 1.53})
+	expectFirstSegment(1.53, true)
+	endLoadChange()
+	f.scaleLoads(2, "a4")
+	expectFirstSegment(1.2, false)
 }

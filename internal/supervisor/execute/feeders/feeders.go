@@ -27,6 +27,9 @@ type Reviewer struct {
 	measurements    []measurement   // by feeder
 	reliefPlans     map[grid.FeederIndex]uint64
 	reliefHistories map[grid.SegmentIndex]reliefHistory
+	reliefMargins   map[grid.FeederIndex][]reliefMargin
+	// lastMeteredScales holds, for a segment that no meter covers, its measured scale before any extrapolation of this term.
+	lastMeteredScales map[grid.SegmentIndex]float64
 
 	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.
 	sweepFeeder grid.FeederIndex
@@ -39,7 +42,8 @@ func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 	return &Reviewer{
 		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)), moveTimes: make([]time.Duration, len(t.Model.Switches)),
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
-		reliefHistories: map[grid.SegmentIndex]reliefHistory{},
+		reliefHistories: map[grid.SegmentIndex]reliefHistory{}, reliefMargins: map[grid.FeederIndex][]reliefMargin{},
+		lastMeteredScales: map[grid.SegmentIndex]float64{},
 	}
 }
 

@@ -40,10 +40,11 @@ type liveFeeder struct {
 	settledAt time.Duration
 }
 
-// NoteCurrent has the feeder that supplies sw reviewed if sw reports a new current.
+// NoteCurrent has the feeder that supplies sw reviewed if sw reports a new current, or if it is a breaker that has fallen silent.
+// Only a breaker's current is an update, so the others are then compared at intervals.
 func (r *Reviewer) NoteCurrent(sw grid.SwitchIndex) {
 	amps, noted := r.Links.Link(sw).Status.CurrentA, float64(r.notedAmps[sw])
-	if math.Abs(float64(amps)-noted) > meterTolerance/4*noted {
+	if math.Abs(float64(amps)-noted) > meterTolerance/4*noted || r.Model.Switches[sw].Heads != grid.None && r.Contacts.IsSilent(sw) {
 		r.notedAmps[sw] = amps
 		r.invalidateSwitch(sw)
 	}
@@ -196,9 +197,9 @@ func (r *Reviewer) MeasureBackups() {
 // That is so if the breaker is silent, or if the load that view expects is going to fall, or has.
 func (r *Reviewer) scheduleModelChange(live liveFeeder, view presentView) bool {
 	isCold := func(segment grid.SegmentIndex) bool { return view.GetColdFactor(segment) > 1+meterTolerance/4 }
-	breaker := live.Parents[0]
+	isRemote := func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].Remote }
 	if view.forecastScale == r.GetScaleInForce(r.Now) && !slices.ContainsFunc(live.Segments, isCold) &&
-		(!r.Model.Switches[breaker].Remote || !r.Contacts.IsSilent(breaker)) {
+		(!r.Contacts.IsSilent(live.Parents[0]) || !slices.ContainsFunc(live.Parents, isRemote)) {
 		return false
 	}
 	r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)
@@ -230,13 +231,26 @@ func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLo
 			scale = 0
 		}
 		meter, isMetered := nearestMeters[segment]
-		if !isMetered || math.Abs(scale-logged) <= fitPrecision*logged || scale < logged && (!canLower || lacksMeterBehind[meter] || r.Draft.IsDead(segment)) {
+		if !isMetered || scale < logged && (!canLower || lacksMeterBehind[meter] || r.Draft.IsDead(segment)) {
 			continue
 		}
-		r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = scale })
-		if scale < logged {
-			r.FreedSources = append(r.FreedSources, r.Model.Feeders[live.feeder].Source)
-		}
+		r.logMeasuredScale(live.feeder, segment, scale)
+	}
+	if canLower {
+		r.extrapolateScales(live, nearestMeters)
+		r.removeReliefMargins(live.feeder)
+	}
+}
+
+// logMeasuredScale logs scale for a segment whose load counts toward the limits of feeder, unless the change is within fitPrecision.
+func (r *Reviewer) logMeasuredScale(feeder grid.FeederIndex, segment grid.SegmentIndex, scale float64) {
+	logged := r.Draft.Segment(segment).MeasuredScale
+	if math.Abs(scale-logged) <= fitPrecision*logged {
+		return
+	}
+	r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = scale })
+	if scale < logged {
+		r.FreedSources = append(r.FreedSources, r.Model.Feeders[feeder].Source)
 	}
 }
 

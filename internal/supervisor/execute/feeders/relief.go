@@ -3,7 +3,6 @@ package feeders
 import (
 	"math"
 	"slices"
-	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
@@ -26,11 +25,8 @@ const (
 const (
 	// minReliefGain is the least share of its limit by which a partial drop must improve some violation.
 	minReliefGain = 0.001
-	// A relief within reliefMemory of the last is a repeat. After maxTransferCount in a row, a segment is no longer transferred.
-	reliefMemory     = time.Minute
+	// After maxTransferCount reliefs in a row, a segment is no longer transferred.
 	maxTransferCount = 2
-	// dampingGrowth multiplies the margin of each further repeat.
-	dampingGrowth = 4
 )
 
 // relieveFeeder takes picked-up load off a feeder that fails the limit check: by the transfer that interrupts the least
@@ -68,43 +64,6 @@ func (r *Reviewer) relieveFeeder(live liveFeeder, view presentView, present []li
 	if best != nil {
 		r.reliefPlans[feeder] = r.releaser.StartSequence(statepb.Purpose_PURPOSE_RELIEF, best, nil)
 		r.dampRelief(feeder, view, r.FindInterrupted(best[0].Switch))
-	}
-}
-
-// reliefHistory counts the reliefs that have interrupted one segment, each within reliefMemory of the one before.
-type reliefHistory struct {
-	count  int
-	lastAt time.Duration
-}
-
-func (r *Reviewer) countRecentReliefs(segments []grid.SegmentIndex) (count int) {
-	for _, segment := range segments {
-		if history := r.reliefHistories[segment]; r.Now-history.lastAt < reliefMemory {
-			count = max(count, history.count)
-		}
-	}
-	return count
-}
-
-// dampRelief keeps relief and restoration from undoing each other, as they would when the meters' error decides whether
-// a load fits. Each repeat raises the measured scale of the interrupted segments by that error on all the load that shares their limits.
-func (r *Reviewer) dampRelief(feeder grid.FeederIndex, view presentView, interrupted []grid.SegmentIndex) {
-	sumKVA := func(segments []grid.SegmentIndex) (kva float64) {
-		for _, segment := range segments {
-			kva += view.WarmScale(segment) * math.Hypot(r.Model.Segments[segment].KW, r.Model.Segments[segment].KVAR)
-		}
-		return kva
-	}
-	repeatCount, interruptedKVA, totalKVA := r.countRecentReliefs(interrupted), sumKVA(interrupted), 0.0
-	for _, other := range r.listSharingFeeders(feeder) {
-		totalKVA += sumKVA(r.findLiveFeeder(other).Segments)
-	}
-	for _, segment := range interrupted {
-		r.reliefHistories[segment] = reliefHistory{repeatCount + 1, r.Now}
-		if repeatCount > 0 && interruptedKVA > 0 {
-			scale := view.WarmScale(segment) * (1 + math.Pow(dampingGrowth, float64(repeatCount-1))*2*meterTolerance*totalKVA/interruptedKVA)
-			r.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.MeasuredScale = scale })
-		}
 	}
 }
 
