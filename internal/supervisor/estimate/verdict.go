@@ -217,7 +217,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 		l.finding.verdict = InZone
 	case mayBeLocated && slices.ContainsFunc(ownBoundary, isOverdue):
 		l.finding.verdict = Pending
-	case slices.ContainsFunc(l.borders, func(b border) bool { return b.isProvedWrong() && !b.leadsInto(node) }) && !e.mayHaveLoop(l):
+	case slices.ContainsFunc(l.borders, func(b border) bool { return b.isProvedWrong() && !b.leadsInto(node) }) && (!e.mayHaveLoop(l) || hasOnlyExits(ownBoundary)):
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:
@@ -247,6 +247,14 @@ func (e *Estimate) hasIsolatedUnreported(l *loss, b *border) bool {
 		return (carried == nil || carried.Verdict < InZone) && (!isUnenclosed(l.segment) || isUnenclosed(far))
 	}
 	return false
+}
+
+// hasOnlyExits reports that every switch of boundary has reported in full, that one has flagged an exit, and that none has flagged an entry since its last loss.
+// No second supply of a loop can then have shown a fault inside.
+func hasOnlyExits(boundary []*border) bool {
+	return slices.ContainsFunc(boundary, func(b *border) bool { return len(b.passages) > 0 }) && !slices.ContainsFunc(boundary, func(b *border) bool {
+		return !b.isFinal || b.HasBadIndicator || b.isLastEntry() || len(b.reversed) > 0
+	})
 }
 
 // leadsInto reports that the other side of the switch of b belongs to zone.
