@@ -14,5 +14,4 @@ load that shares the limit to the dropped segments, and each further one four ti
 **Tests.** The regression cases `measured-load-hides-light-load-overload`, `capacitor-gives-two-loads-one-current`, `picked-up-capacitors-hide-excess-load`, `stuck-tie-prevents-measurement`, `relief-repeats-within-meter-tolerance` and
 `relief-repeats-beside-capacitors` in `internal/check/fuzz`, and `TestStepThatHasJustBegunOutlastsANewForecast` in `internal/supervisor/execute`.
 
-**Still open.** A pickup that keeps its limits only with a capacitor or a load that a later open could remove is refused, although the auditor finds the path
-feasible. The bound also takes the worst active and the worst reactive flow together. The case `pickup-depends-on-capacitor` is expected to fail.
+Three more were fixed later: [K27](k27-pickup-refused-beside-capacitors.md), [the relief margin](relief-margin-outlasts-spike.md) and [the silent breaker](silent-breaker-hides-overload.md).

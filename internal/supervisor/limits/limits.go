@@ -64,14 +64,15 @@ type Assessment struct {
 // Checker checks states of one model. Its cost is proportional to the buses of
 // one source. It is not safe for concurrent use.
 type Checker struct {
-	model        *grid.Model
-	flow         flow
-	variants     []variant // the first variantCount belong to the current check
-	variantCount int
-	normalFlow   flow
-	normal       map[normalKey]*normalExcesses
-	excesses     []measurement
-	exceptions   []exception // of the current check
+	model              *grid.Model
+	flow               flow
+	variants           []variant // the first variantCount belong to the current check
+	variantCount       int
+	normalFlow         flow
+	cases, normalCases enumerator
+	normal             map[normalKey]*normalExcesses
+	excesses           []measurement
+	exceptions         []exception // of the current check
 }
 
 // NewChecker returns a Checker for model.
@@ -178,9 +179,9 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 	f := &c.flow
 	f.buildTree(c.model, s.IsClosed, func(segment grid.SegmentIndex) float64 { return level.peakFraction * s.LoadScale(segment) }, in)
 	f.widenLoads(level.lowestScale)
-	c.variantCount = 0
+	c.variantCount, c.cases.totalWork = 0, 0
 	defer func() {
-		result.Work = f.work
+		result.Work = f.work + c.cases.totalWork
 		for i := range c.variantCount {
 			result.Work += c.variants[i].work
 		}
@@ -189,6 +190,18 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 		if loop.feeders[0] == feeder || loop.feeders[1] == feeder {
 			return Assessment{Violation: c.describeExcess(measurement{element: element{Loop, int32(loop.index)}})}
 		}
+	}
+	// The rating of a source that is not coupled has more cases than the limits of one feeder, and so its own result.
+	var ofFeeder, ofSource struct{ isEnumerated, isWithinLimits bool }
+	isDisproved := func(m measurement) bool {
+		cached, caseScope := &ofFeeder, c.getCaseScope(feeder)
+		if m.kind == SourceRating && caseScope != in {
+			cached, caseScope = &ofSource, in
+		}
+		if !cached.isEnumerated && f.mayOverstate(&m) {
+			cached.isEnumerated, cached.isWithinLimits = true, c.isEveryCaseWithinLimits(s, caseScope, level)
+		}
+		return cached.isWithinLimits
 	}
 	f.startSweeps(true)
 	precisions := []float64{coarsePrecision, finePrecision}
@@ -200,7 +213,8 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 			return Assessment{Violation: c.describeDivergence(feeder)}
 		}
 		result.Margin = c.collectExcesses(in, feeder)
-		if precision == coarsePrecision && c.isDecided(result.Margin, level.scale) {
+		if precision == coarsePrecision && c.isDecided(result.Margin, level.scale) &&
+			(len(c.excesses) == 0 || !isDisproved(c.excesses[0])) {
 			break
 		}
 	}
@@ -210,7 +224,7 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 	}
 	for i := range c.excesses {
 		m := &c.excesses[i]
-		if !c.isExcused(s, in, m, level) {
+		if !c.isExcused(s, in, m, level) && !isDisproved(*m) {
 			result.Violation = c.describeExcess(*m)
 			break
 		}

@@ -16,6 +16,8 @@ type normalKey struct {
 // their limits in the normal state, with their values.
 type normalExcesses struct {
 	worstCase, exact map[element]float64
+	// enumerated caches enumerateNormalExcesses by the feeder of its scope.
+	enumerated map[grid.FeederIndex]map[element]float64
 }
 
 // getNormalExcesses returns the cached normal-state excesses of a source at scale.
@@ -26,11 +28,9 @@ func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *nor
 	if len(c.normal) >= maxCachedScaleCount*len(c.model.Sources) {
 		clear(c.normal)
 	}
-	isClosed := func(index grid.SwitchIndex) bool { return !c.model.Switches[index].NormallyOpen }
-	getScale := func(grid.SegmentIndex) float64 { return scale }
 	collectValues := func(worstCase bool) map[element]float64 {
 		f := &c.normalFlow
-		f.buildTree(c.model, isClosed, getScale, scope{source: source, feeder: grid.None})
+		f.buildTree(c.model, c.isNormallyClosed, newConstantScale(scale), scope{source: source, feeder: grid.None})
 		if !f.solve(worstCase) {
 			return nil
 		}
@@ -52,6 +52,10 @@ func (c *Checker) getNormalExcesses(source grid.SourceIndex, scale float64) *nor
 	}
 	c.normal[normalKey{source, scale}] = result
 	return result
+}
+
+func (c *Checker) isNormallyClosed(index grid.SwitchIndex) bool {
+	return !c.model.Switches[index].NormallyOpen
 }
 
 // getNormalSource returns the source that supplies m's element in the normal state.

@@ -134,6 +134,25 @@ func (v *planView) planAdmittedPickups(options plan.Options) plan.Result {
 		return plan.Result{}
 	}
 	options.PeakScale, options.Conditions = v.PeakScale, v.buildConditions()
+	result := v.planAroundRefusals(options)
+	// A test that ended at a switch of unknown position is not repeated by a close from beyond that switch. Only the
+	// estimator knows that, but it cannot divide a set, so it decides alone once the planner has no division left.
+	if len(result.Steps) == 0 && slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool { return !set.IsExplained && len(set.Reached) < len(set.Possible) }) {
+		for i := range options.Conditions.FailedTests {
+			options.Conditions.FailedTests[i].Certain = nil
+		}
+		refused, refusedTesters := v.refused, v.refusedTesters
+		unrestricted := v.planAroundRefusals(options)
+		if len(unrestricted.Steps) > 0 {
+			return unrestricted
+		}
+		v.refused, v.refusedTesters, result.Limited = refused, refusedTesters, result.Limited || unrestricted.Limited
+	}
+	return result
+}
+
+// planAroundRefusals plans again without each close that the estimator refuses.
+func (v *planView) planAroundRefusals(options plan.Options) plan.Result {
 	for range maxPlanAttempts {
 		result := v.Planner.Plan(v.selectPlannerView(), v.area, options)
 		v.work, v.plannerRunCount = v.work+result.Work, v.plannerRunCount+1

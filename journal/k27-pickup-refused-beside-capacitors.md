@@ -1,0 +1,16 @@
+# K27: a pickup was refused on a feeder with capacitors
+
+Found by the fuzzer. The limit check gave 13,229 kVA for an 11,520 kVA feeder that no set of opens could overload.
+
+**Cause.** The [interval sweep](limit-check.md) combines the largest active flow with the largest reactive flow, although different opens cause them. Its bound of
+reverse flow also neglects losses and voltage drops, and so overstates the capacitors' output.
+
+**Fix.** If a rating fails that bound where flow reverses, the tree is solved exactly for each set of opens, with each segment at either end of its range of load.
+The close is admitted only if every case keeps every limit. That covers the same states as the bound, and rests on the same convexity between the ends. Faults, tags and holds are checked elsewhere.
+
+**Cost.** Up to 16,384 bus solutions for one enumeration. The first case has no open and the highest load, so an ordinary overload ends it after one load flow.
+
+**Still refused.** A tree with more cases keeps the bound, since their number is exponential. A pickup that really needs a capacitor which a later open
+could remove is refused on purpose: any controller may open on its own, and no supervisor could then prevent the overload.
+
+**Tests.** `TestRatingIsCheckedAtTheWorstExactCase` in `internal/supervisor/limits`, and the case `pickup-depends-on-capacitor` in `internal/check/fuzz`.
