@@ -7,5 +7,3 @@ Each shrunk case is expected to fail in `TestRegressions` of `internal/check/fuz
 | --- | --- |
 | `mark-after-trips-leaves-doubtful-segment` | An indicator is marked bad after three faults. That makes a healthy, dead segment doubtful, and no close tests it. |
 | `mark-after-trips-leaves-untestable-path` | An indicator is marked bad after two faults. The stated cause is `untestable`: neither switch with a supply has a line test. |
-| `clear-load-stays-off-after-backup-load-rises` | Two faults, a failover, a silent controller and 55% more load on another feeder. The segment is clear. Why the planner leaves it was not traced. |
-| `clear-load-stays-off-at-light-load` | One fault at a load scale of 0.1, with a feeder above its rating. The segment is clear, and the audit finds a path once that feeder's load rises by 44%. Why the planner finds none was not traced. |

@@ -192,6 +192,11 @@ func (s *pathSearch) checkLoadCase(source grid.SourceIndex, c loadCase) *rejecti
 			return &rejection{through: s.pathSwitches[0], loading: broken[0]}
 		}
 	}
+	// Load above the forecast can offset reverse flow, but promise 3 applies at the forecast.
+	if c.withUnforecast && s.canReverseFlow {
+		c.withUnforecast = false
+		return s.checkLoadCase(source, c)
+	}
 	return nil
 }
 
