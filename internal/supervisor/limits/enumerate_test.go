@@ -14,10 +14,10 @@ func TestRatingIsCheckedAtTheWorstExactCase(t *testing.T) {
 	const segmentCount, coldFactor = 4, 1.5
 	for seed := range uint64(200) {
 		network := generateTree(rand.New(rand.NewPCG(seed, 4)), segmentCount, true)
+		network.Buses[0].KW = 0 // The reference varies no load in the source's segment.
 		model, highestKVA := buildModel(t, network), 0.0
 		for mask := range 1 << (2 * segmentCount) {
 			actual := forecastState{&testState{model, nil, 1, 1}, nil, make([]float64, len(model.Segments))}
-			actual.segmentScales[model.Sources[0].Segment] = 1
 			for index := range segmentCount {
 				if digit := mask >> (2 * index) & 3; digit == 3 {
 					actual.moved = append(actual.moved, fmt.Sprint("s", index))
@@ -33,7 +33,8 @@ func TestRatingIsCheckedAtTheWorstExactCase(t *testing.T) {
 				highestKVA = max(highestKVA, []float64{feeder.KVA, result.SourceKVA}[seed%2])
 			}
 		}
-		for _, factor := range []float64{1 - 1e-5, 1 + 1e-3} {
+		// The check also rates the far side of the source's reactance, which has up to 0.3% more with a leading current.
+		for _, factor := range []float64{1 - 1e-5, 1.004} {
 			*[]*float64{&network.Feeders[0].RatingKVA, &network.Sources[0].RatingKVA}[seed%2] = factor * highestKVA
 			// The tree is a pickup, so that no bound of the normal state excuses it.
 			model := buildModel(t, network)
