@@ -14,6 +14,7 @@ These histories are derived from the traces. The plant has not confirmed them.
 | `seed-7310065` | A close goes unanswered, and the cabinet is replaced before it can report. | Its line test failed. The only record is destroyed, and a second test would repeat it. |
 | `seed-7310113` | The controller between two segments is paused at the trip, and its cabinet is replaced. | The located fault is on its other side. The only record is destroyed. |
 | `silent-switch-beside-loop-trip` | A loop trips, and a branch with a silent switch loses supply. No switch has a line test. | A second fault lies behind that switch, and an indicator further up missed. The auditor builds no history for a trip in a loop. |
+| `silent-recloser-in-transfer` | A recloser's controller dies just before a return to normal interrupts its segments. The switch that should pick them up has no line test. | The recloser tripped on a fault behind it just before the open, and the indicators above it missed. |
 
 ## The close is allowed, but was not made so
 
@@ -22,6 +23,5 @@ The auditor infers that the flag is false, since the recloser would have tripped
 
 ## Not traced to a rule
 
-- `silent-recloser-in-transfer`: a recloser's controller dies just before a return to normal interrupts its segments. The switch that should pick them up has no line test.
 - `hand-close-within-sensing-of-trip`: a crew closes a tie 31 ms after a trip, within `sense_ms`, and it trips again. A segment that both currents passed stays unproved.
 - `seed-7300082` and `seed-7300615`: an indicator is marked bad.
