@@ -120,13 +120,23 @@ func buildMessage(r Request) proto.Message {
 		return &fenmarkv1.CancelWriteRequest{Options: &fenmarkv1.WriteOptions{IdempotencyKey: r.Key}}
 	}
 	options := &fenmarkv1.WriteOptions{IdempotencyKey: r.Key, Reason: r.Key, DryRun: r.DryRun}
+	position, mark := fenmarkv1.Position_POSITION_CLOSED, fenmarkv1.MarkSwitchRequest_MARK_CLOSED
+	if r.IsOpen {
+		position, mark = fenmarkv1.Position_POSITION_OPEN, fenmarkv1.MarkSwitchRequest_MARK_OPEN
+	}
 	switch r.Method {
 	case PlaceTag:
 		return &fenmarkv1.PlaceTagRequest{Options: options, Bus: r.Bus, Switch: r.Switch}
 	case ReleaseTag:
 		return &fenmarkv1.ReleaseTagRequest{Options: options, Id: r.TagID, Override: r.Override}
 	case OperateSwitch:
-		return &fenmarkv1.OperateSwitchRequest{Options: options, Switch: r.Switch, Position: fenmarkv1.Position_POSITION_CLOSED}
+		return &fenmarkv1.OperateSwitchRequest{Options: options, Switch: r.Switch, Position: position}
+	case MarkSwitch:
+		return &fenmarkv1.MarkSwitchRequest{Options: options, Switch: r.Switch, Mark: mark}
+	case ReleaseHold:
+		return &fenmarkv1.ReleaseHoldRequest{Options: options, Bus: r.Bus}
+	case ReturnToNormal:
+		return &fenmarkv1.ReturnToNormalRequest{Options: options, Feeder: r.Feeder}
 	case SetMode:
 		mode := fenmarkv1.Mode(fenmarkv1.Mode_value[modePrefix+strings.ToUpper(r.Setting.Value)])
 		return &fenmarkv1.SetModeRequest{Options: options, Mode: mode, Feeder: r.Setting.Feeder, Substation: r.Setting.Substation}

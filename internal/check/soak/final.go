@@ -10,7 +10,7 @@ import (
 const (
 	// sweepDuration is the end of a run in which the driver asks about every switch.
 	sweepDuration = time.Second
-	// minKnownShare is the share of the switches that promise 7 does not allow to be unknown.
+	// minKnownShare is the share of the switches with a controller that promise 7 does not allow to be unknown.
 	minKnownShare = 0.95
 )
 
@@ -31,12 +31,16 @@ func (r *Report) checkFinalState(model *grid.Model, records []trace.Record, end 
 			}
 		}
 	}
-	for id, position := range reported {
-		if position == actual[id] {
+	remoteCount := 0
+	for _, device := range model.Switches {
+		if !device.Remote {
+			continue
+		}
+		if remoteCount++; reported[device.ID] == actual[device.ID] {
 			r.FinalPositions++
 		}
 	}
-	if len(reported) < len(actual) || float64(r.FinalPositions) < minKnownShare*float64(len(actual)) {
+	if len(reported) < len(actual) || float64(r.FinalPositions) < minKnownShare*float64(remoteCount) {
 		r.addViolation(FinalStateWrong, end, "the final sweep covers %d of %d switches, and %d positions match the plant; expected all, and at least %g%%",
 			len(reported), len(actual), r.FinalPositions, 100*minKnownShare)
 	}

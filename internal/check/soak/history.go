@@ -14,7 +14,10 @@ const (
 	PlaceTag          Method = "PlaceTag"
 	ReleaseTag        Method = "ReleaseTag"
 	ListTags          Method = "ListTags"
-	OperateSwitch     Method = "OperateSwitch" // always a close
+	OperateSwitch     Method = "OperateSwitch"
+	MarkSwitch        Method = "MarkSwitch" // always of a position
+	ReleaseHold       Method = "ReleaseHold"
+	ReturnToNormal    Method = "ReturnToNormal"
 	SetMode           Method = "SetMode"
 	SetClosingStopped Method = "SetClosingStopped"
 	GetSettings       Method = "GetSettings"
@@ -56,6 +59,9 @@ type Request struct {
 	Switch   string `json:"switch,omitzero"`
 	Override bool   `json:"override,omitzero"`
 	DryRun   bool   `json:"dry_run,omitzero"`
+	Feeder   string `json:"feeder,omitzero"`
+	// IsOpen is the position of a move or a mark.
+	IsOpen bool `json:"open,omitzero"`
 	// ReusesKey marks a request whose Key belongs to an accepted write with another content.
 	ReusesKey bool `json:"reuses_key,omitzero"`
 	// IsCancellation marks an attempt that was sent as a CancelWrite of Key.

@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,8 +52,8 @@ type operator struct {
 	answered []*Call
 	// lastTag is never released, so that the auditor's limit on confirmation applies to it.
 	lastTag string
-	// changes holds the settings that remain to be written, ascending by time.
-	changes []settingChange
+	// changes holds the settings and the steps of procedures that remain to be written, ascending by time.
+	changes []scheduledWrite
 	// plansVersion is the highest version of an answer to ListPlans, and deferredPlans those to approve at the next review.
 	plansVersion  uint64
 	deferredPlans []ProposedPlan
@@ -64,6 +65,12 @@ func newOperator(index, operatorCount int, workload launch.Workload, c *connecti
 		maxTagCount: 1 + len(workload.Model.Feeders)/feedersPerTag/operatorCount, releaseAt: map[string]time.Duration{}, faults: listFaults(workload.Scenario),
 	}
 	o.drawChanges(operatorCount)
+	for number, events := range drawProcedures(o.model, workload.Seed, o.stormEnd) {
+		if number%operatorCount == index {
+			o.scheduleProcedure(events)
+		}
+	}
+	slices.SortStableFunc(o.changes, func(a, b scheduledWrite) int { return cmp.Compare(a.at, b.at) })
 	return o
 }
 
@@ -101,7 +108,7 @@ func (o *operator) write(ctx context.Context, request Request) {
 	}
 	call := o.callOnce(ctx, request, timeout)
 	if isAbandoned := call.Outcome == Unknown && request.Tag != "" && o.DrawBool(0.3); !call.isAnswered() && !isAbandoned {
-		request.IsCancellation = call.Outcome == Unknown && !request.DryRun && request.Setting.Value != valueAutomatic && o.DrawBool(0.3)
+		request.IsCancellation = call.Outcome == Unknown && !request.DryRun && request.Setting.Value != valueAutomatic && request.Method != MarkSwitch && o.DrawBool(0.3)
 		call = o.callUntilAnswered(ctx, request)
 	}
 	if call.Outcome == Accepted && !request.DryRun {

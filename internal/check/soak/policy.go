@@ -1,9 +1,7 @@
 package soak
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -19,10 +17,10 @@ const (
 	systemModePeriodS     = 150
 )
 
-// settingChange is a write that an operator makes at a drawn time.
-type settingChange struct {
+// scheduledWrite is a write that an operator makes at a drawn time.
+type scheduledWrite struct {
 	at time.Duration
-	Setting
+	Request
 }
 
 // drawChanges schedules this operator's share of the changes of settings. Each is undone by the end of the storm.
@@ -41,8 +39,7 @@ func (o *operator) drawChanges(operatorCount int) {
 	addPeriodicChanges(min(closingStopPeriodS, o.stormEnd.Seconds()/float64(operatorCount)), 8, func() Scope { return Scope{IsClosing: true} })
 	addPeriodicChanges(substationModePeriodS, 30, func() Scope { return Scope{Substation: seeded.DrawElement(o.Random, o.model.Substations...).ID} })
 	addPeriodicChanges(systemModePeriodS, 8, func() Scope { return Scope{} })
-	o.changes = append(o.changes, settingChange{o.stormEnd, Setting{o.getSharedScope(), valueAutomatic}})
-	slices.SortStableFunc(o.changes, func(a, b settingChange) int { return cmp.Compare(a.at, b.at) })
+	o.changes = append(o.changes, scheduledWrite{o.stormEnd, Setting{o.getSharedScope(), valueAutomatic}.buildRequest()})
 }
 
 // addChange schedules a restriction of scope and its end, unless it would start after the storm.
@@ -52,8 +49,8 @@ func (o *operator) addChange(scope Scope, startS, durationS float64) {
 		value = valueStopped
 	}
 	if start := scenario.Seconds(startS); start < o.stormEnd {
-		o.changes = append(o.changes, settingChange{start, Setting{scope, value}},
-			settingChange{min(scenario.Seconds(startS+durationS), o.stormEnd), Setting{scope, valueAutomatic}})
+		o.changes = append(o.changes, scheduledWrite{start, Setting{scope, value}.buildRequest()},
+			scheduledWrite{min(scenario.Seconds(startS+durationS), o.stormEnd), Setting{scope, valueAutomatic}.buildRequest()})
 	}
 }
 
@@ -73,16 +70,20 @@ func (o *operator) drawAffectedFeeder(bus string) string {
 
 func (o *operator) writeDueChanges(ctx context.Context) {
 	for ; len(o.changes) > 0 && o.changes[0].at <= o.getTime(); o.changes = o.changes[1:] {
-		o.writeSetting(ctx, o.changes[0].Setting)
+		o.writeWithNewKey(ctx, o.changes[0].Request)
 	}
 }
 
-func (o *operator) writeSetting(ctx context.Context, setting Setting) {
-	request := Request{Method: SetMode, Key: o.createKey(), Setting: setting}
-	if setting.IsClosing {
-		request.Method = SetClosingStopped
-	}
+func (o *operator) writeWithNewKey(ctx context.Context, request Request) {
+	request.Key = o.createKey()
 	o.write(ctx, request)
+}
+
+func (s Setting) buildRequest() Request {
+	if s.IsClosing {
+		return Request{Method: SetClosingStopped, Setting: s}
+	}
+	return Request{Method: SetMode, Setting: s}
 }
 
 // getSharedScope returns the setting that all operators write throughout the storm.
@@ -91,7 +92,7 @@ func (o *operator) getSharedScope() Scope { return Scope{Feeder: o.model.Feeders
 // setSharedMode sometimes writes the shared setting, so that writes of one setting overlap.
 func (o *operator) setSharedMode(ctx context.Context) {
 	if o.DrawBool(0.3) {
-		o.writeSetting(ctx, Setting{o.getSharedScope(), seeded.DrawElement(o.Random, valueAutomatic, valueAdvisory, valueSupplyOnly, valueDisabled)})
+		o.writeWithNewKey(ctx, Setting{o.getSharedScope(), seeded.DrawElement(o.Random, valueAutomatic, valueAdvisory, valueSupplyOnly, valueDisabled)}.buildRequest())
 	}
 }
 

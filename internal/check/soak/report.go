@@ -76,6 +76,8 @@ type Report struct {
 	Approvals        int `json:"approvals"`
 	RefusedApprovals int `json:"refused_approvals"`
 	ApprovedMoves    int `json:"approved_moves"`
+	// SwitchingWrites counts the accepted moves, marks, releases of holds and returns to normal, by method.
+	SwitchingWrites map[Method]int `json:"switching_writes"`
 	// Events counts the distinct events that were streamed, and EventGaps the gaps that the resuming reader was told of.
 	Events    int `json:"events"`
 	EventGaps int `json:"event_gaps"`
@@ -102,6 +104,7 @@ func (r *Report) Print(w io.Writer) {
 		r.Calls, r.Lists, r.AcceptedWrites, r.UnknownWrites, r.RepeatedWrites, r.ReusedKeys, r.RefusedCloses, r.ConfirmedTags)
 	fmt.Fprintf(w, "settings: %d mode changes, %d stops of closing, %d reads\napprovals: %d accepted, %d refused, %d moves\ncancelled writes: %d\n",
 		r.ModeChanges, r.ClosingStops, r.SettingsReads, r.Approvals, r.RefusedApprovals, r.ApprovedMoves, r.CancelledWrites)
+	fmt.Fprintf(w, "switching: %v\n", r.SwitchingWrites)
 	fmt.Fprintf(w, "streams: %d events, %d gaps\nfinal sweep: %d positions match the plant\n", r.Events, r.EventGaps, r.FinalPositions)
 	fmt.Fprintf(w, "history violations: %d\n", len(r.Violations))
 	for _, v := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
@@ -161,6 +164,7 @@ func (r *Recording) Check() (report *Report, merged *Recording) {
 	calls = report.checkReusedKeys(calls)
 	report.applyCancellations(calls)
 	tags, writes := collectTags(calls), collectWrites(calls)
+	report.SwitchingWrites = countSwitchingWrites(writes)
 	report.checkOutcomes(calls)
 	report.checkLinearizability(tags, lists)
 	report.checkSnapshots(tags, lists)
@@ -205,6 +209,7 @@ func (r *Report) checkOutcomes(calls []*Call) {
 			r.AcceptedWrites++
 		case call.Outcome == Unknown:
 			r.UnknownWrites++
+		case call.Method == OperateSwitch && call.Outcome == Unsafe && call.IsOpen:
 		case call.Method == OperateSwitch && call.Outcome == Unsafe:
 			r.RefusedCloses++
 		case call.Method == DecidePlan && (call.Outcome == Unsafe || call.Outcome == NotFound):

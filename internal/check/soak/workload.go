@@ -28,7 +28,12 @@ const (
 	catchUpS = 6
 	// quietS is long enough for the auditor's limits on refusals and on tag confirmation to apply.
 	quietS = 25
+	// snapshotEntries makes the replicas of a long run compact their logs every few seconds.
+	snapshotEntries = 200
 )
+
+// isLongRun reports a storm that also has switching procedures, frequent compactions, corrupt disks and an unseen rollback.
+func isLongRun(stormEnd time.Duration) bool { return stormEnd >= waveDuration }
 
 // BuildWorkload draws the network and the scenario, and names the operators' tokens.
 func BuildWorkload(options Options) (launch.Workload, error) {
@@ -47,11 +52,15 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 	if err != nil {
 		return workload, err
 	}
+	if isLongRun(options.Duration) {
+		removeControllers(network, options.Seed)
+		workload.Scenario.SnapshotEntries = snapshotEntries
+	}
 	if workload.Model, err = network.Build(); err != nil {
 		return workload, err
 	}
 	b := &scenarioBuilder{
-		Random: seeded.NewRandom(options.Seed, 0), witnessRandom: seeded.NewRandom(options.Seed, math.MaxUint64), model: workload.Model, replicaCount: options.ReplicaCount,
+		Random: seeded.NewRandom(options.Seed, 0), witnessRandom: seeded.NewRandom(options.Seed, witnessStream), model: workload.Model, replicaCount: options.ReplicaCount,
 		endS: options.Duration.Seconds(), freeAtS: map[grid.SegmentIndex]float64{}, deviceFailureRate: options.DeviceFailureRate,
 	}
 	for start := time.Duration(0); start < options.Duration; start += waveDuration {
@@ -60,6 +69,9 @@ func BuildWorkload(options Options) (launch.Workload, error) {
 		}
 	}
 	b.addReplicaFailures()
+	for _, events := range drawProcedures(workload.Model, options.Seed, options.Duration) {
+		b.addProcedure(events)
+	}
 	slices.SortStableFunc(b.events, func(x, y scenario.Event) int { return cmp.Compare(x.AtS, y.AtS) })
 	s := workload.Scenario
 	s.Name, s.Events = fmt.Sprintf("soak-seed-%d", options.Seed), b.events
@@ -135,7 +147,7 @@ func (b *scenarioBuilder) addControllerFailure(faultS float64, feeder grid.Feede
 	if b.DrawBool(0.8) {
 		event.Type, event.Disk = scenario.ControllerKill, seeded.DrawElement(b.Random, scenario.DiskKept, scenario.DiskEmpty, scenario.DiskOld)
 	}
-	switches := b.model.Feeders[feeder].Switches
+	switches := slices.DeleteFunc(slices.Clone(b.model.Feeders[feeder].Switches), func(index grid.SwitchIndex) bool { return !b.model.Switches[index].Remote })
 	for _, offset := range b.Perm(len(switches))[:min(len(switches), 1+b.IntN(3))] {
 		event.Switches = append(event.Switches, b.model.Switches[switches[offset]].ID)
 	}
@@ -149,7 +161,7 @@ func (b *scenarioBuilder) addReplicaFailures() {
 		b.addMajorityFailure, b.addDiskLoss, b.addDiskLossWithLaggingReplica, b.addPartialFailures,
 	}
 	startS := float64(startDelayS)
-	if b.endS >= waveDuration.Seconds() {
+	if isLongRun(scenario.Seconds(b.endS)) {
 		startS = b.addUnseenRollback()
 	}
 	for nowS := startS; nowS < b.endS; nowS += quietS {
@@ -221,9 +233,13 @@ func (b *scenarioBuilder) addMajorityFailure(startS float64) float64 {
 }
 
 func (b *scenarioBuilder) loseDisks(startS float64, replicas []scenario.ReplicaSelector) float64 {
+	disks := []string{scenario.DiskEmpty, scenario.DiskOld}
+	if isLongRun(scenario.Seconds(b.endS)) {
+		disks = append(disks, scenario.DiskCorrupt)
+	}
 	return catchUpS + b.addEvent(scenario.Event{
 		AtS: startS, ForS: b.DrawLogUniform(0.05, 3), Type: scenario.ReplicaKill, Replicas: replicas,
-		Disk: seeded.DrawElement(b.Random, scenario.DiskEmpty, scenario.DiskOld),
+		Disk: seeded.DrawElement(b.Random, disks...),
 	})
 }
 

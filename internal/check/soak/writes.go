@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -60,10 +61,16 @@ func describeWrites(writes []*Call, firstIndex int, end time.Duration) (events [
 }
 
 func describeWrite(write *Call) scenario.Event {
-	event := scenario.Event{AtS: write.Sent.Seconds(), Type: scenario.Operator}
+	event, position := scenario.Event{AtS: write.Sent.Seconds(), Type: scenario.Operator}, string(trace.PositionOf(!write.IsOpen))
 	switch setting := write.Setting; {
 	case write.Method == OperateSwitch:
-		event.Action, event.Switches, event.Position = scenario.ActionOperateSwitch, []string{write.Switch}, scenario.PositionClosed
+		event.Action, event.Switches, event.Position = scenario.ActionOperateSwitch, []string{write.Switch}, position
+	case write.Method == MarkSwitch:
+		event.Action, event.Switches, event.Mode = scenario.ActionMarkSwitch, []string{write.Switch}, position
+	case write.Method == ReleaseHold:
+		event.Action, event.Bus = scenario.ActionReleaseHold, write.Bus
+	case write.Method == ReturnToNormal:
+		event.Action, event.Feeder = scenario.ActionReturnToNormal, write.Feeder
 	case write.Method == DecidePlan:
 		event.Action = scenario.ActionApprovePlan
 	case write.Method == SetMode:
@@ -74,4 +81,14 @@ func describeWrite(write *Call) scenario.Event {
 		event.Action = scenario.ActionResumeClosing
 	}
 	return event
+}
+
+func countSwitchingWrites(writes []*Call) map[Method]int {
+	counts := map[Method]int{}
+	for _, write := range writes {
+		if write.Outcome == Accepted && slices.Contains([]Method{OperateSwitch, MarkSwitch, ReleaseHold, ReturnToNormal}, write.Method) {
+			counts[write.Method]++
+		}
+	}
+	return counts
 }
