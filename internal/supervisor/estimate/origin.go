@@ -166,6 +166,7 @@ func (e *Estimate) judgePersonOpens(l *loss) Origin {
 		switch {
 		case opened < 0, slices.ContainsFunc(path[:opened], (*border).isOnlyPossiblyClosed):
 		case (path[opened].hasSag || len(path[opened].passages) > 0) && slices.ContainsFunc(path[:opened], func(b *border) bool { return b.device.Remote && b.mayHaveTrippedUnreported() }):
+		case slices.ContainsFunc(path[:opened], (*border).mayHaveTrippedUnreported) && (path[opened].awaitsClockBound() || slices.ContainsFunc(l.borders, border.awaitsClockBound)):
 		case e.isProvedCut(path[len(path)-1]):
 			return OriginPerson
 		case path[opened].isFinal == path[opened].isReported:
@@ -177,6 +178,10 @@ func (e *Estimate) judgePersonOpens(l *loss) Origin {
 	}
 	return origin
 }
+
+// awaitsClockBound reports a switch in contact that has reported a loss, but has answered no message of this leader.
+// That answer bounds its clock from both sides, and may yet order the loss before a person's open.
+func (b border) awaitsClockBound() bool { return b.isReported && !b.IsSilent && b.StatusAnchorCount < len(b.StatusAnchors) }
 
 // isProvedCut reports that the supply came through b. Until its report is final, its other side may only be late in sensing the loss.
 func (e *Estimate) isProvedCut(b *border) bool {
