@@ -572,6 +572,8 @@ type Switch struct {
 	HeldByOperator bool `protobuf:"varint,15,opt,name=held_by_operator,json=heldByOperator,proto3" json:"heldByOperator,omitempty"`
 	// With held_by_operator: it was live then, so the hold also ends once a person has supplied its load again.
 	HeldUnderLoad bool `protobuf:"varint,72,opt,name=held_under_load,json=heldUnderLoad,proto3" json:"heldUnderLoad,omitempty"`
+	// The epoch of the latest open that an operator commanded. Unlike held_by_operator, it outlasts a close.
+	OperatorOpenEpoch uint64 `protobuf:"varint,73,opt,name=operator_open_epoch,json=operatorOpenEpoch,proto3" json:"operatorOpenEpoch,omitempty"`
 	// The last move was by protection, a grant or an automatic plan.
 	MovedByAutomation bool `protobuf:"varint,70,opt,name=moved_by_automation,json=movedByAutomation,proto3" json:"movedByAutomation,omitempty"`
 	// A return to normal was requested since the last move, and covers this switch.
@@ -681,6 +683,13 @@ func (x *Switch) GetHeldUnderLoad() bool {
 		return x.HeldUnderLoad
 	}
 	return false
+}
+
+func (x *Switch) GetOperatorOpenEpoch() uint64 {
+	if x != nil {
+		return x.OperatorOpenEpoch
+	}
+	return 0
 }
 
 func (x *Switch) GetMovedByAutomation() bool {
@@ -1392,6 +1401,8 @@ type Segment struct {
 	Finding *Finding  `protobuf:"bytes,60,opt,name=finding,proto3" json:"finding,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	// Only in format 2, where a release cleared `held` and kept this.
+	HeldByOpen bool `protobuf:"varint,25,opt,name=held_by_open,json=heldByOpen,proto3" json:"heldByOpen,omitempty"`
 	// The log time at which the hold began or, with ORIGIN_RELEASED, ended.
 	HeldMs uint64 `protobuf:"varint,70,opt,name=held_ms,json=heldMs,proto3" json:"heldMs,omitempty"`
 	Origin Origin `protobuf:"varint,71,opt,name=origin,proto3" json:"origin,omitempty"`
@@ -1465,6 +1476,13 @@ func (x *Segment) GetFinding() *Finding {
 func (x *Segment) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *Segment) GetHeldByOpen() bool {
+	if x != nil {
+		return x.HeldByOpen
 	}
 	return false
 }
@@ -2759,6 +2777,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.Held = m.Held
 	r.HeldByOperator = m.HeldByOperator
 	r.HeldUnderLoad = m.HeldUnderLoad
+	r.OperatorOpenEpoch = m.OperatorOpenEpoch
 	r.MovedByAutomation = m.MovedByAutomation
 	r.Returning = m.Returning
 	r.Tripped = m.Tripped
@@ -3003,6 +3022,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Condition = m.Condition
 	r.Carried = m.Carried
 	r.Held = m.Held
+	r.HeldByOpen = m.HeldByOpen
 	r.HeldMs = m.HeldMs
 	r.Origin = m.Origin
 	r.Incident = m.Incident
@@ -3714,6 +3734,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.OperatorOpenEpoch != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OperatorOpenEpoch))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.HeldUnderLoad {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldUnderLoad)
@@ -4634,6 +4661,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0x91
+	}
+	if m.HeldByOpen {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HeldByOpen)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.OutageCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.OutageCount))
@@ -5999,6 +6033,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.SightingDroppedMs)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.MovedByAutomation)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldUnderLoad)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.OperatorOpenEpoch)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Returning)
 	n += len(m.unknownFields)
 	return n
@@ -6193,6 +6228,7 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Probed)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.Carried)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OutageCount)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldByOpen)
 	n += protobuf_go_lite.SizeFixed64NonZero(2, m.MeasuredScale)
 	if m.Finding != nil {
 		l = m.Finding.SizeVT()
@@ -7266,6 +7302,15 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HeldUnderLoad = bool(v)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OperatorOpenEpoch", wireType)
+			}
+			m.OperatorOpenEpoch = 0
+			m.OperatorOpenEpoch, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Returning", wireType)
@@ -8454,6 +8499,16 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldByOpen", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HeldByOpen = bool(v)
 		case 50:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredScale", wireType)
