@@ -4,7 +4,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Switching and fault location
 
-- Seen: an unreported close by hand of a silent, held, dead switch let automation energize the held segment.
 - A line test may still meet a located fault beside a link that loses everything while its collector shows no loss.
 - Seen: lowering a dead segment's `kw` lowers its measured load too. A segment that is live from an unknown supply raises no alarm.
 - A failed close of a transfer for an outage starts no pause before the next transfer.
@@ -24,7 +23,4 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Checks
 
-- The auditor still takes a move's mode from the normal feeders, and lets one return request excuse all later returns. The truth monitor exempts a switch moved by hand until its next command.
-- `Case.Run` returns one failure, so a case that is expected to fail can hide a second, unsafe one.
-- `soak` draws no switching procedures.
 - Failing `fuzz` seeds with late or stranded load and no case yet: 7300082, 7300615 and 7300907 at `a04d2af`; 7310065 and 7310113 at `39099cd`.

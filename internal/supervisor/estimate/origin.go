@@ -181,7 +181,9 @@ func (e *Estimate) judgePersonOpens(l *loss) Origin {
 
 // awaitsClockBound reports a switch in contact that has reported a loss, but has answered no message of this leader.
 // That answer bounds its clock from both sides, and may yet order the loss before a person's open.
-func (b border) awaitsClockBound() bool { return b.isReported && !b.IsSilent && b.StatusAnchorCount < len(b.StatusAnchors) }
+func (b border) awaitsClockBound() bool {
+	return b.isReported && !b.IsSilent && b.StatusAnchorCount < len(b.StatusAnchors)
+}
 
 // isProvedCut reports that the supply came through b. Until its report is final, its other side may only be late in sensing the loss.
 func (e *Estimate) isProvedCut(b *border) bool {
@@ -192,32 +194,33 @@ func (e *Estimate) isProvedCut(b *border) bool {
 	return isSupplied
 }
 
-// findOpen returns the cause of the open that the switch of b sensed together with its loss, or switchio.CauseNone, and whether that is its latest move.
-func (e *Estimate) findOpen(b *border) (cause switchio.Cause, isLatest bool) {
+// findOpen returns the open that the switch of b sensed together with its loss, or a zero event, and whether that is its latest move.
+func (e *Estimate) findOpen(b *border) (open switchio.Event, isLatest bool) {
 	if !b.hasOpened {
-		return switchio.CauseNone, false
+		return switchio.Event{}, false
 	}
 	losses := e.getSegment(b.device.Segments[b.side]).losses
 	l := losses[slices.IndexFunc(losses, func(l *loss) bool { return l.findBorder(b.index) == b })]
 	lostAt := b.Events[b.findPhaseStart(l.phase)].Time
 	for index := len(b.Events) - 1; index > 0; index-- {
 		if event := &b.Events[index]; !event.Closed && b.Events[index-1].Closed && (event.Time-lostAt).Abs() <= switchio.GetGroupWindow(e.settings.SenseTime) {
-			return event.Cause, !slices.ContainsFunc(b.Events[index:], func(later switchio.Event) bool { return later.Closed })
+			return *event, !slices.ContainsFunc(b.Events[index:], func(later switchio.Event) bool { return later.Closed })
 		}
 	}
-	return switchio.CauseNone, false
+	return switchio.Event{}, false
 }
 
 // hasPersonOpen reports an open by hand, or one that an operator asked for, that the switch of b does not order after its loss.
 func (e *Estimate) hasPersonOpen(b *border) bool {
-	cause, isLatest := e.findOpen(b)
-	return cause == switchio.CauseManual || b.IsHeldByOperator && (isLatest || b.hasUndatedPersonOpen() && b.Sighting != nil)
+	open, isLatest := e.findOpen(b)
+	return open.Cause == switchio.CauseManual || open.Cause == switchio.CauseCommand && open.Epoch != 0 && open.Epoch == b.OperatorOpenEpoch ||
+		b.IsHeldByOperator && (isLatest || b.hasUndatedPersonOpen() && b.Sighting != nil)
 }
 
-// hasAutomaticOpen reports that a plan's command opened the switch of b at its loss. A later close erases whether an operator asked for that.
+// hasAutomaticOpen reports that a plan's command opened the switch of b at its loss. After a later close, the log may no longer show that an operator asked for that.
 func (e *Estimate) hasAutomaticOpen(b *border) bool {
-	cause, isLatest := e.findOpen(b)
-	return !b.IsHeld && (cause == switchio.CauseCommand && isLatest || b.mayHaveOpenedUnreported() && b.Sighting != nil && b.Sighting.IsByCommand)
+	open, isLatest := e.findOpen(b)
+	return !b.IsHeld && (open.Cause == switchio.CauseCommand && isLatest || b.mayHaveOpenedUnreported() && b.Sighting != nil && b.Sighting.IsByCommand)
 }
 
 // mayHaveOpenedUnreported reports a switch that may have been closed until the loss, and that has not reported all that came with it.

@@ -76,6 +76,8 @@ type SwitchRecord struct {
 	MayHaveTripped bool
 	// IsHeld means that a person opened the switch, and IsHeldByOperator that this was at an operator's request.
 	IsHeld, IsHeldByOperator bool
+	// OperatorOpenEpoch is that of the latest open that an operator commanded, or 0.
+	OperatorOpenEpoch uint64
 	// MayHaveLostCommand means that log entries may be lost, and that the controller has not been heard since.
 	MayHaveLostCommand bool
 }

@@ -8,6 +8,17 @@ import (
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
+func TestOperatorOpenIsHeldWhenReportedWithADeadClose(t *testing.T) {
+	f := startFixture(t)
+	restoreUplinks := f.beginEvent(scenario.Event{Type: scenario.UplinkDown, Direction: scenario.DirectionUp, Switches: []string{"a-cb", "a12", "a23", "a34", "ab", "ac"}})
+	f.openSwitch("a23")
+	f.playFault("a1")
+	f.moveByHand("a23", scenario.PositionClosed)
+	restoreUplinks()
+	f.advanceTime(time.Minute)
+	f.expectHeld("a3 a4")
+}
+
 func TestEarlyClosedMarkEndsNoHoldWhileSensorsAreSilent(t *testing.T) {
 	f := startFixture(t, makeManual("a34", ""))
 	restoreRadio := f.cutRadio("ab", "ac")

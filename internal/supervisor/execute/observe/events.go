@@ -129,6 +129,9 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Closed, record.Tripped = isClosed, !isClosed && cause == switchio.CauseProtection
 		record.HeldByOperator = !isClosed && cause != switchio.CauseManual && (isOpenRequested || record.HeldByOperator)
+		if !isClosed && pending.GetByOperator() && !pending.Close {
+			record.OperatorOpenEpoch = pending.Epoch
+		}
 		record.HeldUnderLoad = record.HeldByOperator && (record.HeldUnderLoad || isOpenRequested && !o.IsDeadSwitch(sw))
 		record.Held = record.HeldByOperator || !isClosed && cause == switchio.CauseManual
 		isAutomatic := cause == switchio.CauseProtection || cause == switchio.CauseGrant || cause != switchio.CauseManual && pending != nil && !pending.ByOperator

@@ -29,7 +29,8 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	logged, observation, link := r.Draft.Switch(sw), r.Draft.Observation(sw), r.Links.Link(sw)
 	record := estimate.SwitchRecord{
 		Observation: *observation, IsClosed: logged.Closed, Command: r.getCommand(sw), MayHaveTripped: logged.MayHaveTripped, IsHeld: logged.Held, IsHeldByOperator: logged.HeldByOperator,
-		IsSilent: r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
+		OperatorOpenEpoch: logged.OperatorOpenEpoch,
+		IsSilent:          r.Contacts.IsSilent(sw), HasLineTest: r.Links.HasLineTest(sw), ReportsLineTest: r.MayTestLine(sw), HasBadIndicator: logged.IndicatorBad,
 		SightingDroppedAt: FromMS(logged.SightingDroppedMs),
 	}
 	record.IsUnreachable = record.IsSilent && (!r.Model.Switches[sw].Remote || r.Now >= r.Contacts.GetUnreachableTime(sw))
