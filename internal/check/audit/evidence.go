@@ -34,10 +34,10 @@ func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) 
 	})
 }
 
-// IsCloseAnnounced reports an open switch that has been marked closed since its last move before time now. Such a mark may precede the close.
-func (e Evidence) IsCloseAnnounced(index grid.SwitchIndex, now time.Duration) bool {
+// HasContraryMark reports a switch that has been marked in the other position since its last move before time now. The supervisor must believe such a mark.
+func (e Evidence) HasContraryMark(index grid.SwitchIndex, now time.Duration) bool {
 	movedAt := e.history.getPeriodStart(index, e.history.findPeriod(index, now))
-	return !e.history.isClosedAt(index, now) && e.hasMark(index, trace.Closed, func(w *write) bool { return w.mayPrecede(now) && w.answeredAt >= movedAt })
+	return e.hasMark(index, trace.PositionOf(!e.history.isClosedAt(index, now)), func(w *write) bool { return w.mayPrecede(now) && w.answeredAt >= movedAt })
 }
 
 func (e Evidence) hasMark(index grid.SwitchIndex, position trace.Position, matches func(*write) bool) bool {
@@ -61,14 +61,13 @@ func (e Evidence) MayBeReleased(segment grid.SegmentIndex, now time.Duration) bo
 	return e.hasRecentWrite(scenario.ActionReleaseHold, now, func(event *scenario.Event) bool { return slices.Contains(joined, e.model.GetSegmentOfBus(event.Bus)) })
 }
 
-// MayBeMarkedSupplied reports a segment that no controller senses, and a mark of a switch on its feeder as closed that is recent at time now. Such a mark may precede the close.
+// MayBeMarkedSupplied reports a closed mark of a switch on the feeder of segment that is recent at time now. Such a mark may precede the close.
 func (e Evidence) MayBeMarkedSupplied(segment grid.SegmentIndex, now time.Duration) bool {
-	return !slices.ContainsFunc(e.model.Segments[segment].Switches, func(index grid.SwitchIndex) bool { return e.model.Switches[index].Remote }) &&
-		e.hasRecentWrite(scenario.ActionMarkSwitch, now, func(event *scenario.Event) bool {
-			return event.Mode == scenario.PositionClosed && slices.ContainsFunc(event.ResolveSwitches(e.model), func(index grid.SwitchIndex) bool {
-				return e.model.Switches[index].Feeder == e.model.Segments[segment].Feeder
-			})
+	return e.hasRecentWrite(scenario.ActionMarkSwitch, now, func(event *scenario.Event) bool {
+		return event.Mode == scenario.PositionClosed && slices.ContainsFunc(event.ResolveSwitches(e.model), func(index grid.SwitchIndex) bool {
+			return e.model.Switches[index].Feeder == e.model.Segments[segment].Feeder
 		})
+	})
 }
 
 // hasRecentWrite reports an operator event that matches, whose write was under way at time now or answered within reportTimeout.

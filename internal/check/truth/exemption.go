@@ -55,9 +55,9 @@ func (m *Monitor) exemptUntilSupplyReported(segment grid.SegmentIndex, since tim
 	}
 }
 
-// exemptAnnouncedClose applies if, at time markedBy, sw was marked closed ahead of its close.
-func exemptAnnouncedClose(sw grid.SwitchIndex, markedBy time.Duration) exemption {
-	return func(evidence audit.Evidence, _ time.Duration) bool { return evidence.IsCloseAnnounced(sw, markedBy) }
+// exemptContraryMark applies if, at time markedBy, sw had a mark that contradicts the plant.
+func exemptContraryMark(sw grid.SwitchIndex, markedBy time.Duration) exemption {
+	return func(evidence audit.Evidence, _ time.Duration) bool { return evidence.HasContraryMark(sw, markedBy) }
 }
 
 // exemptBorderingMoves returns an exemption for each move by hand on the boundary of segments that has been made or announced by time now.
@@ -68,7 +68,7 @@ func (m *Monitor) exemptBorderingMoves(segments []grid.SegmentIndex, now time.Du
 				exemptions = append(exemptions, m.exemptUntilMoveReported(sw))
 			}
 			if !m.model.Switches[sw].Remote {
-				exemptions = append(exemptions, exemptAnnouncedClose(sw, now))
+				exemptions = append(exemptions, exemptContraryMark(sw, now))
 			}
 		}
 	}

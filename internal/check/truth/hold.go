@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -34,7 +35,9 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 	if c.leader.UnprovedElection && c.leader.Number != actual.heldTerm {
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayLoseEntries(lostAt, at) })
 	}
-	if !record.Dead {
+	// Only the marked positions tell whether a segment with no controller has supply.
+	if !record.Dead && !slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.model.Switches[sw].Remote }) {
+		exemptions = append(exemptions, c.exemptBorderingMoves(c.listJoined(segment), c.now)...)
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeMarkedSupplied(segment, at) })
 	}
 	actual.heldOutage = 0

@@ -92,14 +92,13 @@ func (c comparison) checkPosition(sw grid.SwitchIndex) {
 		actual.joinedCloses = nil
 		return
 	}
-	var exemptions []exemption
+	exemptions := []exemption{exemptContraryMark(sw, c.now)}
 	if actual.isMovedByHand {
 		exemptions = append(exemptions, c.exemptUntilMoveReported(sw))
 	}
 	if !actual.isClosed {
 		c.noteJoinedCloses(sw)
 		position, exemptions = estimate.Open, slices.AppendSeq(exemptions, maps.Values(actual.joinedCloses))
-		exemptions = append(exemptions, exemptAnnouncedClose(sw, c.now))
 		for _, side := range c.model.Switches[sw].Segments {
 			if actual.cause != trace.CauseCommand && c.hasUnloggedOutage(side) {
 				exemptions = append(exemptions, c.exemptUntilSupplyReported(side, 0))
