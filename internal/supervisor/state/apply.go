@@ -84,7 +84,7 @@ func Restore(model *grid.Model, now time.Duration, version uint64, snapshot *sta
 }
 
 func (s *State) putSegment(record *statepb.Segment) {
-	if s.segments[record.Index] = *record; record.Dead {
+	if s.segments[record.Index] = s.resolveOrigin(*record); record.Dead {
 		s.deadSegments[grid.SegmentIndex(record.Index)] = struct{}{}
 	} else {
 		delete(s.deadSegments, grid.SegmentIndex(record.Index))

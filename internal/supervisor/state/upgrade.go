@@ -39,6 +39,12 @@ var carriedVerdicts = map[statepb.Condition]statepb.Finding_Verdict{
 func upgradeFormat2Entry(entry *statepb.Entry) {
 	entry.Format = Format
 	for _, record := range entry.Segments {
+		if record.Dead && record.HeldByOpen && !record.Held {
+			record.Origin, record.HeldMs = statepb.Origin_ORIGIN_RELEASED, entry.LogTimeMs+1
+		} else if record.Dead && !record.Held {
+			record.Origin = statepb.Origin_ORIGIN_NOT_LOGGED
+		}
+		record.HeldByOpen = false
 		// Format 2 took each held segment of format 1 as repaired, although a rejected plan holds faulted ones too.
 		if record.Carried == statepb.Condition_CONDITION_REPAIRED && record.Condition != statepb.Condition_CONDITION_REPAIRED {
 			record.Carried = statepb.Condition_CONDITION_NONE
@@ -48,4 +54,14 @@ func upgradeFormat2Entry(entry *statepb.Entry) {
 			record.Carried = statepb.Condition_CONDITION_NONE
 		}
 	}
+}
+
+// resolveOrigin replaces ORIGIN_NOT_LOGGED in the next record of a segment.
+func (s *State) resolveOrigin(record statepb.Segment) statepb.Segment {
+	if previous := &s.segments[record.Index]; record.Origin == statepb.Origin_ORIGIN_NOT_LOGGED {
+		if record.Origin = statepb.Origin_ORIGIN_UNSPECIFIED; previous.Origin == statepb.Origin_ORIGIN_RELEASED && previous.OutageCount == record.OutageCount {
+			record.Origin, record.HeldMs = previous.Origin, previous.HeldMs
+		}
+	}
+	return record
 }

@@ -3,6 +3,7 @@ package state_test
 import (
 	"testing"
 
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -30,6 +31,42 @@ func TestUpgradeClearsOnlyASegmentWithARepairReport(t *testing.T) {
 		}
 		if finding := entry.Segments[0].Finding; (finding != nil && finding.Verdict == statepb.Finding_VERDICT_CLEAR) != c.isClear {
 			t.Errorf("%+v of format %d has the finding %+v, expected clear=%t", c.record, c.format, finding, c.isClear)
+		}
+	}
+}
+
+func TestUpgradeKeepsOnlyARealRelease(t *testing.T) {
+	model, err := (&grid.Network{
+		Sources: []grid.SourceRecord{{ID: "t", Bus: "a0", KV: 10}}, Feeders: []grid.FeederRecord{{ID: "a", Breaker: "cb"}},
+		Buses: []grid.BusRecord{{ID: "a0"}, {ID: "a1"}}, Switches: []grid.SwitchRecord{{ID: "cb", Kind: "breaker", From: "a0", To: "a1"}},
+	}).Build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	current, segment := state.New(model, 0), model.GetSegmentOfBus("a1")
+	for index, step := range []struct {
+		record     statepb.Segment
+		isReleased bool
+	}{
+		{statepb.Segment{Dead: true}, false},
+		{statepb.Segment{Dead: true, HeldByOpen: true, Held: true}, false},
+		{statepb.Segment{Dead: true}, false}, // Format 2 also ended holds by inference.
+		{statepb.Segment{Dead: true, HeldByOpen: true}, true},
+		{statepb.Segment{Dead: true}, true},
+		{statepb.Segment{Dead: true, OutageCount: 1}, false},
+	} {
+		step.record.Index = int32(segment)
+		data, err := (&statepb.Entry{Format: 2, LogTimeMs: 5000, Segments: []*statepb.Segment{&step.record}}).MarshalVT()
+		if err != nil {
+			t.Fatal(err)
+		}
+		entry, err := state.Decode(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		current.Apply(0, entry)
+		if record := current.Segment(segment); (record.Origin == statepb.Origin_ORIGIN_RELEASED && record.HeldMs > 5000) != step.isReleased || record.Held != step.record.Held {
+			t.Errorf("record %d is upgraded to %+v", index, record)
 		}
 	}
 }

@@ -78,6 +78,8 @@ const (
 	Origin_ORIGIN_RELEASED Origin = 3
 	// It was held, and is logged as live although none of its switches has shown that. The hold returns if it proves dead.
 	Origin_ORIGIN_HOLD_SUSPENDED Origin = 4
+	// Only in an upgraded entry of format 2, which logged no origin: a release of the same outage stands.
+	Origin_ORIGIN_NOT_LOGGED Origin = 5
 )
 
 // Enum value maps for Origin.
@@ -88,6 +90,7 @@ var (
 		2: "ORIGIN_UNEXPLAINED",
 		3: "ORIGIN_RELEASED",
 		4: "ORIGIN_HOLD_SUSPENDED",
+		5: "ORIGIN_NOT_LOGGED",
 	}
 	Origin_value = map[string]int32{
 		"ORIGIN_UNSPECIFIED":    0,
@@ -95,6 +98,7 @@ var (
 		"ORIGIN_UNEXPLAINED":    2,
 		"ORIGIN_RELEASED":       3,
 		"ORIGIN_HOLD_SUSPENDED": 4,
+		"ORIGIN_NOT_LOGGED":     5,
 	}
 )
 
