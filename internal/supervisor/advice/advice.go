@@ -76,6 +76,9 @@ type Reason struct {
 	NeedsLeader bool
 	// NeedsAdmission means that only the leader's NextAction can advise the close by hand that the log allows.
 	NeedsAdmission bool
+
+	// blockedSupplies are the other switches to a supply, for when the leader rejects the usable ones.
+	blockedSupplies []grid.SwitchIndex
 }
 
 // Advise returns a next action that no write carries out.
@@ -98,6 +101,14 @@ func (a *Advisor) adviseOnSwitch(kind fenmarkv1.NextAction_Kind, sw grid.SwitchI
 // NameSegments returns the ids of segments as a list in a sentence.
 func (a *Advisor) NameSegments(segments []grid.SegmentIndex) string {
 	return wording.JoinNames(a.ListIDs(segments))
+}
+
+func (a *Advisor) nameSwitches(switches []grid.SwitchIndex) string {
+	ids := make([]string, len(switches))
+	for i, sw := range switches {
+		ids[i] = a.model.Switches[sw].ID
+	}
+	return wording.JoinNames(ids)
 }
 
 // ListIDs returns the ids of segments.

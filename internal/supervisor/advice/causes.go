@@ -83,6 +83,9 @@ var weakCauses = []string{
 	CauseFaulted, CauseTagged, CauseHeld, CauseMode, CauseStopped, CauseApproval, CauseRestoring, plan.CauseInseparable, plan.CauseNoPath, causeRefused, CauseLocating,
 }
 
+// supplyCauses are the leader's causes that another supply would end.
+var supplyCauses = []string{plan.CauseLimit, plan.CauseNoPath, CauseHeld, CauseTagged, CauseMode}
+
 // CompleteReason returns the leader's answer if it adds to the Reason from the log.
 func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answer plan.Reason) Reason {
 	isPlanBlocked := logged.Cause == CauseRestoring && answer.Cause == causeRefused
@@ -96,6 +99,11 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 	} else if needsPatrol(answer.Cause) {
 		reason.NextAction.Kind, reason.NextAction.Bus = fenmarkv1.NextAction_KIND_REPORT_REPAIR, a.model.SegmentID(segment)
 		reason.NextAction.Id = a.current.Segment(segment).Incident
+	} else if len(logged.blockedSupplies) > 0 && slices.Contains(supplyCauses, answer.Cause) {
+		other := a.explainBoundary(regionBoundary{blockedSupplies: logged.blockedSupplies})
+		if other.NeedsAdmission || other.NextAction.Kind != fenmarkv1.NextAction_KIND_UNSPECIFIED || leaderAdvice[answer.Cause] == "" {
+			reason.NextAction, reason.NeedsAdmission = other.NextAction, other.NeedsAdmission
+		}
 	}
 	for _, tie := range answer.RejectedTies {
 		id, _, _ := strings.Cut(tie, ": ")

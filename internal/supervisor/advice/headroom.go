@@ -6,21 +6,64 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/wording"
+	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
 // Admission is the leader's check of a close by hand.
 type Admission interface {
-	// CheckManualClose returns why sw must not be closed once assumedClosed are closed too, or nil.
-	CheckManualClose(sw grid.SwitchIndex, assumedClosed []grid.SwitchIndex) error
+	// CheckManualClose returns why sw must not be closed once assumedClosed are closed and assumedOpen are open, or nil.
+	CheckManualClose(sw grid.SwitchIndex, assumedClosed, assumedOpen []grid.SwitchIndex) error
 	// CheckCompletedClose checks a close that has happened, and is not yet recorded.
 	CheckCompletedClose(grid.SwitchIndex) error
 }
 
 // admitManualClose returns why no crew may be told to close sw onto the dead segment start, or nil.
-// The closes that it admits on one source are safe together, whichever of them a query asks about.
+// The closes that it admits are safe together, whichever of them a query asks about.
 func (a *Advisor) admitManualClose(sw grid.SwitchIndex, start grid.SegmentIndex) error {
-	if err := a.Admission.CheckManualClose(sw, nil); err != nil {
+	if err := a.admitOnSource(sw, start); err != nil {
+		return err
+	}
+	for _, member := range a.findDeadComponent(start).Segments {
+		for _, other := range a.model.Segments[member].Switches {
+			if other < sw && a.isManualPickup(other, member) && a.admitOnSource(other, member) == nil {
+				return fmt.Errorf("a crew may be closing %s, which also supplies segment %s", a.model.Switches[other].ID, a.model.SegmentID(start))
+			}
+		}
+	}
+	return nil
+}
+
+// findDeadComponent returns the dead segments that a close onto start may energize.
+func (a *Advisor) findDeadComponent(start grid.SegmentIndex) topology.Component {
+	return a.walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+		return a.current.MayBeClosed(sw) && a.current.IsDead(far)
+	}, start)
+}
+
+// isManualPickup reports that the log allows a crew to close sw from a live segment onto the dead segment start.
+func (a *Advisor) isManualPickup(sw grid.SwitchIndex, start grid.SegmentIndex) bool {
+	return a.isClosedByHand(sw) && !a.current.MayBeClosed(sw) && !a.current.IsDead(a.model.Switches[sw].Across(start)) && a.adviseBeforeManualClose(sw, start) == nil
+}
+
+// findOpensWithinLimits returns switches whose opens let a refused close of sw onto start pass, or nil.
+// It tries each switch alone, the farthest first, and then all those of start together.
+func (a *Advisor) findOpensWithinLimits(sw grid.SwitchIndex, start grid.SegmentIndex) []grid.SwitchIndex {
+	passesWith := func(opens ...grid.SwitchIndex) bool { return a.Admission.CheckManualClose(sw, nil, opens) == nil }
+	adjacent := slices.DeleteFunc(slices.Clone(a.model.Segments[start].Switches), func(other grid.SwitchIndex) bool { return !a.current.MayBeClosed(other) })
+	if passesWith() || !passesWith(adjacent...) {
+		return nil
+	}
+	for _, open := range slices.Backward(a.findDeadComponent(start).Parents[1:]) {
+		if !a.current.IsSwitchTagged(open) && passesWith(open) {
+			return []grid.SwitchIndex{open}
+		}
+	}
+	return adjacent
+}
+
+// admitOnSource is admitManualClose for the closes by hand on the source that sw would load.
+func (a *Advisor) admitOnSource(sw grid.SwitchIndex, start grid.SegmentIndex) error {
+	if err := a.Admission.CheckManualClose(sw, nil, nil); err != nil {
 		return err
 	}
 	supply := a.model.Switches[sw].Across(start)
@@ -47,12 +90,8 @@ func (a *Advisor) findCloseConflicts(source grid.SourceIndex) map[grid.SwitchInd
 	})
 	conflicts := map[grid.SwitchIndex]error{}
 	for _, sw := range candidates {
-		if err := a.Admission.CheckManualClose(sw, admitted); err != nil {
-			ids := make([]string, len(admitted))
-			for i, other := range admitted {
-				ids[i] = a.model.Switches[other].ID
-			}
-			conflicts[sw] = fmt.Errorf("with %s closed by hand too, %w", wording.JoinNames(ids), err)
+		if err := a.Admission.CheckManualClose(sw, admitted, nil); err != nil {
+			conflicts[sw] = fmt.Errorf("with %s closed by hand too, %w", a.nameSwitches(admitted), err)
 		} else {
 			admitted = append(admitted, sw)
 		}
@@ -77,7 +116,7 @@ func (a *Advisor) listManualPickups(source grid.SourceIndex) (unrecorded, candid
 			case a.model.Segments[far].Source != grid.None || a.MayGainSupply(far):
 			case !a.current.IsDead(far):
 				unrecorded = append(unrecorded, sw)
-			case a.isClosedByHand(sw) && a.adviseBeforeManualClose(sw, far) == nil:
+			case a.isManualPickup(sw, far):
 				candidates = append(candidates, sw)
 			}
 		}

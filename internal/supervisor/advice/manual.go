@@ -38,7 +38,7 @@ func (a *Advisor) listRequiredOpens(start grid.SegmentIndex) (opens []grid.Switc
 
 // adviseBeforeManualClose returns what the log requires before sw may be closed by hand onto the dead segment start, or nil.
 func (a *Advisor) adviseBeforeManualClose(sw grid.SwitchIndex, start grid.SegmentIndex) *fenmarkv1.NextAction {
-	id := a.model.Switches[sw].ID
+	id, supply := a.model.Switches[sw].ID, a.model.Switches[sw].Across(start)
 	switch opens, barriers := a.listRequiredOpens(start); {
 	case a.current.Policy().EntriesLost:
 		return AdviseResumption()
@@ -48,13 +48,17 @@ func (a *Advisor) adviseBeforeManualClose(sw grid.SwitchIndex, start grid.Segmen
 		return a.findOwnObstacle(start).NextAction
 	case a.current.Switch(sw).Held:
 		return a.AdviseOnHeldSwitch(sw)
+	case a.isBehindPossibleTrip(supply):
+		_, reason := a.ExplainPossibleTrip(a.findPossibleTrip(supply))
+		reason.NextAction.Text = fmt.Sprintf("Do NOT close %s yet: %s may be dead and hold a fault. %s", id, a.model.SegmentID(supply), reason.NextAction.Text)
+		return reason.NextAction
 	case len(opens) > 0:
-		var openIDs, barrierNames []string
-		for i, open := range opens {
-			openIDs, barrierNames = append(openIDs, a.model.Switches[open].ID), append(barrierNames, a.nameBarrier(barriers[i]))
+		var barrierNames []string
+		for _, barrier := range barriers {
+			barrierNames = append(barrierNames, a.nameBarrier(barrier))
 		}
 		action := a.adviseOpen(opens)
-		action.Text = fmt.Sprintf("Do NOT close %s yet: it would energize %s. First %s must be open. %s", id, wording.JoinNames(barrierNames), wording.JoinNames(openIDs), action.Text)
+		action.Text = fmt.Sprintf("Do NOT close %s yet: it would energize %s. First %s must be open. %s", id, wording.JoinNames(barrierNames), a.nameSwitches(opens), action.Text)
 		return action
 	}
 	return nil
@@ -74,6 +78,11 @@ func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex
 		if refusal, isRefusal := errors.AsType[*estimate.Refusal](err); isRefusal && refusal.Verdict.AllowsLineTest() {
 			action = a.adviseReport([]grid.SegmentIndex{refusal.Segment})
 			action.Text = fmt.Sprintf("Do NOT close %s by hand: %v. Have a crew patrol %s, then report it repaired.", id, err, action.Bus)
+			return action, false
+		}
+		if opens := a.findOpensWithinLimits(sw, start); opens != nil {
+			action = a.adviseOpen(opens)
+			action.Text = fmt.Sprintf("Do NOT close %s by hand: %v. With %s open, it can supply the rest. %s", id, err, a.nameSwitches(opens), action.Text)
 			return action, false
 		}
 		return Advise("Do NOT close %s by hand: %v. Repair the fault, or use another supply.", id, err), false
@@ -114,12 +123,17 @@ func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 		effects = a.PredictMove(sw, true)
 		var err error
 		if slices.ContainsFunc(sides[:], a.current.IsDead) {
-			err = a.Admission.CheckManualClose(sw, nil)
+			err = a.Admission.CheckManualClose(sw, nil, nil)
 		} else {
 			err = a.Admission.CheckCompletedClose(sw)
 		}
 		if err != nil {
 			effects = append(effects, buildWarning("A command to close it would be refused: %v.", err)...)
+		}
+	}
+	for _, side := range sides {
+		if a.isBehindPossibleTrip(side) {
+			effects = append(effects, buildWarning("DANGER: %s may be dead and hold a fault, since a switch on its supply path may have tripped.", a.model.SegmentID(side))...)
 		}
 	}
 	if tags := a.current.ListSwitchTags(sw); len(tags) > 0 {

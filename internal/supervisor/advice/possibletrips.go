@@ -30,6 +30,16 @@ func (a *Advisor) ExplainPossibleTrip(sw grid.SwitchIndex) (behind []grid.Segmen
 	return behind, reason
 }
 
+// findPossibleTrip returns a switch on the supply path of segment that may have tripped, or grid.None.
+func (a *Advisor) findPossibleTrip(segment grid.SegmentIndex) grid.SwitchIndex {
+	for _, sw := range a.walker.FindSupplyPath(a.current.IsClosed, segment) {
+		if a.current.Switch(sw).MayHaveTripped {
+			return sw
+		}
+	}
+	return grid.None
+}
+
 func (a *Advisor) isBehindPossibleTrip(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(a.walker.FindSupplyPath(a.current.IsClosed, segment), func(sw grid.SwitchIndex) bool { return a.current.Switch(sw).MayHaveTripped })
+	return a.findPossibleTrip(segment) != grid.None
 }

@@ -80,13 +80,19 @@ func (a *Advisor) findDeadSide(sw grid.SwitchIndex) grid.SegmentIndex {
 	return sides[slices.IndexFunc(sides[:], a.current.IsDead)]
 }
 
-// selectSupply prefers a switch with a controller, which can usually be freed from the control room, and then one that a crew may close.
+// selectSupply prefers a switch with a controller, which can usually be freed from the control room, then one that a crew may close, and then one with any next step.
 func (a *Advisor) selectSupply(blocked []grid.SwitchIndex) grid.SwitchIndex {
 	index := slices.IndexFunc(blocked, func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote })
 	if index < 0 && len(blocked) > 1 {
 		index = slices.IndexFunc(blocked, func(sw grid.SwitchIndex) bool {
 			action, needsAdmission := a.adviseManualClose(sw, a.findDeadSide(sw))
 			return a.isClosedByHand(sw) && (needsAdmission || action.Kind == fenmarkv1.NextAction_KIND_MARK_CLOSED)
+		})
+	}
+	if index < 0 && len(blocked) > 1 {
+		index = slices.IndexFunc(blocked, func(sw grid.SwitchIndex) bool {
+			action, _ := a.adviseManualClose(sw, a.findDeadSide(sw))
+			return a.isClosedByHand(sw) && action.Kind != fenmarkv1.NextAction_KIND_UNSPECIFIED
 		})
 	}
 	return blocked[max(0, index)]
@@ -96,6 +102,8 @@ func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
 	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true}
 	switch {
 	case boundary.hasSupply:
+		reason.blockedSupplies = boundary.blockedSupplies
+		reason.NeedsAdmission = a.Admission == nil && slices.ContainsFunc(boundary.blockedSupplies, a.isClosedByHand)
 	case len(boundary.blockedSupplies) > 0:
 		sw := a.selectSupply(boundary.blockedSupplies)
 		obstacle := a.findCloseObstacle(sw)

@@ -25,8 +25,8 @@ func (h *Handler) FindSwitchHeldByAbort(active *statepb.Plan) grid.SwitchIndex {
 }
 
 // CheckManualClose implements advice.Admission.
-func (h *Handler) CheckManualClose(sw grid.SwitchIndex, assumedClosed []grid.SwitchIndex) error {
-	return h.releaser.CheckManualClose(sw, assumedClosed)
+func (h *Handler) CheckManualClose(sw grid.SwitchIndex, assumedClosed, assumedOpen []grid.SwitchIndex) error {
+	return h.releaser.CheckManualClose(sw, assumedClosed, assumedOpen)
 }
 
 // CheckCompletedClose implements advice.Admission.
