@@ -122,9 +122,9 @@ func (c *statusCommand) checkHistories(results []statusResult) error {
 
 // holdsPartOf reports whether the history of a replica has any entry of gap.
 func holdsPartOf(status *fenmarkv1.GetStatusResponse, gap *fenmarkv1.HistoryGap) bool {
-	last := min(gap.LastVersion, status.HistoryVersion)
-	return gap.FirstVersion <= last && !slices.ContainsFunc(status.HistoryGaps, func(own *fenmarkv1.HistoryGap) bool {
-		return own.FirstVersion <= gap.FirstVersion && own.LastVersion >= last
+	first, last := max(gap.FirstVersion, status.HistoryExpiredVersion+1), min(gap.LastVersion, status.HistoryVersion)
+	return first <= last && !slices.ContainsFunc(status.HistoryGaps, func(own *fenmarkv1.HistoryGap) bool {
+		return own.FirstVersion <= first && own.LastVersion >= last
 	})
 }
 

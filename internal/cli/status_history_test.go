@@ -14,6 +14,8 @@ func TestWaitEndsOnlyWhenNoReplicaHasHistoryToCopy(t *testing.T) {
 		}
 		return statusResult{response: status}
 	}
+	pruned := buildResult(100, "")
+	pruned.response.HistoryExpiredVersion = 20
 	for _, test := range []struct {
 		name, wait     string
 		first, others  statusResult
@@ -24,6 +26,8 @@ func TestWaitEndsOnlyWhenNoReplicaHasHistoryToCopy(t *testing.T) {
 		{"copying", "replicas", buildResult(100, "", 1, 90), buildResult(100, ""), false},
 		{"copying", "ready", buildResult(100, "", 1, 90), buildResult(100, "", 20, 30), false},
 		{"restored", "replicas", buildResult(100, "", 20, 30), buildResult(100, "", 20, 30), true},
+		{"expired at the peers", "replicas", buildResult(100, "", 1, 20), pruned, true},
+		{"partly expired at the peers", "replicas", buildResult(100, "", 1, 21), pruned, false},
 		{"disk full", "replicas", buildResult(100, "full"), buildResult(100, ""), false},
 		{"disk full", "ready", buildResult(0, "full"), buildResult(100, ""), true},
 	} {

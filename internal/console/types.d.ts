@@ -24,7 +24,7 @@ interface Alarm {
   danger: boolean; segment: string; switch: string; nextAction?: NextAction; repair?: Repair;
 }
 interface Repair { rank: number; restoredCustomers: number; restoredKw: number; restoredWeight: number; pairedSegment: string }
-interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[] }
+interface NextAction { kind: string; text: string; bus: string; switch: string; feeder: string; substation: string; id: string; version: string; holder: string; moreBuses: string[]; needsInspection: boolean }
 interface Effect { text: string; warning: boolean }
 /** A feeder, a substation, or with neither, the system. */
 interface Area { feeder?: string; substation?: string }

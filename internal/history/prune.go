@@ -29,6 +29,16 @@ func (r *Recorder) ListRetainedGaps() []*fenmarkv1.HistoryGap {
 	return r.SelectRetainedGaps(r.Store.ListGaps())
 }
 
+// GetExpiredVersion returns the last version in a gap that ListRetainedGaps omits, or 0.
+func (r *Recorder) GetExpiredVersion() (version uint64) {
+	for _, gap := range r.Store.ListGaps() {
+		if len(r.SelectRetainedGaps([]*fenmarkv1.HistoryGap{gap})) == 0 {
+			version = max(version, gap.LastVersion)
+		}
+	}
+	return version
+}
+
 // SelectRetainedGaps returns gaps, except those whose events have all expired.
 func (r *Recorder) SelectRetainedGaps(gaps []*fenmarkv1.HistoryGap) []*fenmarkv1.HistoryGap {
 	return selectGapsAfter(gaps, r.getCutoffMS())

@@ -53,7 +53,7 @@ func (s *Server) takeHistoryMessage(message peernet.Message) bool {
 func (s *Server) addHistoryStatus(status *fenmarkv1.GetStatusResponse) {
 	// The version is read first: a gap is stored together with the version that passes it.
 	status.HistoryVersion = s.recorder.Store.GetLastVersion()
-	status.HistoryGaps = s.recorder.ListRetainedGaps()
+	status.HistoryGaps, status.HistoryExpiredVersion = s.recorder.ListRetainedGaps(), s.recorder.GetExpiredVersion()
 	if problem := s.recorder.Store.GetProblem(); problem != nil {
 		status.HistoryProblem = problem.Error()
 	}

@@ -420,8 +420,10 @@ type GetStatusResponse struct {
 	HistoryGaps    []*HistoryGap `protobuf:"bytes,51,rep,name=history_gaps,json=historyGaps,proto3" json:"history_gaps,omitempty"`
 	// Why the history stores no events, if it does not.
 	HistoryProblem string `protobuf:"bytes,52,opt,name=history_problem,json=historyProblem,proto3" json:"history_problem,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last entry whose events have expired and are not held. history_gaps omits such entries.
+	HistoryExpiredVersion uint64 `protobuf:"varint,53,opt,name=history_expired_version,json=historyExpiredVersion,proto3" json:"history_expired_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -592,6 +594,13 @@ func (x *GetStatusResponse) GetHistoryProblem() string {
 		return x.HistoryProblem
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetHistoryExpiredVersion() uint64 {
+	if x != nil {
+		return x.HistoryExpiredVersion
+	}
+	return 0
 }
 
 // With no switch and no feeder, the request covers every switch. A repeated id counts once.
@@ -2134,7 +2143,7 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\x06Effect\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\bR\awarning\"\x12\n" +
-	"\x10GetStatusRequest\"\xd6\x06\n" +
+	"\x10GetStatusRequest\"\x8e\a\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x05R\areplica\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x05R\x06leader\x12\x12\n" +
@@ -2158,7 +2167,8 @@ const file_fenmark_v1_supervisor_proto_rawDesc = "" +
 	"\tcommit_ms\x18) \x01(\x05R\bcommitMs\x12'\n" +
 	"\x0fhistory_version\x182 \x01(\x04R\x0ehistoryVersion\x129\n" +
 	"\fhistory_gaps\x183 \x03(\v2\x16.fenmark.v1.HistoryGapR\vhistoryGaps\x12'\n" +
-	"\x0fhistory_problem\x184 \x01(\tR\x0ehistoryProblem\x1a;\n" +
+	"\x0fhistory_problem\x184 \x01(\tR\x0ehistoryProblem\x126\n" +
+	"\x17history_expired_version\x185 \x01(\x04R\x15historyExpiredVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +

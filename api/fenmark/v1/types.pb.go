@@ -615,10 +615,12 @@ type NextAction struct {
 	Id         uint64 `protobuf:"varint,7,opt,name=id,proto3" json:"id,omitempty"`
 	Version    uint64 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The holder of the tag to release.
-	Holder        string   `protobuf:"bytes,9,opt,name=holder,proto3" json:"holder,omitempty"`
-	MoreBuses     []string `protobuf:"bytes,10,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Holder    string   `protobuf:"bytes,9,opt,name=holder,proto3" json:"holder,omitempty"`
+	MoreBuses []string `protobuf:"bytes,10,rep,name=more_buses,json=moreBuses,proto3" json:"more_buses,omitempty"`
+	// With KIND_MARK_OPEN: a crew inspects the switch, and the mark is the position that it finds.
+	NeedsInspection bool `protobuf:"varint,11,opt,name=needs_inspection,json=needsInspection,proto3" json:"needs_inspection,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NextAction) Reset() {
@@ -719,6 +721,13 @@ func (x *NextAction) GetMoreBuses() []string {
 		return x.MoreBuses
 	}
 	return nil
+}
+
+func (x *NextAction) GetNeedsInspection() bool {
+	if x != nil {
+		return x.NeedsInspection
+	}
+	return false
 }
 
 type SwitchState struct {
@@ -1528,7 +1537,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\fCODE_INVALID\x10\x04\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x05\x12\x12\n" +
 	"\x0eCODE_FORBIDDEN\x10\x06\x12\x0f\n" +
-	"\vCODE_UNSAFE\x10\a\"\xbe\x04\n" +
+	"\vCODE_UNSAFE\x10\a\"\xe9\x04\n" +
 	"\n" +
 	"NextAction\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.fenmark.v1.NextAction.KindR\x04kind\x12\x12\n" +
@@ -1544,7 +1553,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x06holder\x18\t \x01(\tR\x06holder\x12\x1d\n" +
 	"\n" +
 	"more_buses\x18\n" +
-	" \x03(\tR\tmoreBuses\"\xa7\x02\n" +
+	" \x03(\tR\tmoreBuses\x12)\n" +
+	"\x10needs_inspection\x18\v \x01(\bR\x0fneedsInspection\"\xa7\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eKIND_PLACE_TAG\x10\x01\x12\x14\n" +

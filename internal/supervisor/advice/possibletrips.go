@@ -24,6 +24,7 @@ func (a *Advisor) ExplainPossibleTrip(sw grid.SwitchIndex) (behind []grid.Segmen
 		NextAction: a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_OPEN, sw,
 			"Have a crew inspect %s. Record it as open if it has tripped, and otherwise as closed."),
 	}
+	reason.NextAction.NeedsInspection = true
 	if a.model.Switches[sw].Remote {
 		reason.NextAction = Advise("Restore the radio of %s.", a.model.Switches[sw].ID)
 	}

@@ -66,14 +66,14 @@ export function buildMove(id, verb) {
   return { label: verb, title: `${verb} ${id}`, method: "OperateSwitch", request: { switch: id, position: verb === "Open" ? "POSITION_OPEN" : "POSITION_CLOSED" } };
 }
 
-const positionConsequence = "Confirm only after the crew has moved it. It has no controller, so every later plan relies on this position.";
+const positionConsequence = "Confirm only after the crew has moved or inspected it. It has no controller, so every later plan relies on this position.";
 /** Each mark's label, the end of its title, and its consequence. */
 const marks = {
   MARK_INDICATOR_BAD: ["Indicator is bad", "has a bad indicator", "Fault location will no longer rely on it to clear a segment. No known fault is cleared."],
   MARK_INDICATOR_GOOD: ["Indicator is good", "has a good indicator", "Fault location will use its fault passage."],
   MARK_FIXED: ["Mark as fixed", "is fixed", "Its stuck flag is cleared, and plans rely on it again."],
-  MARK_OPEN: ["Record as open", "was opened by hand", positionConsequence],
-  MARK_CLOSED: ["Record as closed", "was closed by hand", positionConsequence],
+  MARK_OPEN: ["Record as open", "is open", positionConsequence],
+  MARK_CLOSED: ["Record as closed", "is closed", positionConsequence],
 };
 
 /** @param {string} id @param {keyof marks} mark @returns {Action} */
@@ -136,7 +136,7 @@ export function convertNextAction(next, session) {
     case "KIND_SET_AUTOMATIC": return [{ ...buildModeChange(next, "MODE_AUTOMATIC"), label: "Set to automatic" }];
     case "KIND_OPEN_SWITCH": return [{ ...buildMove(next.switch, "Open"), label: "Open switch" }];
     case "KIND_MARK_FIXED": return [buildMark(next.switch, "MARK_FIXED")];
-    case "KIND_MARK_OPEN": return [buildMark(next.switch, "MARK_OPEN")];
+    case "KIND_MARK_OPEN": return [buildMark(next.switch, "MARK_OPEN"), ...next.needsInspection ? [buildMark(next.switch, "MARK_CLOSED")] : []];
     case "KIND_MARK_CLOSED": return [buildMark(next.switch, "MARK_CLOSED")];
     default: return [];
   }

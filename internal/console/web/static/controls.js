@@ -44,7 +44,7 @@ function renderSwitchControls(context, device, segments) {
     `A ${device.kind} between ${device.fromSegment} and ${device.toSegment}, normally ${formatEnum(normalPosition)}. `,
     position !== "POSITION_UNKNOWN" ? `It is ${formatEnum(position)} and carries ${device.currentA} A.` : `Its position is unknown; it was last known to be ${formatEnum(lastKnownPosition)}.`,
   ], [
-    ...device.remote ? [buildMove(id, "Open"), buildMove(id, "Close")] : [buildMark(id, lastKnownPosition === "POSITION_CLOSED" ? "MARK_OPEN" : "MARK_CLOSED")],
+    ...device.remote ? [buildMove(id, "Open"), buildMove(id, "Close")] : [buildMark(id, "MARK_OPEN"), buildMark(id, "MARK_CLOSED")],
     buildSwitchTag(id), device.remote && buildMark(id, indicatorBad ? "MARK_INDICATOR_GOOD" : "MARK_INDICATOR_BAD"), stuck && buildMark(id, "MARK_FIXED"),
     device.held && side !== undefined && buildHoldRelease(side.id, id),
   ], context);
