@@ -6,6 +6,6 @@ Found by a tester (a model) on real processes. An outage began before the change
 
 **Fix.** One that was first logged later stays whole, unless a revision names it as the successor. That covers corrections too.
 
-**Cost.** If a change splits a dead segment, a later correction of a part that is not the successor counts that part twice.
+**Cost.** It made [a split segment count twice](split-segment-counted-twice.md), which is fixed.
 
 **Test.** `TestInterruptionLoggedAfterAModelChangeStaysWhole`.

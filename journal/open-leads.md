@@ -5,7 +5,7 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 ## Switching and fault location
 
 - A line test may still meet a located fault beside a link that loses everything while its collector shows no loss.
-- Seen: lowering a dead segment's `kw` lowers its measured load too. A segment that is live from an unknown supply raises no alarm.
+- Seen: a segment that is live from an unknown supply raises no alarm.
 - A failed close of a transfer for an outage starts no pause before the next transfer.
 
 ## Replicas and the field
@@ -18,7 +18,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Answers and administration
 
-- After a model change splits a dead segment, a later correction may count part of it twice in the report.
 - Copying a replica's `manifest.json` into an older cluster directory may fail after a rotation of the authority or of the administrator's token.
 
 ## Checks

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/report"
@@ -82,5 +83,42 @@ func TestLateInterruptionAcrossAModelChangeIsCounted(t *testing.T) {
 	built := f.buildReport(0, 60)
 	if built.MomentaryCustomers != 20 {
 		t.Errorf("MomentaryCustomers is %d, expected 20", built.MomentaryCustomers)
+	}
+}
+
+func TestSegmentWithNoSensorSharesTheStartOfItsOutage(t *testing.T) {
+	_, built := playEvents(t, strings.Replace(networkText, `"to": "c"`, `"to": "c", "remote": false`, 1),
+		`{"at_s": 1, "type": "radio_down", "switches": ["cb", "s1"], "for_s": 15}, {"at_s": 2, "type": "fault", "bus": "a"}`)
+	if len(built.Rows) != 3 || built.Rows[2].Start-built.Rows[0].Start > time.Second {
+		t.Errorf("the rows are %+v, expected three with the same start", built.Rows)
+	}
+}
+
+func TestCorrectedOutageKeepsItsIncident(t *testing.T) {
+	f, built := playEvents(t, networkText, `{"at_s": 1, "type": "fault", "bus": "a"}, {"at_s": 4, "type": "replica_kill", "replicas": ["leader"], "for_s": 2},
+		{"at_s": 11, "type": "radio_down", "switches": ["s2"], "for_s": 8}, {"at_s": 12, "type": "repair", "bus": "a"}`)
+	if !f.hasText("", "c did not have its last outage") || len(built.Incidents) != 1 {
+		t.Errorf("the report has %d incidents and the events are %q, expected 1 and a correction for c", len(built.Incidents), f.listTexts(""))
+	}
+}
+
+// Segment c holds a fault from 0 s to 600 s. At 360 s, a change of the model gives 30 of its 70 customers to the new segment d.
+func TestCorrectionOfASplitSegmentChangesNoTotal(t *testing.T) {
+	f := createRecorder(t, 0)
+	f.applyEntries(buildStories(1)[:3], 0)
+	next, err := grid.Parse("next", []byte(strings.NewReplacer(`70}`, `40}, {"id": "d", "customers": 30}`, `"to": "c"}`, `"to": "c"}, {"id": "s3", "from": "c", "to": "d"}`).Replace(networkText)))
+	check(t, err)
+	change := &statepb.Entry{WallMs: originMS + 360_000, Model: &statepb.Model{}, Receipts: []*statepb.Receipt{{Action: "ChangeModel", Version: 4}}}
+	for _, index := range []int32{3, 4} {
+		change.Segments = append(change.Segments, &statepb.Segment{Index: index, Dead: true, Incident: 1, DeadSinceWallMs: originMS, Condition: statepb.Condition_CONDITION_SUSPECT})
+	}
+	f.Model = next
+	f.publishEntry(4, change)
+	f.publishEntry(5, &statepb.Entry{WallMs: originMS + 600_000, Segments: []*statepb.Segment{{Index: 3}, {Index: 4}}})
+	f.publishEntry(6, &statepb.Entry{WallMs: originMS + 610_000,
+		OutageCorrections: []*statepb.OutageCorrection{{Segment: 4, Refutes: true}, {Segment: 4, Incident: 1, StartWallMs: originMS, EndWallMs: originMS + 600_000}}})
+	check(t, f.saveEvents())
+	if built := f.buildReport(0, 1000); built.SustainedMinutes != 700 || built.SustainedCustomers != 70 || !slices.Contains(built.Incidents[0].FaultedSegments, "d") {
+		t.Errorf("the totals are %+v and the faulted segments %q, expected 700 sustained minutes of 70 customers, and d", built.Totals, built.Incidents[0].FaultedSegments)
 	}
 }

@@ -73,7 +73,7 @@ func (c *collector) addEvent(event *fenmarkv1.Event) {
 	case event.Kind == fenmarkv1.Event_KIND_OUTAGE_REFUTED:
 		c.refutedCounts[event.Element]++
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED && c.refutedCounts[event.Element] > 0:
-		c.refutedCounts[event.Element]--
+		c.withdrawOutage(event)
 	case event.Kind == fenmarkv1.Event_KIND_SUPPLY_RESTORED:
 		if c.addInterruption(event); event.RestoredUnixMs != 0 {
 			c.loggedCounts[event.Element] = len(c.Interruptions)
@@ -92,6 +92,18 @@ func (c *collector) addEvent(event *fenmarkv1.Event) {
 				c.Interruptions[i].ServedCount = c.servedCount
 			}
 		}
+	}
+}
+
+// withdrawOutage takes the end of a refuted outage. Its replacement inherits its fault, and counts as logged when it was.
+func (c *collector) withdrawOutage(event *fenmarkv1.Event) {
+	c.refutedCounts[event.Element]--
+	if index := c.loggedCounts[event.Element] - 1; index >= 0 && c.Interruptions[index].Segment == event.Element {
+		replacement := &c.Interruptions[index]
+		replacement.HeldFault = replacement.HeldFault || event.HeldFault && replacement.Incident == event.Incident
+	}
+	if event.RestoredUnixMs == 0 {
+		delete(c.loggedCounts, event.Element)
 	}
 }
 

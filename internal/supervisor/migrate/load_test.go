@@ -16,3 +16,10 @@ func TestHigherNominalLoadKeepsTheMeasuredPower(t *testing.T) {
 		expectEqual(t, "measured_scale", next.Segment(getSegment(next, "c1")).MeasuredScale, expected)
 	}
 }
+
+func TestLowerNominalLoadKeepsTheMeasuredPowerOfADeadSegment(t *testing.T) {
+	current, _ := convert(t, buildState(t, &statepb.Entry{}), func(n *grid.Network) { n.Buses[busC1].KW = 100 })
+	current.Apply(0, &statepb.Entry{Segments: []*statepb.Segment{{Index: segmentC, Dead: true, MeasuredScale: 3}}})
+	next, _ := convert(t, current, func(n *grid.Network) { n.Buses[busC1].KW = 50 })
+	expectEqual(t, "measured_scale", next.Segment(getSegment(next, "c1")).MeasuredScale, 6.0)
+}

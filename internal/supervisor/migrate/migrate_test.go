@@ -318,7 +318,7 @@ func TestDifferencesNameFields(t *testing.T) {
 // A new field that holds an index must be converted, and one of Segment must be merged.
 func TestEveryRecordFieldWasConsidered(t *testing.T) {
 	for record, expected := range map[any]int{
-		&statepb.Entry{}: 21, &statepb.Switch{}: 26, &statepb.Command{}: 15, &statepb.Segment{}: 22, &statepb.Feeder{}: 6,
+		&statepb.Entry{}: 21, &statepb.Switch{}: 26, &statepb.Command{}: 15, &statepb.Segment{}: 23, &statepb.Feeder{}: 6,
 		&statepb.Plan{}: 15, &statepb.Step{}: 10, &statepb.Tag{}: 8, &statepb.FailedTest{}: 11, &statepb.Policy{}: 20,
 	} {
 		if count := reflect.TypeOf(record).Elem().NumField() - 1; count != expected { // One holds unknown fields.

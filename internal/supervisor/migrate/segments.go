@@ -44,9 +44,9 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 	}
 	if !c.isReshaped[segment] {
-		// A measurement is of power, so a higher nominal load does not raise it.
+		// A measurement is of power, so a higher nominal load does not raise it. A lower one lowers it only where it can be measured again.
 		earlier, later := &c.base.Segments[predecessors[0]], &c.next.Segments[segment]
-		if earlierKVA, laterKVA := math.Hypot(earlier.KW, earlier.KVAR), math.Hypot(later.KW, later.KVAR); laterKVA > earlierKVA {
+		if earlierKVA, laterKVA := math.Hypot(earlier.KW, earlier.KVAR), math.Hypot(later.KW, later.KVAR); laterKVA > earlierKVA || merged.Dead && laterKVA > 0 {
 			merged.MeasuredScale *= earlierKVA / laterKVA
 		}
 		return merged

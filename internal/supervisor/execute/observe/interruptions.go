@@ -115,9 +115,24 @@ func (o *Observer) replaceOutages(e *estimate.Estimate, before *statepb.Segment,
 	for range loggedCount {
 		o.addCorrection(e, segment, statepb.OutageCorrection{Refutes: true})
 	}
-	for _, outage := range ended {
+	// earlierCount of the withdrawn outages had ended by the time of before.
+	earlierCount := loggedCount
+	if before.Dead && !before.Settling && !o.Draft.IsDead(segment) {
+		earlierCount--
+	}
+	previousIndex := min(earlierCount, len(ended)) - 1
+	if index := slices.IndexFunc(ended, func(outage estimate.Outage) bool {
+		startMS, _ := o.dateOutage(outage)
+		return !before.Dead && areClose(startMS, state.GetOutageStartMS(before))
+	}); index >= 0 {
+		previousIndex = index
+	}
+	for index, outage := range ended {
 		startMS, endMS := o.dateOutage(outage)
 		incident := before.Incident
+		if index == previousIndex && before.PreviousIncident != 0 {
+			incident = before.PreviousIncident
+		}
 		if incident == 0 {
 			incident = o.findIncident(o.Model.Segments[segment].Feeder, startMS)
 		}
@@ -148,17 +163,35 @@ func (o *Observer) dateOutage(outage estimate.Outage) (startMS, endMS int64) {
 	return endMS - max(outage.MaxDuration-o.Settings.SenseTime, time.Millisecond).Milliseconds(), endMS
 }
 
-// addCorrection logs correction for segment. The first segment of a manual zone that has a sensor also stands for those that have none.
+// addCorrection logs correction for segment, and for those that it represents.
 func (o *Observer) addCorrection(e *estimate.Estimate, segment grid.SegmentIndex, correction statepb.OutageCorrection) {
-	zone := o.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote && o.Draft.IsClosed(sw) }, segment).Segments
-	isFirst := !slices.ContainsFunc(zone, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) })
-	for _, member := range zone {
-		own, other := o.Draft.Segment(segment), o.Draft.Segment(member)
-		if member == segment || isFirst && !e.IsMeasured(member) && other.Dead == own.Dead && other.DeadSinceWallMs == own.DeadSinceWallMs {
-			correction.Segment = int32(member)
-			o.Draft.AddOutageCorrection(correction)
+	for _, member := range o.listRepresented(e, segment) {
+		correction.Segment = int32(member)
+		o.Draft.AddOutageCorrection(correction)
+	}
+}
+
+// shareOutageStart gives the start of a dead segment's outage to those that it represents.
+func (o *Observer) shareOutageStart(e *estimate.Estimate, segment grid.SegmentIndex) {
+	if !o.Draft.IsDead(segment) || !e.IsMeasured(segment) {
+		return
+	}
+	offsetMS := o.Draft.Segment(segment).OutageOffsetMs
+	for _, member := range o.listRepresented(e, segment) {
+		if o.Draft.Segment(member).OutageOffsetMs != offsetMS {
+			o.Draft.UpdateSegment(member, func(record *statepb.Segment) { record.OutageOffsetMs = offsetMS })
 		}
 	}
+}
+
+// listRepresented returns segment and, if it is the first of its manual zone with a sensor, the members that have none and share its outage.
+func (o *Observer) listRepresented(e *estimate.Estimate, segment grid.SegmentIndex) []grid.SegmentIndex {
+	zone := o.Walker.WalkClosed(func(sw grid.SwitchIndex) bool { return !o.Model.Switches[sw].Remote && o.Draft.IsClosed(sw) }, segment).Segments
+	isFirst := !slices.ContainsFunc(zone, func(member grid.SegmentIndex) bool { return member < segment && e.IsMeasured(member) })
+	return slices.DeleteFunc(zone, func(member grid.SegmentIndex) bool {
+		own, other := o.Draft.Segment(segment), o.Draft.Segment(member)
+		return member != segment && (!isFirst || e.IsMeasured(member) || other.Dead != own.Dead || other.DeadSinceWallMs != own.DeadSinceWallMs)
+	})
 }
 
 // keepOutages exempts the unconfirmed outages at sw from refutation, since its record of them may be lost.

@@ -112,6 +112,9 @@ func (o *Observer) recordSection(s *sectionSupply) {
 	for i := range earlier {
 		o.reconcileOutages(s.estimate, &earlier[i])
 	}
+	for i := range earlier {
+		o.shareOutageStart(s.estimate, grid.SegmentIndex(earlier[i].Index))
+	}
 }
 
 // isDead reports that segment has no supply. One that holds a known fault, or was probed, counts as dead until it has outlasted a trip.
@@ -159,7 +162,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
 	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
-		record.Dead, record.Probed, record.Incident = false, false, 0
+		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident
 		if record.Held {
 			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED
 		} else {

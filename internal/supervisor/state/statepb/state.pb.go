@@ -1421,8 +1421,10 @@ type Segment struct {
 	// The outage has ended, and `dead` stays set until the supply has outlasted a trip.
 	Settling bool `protobuf:"varint,91,opt,name=settling,proto3" json:"settling,omitempty"`
 	// The time from dead_since_wall_ms to the start of the outage, by the switches' records.
-	OutageOffsetMs int64       `protobuf:"zigzag64,92,opt,name=outage_offset_ms,json=outageOffsetMs,proto3" json:"outageOffsetMs,omitempty"`
-	ColdLoads      []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
+	OutageOffsetMs int64 `protobuf:"zigzag64,92,opt,name=outage_offset_ms,json=outageOffsetMs,proto3" json:"outageOffsetMs,omitempty"`
+	// The incident of the last outage that has ended, for a correction of the history.
+	PreviousIncident uint64      `protobuf:"varint,93,opt,name=previous_incident,json=previousIncident,proto3" json:"previousIncident,omitempty"`
+	ColdLoads        []*ColdLoad `protobuf:"bytes,8,rep,name=cold_loads,json=coldLoads,proto3" json:"coldLoads,omitempty"`
 	// Measured load over nominal load, if that was above the forecast; otherwise 0.
 	MeasuredScale float64 `protobuf:"fixed64,50,opt,name=measured_scale,json=measuredScale,proto3" json:"measuredScale,omitempty"`
 	// Formats 1 and 2 logged measured load over the forecast's peak instead. It holds until the next measurement.
@@ -1543,6 +1545,13 @@ func (x *Segment) GetSettling() bool {
 func (x *Segment) GetOutageOffsetMs() int64 {
 	if x != nil {
 		return x.OutageOffsetMs
+	}
+	return 0
+}
+
+func (x *Segment) GetPreviousIncident() uint64 {
+	if x != nil {
+		return x.PreviousIncident
 	}
 	return 0
 }
@@ -3035,6 +3044,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.UnconfirmedOutageCount = m.UnconfirmedOutageCount
 	r.Settling = m.Settling
 	r.OutageOffsetMs = m.OutageOffsetMs
+	r.PreviousIncident = m.PreviousIncident
 	r.MeasuredScale = m.MeasuredScale
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
@@ -4611,6 +4621,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.PreviousIncident != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PreviousIncident))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.OutageOffsetMs != 0 {
 		i = protobuf_go_lite.EncodeZigzag64(dAtA, i, m.OutageOffsetMs)
@@ -6243,6 +6260,7 @@ func (m *Segment) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.UnconfirmedOutageCount)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Settling)
 	n += protobuf_go_lite.SizeZigzagNonZero(2, m.OutageOffsetMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.PreviousIncident)
 	if m.Transfers != nil {
 		l = m.Transfers.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
@@ -8591,6 +8609,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			v = int64(_v64)
 			m.OutageOffsetMs = v
+		case 93:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousIncident", wireType)
+			}
+			m.PreviousIncident = 0
+			m.PreviousIncident, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Transfers", wireType)
