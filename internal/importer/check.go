@@ -11,21 +11,28 @@ import (
 // maxVoltageErrorPU is the largest accepted difference between the file's solution and the network's.
 const maxVoltageErrorPU = 0.001
 
+// A loss that differs from the file's by more than this share, plus minNotedLossErrorKW, gets a note.
+const (
+	maxLossError        = 0.01
+	minNotedLossErrorKW = 0.1
+)
+
 // checkNetwork validates the result, and compares each bus voltage of its normal
-// state with the file's own solution. It notes a voltage below the limit.
+// state with the file's own solution. It notes a voltage below the limit, and a different loss.
 func (c *circuit) checkNetwork(network *grid.Network) *grid.Model {
 	model, err := network.Build()
 	if err != nil {
 		c.problems.Addf("the converted network is invalid:\n%v", err)
 		return nil
 	}
-	solver := powerflow.NewSolver(model)
+	solver, lossKW := powerflow.NewSolver(model), 0.0
 	for index, source := range model.Sources {
 		result, err := solver.Solve(grid.SourceIndex(index), powerflow.NormalState{Model: model, Scale: 1}, powerflow.Options{NetGeneration: true})
 		if err != nil {
 			c.problems.Addf("source %s of the converted network: %v", source.ID, err)
 			continue
 		}
+		lossKW += result.LossKW
 		for _, node := range result.Nodes {
 			id := model.Buses[node.Bus].ID
 			if original, exists := c.busByID[id]; exists && math.Abs(node.VoltagePU-c.buses[original].voltagePU) > maxVoltageErrorPU {
@@ -38,6 +45,9 @@ func (c *circuit) checkNetwork(network *grid.Network) *grid.Model {
 			c.addNote(fmt.Sprintf("warning: the normal state is below min_voltage_pu %g, which --min-voltage sets, at buses", model.MinVoltagePU),
 				fmt.Sprintf("%s (%.4f pu)", model.Buses[result.MinVoltageBus].ID, result.MinVoltagePU))
 		}
+	}
+	if math.Abs(lossKW-c.lossKW) > maxLossError*c.lossKW+minNotedLossErrorKW {
+		c.addNote(fmt.Sprintf("warning: the loss is %.1f kW in the file and %.1f kW after conversion, since each source stands only for its own current in the branches above it", c.lossKW, lossKW))
 	}
 	return model
 }

@@ -10,6 +10,8 @@ import (
 // susceptances are in per unit of 1 MVA and the buses' nominal voltages, and
 // powers in kW + j kvar.
 type circuit struct {
+	// lossKW is that of the file's own solution.
+	lossKW   float64
 	buses    []bus
 	busByID  map[string]int
 	branches []*branch

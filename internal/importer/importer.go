@@ -103,16 +103,19 @@ func Import(name string, data []byte, options Options) (*Result, error) {
 
 // note is one kind of loss or assumption, with the elements that it affects.
 type note struct {
-	text     string
-	elements []string
+	text           string
+	elements       []string
+	isListedInFull bool
 }
 
-func (c *circuit) addNote(text string, elements ...string) {
+// addNote adds elements to the note with text, and returns it. The result is valid until the next call.
+func (c *circuit) addNote(text string, elements ...string) *note {
 	index := slices.IndexFunc(c.notes, func(n note) bool { return n.text == text })
 	if index < 0 {
 		index, c.notes = len(c.notes), append(c.notes, note{text: text})
 	}
 	c.notes[index].elements = append(c.notes[index].elements, elements...)
+	return &c.notes[index]
 }
 
 func (c *circuit) formatNotes() []string {
@@ -120,7 +123,7 @@ func (c *circuit) formatNotes() []string {
 	var lines []string
 	for _, n := range c.notes {
 		line := n.text
-		if count := len(n.elements); count > maxListedElements {
+		if count := len(n.elements); count > maxListedElements && !n.isListedInFull {
 			line += fmt.Sprintf(": %s and %d more", strings.Join(n.elements[:maxListedElements], ", "), count-maxListedElements)
 		} else if count > 0 {
 			line += ": " + strings.Join(n.elements, ", ")

@@ -86,7 +86,7 @@ func (c *circuit) keepCouplerRating(s *source, coupler *branch) {
 		}
 	}
 	if !isInSeries {
-		c.addNote("dropped: the ratings of busbar couplers, as limits on the sum of several feeders", fmt.Sprintf("%s (%g A)", coupler.id, roundSignificant(coupler.switches[0].ratingA)))
+		c.addNote("dropped: the ratings of busbar couplers, as limits on the sum of several feeders", fmt.Sprintf("%s (%g A)", coupler.id, roundSignificant(coupler.switches[0].ratingA))).isListedInFull = true
 	}
 }
 

@@ -39,7 +39,22 @@ func (c *circuit) solveCircuit() {
 		b.load = 0
 		c.addDemand(index, load)
 	}
+	c.lossKW = f.computeLossKW()
 	f.reduceUpstream()
+}
+
+// computeLossKW returns the loss in the closed branches of the solved circuit.
+func (f *circuitFlow) computeLossKW() (lossKW float64) {
+	for _, b := range f.branches {
+		if _, isEnergized := f.nodeOf[b.ends[0]]; !isEnergized || !b.isClosed() || b.ends[0] == b.ends[1] {
+			continue
+		}
+		for _, member := range b.listMembers() {
+			from, to := f.buses[member.ends[0]].voltagePU*member.ratio, f.buses[member.ends[1]].voltagePU
+			lossKW += 1000*real(member.impedance)*math.Pow(cmplx.Abs(f.getSeriesCurrent(member, f.voltages)), 2) + member.noLoadKW*(from*from+to*to)/2
+		}
+	}
+	return lossKW
 }
 
 // orderNodes sets nodes and their no-load voltages. A phase shift has no effect
