@@ -1,9 +1,10 @@
-# A repair report that was sent before a trip leaves its segment a suspect (open)
+# The audit counted a repair report from its acknowledgement
 
 Found by `fenmark fuzz`. A silent switch joins two segments in one fault zone. The faulted one is repaired. A report for the other was sent 0.5 s before the trip, and acknowledged 0.3 s after it.
-That segment stays a suspect, and the audit counts 1,213 kW as stranded.
+That segment stays a suspect, and the audit counted 1,213 kW as stranded.
 
-**The check is probably wrong.** A patrol that ended before the fault says nothing about it, so the supervisor is right to wait for another report.
-The shrunk case needs the early report, which suggests that the check counts it from its acknowledgement. That was not traced, and the check is unchanged.
+**Cause.** The check was wrong. A patrol that ended before the fault says nothing about it, so the supervisor is right to wait for another report. The auditor took the segment out of the zone at the acknowledgement.
 
-**Test.** `TestRegressions/repair-report-commits-after-trip` in `internal/check/fuzz`, expected to fail.
+**Fix.** It uses the time at which the report was sent. A report sent after the trip still obliges the supervisor.
+
+**Test.** `TestRegressions/repair-report-commits-after-trip` in `internal/check/fuzz`.

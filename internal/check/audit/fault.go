@@ -153,7 +153,9 @@ func (r *replay) handleRepair(segment grid.SegmentIndex, repairedAt time.Duratio
 		for _, f := range state.faults {
 			f.repairedAt = r.now
 		}
+		clearedAt := max(state.clearedAt, repairedAt) // A patrol says nothing about a trip between its report and the acknowledgement.
 		r.discardGoneFaults(segment)
+		state.clearedAt = clearedAt
 	}
 }
 
