@@ -1,9 +1,15 @@
-# A bad indicator on the path of a fault current strands the load around it (open)
+# An indicator that was marked bad stranded healthy load
 
-Found by `fenmark fuzz`. A tie's indicator is marked bad, and a later fault's current passes through it. The fault is located further out, but three healthy segments (1,056 kW) stay off, since no switch has a line test.
+Found by `fenmark fuzz`, on networks with no line test.
 
-**Cause, as far as traced.** A segment beside the marked tie is `unproved`, because its passages cannot be counted there. Which rule fails to clear it from the exit further out was not traced.
+**Cause.** Passages cannot be counted at a marked switch, so a segment beside it stayed unproved even if good indicators cleared its whole zone. A suspect that a mark added also outlasted a later trip that cleared it.
 
-**Why it stays.** A fix would allow an untested close, and none was tried. The segments wait for repair reports.
+**Fix.** A mark adds no suspect in three cases:
 
-**Test.** `TestRegressions/bad-indicator-on-fault-path-strands-load` in `internal/check/fuzz`, expected to fail.
+- no current passed the good indicators around the zone that the marks form;
+- one trip's current left that zone, by a way that leads through the segment;
+- the segment was live at a later reported trip, and good indicators at all its closed switches sensed no passage.
+
+**Why that is safe.** The verdict is never below that of the estimate which ignores the marks. A fault is shown only if its boundary indicators were correct, the marked one included, and that estimate then refuses the close.
+
+**Tests.** The regression cases `bad-indicator-on-fault-path-strands-load`, `bad-indicator-beside-repaired-suspect`, `mark-after-trips-leaves-untestable-path` and `mark-after-trips-leaves-doubtful-segment` in `internal/check/fuzz`.

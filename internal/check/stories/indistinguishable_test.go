@@ -15,12 +15,15 @@ import (
 
 // playEvents returns the audit of a scenario, and every status that reached a replica, with its time.
 // The radio is fast and lossless, so that a tie's stamp always arrives before the fault is isolated.
-func playEvents(t *testing.T, model *grid.Model, events string, seed uint64) (*audit.Summary, []string) {
+func playEvents(t *testing.T, model *grid.Model, events string, seed uint64, changes ...func(*scenario.Scenario)) (*audit.Summary, []string) {
 	t.Helper()
 	played, err := scenario.Parse(t.Name(), fmt.Appendf(nil, `{"format": "fenmark-scenario/1", "duration_s": 90, "radio": {"loss": 0, "uplink_ms": {"median": 20, "p99": 30}},
 		"events": [%s]}`, events), model)
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, change := range changes {
+		change(played)
 	}
 	var log bytes.Buffer
 	result, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: seed, Log: &log, LogDatagrams: true})
@@ -82,5 +85,27 @@ func TestFaultOnADeadSegmentIsIndistinguishableFromNone(t *testing.T) {
 	}
 	if healthy.RestoredKW == 0 || healthy.FaultsEnergized != 0 || faulted.FaultsEnergized != 1 {
 		t.Errorf("%v kW were restored, and %d and %d faults energized; expected some, 0 and 1", healthy.RestoredKW, healthy.FaultsEnergized, faulted.FaultsEnergized)
+	}
+}
+
+// A crew supplies a4, whose fault was located, for 125 ms until a fault in a5 trips the feeder. If protection takes 80 ms, the first
+// fault has gone. If it takes 125 ms and the indicator of a45 misses, that fault may still be there, and a34 must not close.
+func TestBriefSupplyIsIndistinguishableFromSlowProtection(t *testing.T) {
+	const closeByHand = `{"at_s": 10, "type": "manual_switch", "switches": ["a45"], "position": "closed"}, `
+	model, err := grid.Load("testdata/networks/two-feeders.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	setTripTime := func(tripMS float64) func(*scenario.Scenario) {
+		return func(played *scenario.Scenario) { played.Switching.TripMS, played.Switching.MinTripMS = tripMS, 80 }
+	}
+	gone, goneStatuses := playEvents(t, model, closeByHand+`{"at_s": 1.045, "type": "fault", "bus": "a4", "for_s": 1}, {"at_s": 10.045, "type": "fault", "bus": "a5"}`, 1, setTripTime(80))
+	present, presentStatuses := playEvents(t, model, closeByHand+`{"at_s": 1, "type": "fault", "bus": "a4"}, {"at_s": 10, "type": "fault", "bus": "a5"},
+		{"at_s": 0, "type": "indicator_fail", "switches": ["a45"], "mode": "miss"}`, 1, setTripTime(125))
+	if len(goneStatuses) == 0 || !slices.Equal(goneStatuses, presentStatuses) {
+		t.Errorf("the replicas received %d and %d statuses, expected the same ones", len(goneStatuses), len(presentStatuses))
+	}
+	if len(gone.Stranded) != 1 || present.LineTestsFailed+present.FaultsEnergized != 0 {
+		t.Errorf("the stranded segments are %v, and %d closes met the fault; expected a4 and 0", gone.Stranded, present.LineTestsFailed+present.FaultsEnergized)
 	}
 }

@@ -29,6 +29,8 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 		return !e.areEntriesExplained(l, node, boundary)
 	case !own.isEntryMissed && (!own.isPartial && !containsBorder(node, border.mayBeClosedUnreported) || e.hasNoSag(l)):
 		return false
+	case l.segment.phase == unmeasured && l.origin != nil && e.hasNoSag(l.origin):
+		return false // No fault caused the loss that l has inherited. An earlier trip of a fuse is a possible trip.
 	}
 	paths := e.listPossibleSupplies(l)
 	if len(paths) == 0 {
@@ -111,10 +113,30 @@ func (e *Estimate) hasCurrentLeft(l *loss, boundary []*border, own flow) bool {
 	// In a loop, an earlier trip may have had several exits, and an entry that is missing wherever a supply may have been.
 	return own.isEntryCounted() && !slices.ContainsFunc(boundary, func(b *border) bool {
 		if len(b.passages) == 0 {
-			return e.mayMatchBeyond(b, func(other border) bool { return other.hasJustTripped })
+			return e.mayMatchBeyond(b, func(other border) bool { return other.hasTrippedRecently }) && (own.isPartial || !e.hasSingleTrip(l))
 		}
-		return b.isLastEntry() && !slices.ContainsFunc(boundary, func(exit *border) bool { return exit != b && e.hasSurplusExit(exit, boundary) })
+		return b.isLastEntry() && !e.doExitsNeedEveryEntry(b, boundary) &&
+			!slices.ContainsFunc(boundary, func(exit *border) bool { return exit != b && e.hasSurplusExit(exit, boundary) })
 	})
+}
+
+// hasSingleTrip reports that one reported trip cut the only supply of the segments of l, and that no other switch around them can have tripped.
+func (e *Estimate) hasSingleTrip(l *loss) bool {
+	lost, ends := e.collectTrip(l)
+	return len(ends) == 1 && ends[0].hasCutSupply && ends[0].hasTripped && ends[0].isFinal &&
+		!containsBorder(lost, func(b border) bool { return b.index != ends[0].index && (b.hasTrippedRecently || b.mayHaveTripped()) })
+}
+
+// doExitsNeedEveryEntry reports that entry is a breaker, and that the recent exits leave no trip through it that had none.
+// Only a trip on the supply side has several exits. Through a breaker, that is its own, which is the last.
+func (e *Estimate) doExitsNeedEveryEntry(entry *border, boundary []*border) bool {
+	neededCount, maxExitAge := 0, e.getOverlapTime()
+	for _, exit := range boundary {
+		if exit != entry {
+			neededCount += max(0, exit.countRecentPassages(false, maxExitAge)-e.countEntries(boundary, maxExitAge, exit, entry))
+		}
+	}
+	return e.isSource(entry.getFarSegment()) && neededCount >= max(1, e.countEntries([]*border{entry}, maxExitAge))
 }
 
 // hasSurplusExit reports that the recent exits through one border need all the entries through the others.
@@ -124,19 +146,26 @@ func (e *Estimate) hasSurplusExit(exit *border, boundary []*border) bool {
 		e.hasFinalExit(exit) && e.hasSurplusExitWithin(exit, boundary, e.getOverlapTime()+4*e.settings.SenseTime)
 }
 
-// hasSurplusExitWithin counts the exits up to maxExitAge. It counts entries for longer, by as much as two switches can differ on an age, so that it has the entry of each exit.
+// hasSurplusExitWithin counts the exits up to maxExitAge.
 func (e *Estimate) hasSurplusExitWithin(exit *border, boundary []*border, maxExitAge time.Duration) bool {
-	exitCount, entryCount := 0, 0
-	for _, b := range boundary {
-		for _, p := range slices.Concat(b.passages, b.reversed) {
-			if b == exit && !p.isEntry && p.age <= maxExitAge {
-				exitCount++
-			} else if b != exit && p.isEntry && p.age <= maxExitAge+2*e.settings.SenseTime {
-				entryCount++
-			}
+	return exit.countRecentPassages(false, maxExitAge) >= max(1, e.countEntries(boundary, maxExitAge, exit))
+}
+
+// countEntries counts the entries through the borders other than excluded. It counts for longer than
+// maxExitAge, by as much as two switches can differ on an age, so that it has the entry of each such exit.
+func (e *Estimate) countEntries(borders []*border, maxExitAge time.Duration, excluded ...*border) (count int) {
+	for _, b := range borders {
+		if !slices.Contains(excluded, b) {
+			count += b.countRecentPassages(true, maxExitAge+2*e.settings.SenseTime)
 		}
 	}
-	return exitCount > 0 && exitCount >= entryCount
+	return count
+}
+
+// countRecentPassages counts the entries, or else the exits, at b up to maxAge.
+func (b *border) countRecentPassages(isEntry bool, maxAge time.Duration) int {
+	isMatch := func(p passage) bool { return p.isEntry == isEntry && p.age <= maxAge }
+	return countMatches(b.passages, isMatch) + countMatches(b.reversed, isMatch)
 }
 
 // areEntriesExplained reports that each recent entry into node belongs to the reported trip of a switch further out, whose exit was not flagged.
@@ -147,9 +176,18 @@ func (e *Estimate) areEntriesExplained(l *loss, node []*loss, boundary []*border
 	beyond, _ := e.collectZone(node[0], func(b *border) bool { return b != entry && (isJoint(b) || b.farPhase != 0 && !b.hasOpened) })
 	tripCount := 0
 	for _, member := range beyond {
-		tripCount += countMatches(member.borders, func(b border) bool { return b.hasJustTripped && !b.hasCutSupply && b.index != entry.index })
+		tripCount += countMatches(member.borders, func(b border) bool {
+			return b.hasJustTripped && !b.hasCutSupply && b.index != entry.index && !e.mayHaveLoopBehind(b)
+		})
 	}
 	return entryCount > 0 && tripCount >= entryCount && !e.mayHaveLoop(l)
+}
+
+// mayHaveLoopBehind reports whether the other side of b may have had a second supply, from which the current of its trip may have come.
+func (e *Estimate) mayHaveLoopBehind(b border) bool {
+	return !e.isSource(b.getFarSegment()) && slices.ContainsFunc(e.getMatchedSegment(b.getFarSegment()).losses, func(far *loss) bool {
+		return far.findBorder(b.index).hasJustTripped && e.mayHaveLoop(far)
+	})
 }
 
 // hasCertainExit reports an exit that no trip further out can have caused.
@@ -164,7 +202,10 @@ func (e *Estimate) mayMatchBeyond(start *border, isMatch func(border) bool) bool
 	}
 	beyond, ends := e.collectZone(start.far, func(b *border) bool { return b.index != start.index })
 	// The events of a switch further out may have been compacted.
-	return containsBorder(beyond, isMatch) || slices.ContainsFunc(ends, func(b *border) bool { return b.index != start.index })
+	return containsBorder(beyond, isMatch) || slices.ContainsFunc(ends, func(b *border) bool {
+		// An open switch leads to no trip within the windows of hasSurplusExit if its last passage is older.
+		return b.index != start.index && (b.conducts || b.hasOpenedLoop || b.passages[0].age <= e.getRecentTripTime())
+	})
 }
 
 // hasTooFewPassages reports a witness on path that counted one trip, where a fault that tripped path[nearest] at l needs a second: the

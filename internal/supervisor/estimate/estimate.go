@@ -69,9 +69,9 @@ type segmentState struct {
 	phaseStarts []eventorder.Stamp
 	// section lists the segments that may be joined to this one, once their losses have been matched.
 	section []*segmentState
-	// hasCloseByHand means that a person may have closed a loop with one of the switches of section.
-	hasCloseByHand bool
-	supply         supplyState
+	// handCloses lists the switches of section with which a person may have closed a loop.
+	handCloses []*switchState
+	supply     supplyState
 }
 
 // unmeasured is the phase of a segment for which no switch has a record.

@@ -5,6 +5,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // FailedSet is what the observations tell about the segments that a Test reached.
@@ -142,10 +143,30 @@ func (e *Estimate) getPositionInTest(set *FailedSet, t terminal) Position {
 		// The losses of voltage that relate the clock of t to that of the tester may lie several segments apart.
 		position = e.getRecordedPosition(t.switchState, set.moment, e.isBeforeByLongChain)
 	}
+	if position == Unknown && e.wasClosedUntilLaterOpen(set, t.switchState) {
+		return Closed
+	}
 	if position == Unknown && !t.IsSilent && !e.isCompleteBeyond(t.switchState, getLogStamp(set.SettledAt)) {
 		set.Awaited = append(set.Awaited, t.index)
 	}
 	return position
+}
+
+// wasClosedUntilLaterOpen reports that s was closed from before the test of set until an open that was released after it.
+func (e *Estimate) wasClosedUntilLaterOpen(set *FailedSet, s *switchState) bool {
+	closeIndex := -1
+	for index, event := range s.Events {
+		switch {
+		case event.Closed && (closeIndex < 0 || s.startsRun(index)):
+			closeIndex = index
+		case event.Closed:
+		case closeIndex >= 0 && !s.startsRun(index) && event.Cause == switchio.CauseCommand && slices.Contains(set.LaterEpochs, event.Epoch):
+			return e.isBefore(e.getLatestCause(s, s.Events[closeIndex].Time), set.moment)
+		default:
+			closeIndex = -1
+		}
+	}
+	return false
 }
 
 // listReached returns the segments that the test reached if, of the switches whose position is unknown, only those in closed were closed.

@@ -121,19 +121,29 @@ func (e *Estimate) readReport(b *border, phase int) {
 	}
 	group := switchio.GroupLoss(b.Events[first:end], index-first, int(b.side), sense)
 	b.isReported, b.isFinal = true, completeUntil-lostAt > sense
+	if b.isFinal {
+		if e.hasStayedOpenSince(b.terminal, phase-2, lostAt+sense) {
+			return
+		}
+		e.completeBriefOutage(b.terminal, &group, index)
+	}
 	// No command closes a switch between two live sides.
 	b.conducts = group.WasClosed || !b.isFinal && b.Command != nil && b.Command.CanClose && (first > 0 || slices.ContainsFunc(b.Events[:index], hasDeadSide))
 	if !b.HasBadIndicator {
 		b.passages, b.reversed = e.listPassages(b, first, index)
 	}
-	b.hasJustTripped = group.HasTripped || !b.Events[index].Closed && b.Events[index].Cause == switchio.CauseProtection && b.wasClosedWithin(index, e.getOverlapTime())
+	isTripped := !b.Events[index].Closed && b.Events[index].Cause == switchio.CauseProtection
+	b.hasJustTripped = group.HasTripped || isTripped && b.wasClosedWithin(index, e.getOverlapTime())
+	b.hasTrippedRecently = group.HasTripped || isTripped && b.wasClosedWithin(index, e.getRecentTripTime())
 	if !b.conducts {
 		b.hasOpenedLoop = b.hasJustTripped && b.Events[index].Live[b.side.Opposite()]
 		b.hasFalseFlag = b.isFinal && group.Passage != switchio.NoPassage && !group.HasSag
 		return
 	}
 	b.hasSag, b.hasOpened, b.hasTripped = group.HasSag, group.HasOpened, group.HasTripped
-	if group.FarIndex >= 0 {
+	if shared := e.findSharedPhase(b.terminal, index); shared != 0 && b.isFinal {
+		b.farPhase = shared
+	} else if group.FarIndex >= 0 {
 		b.farPhase = terminal{b.switchState, b.side.Opposite()}.getPhase(first + group.FarIndex)
 	} else {
 		b.hasCutSupply = group.HasOpened && b.Events[index].Live[b.side.Opposite()]

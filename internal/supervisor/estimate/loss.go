@@ -43,6 +43,8 @@ type border struct {
 	reversed []passage
 	// hasJustTripped means that the switch tripped at the loss, or so shortly before that its passages may be counted with it.
 	hasJustTripped bool
+	// hasTrippedRecently is hasJustTripped for getRecentTripTime.
+	hasTrippedRecently bool
 	// hasOpenedLoop means that it tripped before the loss, and yet left both of its sides live.
 	hasOpenedLoop bool
 	// hasFalseFlag means that the switch was open, and yet flagged a passage with this loss.
@@ -153,11 +155,16 @@ func (e *Estimate) getMatchedSegment(index grid.SegmentIndex) *segmentState {
 	}
 	section, _ := e.walk(index, e.mayJoin)
 	var queue []*loss
-	hasCloseByHand := slices.ContainsFunc(section, func(member *segmentState) bool {
-		return slices.ContainsFunc(member.terminals, e.mayHaveClosedLoop)
-	})
+	var handCloses []*switchState
 	for _, member := range section {
-		member.section, member.hasCloseByHand, queue = section, hasCloseByHand, append(queue, member.losses...)
+		for _, t := range member.terminals {
+			if e.mayHaveClosedLoop(t) {
+				handCloses = append(handCloses, t.switchState)
+			}
+		}
+	}
+	for _, member := range section {
+		member.section, member.handCloses, queue = section, handCloses, append(queue, member.losses...)
 	}
 	e.spreadLosses(queue)
 	for _, member := range section {

@@ -415,3 +415,12 @@ func (o *oracle) addMismatch(name string, g *group, subject string, example *his
 		o.mismatches[name] = text
 	}
 }
+
+// Each seed has several trips in a loop, and refutes a rule that the first seeds accept.
+func TestEstimateMatchesOracleInLoops(t *testing.T) {
+	for _, seed := range []uint64{1655, 2130, 3490, 3775, 4735, 5675, 6975, 7340} {
+		for name, example := range runOracle(t, seed, 1).mismatches {
+			t.Errorf("%s: %s", name, example)
+		}
+	}
+}

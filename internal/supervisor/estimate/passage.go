@@ -17,11 +17,17 @@ type flow struct {
 
 func (f flow) isEntryCounted() bool { return f.entryCount > 0 && !f.isEntryMissed }
 func (f flow) isSingleTrip() bool   { return f.entryCount == 1 && !f.isEntryMissed && !f.isPartial }
+func (f flow) isAbsent() bool       { return f == flow{} }
 func (f flow) hasLeft() bool        { return f.exitCount > 0 && f.exitCount >= f.entryCount }
 func (f flow) hasEnded() bool       { return f.entryCount > f.exitCount }
 
 // getOverlapTime returns how long before a loss a switch may have sensed a trip that others sensed together with that loss.
 func (e *Estimate) getOverlapTime() time.Duration { return 4 * e.settings.SenseTime }
+
+// getRecentTripTime returns how long before a loss a switch may have sensed a trip whose exit hasSurplusExit counts.
+func (e *Estimate) getRecentTripTime() time.Duration {
+	return e.getOverlapTime() + 6*e.settings.SenseTime
+}
 
 // countPassages counts the passages at a loss. Another trip just before it is counted whole or not at all,
 // although the switches sensed it at different times. A trip counts as a passage even if its indicator missed.

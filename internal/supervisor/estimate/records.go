@@ -126,6 +126,8 @@ type Test struct {
 	// Passed lists segments that cannot have failed it, since they had supply afterwards with no repair before that.
 	Passed       []grid.SegmentIndex
 	IsUnanswered bool
+	// LaterEpochs are those of opens that were released after it.
+	LaterEpochs []uint64
 	// It happened between the log times ReleasedAt and SettledAt, and was sensed at CabinetTime, unless that is 0.
 	ReleasedAt, SettledAt, CabinetTime time.Duration
 }

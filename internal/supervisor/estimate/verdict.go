@@ -71,10 +71,25 @@ func (e *Estimate) judgeOutages(segment grid.SegmentIndex, isOnPath func(*switch
 		return verdict, supplyCount
 	}
 	unmarked, _ := e.getUnmarked().judgeOutages(segment, func(s *switchState) bool { return isOnPath(e.getSwitch(s.index)) })
+	if verdict > unmarked && e.hasClearingIndication(e.getSegment(segment)) {
+		return unmarked, supplyCount
+	}
 	if verdict >= InZone && unmarked.AllowsLineTest() {
 		return Doubtful, supplyCount
 	}
 	return max(verdict, unmarked), supplyCount
+}
+
+// hasClearingIndication reports that a reported trip ended the latest supply of s, and that
+// every closed switch around s has a good indicator that sensed no passage. A fault in s would have drawn current then.
+func (e *Estimate) hasClearingIndication(s *segmentState) bool {
+	if len(s.losses) < 2 || s.hasInheritedLoss() {
+		return false
+	}
+	latest := s.losses[len(s.losses)-1]
+	paths := e.listSupplyPaths(latest)
+	return len(paths) == 1 && paths[0][len(paths[0])-1].hasTripped &&
+		!slices.ContainsFunc(latest.borders, func(b border) bool { return !b.isFinal || !b.isIndicated() || b.hasTripped || len(b.passages) > 0 })
 }
 
 func (e *Estimate) getUnmarked() *Estimate {
@@ -196,7 +211,7 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	zone, boundary := e.collectZone(l, isUnindicated)
 	for _, member := range zone {
 		for _, b := range member.borders {
-			if b.conducts && !b.IsSilent && (!b.isReported && (member.phase == 0 || b.getLastPhase() < member.phase) || b.isReported && b.isUnmatched) {
+			if b.conducts && !b.IsSilent && (!b.isReported && (member.phase == 0 || b.getLastPhase() < member.phase) || b.isReported && b.isUnmatched || b.mayHaveTrippedEarlier(member)) {
 				l.finding.awaited = append(l.finding.awaited, b.index)
 			}
 		}
@@ -205,7 +220,8 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	flow := e.countPassages(boundary)
 	// A zone that a silent switch cut off at a sag holds the fault for which that switch tripped.
 	hasEnded := flow.hasEnded() || flow.entryCount == 0 && flow.exitCount == 0 && e.isCutByUnseenTrip(l, boundary)
-	mayBeLocated := (flow.entryCount > 0 || flow.isPartial) && !e.isTraversed(l, zone, boundary) || e.hasEarlierEntry(zone, boundary)
+	isTraversed := e.isTraversed(l, zone, boundary)
+	mayBeLocated := (flow.entryCount > 0 || flow.isPartial) && !isTraversed || e.hasEarlierEntry(zone, boundary)
 	switch {
 	case hasEnded && (l.isOutlasted || !isAwaited && e.isContradicted(l)):
 		l.finding.verdict = Doubtful
@@ -218,6 +234,8 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	case mayBeLocated && slices.ContainsFunc(ownBoundary, isOverdue):
 		l.finding.verdict = Pending
 	case slices.ContainsFunc(l.borders, func(b border) bool { return b.isProvedWrong() && !b.leadsInto(node) }) && (!e.mayHaveLoop(l) || hasOnlyExits(ownBoundary)):
+	case (isTraversed && flow.isSingleTrip() || flow.isAbsent()) && len(zone) > 1 && !containsBorder(zone, func(b border) bool { return !b.isFinal && (b.conducts || b.device.Remote) }):
+		// Only marks join the zone, and good indicators show that the current passed on, or never entered. The estimate without the marks covers a shown fault.
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:

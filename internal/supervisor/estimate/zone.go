@@ -83,7 +83,15 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 	if len(paths) > 0 && len(reportedPaths) > 0 && (!hasSag || slices.ContainsFunc(reportedPaths, endsInTrip)) && !e.mayHaveLoop(l) {
 		paths = slices.DeleteFunc(paths, func(path []*border) bool { return !endsInTrip(path) })
 	}
+	if slices.ContainsFunc(paths, endsInTrip) {
+		paths = slices.DeleteFunc(paths, func(path []*border) bool { return e.wasOpenAtTrip(l, path[len(path)-1]) })
+	}
 	return slices.Insert(paths, 0, reportedPaths...)
+}
+
+// wasOpenAtTrip reports, if a trip caused l, that end was closed only later: it is marked closed, cannot trip, and its other side kept its voltage.
+func (e *Estimate) wasOpenAtTrip(l *loss, end *border) bool {
+	return isJoint(end) && end.isKnownClosed() && (end.Sighting != nil || end.SightingDroppedAt != 0) && !e.mayExtendBeyond(l, end)
 }
 
 // mayHaveLoop reports whether the segments of the trip of l may have had a second supply. Only a person can cause that, so either
@@ -92,7 +100,11 @@ func (e *Estimate) mayHaveLoop(l *loss) bool {
 	if l.isLoopDecided {
 		return l.hasLoop
 	}
-	lost, _ := e.collectTrip(l)
+	lost, ends := e.collectTrip(l)
+	hasReportedTrip := slices.ContainsFunc(ends, func(b *border) bool { return b.hasTripped })
+	mayHaveBeenClosed := func(s *switchState) bool {
+		return !hasReportedTrip || !slices.ContainsFunc(ends, func(b *border) bool { return b.switchState == s && e.wasOpenAtTrip(l, b) })
+	}
 	hasLoop, cutCount, joinedCount := false, 0, 0
 	for _, member := range lost {
 		entryCount := 0
@@ -107,9 +119,9 @@ func (e *Estimate) mayHaveLoop(l *loss) bool {
 				entryCount++
 			}
 			hasLoop = hasLoop || len(b.reversed) > 0 || b.hasOpenedLoop ||
-				b.hasJustTripped && !e.isSource(b.getFarSegment()) && e.getMatchedSegment(b.getFarSegment()).hasCloseByHand
+				b.hasJustTripped && !e.isSource(b.getFarSegment()) && len(e.getMatchedSegment(b.getFarSegment()).handCloses) > 0
 		}
-		hasLoop = hasLoop || entryCount > 1 || member.segment.hasCloseByHand
+		hasLoop = hasLoop || entryCount > 1 || slices.ContainsFunc(member.segment.handCloses, mayHaveBeenClosed)
 	}
 	// A tree has fewer switches than segments, and each switch has two borders.
 	hasLoop = hasLoop || cutCount > 1 || joinedCount >= 2*len(lost)

@@ -42,3 +42,26 @@ func TestLatePassageDoesNotProveAReplacedFuseOpen(t *testing.T) {
 	f.advanceTime(30 * time.Second)
 	expectEqual(t, "whether the replaced fuse is logged as closed", f.getSwitch("s-x").Closed, true)
 }
+
+func TestEndedOutageDoesNotProveASwitchOpenThatLostItsController(t *testing.T) {
+	f := startFixture(t)
+	f.openSwitch("a23")
+	f.openSwitch("a12")
+	f.closeSwitch("a12", "")
+	f.advanceTime(settleTime)
+	f.applyModelEdit(removeController("a12"))
+	f.openSwitch("a-cb")
+	f.advanceTime(settleTime)
+	expectEqual(t, "whether a12 is logged as closed", f.getSwitch("a12").Closed, true)
+}
+
+func TestEarlyClosedMarkOfASwitchThatIsLoggedClosedStands(t *testing.T) {
+	f := startFixture(t, removeController("a34"))
+	restoreRadio := f.cutRadio("ab", "ac")
+	f.moveByHand("a34", scenario.PositionOpen)
+	f.markPosition("a34", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
+	restoreRadio()
+	f.advanceTime(settleTime)
+	f.moveByHand("a34", scenario.PositionClosed)
+	expectEqual(t, "whether a34 is logged as closed", f.getSwitch("a34").Closed, true)
+}

@@ -3,8 +3,10 @@ package execute_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor"
 	"fenmark.example/fenmark/internal/supervisor/migrate"
 )
@@ -89,4 +91,20 @@ func TestModelChangeHoldsNoTrippedSegment(t *testing.T) {
 		removeController("s-x")(network)
 	})
 	expectEqual(t, "whether a4 and b1 are held", [2]bool{f.getSegment("a4").Held, f.getSegment("b1").Held}, [2]bool{true, false})
+}
+
+func TestSuspectBehindARemovedTieOutlastsCompaction(t *testing.T) {
+	f := startFixture(t)
+	f.openSwitch("c-cb")
+	f.openSwitch("a34")
+	f.moveByHand("ac", scenario.PositionClosed)
+	f.playFault("c1")
+	f.closeSwitch("a34", "")
+	f.advanceTime(2 * time.Second)
+	f.moveByHand("ac", scenario.PositionOpen)
+	f.applyModelEdit(removeTieAC)
+	f.replaceCabinets("a34")
+	f.advanceTime(compactionTime)
+	f.expectTripsAndFailedTests(0, 1)
+	expectEqual(t, "whether c1 needs a line test", f.getTerm().NewEstimate().NeedsLineTest(f.model.GetSegmentOfBus("c1")), true)
 }

@@ -48,7 +48,16 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	case hasLiveMark && o.Draft.IsClosed(sw) && o.FindInterrupted(sw) == nil:
 		o.compactions.Schedule(sw, o.Now+compactionDelay) // No supply depends on sw, so nothing shows that the crew has closed it yet.
 	case hasLiveMark:
-		o.putFindings(o.carryFindingsAt(sw))
+		// The mark is the sign of a possible loop for every trip of its section.
+		var section []grid.SegmentIndex
+		for _, side := range sides {
+			if o.Model.Segments[side].Source == grid.None {
+				section = append(section, e.ListSection(side)...)
+			}
+		}
+		findings := o.CarryFindings(section)
+		o.putFindings(findings)
+		defer o.freezeFindings(findings)
 		nowMS := term.RoundUpMS(o.StampLogTime())
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred, record.SightingDroppedMs = nil, nowMS })
 	case !o.IsLogged(sw) || o.Contacts.IsSilent(sw):

@@ -106,6 +106,9 @@ func (o *Observer) recordMove(sw grid.SwitchIndex, event *switchio.Event) {
 		return
 	}
 	isCommanded := event.Epoch != 0 && event.Epoch == record.Pending.GetEpoch()
+	if isCommanded && !event.Closed {
+		o.orderOpenAfterTests(sw, record.Pending)
+	}
 	if event.Closed || record.Inferred == nil || event.Cause != switchio.CauseCommand || isCommanded {
 		o.setPosition(sw, event.Closed, event.Cause)
 	}

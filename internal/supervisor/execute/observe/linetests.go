@@ -150,3 +150,15 @@ func (o *Observer) extendTests(segment grid.SegmentIndex) {
 		o.WakeSegments(test.Segments)
 	}
 }
+
+// orderOpenAfterTests logs which failed tests beside sw were over at the release of command, which has opened it. Slow sensors may not show that order.
+func (o *Observer) orderOpenAfterTests(sw grid.SwitchIndex, command *statepb.Command) {
+	for _, test := range slices.Clone(o.Draft.FailedTestsOf(o.Model.Switches[sw].Segments[grid.From])) {
+		// Both times are rounded up, and a switch takes longer than 1 ms to open.
+		if !test.Assumed && test.SettledMs <= command.ReleasedMs && !slices.Contains(test.LaterEpochs, command.Epoch) {
+			test = test.CloneVT()
+			test.LaterEpochs = append(test.LaterEpochs, command.Epoch)
+			o.Draft.PutFailedTest(test)
+		}
+	}
+}

@@ -137,5 +137,9 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		o.putSighting(sw, mark)
 		o.ReissueGrants(sw)
 		o.deriveSupply()
+	} else if isClosed && record.Inferred == nil {
+		// The crew may be about to undo an unmarked open, which the voltages could yet prove.
+		o.carrySettledFindings(sw)
+		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 	}
 }

@@ -22,6 +22,11 @@ func (t *Term) CarryFindings(seeds []grid.SegmentIndex) state.Findings {
 			if !slices.ContainsFunc(findings.Tests, func(test *statepb.FailedTest) bool { return test.Id == set.ID }) {
 				test := t.Draft.FailedTestsOf(segment)[index].CloneVT()
 				test.Segments, test.Certain, test.Passed = state.ConvertIndexes[int32](set.Possible), state.ConvertIndexes[int32](set.Reached), state.ConvertIndexes[int32](set.Exonerated)
+				for _, member := range set.Certain { // A change of the model may have cut the set in two.
+					if !slices.Contains(set.Reached, member) {
+						test.Certain = append(test.Certain, int32(member))
+					}
+				}
 				findings.Tests = append(findings.Tests, test)
 			}
 		}

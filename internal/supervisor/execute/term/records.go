@@ -81,7 +81,7 @@ func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {
 		converted, isKnown := r.convertedTests[test]
 		if !isKnown {
 			converted = estimate.Test{
-				ID: test.Id, Switch: grid.SwitchIndex(test.Switch), IsUnanswered: test.Assumed,
+				ID: test.Id, Switch: grid.SwitchIndex(test.Switch), IsUnanswered: test.Assumed, LaterEpochs: test.LaterEpochs,
 				Segments: state.ConvertIndexes[grid.SegmentIndex](test.Segments), Certain: state.ConvertIndexes[grid.SegmentIndex](test.Certain),
 				Passed:     state.ConvertIndexes[grid.SegmentIndex](test.Passed),
 				ReleasedAt: FromMS(test.ReleasedMs), SettledAt: FromMS(test.SettledMs), CabinetTime: FromMS(test.CabinetMs),

@@ -2039,6 +2039,8 @@ type FailedTest struct {
 	SettledMs  uint64 `protobuf:"varint,14,opt,name=settled_ms,json=settledMs,proto3" json:"settledMs,omitempty"`
 	// The time of its event, or 0.
 	CabinetMs uint64 `protobuf:"varint,15,opt,name=cabinet_ms,json=cabinetMs,proto3" json:"cabinetMs,omitempty"`
+	// The epochs of opens around its segments that were released after it.
+	LaterEpochs []uint64 `protobuf:"varint,63,rep,packed,name=later_epochs,json=laterEpochs,proto3" json:"laterEpochs,omitempty"`
 }
 
 func (x *FailedTest) Reset() {
@@ -2122,6 +2124,13 @@ func (x *FailedTest) GetCabinetMs() uint64 {
 		return x.CabinetMs
 	}
 	return 0
+}
+
+func (x *FailedTest) GetLaterEpochs() []uint64 {
+	if x != nil {
+		return x.LaterEpochs
+	}
+	return nil
 }
 
 type ForecastStep struct {
@@ -3197,6 +3206,7 @@ func (m *FailedTest) CloneVT() *FailedTest {
 	r.Certain = protobuf_go_lite.CloneSlice(m.Certain)
 	r.Passed = protobuf_go_lite.CloneSlice(m.Passed)
 	r.Command = protobuf_go_lite.CloneVTValue(m.Command)
+	r.LaterEpochs = protobuf_go_lite.CloneSlice(m.LaterEpochs)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -5192,6 +5202,13 @@ func (m *FailedTest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.LaterEpochs) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.LaterEpochs)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
+	}
 	if len(m.Passed) > 0 {
 		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Passed)
 		i--
@@ -6392,6 +6409,7 @@ func (m *FailedTest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.SettledMs)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CabinetMs)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Passed)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.LaterEpochs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -9552,6 +9570,36 @@ func (m *FailedTest) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Passed", wireType)
+			}
+		case 63:
+			if wireType == 0 {
+				var v uint64
+				v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.LaterEpochs = append(m.LaterEpochs, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.LaterEpochs) == 0 {
+					m.LaterEpochs = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					v, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.LaterEpochs = append(m.LaterEpochs, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaterEpochs", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,9 @@
+# An open by hand left a healthy fused lateral unproved
+
+Found by a tester (a model) on real processes, with no line tests. After a manual switch was opened and its hold released, the segment behind it stayed dead, joined to an `unproved` lateral.
+
+**Cause.** The lateral has no sensor, and inherits its neighbour's loss. A closed switch had sensed that loss with no sag, but only a segment's own switches counted for that proof.
+
+**Fix.** A loss that a segment with no sensor inherits is clear if no fault caused the observed one. An earlier trip of the fuse is still listed as a possible trip.
+
+**Test.** `TestMarkedOpenStrandsNoFusedLateralAtALaterFault` in `internal/supervisor/execute`.
