@@ -118,8 +118,7 @@ Sweeps of 450,000 new seeds from 81000001, on successive commits between 4b2fd26
 In the first three open rows, promise 6 demands an untested close onto a member of a failed set, which Fenmark refuses. Seed 81248340 shrinks to two temporary faults.
 A recloser fails its test on segments A and B, the fault on A goes, and A passes alone. The switch from A to B and B's tie cannot test. The observations are those of a permanent fault on B, and a retest would repeat the failed test.
 
-With `sense_ms` 200 and `open_ms` 10, an open that follows a failed test cannot be ordered after it. The test then counts as having certainly reached only its first segment, which is never tested again, and stays dead.
-The epochs of the two commands could give that order. This is not built.
+[K26](k26-slow-sensors-strand-load.md) orders an open after a failed test by its epoch, where slow sensors cannot.
 
 ### A dead time before the last supply (lost)
 

@@ -3,6 +3,8 @@ package estimate
 import (
 	"slices"
 	"time"
+
+	"fenmark.example/fenmark/internal/switchio"
 )
 
 // A trip has shown a fault in a segment only under this hypothesis about one of the segment's supply paths:
@@ -29,8 +31,8 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 		return !e.areEntriesExplained(l, node, boundary)
 	case !own.isEntryMissed && (!own.isPartial && !containsBorder(node, border.mayBeClosedUnreported) || e.hasNoSag(l)):
 		return false
-	case l.segment.phase == unmeasured && l.origin != nil && e.hasNoSag(l.origin):
-		return false // No fault caused the loss that l has inherited. An earlier trip of a fuse is a possible trip.
+	case e.isInheritedWithoutCurrent(l):
+		return false
 	}
 	paths := e.listPossibleSupplies(l)
 	if len(paths) == 0 {
@@ -53,6 +55,17 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 	}
 	l.finding.trippers = trippers
 	return len(trippers) > 0
+}
+
+// isInheritedWithoutCurrent reports that an unmeasured segment has inherited l from a loss with no sag, and that the
+// controllers of its section have recorded that time, and no passage. No fuse has then blown at l or just before it.
+func (e *Estimate) isInheritedWithoutCurrent(l *loss) bool {
+	return l.segment.phase == unmeasured && l.origin != nil && e.hasNoSag(l.origin) && !slices.ContainsFunc(l.segment.section, func(member *segmentState) bool {
+		return slices.ContainsFunc(member.terminals, func(t terminal) bool {
+			return t.device.Remote && (t.mayBeClosed() || slices.ContainsFunc(t.Events, isClosedEvent)) && !e.isRecordedAround(t.switchState, e.getLossStamp(l)) ||
+				slices.ContainsFunc(t.Events, func(event switchio.Event) bool { return event.Passage != switchio.NoPassage })
+		})
+	})
 }
 
 // wasCutWithoutCurrent reports that an open other than a trip cut path, and that the nearest indicator on it has sensed no fault. No fuse behind that has then blown.
