@@ -36,6 +36,13 @@ type leaderAnswer struct {
 	reason     plan.Reason
 	nextAction *fenmarkv1.NextAction
 	answeredAt time.Time
+	inputs     admissionInputs
+}
+
+// admissionInputs is what the log held when the leader was asked to admit a close by hand.
+type admissionInputs struct {
+	model  *grid.Model
+	digest uint64
 }
 
 // maxAnswerAge is how long the leader's admission of a close by hand is passed on.
@@ -59,6 +66,7 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 	}
 	now, answers := time.Now(), leaderAnswers{}
 	var due []leaderQuery
+	inputs := map[leaderQuery]admissionInputs{}
 	s.recorder.ReadState(func(current *state.State) {
 		advisor := links.newAdvisor(current)
 		for _, segment := range current.DeadSegments() {
@@ -68,7 +76,7 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 				answers[q] = answer
 			}
 			if logged.NeedsLeader && now.Sub(time.UnixMilli(q.deadSinceMS)).Abs() > queryDelay && now.After(previous.getDueTime(q)) {
-				due = append(due, q)
+				due, inputs[q] = append(due, q), admissionInputs{current.Model, advisor.DigestAdmissionInputs(logged)}
 			}
 		}
 	})
@@ -87,7 +95,7 @@ func (s *Service) queryLeader(ctx context.Context, previous leaderAnswers) (lead
 	response, err := s.host.ListOutages(ctx, int(cluster.Leader), request)
 	for _, segment := range response.GetSegments() {
 		if index := slices.Index(request.Buses, segment.Id); index >= 0 {
-			answers[due[index]] = leaderAnswer{plan.Reason{Cause: segment.Cause, Detail: segment.Detail}, segment.NextAction, now}
+			answers[due[index]] = leaderAnswer{plan.Reason{Cause: segment.Cause, Detail: segment.Detail}, segment.NextAction, now, inputs[due[index]]}
 		}
 	}
 	return answers, err

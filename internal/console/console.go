@@ -124,9 +124,15 @@ func (s *Service) GetSession(ctx context.Context, _ *fenmarkv1.GetSessionRequest
 	return response, nil
 }
 
-// GetOverview implements the RPC.
+// GetOverview implements the RPC. Its survey follows the request, since a crew reads the advice just before it closes a switch.
 func (s *Service) GetOverview(ctx context.Context, _ *fenmarkv1.GetOverviewRequest) (*fenmarkv1.Overview, error) {
+	requestedAt := time.Now()
 	current, err := s.getFreshSurvey(ctx)
+	if err == nil && current.takenAt.Before(requestedAt) {
+		if err = s.waitForRefresh(ctx, current.takenAt); err == nil {
+			current, err = s.getFreshSurvey(ctx)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

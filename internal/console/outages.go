@@ -92,8 +92,9 @@ func (s surveyor) groupDeadSegments() (rows []*outageRow) {
 		}
 		reason := s.advisor.ExplainSegment(segment)
 		if answer, ok := s.answers[buildLeaderQuery(s.current, segment, reason)]; ok {
+			inputs := admissionInputs{s.current.Model, s.advisor.DigestAdmissionInputs(reason)}
 			reason = s.advisor.CompleteReason(segment, reason, answer.reason)
-			if reason.NeedsAdmission && s.takenAt.Sub(answer.answeredAt) < maxAnswerAge {
+			if reason.NeedsAdmission && s.takenAt.Sub(answer.answeredAt) < maxAnswerAge && answer.inputs == inputs {
 				reason.NextAction = answer.nextAction
 			}
 		}

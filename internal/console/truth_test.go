@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/cluster/clustertest"
@@ -102,6 +104,20 @@ func TestAdviceToCloseByHandChecksTheLimits(t *testing.T) {
 	for _, command := range []string{"outages", "alarms"} {
 		expectNoText(t, u.waitForOutput(`(?s).*Do NOT close tab by hand: switch tab.*`, command)[0], "mark tab closed")
 	}
+}
+
+func TestAlarmPassesOnNoAdmissionFromBeforeAForecast(t *testing.T) {
+	u := startLine(t, `, "remote": false, "rating_a": 15`)
+	u.injectFault("a2")
+	u.waitForOutput(`Closing tab passes the check`, "alarms")
+	var written fenmarkv1.WriteResponse
+	check(t, protojson.Unmarshal([]byte(u.runCommand("forecast", "0s=5", "--json")), &written))
+	var overview fenmarkv1.Overview
+	clustertest.WaitUntil(t, "the alarms cover the forecast", func() bool {
+		check(t, protojson.Unmarshal([]byte(u.runCommand("alarms", "--json")), &overview))
+		return overview.Version >= written.Version
+	})
+	expectNoText(t, overview.String(), "passes the check")
 }
 
 func TestHealthySegmentBehindATaggedSwitchIsNotSentForRepair(t *testing.T) {

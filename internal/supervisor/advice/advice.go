@@ -45,6 +45,7 @@ type Advisor struct {
 	joinReasons    map[grid.SegmentIndex]*Reason
 	regionReasons  map[grid.SegmentIndex]*Reason
 	closeConflicts map[grid.SourceIndex]map[grid.SwitchIndex]error
+	sourceDigests  map[grid.SourceIndex]uint64
 }
 
 // New returns an Advisor. isSilent is called only for switches that have a controller.
@@ -52,7 +53,7 @@ func New(current *state.State, walker *topology.Walker, isSilent func(grid.Switc
 	return &Advisor{
 		current: current, model: current.Model, walker: walker, isSilent: isSilent, faults: map[grid.SegmentIndex][]grid.SegmentIndex{},
 		restoringPlans: map[grid.SegmentIndex]*statepb.Plan{}, joinReasons: map[grid.SegmentIndex]*Reason{}, regionReasons: map[grid.SegmentIndex]*Reason{},
-		closeConflicts: map[grid.SourceIndex]map[grid.SwitchIndex]error{},
+		closeConflicts: map[grid.SourceIndex]map[grid.SwitchIndex]error{}, sourceDigests: map[grid.SourceIndex]uint64{},
 	}
 }
 
@@ -77,7 +78,7 @@ type Reason struct {
 	// NeedsAdmission means that only the leader's NextAction can advise the close by hand that the log allows.
 	NeedsAdmission bool
 
-	// blockedSupplies are the other switches to a supply, for when the leader rejects the usable ones.
+	// blockedSupplies lead to a supply, and automation cannot close them.
 	blockedSupplies []grid.SwitchIndex
 }
 

@@ -99,7 +99,7 @@ func (a *Advisor) CompleteReason(segment grid.SegmentIndex, logged Reason, answe
 	} else if needsPatrol(answer.Cause) {
 		reason.NextAction.Kind, reason.NextAction.Bus = fenmarkv1.NextAction_KIND_REPORT_REPAIR, a.model.SegmentID(segment)
 		reason.NextAction.Id = a.current.Segment(segment).Incident
-	} else if len(logged.blockedSupplies) > 0 && slices.Contains(supplyCauses, answer.Cause) {
+	} else if logged.Cause == "" && len(logged.blockedSupplies) > 0 && slices.Contains(supplyCauses, answer.Cause) {
 		other := a.explainBoundary(regionBoundary{blockedSupplies: logged.blockedSupplies})
 		if other.NeedsAdmission || other.NextAction.Kind != fenmarkv1.NextAction_KIND_UNSPECIFIED || leaderAdvice[answer.Cause] == "" {
 			reason.NextAction, reason.NeedsAdmission = other.NextAction, other.NeedsAdmission

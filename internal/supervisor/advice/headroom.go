@@ -2,10 +2,13 @@ package advice
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"hash/fnv"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
@@ -67,18 +70,65 @@ func (a *Advisor) admitOnSource(sw grid.SwitchIndex, start grid.SegmentIndex) er
 		return err
 	}
 	supply := a.model.Switches[sw].Across(start)
-	source := a.model.Segments[supply].Source
+	source := a.findSource(supply)
 	if source == grid.None {
-		component := a.walker.WalkClosed(a.current.MayBeClosed, supply)
-		if !component.IsSupplied() {
-			return fmt.Errorf("segment %s has no known supply", a.model.SegmentID(supply))
-		}
-		source = a.model.Feeders[a.model.Switches[component.Breakers[0]].Heads].Source
+		return fmt.Errorf("segment %s has no known supply", a.model.SegmentID(supply))
 	}
 	if a.closeConflicts[source] == nil {
 		a.closeConflicts[source] = a.findCloseConflicts(source)
 	}
 	return a.closeConflicts[source][sw]
+}
+
+// findSource returns a source that may supply segment, or grid.None.
+func (a *Advisor) findSource(segment grid.SegmentIndex) grid.SourceIndex {
+	if source := a.model.Segments[segment].Source; source != grid.None {
+		return source
+	}
+	component := a.walker.WalkClosed(a.current.MayBeClosed, segment)
+	if !component.IsSupplied() {
+		return grid.None
+	}
+	return a.model.Feeders[a.model.Switches[component.Breakers[0]].Heads].Source
+}
+
+// listSupplied returns the segments that source may supply.
+func (a *Advisor) listSupplied(source grid.SourceIndex) []grid.SegmentIndex {
+	root := a.model.Sources[source].Segment
+	segments := []grid.SegmentIndex{root}
+	for _, breaker := range a.model.Segments[root].Switches {
+		if a.current.MayBeClosed(breaker) {
+			segments = append(segments, a.walker.WalkClosed(a.current.MayBeClosed, a.model.Switches[breaker].Across(root)).Segments...)
+		}
+	}
+	return segments
+}
+
+// DigestAdmissionInputs returns a digest of the logged facts about the supplies of reason. The leader's admission of a close by hand ends when it changes.
+func (a *Advisor) DigestAdmissionInputs(reason Reason) (digest uint64) {
+	if !reason.NeedsAdmission {
+		return 0
+	}
+	for _, sw := range reason.blockedSupplies {
+		if source := a.findSource(a.model.Switches[sw].Across(a.findDeadSide(sw))); source != grid.None {
+			digest += a.digestSource(source)
+		}
+	}
+	return digest
+}
+
+func (a *Advisor) digestSource(source grid.SourceIndex) uint64 {
+	if _, isCached := a.sourceDigests[source]; !isCached {
+		hash := fnv.New64a()
+		data, _ := (&statepb.Policy{Forecast: a.current.Policy().Forecast}).MarshalVT() // Neither type can fail to marshal.
+		hash.Write(data)
+		for _, segment := range a.listSupplied(source) {
+			data, _ = a.current.Segment(segment).MarshalVT()
+			hash.Write(binary.AppendVarint(data, int64(segment)))
+		}
+		a.sourceDigests[source] = hash.Sum64()
+	}
+	return a.sourceDigests[source]
 }
 
 // findCloseConflicts allots the headroom of source to the closes by hand, the longest outage first. It returns the error of each that gets none.
@@ -102,14 +152,7 @@ func (a *Advisor) findCloseConflicts(source grid.SourceIndex) map[grid.SwitchInd
 // listManualPickups returns the switches with no controller, logged as open, between source and segments that reach no source.
 // Behind those in unrecorded there is voltage, so a crew may have closed them. For those in candidates, the log allows a close.
 func (a *Advisor) listManualPickups(source grid.SourceIndex) (unrecorded, candidates []grid.SwitchIndex) {
-	root := a.model.Sources[source].Segment
-	supplied := []grid.SegmentIndex{root}
-	for _, breaker := range a.model.Segments[root].Switches {
-		if a.current.MayBeClosed(breaker) {
-			supplied = append(supplied, a.walker.WalkClosed(a.current.MayBeClosed, a.model.Switches[breaker].Across(root)).Segments...)
-		}
-	}
-	for _, segment := range supplied {
+	for _, segment := range a.listSupplied(source) {
 		for _, sw := range a.model.Segments[segment].Switches {
 			switch far := a.model.Switches[sw].Across(segment); {
 			case a.model.Switches[sw].Remote || a.current.MayBeClosed(sw) || a.current.IsDead(segment):

@@ -99,10 +99,9 @@ func (a *Advisor) selectSupply(blocked []grid.SwitchIndex) grid.SwitchIndex {
 }
 
 func (a *Advisor) explainBoundary(boundary regionBoundary) *Reason {
-	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true}
+	reason := &Reason{RejectedTies: boundary.rejectedTies, NeedsLeader: true, blockedSupplies: boundary.blockedSupplies}
 	switch {
 	case boundary.hasSupply:
-		reason.blockedSupplies = boundary.blockedSupplies
 		reason.NeedsAdmission = a.Admission == nil && slices.ContainsFunc(boundary.blockedSupplies, a.isClosedByHand)
 	case len(boundary.blockedSupplies) > 0:
 		sw := a.selectSupply(boundary.blockedSupplies)
