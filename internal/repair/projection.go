@@ -21,6 +21,8 @@ type projection struct {
 	live   []bool
 	// faultCounts holds the number of unrepaired faults of which each segment is a suspect.
 	faultCounts []int32
+	// wasFaulted marks the segments of every fault, repaired or not.
+	wasFaulted []bool
 }
 
 func newProjection(r *Ranker, state State) *projection {
@@ -28,7 +30,7 @@ func newProjection(r *Ranker, state State) *projection {
 	state.LoadScale = cmp.Or(state.LoadScale, 1)
 	p := &projection{
 		Ranker: r, state: state, walker: topology.NewWalker(r.model), closed: make([]bool, len(r.model.Switches)),
-		live: make([]bool, segmentCount), faultCounts: make([]int32, segmentCount),
+		live: make([]bool, segmentCount), faultCounts: make([]int32, segmentCount), wasFaulted: make([]bool, segmentCount),
 	}
 	for index := range p.closed {
 		p.closed[index] = state.IsClosed(grid.SwitchIndex(index))
@@ -57,6 +59,7 @@ func (p *projection) countFault(fault int, delta int32) {
 	if fault != grid.None {
 		for _, segment := range p.state.Faults[fault] {
 			p.faultCounts[segment] += delta
+			p.wasFaulted[segment] = true
 		}
 	}
 }
@@ -134,7 +137,11 @@ func (p *projection) CanOpen(index grid.SwitchIndex) bool {
 
 func (p *projection) CanOpenUnderLoad(index grid.SwitchIndex) bool { return p.CanOpen(index) }
 
-func (p *projection) CanClose(index grid.SwitchIndex) bool { return p.CanOpen(index) }
+// CanClose counts on a repair's crew to close the normally closed switches with no controller, such as fuses, at its fault.
+func (p *projection) CanClose(index grid.SwitchIndex) bool {
+	sw := &p.model.Switches[index]
+	return p.CanOpen(index) || !sw.Remote && !sw.NormallyOpen && (p.wasFaulted[sw.Segments[grid.From]] || p.wasFaulted[sw.Segments[grid.To]])
+}
 
 func (p *projection) CanEnergize(segment grid.SegmentIndex) bool {
 	return p.faultCounts[segment] == 0 && !p.state.IsTagged(segment)

@@ -108,3 +108,18 @@ func TestRepairIsCreditedWithLoadForWhichItMakesRoom(t *testing.T) {
 		t.Errorf("the ranking is %+v, expected 590 kW and then 10 kW", entries)
 	}
 }
+
+func TestRepairBehindAFuseRestoresItsLateral(t *testing.T) {
+	model := buildModel(t)
+	fuse := model.SwitchByID["a3"]
+	model.Switches[fuse].Remote, model.Switches[fuse].LineTest = false, false
+	entries := repair.NewRanker(model).RankFaults(repair.State{
+		Faults:     [][]grid.SegmentIndex{{model.GetSegmentOfBus("a3")}},
+		IsClosed:   func(index grid.SwitchIndex) bool { return index != fuse && !model.Switches[index].NormallyOpen },
+		IsOperable: func(index grid.SwitchIndex) bool { return index != fuse },
+		IsTagged:   func(grid.SegmentIndex) bool { return false },
+	})
+	if entries[0].KW != 2030 {
+		t.Errorf("the repair restores %g kW, expected 2030", entries[0].KW)
+	}
+}

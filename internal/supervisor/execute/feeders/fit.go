@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/powerflow"
 	"fenmark.example/fenmark/internal/supervisor/execute/release"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/topology"
 )
 
@@ -35,6 +36,16 @@ func (v presentView) LoadScale(segment grid.SegmentIndex) float64 {
 		return scale
 	}
 	return max(v.forecastScale, v.Draft.Segment(segment).MeasuredScale) * v.GetColdFactor(segment)
+}
+
+// IsClosed implements limits.State.
+func (v presentView) IsClosed(sw grid.SwitchIndex) bool {
+	return v.WorstCase.IsClosed(sw) && !isStuckOpen(v.Term, sw)
+}
+
+// isStuckOpen reports a switch whose retries would credit measured load to the dead segments behind it, or show a loop at every review.
+func isStuckOpen(t *term.Term, sw grid.SwitchIndex) bool {
+	return t.Draft.Switch(sw).Stuck && !t.Draft.IsClosed(sw)
 }
 
 // singleFeederView opens the breakers of all other feeders.

@@ -76,10 +76,7 @@ func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
 	if !r.Draft.IsClosed(breaker) {
 		return live
 	}
-	// The retries of a stuck tie would credit the load to the dead segments behind it, or show a loop at every review.
-	conducts := func(sw grid.SwitchIndex) bool {
-		return r.Draft.IsClosed(sw) || r.Draft.MayBeClosed(sw) && !r.Draft.Switch(sw).Stuck
-	}
+	conducts := func(sw grid.SwitchIndex) bool { return r.Draft.MayBeClosed(sw) && !isStuckOpen(r.Term, sw) }
 	live.Component = r.Walker.WalkClosed(conducts, r.Model.Switches[breaker].Segments[:]...)
 	live.Parents[0] = breaker
 	for _, segment := range live.Segments {
