@@ -5,7 +5,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 ## Switching and fault location
 
 - A line test may still meet a located fault beside a link that loses everything while its collector shows no loss.
-- Seen: a segment that is live from an unknown supply raises no alarm.
 - A failed close of a transfer for an outage starts no pause before the next transfer.
 
 ## Replicas and the field

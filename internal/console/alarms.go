@@ -65,6 +65,12 @@ func (s surveyor) addDangerAlarms() {
 			Id: "unknown/" + id, Priority: high, Kind: "tagged_unknown", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
 		})
 	}
+	for _, danger := range s.advisor.ListUnknownSupplies() {
+		id := s.model.SegmentID(danger.Segment)
+		s.addAlarm(s.model.Segments[danger.Segment].Feeder, &fenmarkv1.Alarm{
+			Id: "supply/" + id, Priority: high, Kind: "unknown_supply", Segment: id, Text: danger.Text, NextAction: danger.NextAction,
+		})
+	}
 	for _, danger := range s.advisor.ListParallels() {
 		tie := &s.model.Switches[danger.Switch]
 		s.addAlarm(tie.Feeder, &fenmarkv1.Alarm{

@@ -24,11 +24,19 @@ func (a *Advisor) ListUnknownSupplies() (dangers []Danger) {
 				isListed[segment] = true
 			}
 			// With a dead member, the reports of a loss of supply are still arriving.
-			if !slices.ContainsFunc(section, a.current.IsDead) && slices.ContainsFunc(section, func(segment grid.SegmentIndex) bool { return a.IsObserved(segment, a.isReporting) }) {
+			if !slices.ContainsFunc(section, a.current.IsDead) && slices.ContainsFunc(section, a.isSensedLive) {
 				text := fmt.Sprintf("Segment %s is reported LIVE, but no closed switch joins it to a source", a.model.SegmentID(side))
 				dangers = append(dangers, Danger{side, grid.None, text, Advise("Treat it as live. Have its manual and silent switches and its generators inspected, and mark each manual switch's position.")})
 			}
 		}
 	}
 	return dangers
+}
+
+// isSensedLive reports that the last logged event of a controller in contact has voltage on segment.
+func (a *Advisor) isSensedLive(segment grid.SegmentIndex) bool {
+	return slices.ContainsFunc(a.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		device, events := &a.model.Switches[sw], a.current.Observation(sw).Events
+		return device.Remote && a.isReporting(sw) && len(events) > 0 && events[len(events)-1].Live[slices.Index(device.Segments[:], segment)]
+	})
 }
