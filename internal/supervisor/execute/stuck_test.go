@@ -52,3 +52,14 @@ func TestProbeThatTestedNothingCanBeRepeated(t *testing.T) {
 		})
 	}
 }
+
+func TestProbePrefersASwitchThatIsNotStuck(t *testing.T) {
+	f := startFixture(t)
+	f.playFault("a2")()
+	f.beginEvent(scenario.Event{Type: scenario.SwitchStuck, Switches: []string{"a12"}})
+	for _, expectedDead := range []string{"a2", ""} {
+		f.sendWrite(&fenmarkv1.ProbeSegmentRequest{Bus: "a2"}, "")
+		f.advanceTime(settleTime)
+		f.expectDead(expectedDead)
+	}
+}

@@ -43,6 +43,7 @@ func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 }
 
 // FindProbeSwitch returns a switch that can line-test the suspect segment from a live side.
+// It returns one that is flagged as stuck only if no other can.
 func (h *Handler) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, error) {
 	switch record := h.Draft.Segment(segment); {
 	case !h.Draft.HoldsKnownFault(segment) && record.Condition != statepb.Condition_CONDITION_DOUBTFUL:
@@ -53,15 +54,23 @@ func (h *Handler) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, 
 		return grid.None, errors.New("the segment is not isolated")
 	}
 	var refusals []error
+	var stuckSwitches []grid.SwitchIndex
 	for _, sw := range h.Model.Segments[segment].Switches {
 		err := h.checkManualMove(sw, true, release.Probe)
 		if !h.Links.HasLineTest(sw) {
 			err = errors.New("the switch has no line test")
 		}
-		if err == nil {
+		switch {
+		case err != nil:
+			refusals = append(refusals, fmt.Errorf("%s: %w", h.Model.Switches[sw].ID, err))
+		case h.Draft.Switch(sw).Stuck:
+			stuckSwitches = append(stuckSwitches, sw)
+		default:
 			return sw, nil
 		}
-		refusals = append(refusals, fmt.Errorf("%s: %w", h.Model.Switches[sw].ID, err))
+	}
+	if len(stuckSwitches) > 0 {
+		return stuckSwitches[0], nil
 	}
 	return grid.None, errors.Join(refusals...)
 }
