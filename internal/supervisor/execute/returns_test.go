@@ -177,3 +177,31 @@ func TestFailedCloseWithdrawsTheReturn(t *testing.T) {
 	f.advanceTime(3 * settleTime)
 	expectEqual(t, "whether tap is closed", f.getSwitch("tap").Closed, false)
 }
+
+func TestReturnApprovesNoSupplyThroughADeadTie(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Switch: "bc"})
+	f.playFault("a2")()
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Switch: "a12"})
+	f.playFault("b1")()
+	f.setFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
+	f.repairAndReturn("a2")
+	f.repairAndReturn("b1")
+	expectEqual(t, "whether a23 is closed", f.getSwitch("a23").Closed, false)
+	f.approvePlan(f.getOnlyActivePlan(), "")
+	f.advanceTime(settleTime)
+	f.expectDead("")
+}
+
+func TestReturnApprovesNoPickupOfAnAdvisoryNeighbour(t *testing.T) {
+	f := startFixture(t, chainFeeders)
+	f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Switch: "bc"})
+	f.playFault("b1")
+	f.playFault("a3")()
+	f.setFeederMode("b", fenmarkv1.Mode_MODE_ADVISORY)
+	f.repairAndReturn("a3")
+	expectEqual(t, "whether b2 is dead", f.getSegment("b2").Dead, true)
+	f.approvePlan(f.getOnlyActivePlan(), "")
+	f.advanceTime(settleTime)
+	f.expectDead("b1")
+}

@@ -38,14 +38,29 @@ func (r *Releaser) updateApproval(active *statepb.Plan) *statepb.Plan {
 		}
 		r.putPlan(active)
 	}
-	// The request for a return to normal is the approval of the closes that it covers, unless they would load a backup.
-	if active.State == statepb.PlanState_PLAN_STATE_PROPOSED && !active.Aborted && !slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
-		sw := grid.SwitchIndex(step.Switch)
-		return IsAwaitingApproval(active, step) && (!r.Draft.IsReturning(sw) || !step.Close || !r.IsNormalClose(sw))
-	}) {
+	if active.State == statepb.PlanState_PLAN_STATE_PROPOSED && !active.Aborted && r.isApprovedByReturn(active) {
 		r.ApprovePlan(active)
 	}
 	return r.Draft.ActivePlan(active.Id)
+}
+
+// isApprovedByReturn reports that a return to normal covers every step of active that awaits an approval, each a close, and that
+// normally closed switches alone will supply every pickup. Load that crosses a tie, in either direction, involves another feeder.
+func (r *Releaser) isApprovedByReturn(active *statepb.Plan) bool {
+	willConductNormally := func(sw grid.SwitchIndex) bool {
+		if r.Model.Switches[sw].NormallyOpen {
+			return false
+		}
+		if owner, step := r.Draft.FindStep(sw); step != nil {
+			return step.Close && (owner.Id == active.Id || !IsAwaitingApproval(owner, step))
+		}
+		return r.Draft.IsClosed(sw)
+	}
+	return !slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
+		return IsAwaitingApproval(active, step) && (!step.Close || !r.Draft.IsReturning(grid.SwitchIndex(step.Switch)))
+	}) && !slices.ContainsFunc(active.Pickups, func(segment int32) bool {
+		return !r.Walker.WalkClosed(willConductNormally, grid.SegmentIndex(segment)).IsSupplied()
+	})
 }
 
 func arePickupsApproved(active *statepb.Plan, pickups []int32) bool {
