@@ -133,3 +133,28 @@ func TestUnansweredOperatorOpenFails(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.expectOffNormal("")
 }
+
+func TestSupplyOnlyKeepsTheApprovalOfAnotherScope(t *testing.T) {
+	const advisory, supplyOnly = fenmarkv1.Mode_MODE_ADVISORY, fenmarkv1.Mode_MODE_SUPPLY_ONLY
+	for _, modes := range [][2]fenmarkv1.Mode{{advisory, supplyOnly}, {supplyOnly, advisory}} {
+		t.Run("feeder "+modes[0].String(), func(t *testing.T) {
+			f := startFixture(t, chainFeeders)
+			requests := []*fenmarkv1.SetModeRequest{{Feeder: "c", Mode: modes[0]}, {Substation: f.model.Substations[f.model.Sources[2].Substation].ID, Mode: modes[1]}}
+			for _, request := range requests {
+				f.sendWrite(request, "")
+			}
+			tag := f.placeConfirmedTag(&fenmarkv1.PlaceTagRequest{Switch: "ab"})
+			f.playFault("b1")
+			f.expectDead("b1 b2")
+			f.approvePlan(f.getOnlyActivePlan(), "")
+			f.advanceTime(settleTime)
+			f.sendWrite(&fenmarkv1.ReleaseTagRequest{Id: tag}, "")
+			f.playFault("a3") // The tie ab does not touch c, which supplies it.
+			f.expectDead("a3 a4 b1")
+			lifted := requests[slices.Index(modes[:], advisory)]
+			f.sendWrite(&fenmarkv1.SetModeRequest{Feeder: lifted.Feeder, Substation: lifted.Substation, Mode: fenmarkv1.Mode_MODE_AUTOMATIC}, "")
+			f.advanceTime(2 * time.Second)
+			f.expectDead("a3 b1")
+		})
+	}
+}

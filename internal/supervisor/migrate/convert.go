@@ -51,6 +51,7 @@ func (change *Change) Convert(current *state.State, index uint64, carryFindings 
 		c.Entry.Segments = append(c.Entry.Segments, c.mergeSegments(grid.SegmentIndex(i)))
 	}
 	c.convertModes()
+	c.convertReturns()
 	for _, plan := range snapshot.Plans {
 		c.convertPlan(plan)
 	}
@@ -201,12 +202,20 @@ func (c *conversion) convertModes() {
 			record = c.current.Feeder(earlier).CloneVT()
 		}
 		record.Index = int32(i)
-		if inherited := c.findStrictestMode(feeder); inherited > max(state.Mode(record.Mode), state.Automatic) {
+		if inherited := mergeModes(state.Mode(record.Mode), c.findStrictestMode(feeder)); inherited > max(state.Mode(record.Mode), state.Automatic) {
 			record.Mode = int32(inherited)
 			c.addNote("feeder %q takes the more restrictive mode of segments that it gains", feeder.ID)
 		}
 		c.Entry.Feeders = append(c.Entry.Feeders, record)
 	}
+}
+
+// mergeModes returns the least restrictive single mode that allows no move which a or b forbids.
+func mergeModes(a, b state.Mode) state.Mode {
+	if min(a, b) == state.Advisory && max(a, b) == state.SupplyOnly {
+		return state.Disabled
+	}
+	return max(a, b)
 }
 
 // findStrictestMode returns the most restrictive own mode of the feeders, and of the other substations, to which the segments
@@ -219,9 +228,9 @@ func (c *conversion) findStrictestMode(feeder *grid.Feeder) (mode state.Mode) {
 			if earlierFeeder == grid.None {
 				continue
 			}
-			mode = max(mode, state.Mode(c.current.Feeder(earlierFeeder).Mode))
+			mode = mergeModes(mode, state.Mode(c.current.Feeder(earlierFeeder).Mode))
 			if substation := c.base.Sources[c.base.Feeders[earlierFeeder].Source].Substation; int(substation) < len(substationModes) && c.base.Substations[substation].ID != substationID {
-				mode = max(mode, state.Mode(substationModes[substation]))
+				mode = mergeModes(mode, state.Mode(substationModes[substation]))
 			}
 		}
 	}

@@ -326,3 +326,11 @@ func TestEveryRecordFieldWasConsidered(t *testing.T) {
 		}
 	}
 }
+
+func TestInheritedAdvisoryAndSupplyOnlyBothApply(t *testing.T) {
+	next, _ := convert(t, buildState(t, &statepb.Entry{
+		Feeders: []*statepb.Feeder{{Index: 1, Mode: int32(state.SupplyOnly)}},
+		Policy:  &statepb.Policy{SubstationModes: []int32{0, int32(state.Advisory)}},
+	}), func(n *grid.Network) { n.Sources[1].Substation = "moved" })
+	expectEqual(t, "the mode", next.FeederMode(1), state.Disabled)
+}

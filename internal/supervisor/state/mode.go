@@ -2,12 +2,13 @@ package state
 
 import (
 	"cmp"
+	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
 )
 
-// Mode limits automatic switching. A higher mode is more restrictive. The
-// numbers equal the API's.
+// Mode limits automatic switching. A higher mode is more restrictive, except that SupplyOnly
+// picks up load without the approval that Advisory needs. The numbers equal the API's.
 type Mode int32
 
 // The modes.
@@ -21,17 +22,36 @@ const (
 // SystemMode returns the system-wide mode.
 func (s *State) SystemMode() Mode { return cmp.Or(Mode(s.policy.Mode), Automatic) }
 
-// FeederMode returns the most restrictive of the feeder's, its substation's and the system's mode.
-func (s *State) FeederMode(feeder grid.FeederIndex) Mode {
-	mode := s.SystemMode()
+// ListFeederModes returns the system's, the substation's and the own mode of feeder, which may be grid.None. Each must allow a move.
+func (s *State) ListFeederModes(feeder grid.FeederIndex) [3]Mode {
+	modes := [3]Mode{s.SystemMode(), Automatic, Automatic}
 	if feeder == grid.None {
-		return mode
+		return modes
 	}
 	substation := int(s.Model.Sources[s.Model.Feeders[feeder].Source].Substation)
 	if substation < len(s.policy.SubstationModes) {
-		mode = max(mode, Mode(s.policy.SubstationModes[substation]))
+		modes[1] = max(Automatic, Mode(s.policy.SubstationModes[substation]))
 	}
-	return max(mode, Mode(s.feeders[feeder].Mode))
+	modes[2] = max(Automatic, Mode(s.feeders[feeder].Mode))
+	return modes
+}
+
+// AppendSwitchModes appends each mode other than Automatic that applies to a side of sw, unless modes holds it.
+func (s *State) AppendSwitchModes(modes []Mode, sw grid.SwitchIndex) []Mode {
+	for _, side := range s.Model.Switches[sw].Segments {
+		for _, mode := range s.ListFeederModes(s.Model.Segments[side].Feeder) {
+			if mode != Automatic && !slices.Contains(modes, mode) {
+				modes = append(modes, mode)
+			}
+		}
+	}
+	return modes
+}
+
+// FeederMode returns the highest of ListFeederModes, which decides every move but a pickup of another feeder's load.
+func (s *State) FeederMode(feeder grid.FeederIndex) Mode {
+	modes := s.ListFeederModes(feeder)
+	return slices.Max(modes[:])
 }
 
 // SegmentMode returns the mode of the feeder that normally supplies segment.

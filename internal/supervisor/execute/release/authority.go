@@ -65,8 +65,7 @@ func checkSegmentModes(draft *state.Draft, segments []grid.SegmentIndex, authori
 // CheckSwitchModes returns an error unless a step with that authority may move sw. A mode binds every feeder that carries the
 // load which the move changes. A supply-only feeder may pick up the load of others, and hand it back in a return to normal.
 func (r *Releaser) CheckSwitchModes(sw grid.SwitchIndex, closing bool, authority Authority) error {
-	sides, changesLoad := r.Model.Switches[sw].Segments, closing || !r.IsDeadSwitch(sw)
-	modes := []state.Mode{r.Draft.SegmentMode(sides[grid.From]), r.Draft.SegmentMode(sides[grid.To])}
+	modes, changesLoad := r.Draft.AppendSwitchModes(nil, sw), closing || !r.IsDeadSwitch(sw)
 	if changesLoad {
 		modes = append(modes, r.ListSupplyModes(sw)...)
 	}
@@ -90,11 +89,7 @@ func (r *Releaser) ListSupplyModes(sw grid.SwitchIndex) (modes []state.Mode) {
 			return other != sw && (r.Draft.IsClosed(other) || r.Draft.Switch(other).Pending.GetClose())
 		}
 		for _, passed := range r.Walker.FindSupplyPath(conducts, side) {
-			for _, segment := range r.Model.Switches[passed].Segments {
-				if mode := r.Draft.SegmentMode(segment); mode != state.Automatic && !slices.Contains(modes, mode) {
-					modes = append(modes, mode)
-				}
-			}
+			modes = r.Draft.AppendSwitchModes(modes, passed)
 		}
 	}
 	return modes

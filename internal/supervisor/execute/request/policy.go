@@ -49,9 +49,9 @@ func (h *Handler) SetForecast(steps []ForecastStep) {
 // SetMode sets the mode of a feeder, of a substation, or with both grid.None, of the system.
 // Each new grant costs its controller a disk write, so only those that change are reissued.
 func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationIndex, mode state.Mode) {
-	previousSystemMode, previousModes := h.Draft.SystemMode(), make([]state.Mode, len(h.Model.Feeders))
+	previousSystemMode, previousModes := h.Draft.SystemMode(), make([][3]state.Mode, len(h.Model.Feeders))
 	for i := range previousModes {
-		previousModes[i] = h.Draft.FeederMode(grid.FeederIndex(i))
+		previousModes[i] = h.Draft.ListFeederModes(grid.FeederIndex(i))
 	}
 	switch {
 	case feeder != grid.None:
@@ -71,8 +71,9 @@ func (h *Handler) SetMode(feeder grid.FeederIndex, substation grid.SubstationInd
 		h.ReissueAllGrants()
 	} else {
 		for i, previous := range previousModes {
-			if feeder := grid.FeederIndex(i); h.Draft.FeederMode(feeder) != previous {
-				isChanged = true
+			feeder := grid.FeederIndex(i)
+			isChanged = isChanged || h.Draft.ListFeederModes(feeder) != previous
+			if h.Draft.FeederMode(feeder) != slices.Max(previous[:]) {
 				h.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.GrantVersion = h.Draft.Version })
 			}
 		}

@@ -97,7 +97,7 @@ func (v *planView) listSupplyModes(sw grid.SwitchIndex) []state.Mode {
 }
 
 func (v *planView) touchesAdvisoryFeeder(sw grid.SwitchIndex) bool {
-	return slices.ContainsFunc(v.Model.Switches[sw].Segments[:], func(side grid.SegmentIndex) bool { return v.Draft.SegmentMode(side) == state.Advisory })
+	return slices.Contains(v.Draft.AppendSwitchModes(nil, sw), state.Advisory)
 }
 
 // A plan with no new cuts must restore minKeptShare of the best weight. The rest is planned once its closes are released.

@@ -1,0 +1,51 @@
+package migrate
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+// convertReturns keeps a switch covered by a return to normal only if its move means what it did at the request.
+// Each covered switch then belongs to a feeder with a pending return, by which it is listed and withdrawn.
+func (c *conversion) convertReturns() {
+	var ties []grid.SwitchIndex
+	hasCoveredClose := map[grid.FeederIndex]bool{}
+	for i, record := range c.Entry.Switches {
+		if !record.Returning {
+			continue
+		}
+		sw, device := grid.SwitchIndex(i), &c.next.Switches[i]
+		switch earlier := &c.base.Switches[c.base.SwitchByID[device.ID]]; {
+		case device.NormallyOpen != earlier.NormallyOpen:
+			c.removeFromReturn(sw)
+		case device.NormallyOpen:
+			ties = append(ties, sw)
+		case !c.isSameFeeder(earlier.Feeder, device.Feeder):
+			c.removeFromReturn(sw)
+		default:
+			feeder := c.Entry.Feeders[device.Feeder]
+			feeder.ReturnRequested, feeder.ReturnNamed = true, c.current.Feeder(earlier.Feeder).ReturnNamed
+			hasCoveredClose[device.Feeder] = true
+		}
+	}
+	for _, tie := range ties {
+		if !slices.ContainsFunc(c.next.Switches[tie].Segments[:], func(side grid.SegmentIndex) bool { return hasCoveredClose[c.next.Segments[side].Feeder] }) {
+			c.removeFromReturn(tie)
+		}
+	}
+}
+
+func (c *conversion) removeFromReturn(sw grid.SwitchIndex) {
+	c.Entry.Switches[sw].Returning = false
+	c.addNote("the pending return to normal no longer covers switch %q; request another if it should move", c.next.Switches[sw].ID)
+}
+
+// isSameFeeder reports that a feeder of base and one of next, either of which may be grid.None, share their id or their breaker.
+func (c *conversion) isSameFeeder(earlier, later grid.FeederIndex) bool {
+	if earlier == grid.None || later == grid.None {
+		return false
+	}
+	before, after := &c.base.Feeders[earlier], &c.next.Feeders[later]
+	return before.ID == after.ID || c.switches[before.Breaker] == after.Breaker
+}
