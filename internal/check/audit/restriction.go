@@ -83,7 +83,7 @@ func (r *replay) isForbiddenByMode(event *scenario.Event, move automaticMove) bo
 	case !isOnFeeder && !affectsFeeder && !coversFeeder(r.model, event, move.supplier):
 		return false
 	case event.Mode == modeAdvisory:
-		return !isReturnToNormal && !r.isApproved(move)
+		return (!isReturnToNormal || r.restoresAcrossTie(move)) && !r.isApproved(move)
 	case event.Mode == modeSupplyOnly:
 		return affectsFeeder || (isOnFeeder && !s.NormallyOpen) || (!move.isClose && !isReturnToNormal)
 	}

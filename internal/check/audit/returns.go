@@ -57,6 +57,21 @@ func (r *replay) isCoveredByReturn(index grid.SwitchIndex, record *trace.Record)
 	})
 }
 
+// restoresAcrossTie reports a close that gives a feeder dead load of another. It excludes the end of
+// a transfer, whose plan has opened a tie of that load.
+func (r *replay) restoresAcrossTie(move automaticMove) bool {
+	isTransferTie := func(index grid.SwitchIndex) bool {
+		return r.model.Switches[index].NormallyOpen && slices.ContainsFunc(r.history.listMovesBetween(index, -forever, r.now), func(earlier *trace.Record) bool {
+			return earlier.Plan == move.Plan && earlier.Position == trace.Open
+		})
+	}
+	return move.isClose && move.supplier != grid.None &&
+		slices.ContainsFunc(move.affected, func(segment grid.SegmentIndex) bool { return r.model.Segments[segment].Feeder != move.supplier }) &&
+		!slices.ContainsFunc(move.affected, func(segment grid.SegmentIndex) bool {
+			return slices.ContainsFunc(r.model.Segments[segment].Switches, isTransferTie)
+		})
+}
+
 // checkReturnScope checks promise 8 on an automatic move: the plan of a return moves only a switch that a request covers, or undoes its own move.
 func (r *replay) checkReturnScope(index grid.SwitchIndex, record *trace.Record) {
 	sightings := r.timeline.operations.sightings[record.Plan]

@@ -48,3 +48,19 @@ func TestApprovalCoversAFixedList(t *testing.T) {
 		{"switch moved by a person since", "mode advisory", play("21 manual tieB closed\n22 manual tieB open\n40 close tieB plan=1")},
 	})
 }
+
+func TestReturnApprovesNoLoadAcrossATie(t *testing.T) {
+	play := func(advisoryFeeder, script string) story {
+		return story{
+			events: makeOperation(35, `"set_mode", "mode": "advisory", "feeder": "`+advisoryFeeder+`"`) + "," + makeOperation(40, `"return_to_normal", "feeder": "A"`),
+			script: "35.1 operator 0\n40.1 operator 1\n" + script,
+		}
+	}
+	const backfed, supplyingC = "29 open sA2\n30 open sA3\n31 close tieB\n", "20 open cbC\n21 close tieC\n30 open sA3\n"
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"normal supply", "", play("A", backfed+"50 close sA2")},
+		{"supply from an advisory backup", "mode advisory", play("B", backfed+"50 close sA3")},
+		{"pickup of an advisory neighbour", "mode advisory", play("C", supplyingC+"50 close sA3")},
+		{"transfer of the return", "", play("C", supplyingC+"31 close tieB\n49 plan 9 running tieB=open sA3=closed purpose=return_to_normal\n50 open tieB plan=9\n51 close sA3 plan=9")},
+	})
+}
