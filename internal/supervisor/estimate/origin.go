@@ -146,7 +146,13 @@ func (e *Estimate) isTripExcluded(l *loss, zone *lossZone) bool {
 		!slices.ContainsFunc(zone.boundary, func(b *border) bool {
 			return b.Sighting == nil || b.Sighting.IsClosed || b.far != nil || e.mayExtendBeyond(l, b)
 		}) &&
-		!containsBorder(zone.members, border.mayHaveTripped)
+		(!containsBorder(zone.members, border.mayHaveTripped) || e.isUpstreamOfTrips(l))
+}
+
+// isUpstreamOfTrips reports that no switch between l and its supply may have tripped. A trip further out cannot explain l.
+func (e *Estimate) isUpstreamOfTrips(l *loss) bool {
+	paths := e.listSupplyPaths(l)
+	return len(paths) > 0 && !slices.ContainsFunc(paths, func(path []*border) bool { return slices.ContainsFunc(path, (*border).mayHaveTripped) })
 }
 
 // judgePersonOpens judges the persons' opens on the supply paths of l. It returns OriginNoLoss if there is none.
