@@ -62,7 +62,7 @@ func (r *replay) handleEnergization(e *episode) {
 			r.discardGoneFaults(segment)
 		}
 	}
-	r.switchedSources[r.getSupplyingSource(e.segments[0])] = true
+	r.switchedFeeders[r.segments[e.segments[0]].supplier] = true
 	if !isManual && !r.skipsRatings {
 		r.checkRatingsAfterClose(e)
 	}

@@ -20,3 +20,16 @@ func TestPromise3CoversFallingLoad(t *testing.T) {
 		{"end of cold load within the rating", "", story{network: buildNetwork("2900"), settings: shortColdLoad, script: transfer}},
 	})
 }
+
+func TestLoadStepBlamesOnlyAFeederWithAClose(t *testing.T) {
+	// The reactive load of a4 offsets a capacitor of 6,000 kvar at a1. Without a4, feeder A exceeds its rating.
+	network := []string{
+		`"rating_kva": 9000`, `"rating_kva": 6000`, `{"id": "a4", "kw": 1000`, `{"id": "z"}, {"id": "a4", "kvar": 6000, "kw": 1000`,
+		`"lines": [`, `"lines": [{"id": "capacitor", "from": "a1", "to": "z", "r_ohm": 0, "x_ohm": 0, "b_us": 60000}, `,
+	}
+	const profile, opened = `"load": {"profile": [{"at_s": 0, "scale": 1}, {"at_s": 50, "scale": 1.1}]}`, "5 manual sA3 open\n"
+	runPromiseCases(t, Ratings, []promiseCase{
+		{"close on another feeder of the source", "", story{network: network, settings: profile, script: opened + "1 open cbC\n2 close cbC"}},
+		{"close on the feeder", `left feeder "A"`, story{network: network, settings: profile, script: opened + "1 open sA2\n2 close sA2"}},
+	})
+}

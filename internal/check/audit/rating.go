@@ -243,7 +243,7 @@ func (r *replay) findOverload(e *episode, level loadLevel, v *variant) *hazard {
 
 // checkForecastStep checks promise 3 on every island that a close has changed.
 func (r *replay) checkForecastStep(previousScale, scale float64) {
-	for index := range r.switchedSources {
+	for index := range r.model.Sources {
 		r.checkLoadChange(grid.SourceIndex(index), loadCase{replay: r, loadLevel: loadLevel{scale: previousScale}}, fmt.Sprintf("the forecast step to scale %g", scale))
 	}
 }
@@ -260,11 +260,18 @@ func (r *replay) checkColdLoadEnd(segment grid.SegmentIndex) {
 }
 
 // checkLoadChange reports a limit on the island of source that the present load breaks, and that of before did not as badly.
+// It examines only the limits that the load of a feeder with a close affects.
 func (r *replay) checkLoadChange(source grid.SourceIndex, before loadCase, change string) {
-	if r.skipsRatings || !r.switchedSources[source] {
+	if r.skipsRatings {
 		return
 	}
-	l, found := r.findWorsenedLimit(source, grid.None, before, loadCase{replay: r, loadLevel: r.getPresentLevel()})
+	var l loading
+	var found bool
+	for _, feeder := range r.model.Sources[source].Feeders {
+		if r.switchedFeeders[feeder] && !found {
+			l, found = r.findWorsenedLimit(source, feeder, before, loadCase{replay: r, loadLevel: r.getPresentLevel()})
+		}
+	}
 	if !found {
 		return
 	}

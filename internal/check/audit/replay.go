@@ -39,8 +39,8 @@ type replay struct {
 	refusedPlans []string
 	// inDoubtBySource lists the switches that have been in doubt beside each source's island.
 	inDoubtBySource [][]grid.SwitchIndex
-	// switchedSources marks the sources whose island has ever had a close.
-	switchedSources []bool
+	// switchedFeeders marks the feeders that a close has ever added load to.
+	switchedFeeders []bool
 	// coldLoadCheckedAt holds, by source, the last time at which a cold load ended on its island.
 	coldLoadCheckedAt []time.Duration
 	canReverseFlow    bool
@@ -115,7 +115,7 @@ func newReplay(d *runData) *replay {
 		personMoves:       map[*trace.Record]bool{},
 		coldLoadCheckedAt: make([]time.Duration, len(d.model.Sources)),
 		canReverseFlow:    canReverseFlow(d.model),
-		switchedSources:   make([]bool, len(d.model.Sources)),
+		switchedFeeders:   make([]bool, len(d.model.Feeders)),
 		inDoubtBySource:   make([][]grid.SwitchIndex, len(d.model.Sources)),
 		watchers:          newWatchers(d.model),
 		solver:            powerflow.NewSolver(d.model),
