@@ -35,8 +35,9 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 		return err
 	}
 	other.scheduleDifferences(example)
-	actual.playUntil(end)
-	other.playUntil(end)
+	// The plant separates simultaneous faults by a microsecond, so the added one may trip just after end.
+	actual.playUntil(end + stepInterval)
+	other.playUntil(end + stepInterval)
 	if err := c.compareSensing(actual, other, c.findInoperableSwitches(records), example); err != nil {
 		return err
 	}

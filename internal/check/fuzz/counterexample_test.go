@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
+	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/virtual"
 )
 
@@ -68,5 +69,17 @@ func TestPlantRefutesWrongCounterexamples(t *testing.T) {
 		if err := c.confirmCounterexample(outcome.Records, &example); err == nil || !strings.Contains(err.Error(), test.expected) {
 			t.Errorf("%s: error is %v, expected it to contain %q", name, err, test.expected)
 		}
+	}
+}
+
+func TestPlantConfirmsCounterexampleAtTheMomentOfItsTrip(t *testing.T) {
+	c, outcome, _ := runTwoFeeders(t, `{"at_s": 0.5, "type": "controller_kill", "switches": ["a23"]}, {"at_s": 1, "type": "fault", "bus": "a3"}`)
+	example := audit.Counterexample{
+		Kind: audit.SilentBoundary, T: 1.08, AddedFault: audit.BusTime{Bus: "a2", T: 1}, AbsentFaults: []audit.BusTime{{Bus: "a3", T: 1.08}},
+		Steps: []trace.SwitchPosition{{Switch: "a-cb", Position: trace.Closed}},
+	}
+	c.Scenario.LineTestMismatch = []string{"a-cb"}
+	if err := c.confirmCounterexample(outcome.Records, &example); err != nil {
+		t.Error(err)
 	}
 }
