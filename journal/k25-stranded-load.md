@@ -25,4 +25,3 @@ The auditor infers that the flag is false, since the recloser would have tripped
 ## Not traced to a rule
 
 - `hand-close-within-sensing-of-trip`: a crew closes a tie 31 ms after a trip, within `sense_ms`, and it trips again. A segment that both currents passed stays unproved.
-- `seed-7300082` and `seed-7300615`: an indicator is marked bad.

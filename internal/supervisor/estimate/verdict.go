@@ -234,14 +234,20 @@ func (e *Estimate) judgeLoss(l *loss) *finding {
 	case mayBeLocated && slices.ContainsFunc(ownBoundary, isOverdue):
 		l.finding.verdict = Pending
 	case slices.ContainsFunc(l.borders, func(b border) bool { return b.isProvedWrong() && !b.leadsInto(node) }) && (!e.mayHaveLoop(l) || hasOnlyExits(ownBoundary)):
-	case (isTraversed && flow.isSingleTrip() || flow.isAbsent()) && len(zone) > 1 && !containsBorder(zone, func(b border) bool { return !b.isFinal && (b.conducts || b.device.Remote) }):
-		// Only marks join the zone, and good indicators show that the current passed on, or never entered. The estimate without the marks covers a shown fault.
+	case (flow.hasLeft() || flow.isAbsent()) && lacksOnlyMarkedIndications(zone):
+		// Good indicators show that the current passed on, or never entered. The estimate without the marks covers a shown fault.
 	case len(l.finding.awaited) > 0:
 		l.finding.verdict = Provisional
 	default:
 		l.finding.verdict = Unproved
 	}
 	return l.finding
+}
+
+// lacksOnlyMarkedIndications reports that a switch of zone has an indicator marked bad, and that every one that can report or trip has reported in full.
+func lacksOnlyMarkedIndications(zone []*loss) bool {
+	return containsBorder(zone, func(b border) bool { return b.HasBadIndicator && b.conducts }) &&
+		!containsBorder(zone, func(b border) bool { return !b.isFinal && !isJoint(&b) && (b.conducts || b.device.Remote) })
 }
 
 // hasIsolatedUnreported reports that the switch of b opened under its grant in the outage of l, whose start it can no longer
