@@ -6,4 +6,4 @@ Found by a tester (a model) on real processes. After a located fault, the crew c
 
 **Fix.** A marked switch that cannot trip was still open at a reported trip if its other side kept its voltage. Dropping a mark now also freezes the findings that it would change, and carries those of its whole section.
 
-**Tests.** `TestMarkedTiePlacesNoFaultInAFusedLateral` in `internal/supervisor/execute`, and the regression case `seed-200035923`.
+**Tests.** `TestMarkedTiePlacesNoFaultInAFusedLateral` in `internal/supervisor/execute`, and the regression cases `seed-200035923` and `seed-200050620`.

@@ -9,6 +9,8 @@ import (
 // current only passed through the zone adds an entry and an exit.
 type flow struct {
 	entryCount, exitCount int
+	// reversedBalance is the entries less the exits of another supply, which those counts omit.
+	reversedBalance int
 	// isEntryMissed means that a trip stands in for the entries, of which there may have been more.
 	isEntryMissed bool
 	// isPartial means that a border is unindicated, so that current may have entered uncounted.
@@ -19,7 +21,7 @@ func (f flow) isEntryCounted() bool { return f.entryCount > 0 && !f.isEntryMisse
 func (f flow) isSingleTrip() bool   { return f.entryCount == 1 && !f.isEntryMissed && !f.isPartial }
 func (f flow) isAbsent() bool       { return f == flow{} }
 func (f flow) hasLeft() bool        { return f.exitCount > 0 && f.exitCount >= f.entryCount }
-func (f flow) hasEnded() bool       { return f.entryCount > f.exitCount }
+func (f flow) hasEnded() bool       { return f.entryCount+max(0, f.reversedBalance) > f.exitCount }
 
 // getOverlapTime returns how long before a loss a switch may have sensed a trip that others sensed together with that loss.
 func (e *Estimate) getOverlapTime() time.Duration { return 4 * e.settings.SenseTime }
@@ -50,6 +52,13 @@ func (e *Estimate) countPassages(boundary []*border) (f flow) {
 			}
 			if b.hasTripped && f == before {
 				missedCount, window = missedCount+1, max(window, 3*sense)
+			}
+			for _, p := range b.reversed {
+				if p.age <= counted && p.isEntry {
+					f.reversedBalance++
+				} else if p.age <= counted {
+					f.reversedBalance--
+				}
 			}
 		}
 		if missedCount > 0 && f.entryCount == 0 {

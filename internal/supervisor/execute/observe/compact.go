@@ -48,14 +48,7 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	case hasLiveMark && o.Draft.IsClosed(sw) && o.FindInterrupted(sw) == nil:
 		o.compactions.Schedule(sw, o.Now+compactionDelay) // No supply depends on sw, so nothing shows that the crew has closed it yet.
 	case hasLiveMark:
-		// The mark is the sign of a possible loop for every trip of its section.
-		var section []grid.SegmentIndex
-		for _, side := range sides {
-			if o.Model.Segments[side].Source == grid.None {
-				section = append(section, e.ListSection(side)...)
-			}
-		}
-		findings := o.CarryFindings(section)
+		findings := o.CarryFindings(o.listLoopDependents(e, sw))
 		o.putFindings(findings)
 		defer o.freezeFindings(findings)
 		nowMS := term.RoundUpMS(o.StampLogTime())
@@ -66,6 +59,16 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	case !hasDeadSide && eventCount > 1 || eventCount > lossLead+lossTail+recentEventCount/2:
 		o.dropEvents(sw, 1, false)
 	}
+}
+
+// listLoopDependents returns the segments for whose trips a closed mark of sw is the sign of a possible loop: its section, and the neighbours of that.
+func (o *Observer) listLoopDependents(e *estimate.Estimate, sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
+	for _, member := range e.ListDependentSegments(o.Model.Switches[sw].Segments[:]) {
+		for _, other := range o.Model.Segments[member].Switches {
+			segments = append(segments, o.Model.Switches[other].Segments[:]...)
+		}
+	}
+	return segments
 }
 
 // dropEvents keeps the latest keptCount events of sw, and those around the start of a present outage.

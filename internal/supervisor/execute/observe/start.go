@@ -91,8 +91,9 @@ func (o *Observer) listUnloggedEvents(sw grid.SwitchIndex) []switchio.Event {
 		events = events[1:]
 	}
 	if len(events) > 0 && events[0].Sequence == 1 && slices.ContainsFunc(events, func(event switchio.Event) bool {
-		// A switch may sense its own trip before the sag.
-		return event.HasSag && (event.Sequence == 1 || events[0].Cause == switchio.CauseProtection && event.Time-events[0].Time <= switchio.GetGroupWindow(o.Settings.SenseTime))
+		// A switch may sense its own trip before the sag, and report it before either the sag or the loss.
+		isNewTrip := event.Sequence == 1 && record.Closed && !event.Closed && event.Cause == switchio.CauseProtection && event.Live == [2]bool{true, true}
+		return isNewTrip || event.HasSag && (event.Sequence == 1 || events[0].Cause == switchio.CauseProtection && event.Time-events[0].Time <= switchio.GetGroupWindow(o.Settings.SenseTime))
 	}) {
 		events = slices.Concat([]switchio.Event{o.deriveInitialEvent(sw, &events[0])}, events)
 	}
@@ -102,7 +103,7 @@ func (o *Observer) listUnloggedEvents(sw grid.SwitchIndex) []switchio.Event {
 	return []switchio.Event{{Sequence: status.Sequence, Time: status.Time, Closed: status.Closed, Cause: status.Cause, Live: status.Live, LossCounts: status.LossCounts}}
 }
 
-// deriveInitialEvent returns event 0 of a cabinet, which no report carries, from an event 1 that came with a sag.
+// deriveInitialEvent returns event 0 of a cabinet, which no report carries, from an event 1 that came with a sag, or with a trip ahead of it.
 // A sag is sensed together with any passage, and only with voltage, so the cabinet has missed nothing of that trip.
 func (o *Observer) deriveInitialEvent(sw grid.SwitchIndex, first *switchio.Event) switchio.Event {
 	initial := switchio.Event{Time: first.Time, Closed: first.Closed, Cause: first.Cause, Live: first.Live, LossCounts: first.LossCounts}
