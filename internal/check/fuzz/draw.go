@@ -58,6 +58,7 @@ var features = []feature{
 	{name: "freed-switches", probability: 0.1, changeScenario: (*drawer).drawFreedSwitches},
 	{name: "crews", probability: 0.12, changeScenario: (*drawer).drawCrews},
 	{name: "mark-timing", probability: 0.4, changeScenario: (*drawer).drawMarkTiming},
+	{name: "manual-backup", probability: 0.04, changeNetwork: (*drawer).removeTieController, changeScenario: (*drawer).drawManualBackup},
 	{name: "operators", probability: 0.2, changeScenario: (*drawer).drawOperatorActions},
 	{name: "procedures", probability: 0.12, changeScenario: (*drawer).drawProcedure},
 	{name: "approvals", probability: 0.06, changeScenario: (*drawer).drawApprovals},
