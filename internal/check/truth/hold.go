@@ -36,7 +36,9 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayLoseEntries(lostAt, at) })
 	}
 	// Only the marked positions tell whether a segment with no controller has supply.
-	if !record.Dead && !slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return c.model.Switches[sw].Remote }) {
+	if !record.Dead && !slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
+		return c.model.Switches[sw].Remote && c.convertSwitch(sw) != grid.None
+	}) {
 		exemptions = append(exemptions, c.exemptBorderingMoves(c.listJoined(segment), c.now)...)
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeMarkedSupplied(segment, at) })
 	}
