@@ -4,7 +4,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Switching and fault location
 
-- A line test may still meet a located fault beside a link that loses everything while its collector shows no loss.
 - A failed close of a transfer for an outage starts no pause before the next transfer.
 
 ## Replicas and the field
