@@ -312,3 +312,9 @@ func (e *Estimate) WasSuppliedAfter(segment grid.SegmentIndex, logTime time.Dura
 		return lost >= 0 && t.findPhaseStart(s.phase-1) >= 0 && e.isBefore(getLogStamp(logTime), e.getEarliestCause(t.switchState, t.Events[lost].Time))
 	})
 }
+
+// IsLastSupplyRecorded reports that one switch's record has both the start and the end of the supply before the present outage of segment.
+func (e *Estimate) IsLastSupplyRecorded(segment grid.SegmentIndex) bool {
+	s := e.getSegment(segment)
+	return slices.ContainsFunc(s.terminals, func(t terminal) bool { return t.findPhaseStart(s.phase) >= 0 && t.findPhaseStart(s.phase-1) >= 0 })
+}

@@ -35,6 +35,8 @@ type Anchor struct {
 type SegmentRecord struct {
 	// RepairedAt is when it was last reported free of faults, or 0.
 	RepairedAt time.Duration
+	// LostTestBefore, unless 0, follows a line test that may have failed on the segment, and of which no record is left.
+	LostTestBefore time.Duration
 	// Carried, unless nil, stands in for events that have been dropped.
 	Carried *CarriedFinding
 }

@@ -56,7 +56,8 @@ func (e *Estimate) GetVerdict(segment grid.SegmentIndex) Verdict {
 // those has tripped, the supply stops there, so a fault that needs such a trip to have been shown is no obstacle.
 func (e *Estimate) getVerdictThrough(segment grid.SegmentIndex, isOnPath func(*switchState) bool) Verdict {
 	verdict, supplyCount := e.judgeOutages(segment, isOnPath)
-	if supplyCount >= maxBriefSupplies || e.isBehindPossibleTrip(e.getSegment(segment), isOnPath) {
+	record := e.records.GetSegmentRecord(segment)
+	if supplyCount >= maxBriefSupplies || record.RepairedAt < record.LostTestBefore || e.isBehindPossibleTrip(e.getSegment(segment), isOnPath) {
 		return max(verdict, Unproved)
 	}
 	return verdict

@@ -23,5 +23,6 @@ func (l *Leader) recordConflict(conflict replication.Conflict) {
 		policy.LostPositions = append(slices.DeleteFunc(policy.LostPositions, func(lost *statepb.LogPosition) bool { return lost.Term == conflict.Term }),
 			&statepb.LogPosition{Term: conflict.Term, Index: conflict.Index})
 	})
+	l.observer.AssumeLostTests()
 	l.Logger.Error("committed log entries were lost; all closing is stopped", "term", conflict.Term, "index", conflict.Index)
 }

@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"strings"
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -46,4 +47,18 @@ func TestGainedControllerReplacesTheMarkedPosition(t *testing.T) {
 		record := f.getSwitch("s-x")
 		expectEqual(t, "whether s-x is closed, held and inferred", [3]bool{record.Closed, record.Held, record.Inferred != nil}, [3]bool{isClosed, !isClosed, false})
 	}
+}
+
+func TestUnverifiedOpenSwitchKeepsItsController(t *testing.T) {
+	f := startFixture(t, addLateral("a1", "x"))
+	f.openSwitch("s-x")
+	f.advanceTime(settleTime)
+	f.cutRadio("s-x")
+	f.restoreBackup(f.takeBackup())
+	expectEqual(t, "whether s-x is unverified", f.getSwitch("s-x").Unverified, true)
+	if refusal := f.requestModelEdit(removeController("s-x")); !strings.Contains(refusal, "would lose its controller") {
+		t.Errorf("the refusal is %q, expected one that names the controller", refusal)
+	}
+	f.expectDead("x")
+	expectEqual(t, "whether x is held", f.getSegment("x").Held, true)
 }

@@ -42,6 +42,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
 		merged.MeasuredScale = max(merged.MeasuredScale, other.MeasuredScale)
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
+		merged.LostTestBeforeMs = max(merged.LostTestBeforeMs, other.LostTestBeforeMs)
 	}
 	if !c.isReshaped[segment] {
 		// A measurement is of power, so a higher nominal load does not raise it. A lower one lowers it only where it can be measured again.

@@ -42,7 +42,7 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 		o.Counters["event_gap"]++
 	}
 	logged := o.Draft.Observation(sw).Events
-	wasClosed := logged[len(logged)-1].Closed
+	previous := &logged[len(logged)-1]
 	o.putObservation(sw, observation, false)
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Sequence = last.Sequence })
 	for i := range added {
@@ -51,10 +51,11 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 			o.Logger.Debug("event logged", "switch", o.Model.Switches[sw].ID, "age", link.GetClockBound(o.Now)-event.Time,
 				"closed", event.Closed, "live", event.Live, "outages", event.LossCounts, "passage", event.Passage, "sag", event.HasSag)
 		}
-		if event.Closed != wasClosed {
+		// Across a gap, only the cause shows that an open switch was closed and opened again.
+		if event.Closed != previous.Closed || event.Sequence != previous.Sequence+1 && !event.Closed && event.Cause != previous.Cause {
 			o.recordMove(sw, event)
 		}
-		if wasClosed = event.Closed; event.TestFailed {
+		if previous = event; event.TestFailed {
 			o.recordFailedTest(sw, event)
 		}
 	}

@@ -85,8 +85,8 @@ func (o *Observer) carryPastRecord(sw grid.SwitchIndex) state.Findings {
 	if events := o.Draft.Observation(sw).Events; !hasPassageSinceSupply(events, grid.From) && !hasPassageSinceSupply(events, grid.To) {
 		findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
 	}
-	if policy := o.Draft.Policy(); policy.EntriesLost || o.Draft.Switch(sw).Unverified && policy.UnprovedFrom == 0 {
-		o.raiseToUnproved(findings, o.Model.Switches[sw].Segments[:])
+	if o.Draft.Switch(sw).Unverified && o.Draft.Policy().UnprovedFrom == 0 {
+		o.assumeLostTestBy(sw)
 	}
 	for _, test := range findings.Tests {
 		if grid.SwitchIndex(test.Switch) == sw {
@@ -113,19 +113,6 @@ func hasPassageSinceSupply(events []switchio.Event, side grid.Side) bool {
 		hasBeenLive = hasBeenLive || event.Live[side]
 	}
 	return false
-}
-
-// raiseToUnproved changes the findings of the dead ones among segments: a lost entry may have supplied them, and the events of a later trip are gone.
-func (o *Observer) raiseToUnproved(findings state.Findings, segments []grid.SegmentIndex) {
-	for _, f := range findings.Segments {
-		if f.Finding == nil || f.Finding.Verdict != statepb.Finding_VERDICT_CLEAR || !slices.Contains(segments, f.Segment) || !o.Draft.IsDead(f.Segment) {
-			continue
-		}
-		o.raiseFinding(f.Finding, statepb.Finding_VERDICT_UNPROVED)
-		if o.Draft.Segment(f.Segment).Condition == statepb.Condition_CONDITION_REPAIRED {
-			o.Draft.UpdateSegment(f.Segment, func(record *statepb.Segment) { record.Condition = statepb.Condition_CONDITION_NONE })
-		}
-	}
 }
 
 // extendFindings precedes a person's report that sw is closed. The close came earlier, so a fault that was placed on one side may lie on the other.

@@ -22,6 +22,10 @@ type originChange struct {
 func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.SegmentIndex) (changes []originChange) {
 	unsettled := slices.DeleteFunc(slices.Clone(dead), func(segment grid.SegmentIndex) bool {
 		record := t.Draft.Segment(segment)
+		// A release covers one outage, and lost events may hide that a later one followed it.
+		if record.Origin == statepb.Origin_ORIGIN_RELEASED && slices.Contains(renewed, segment) && !e.IsLastSupplyRecorded(segment) {
+			return false
+		}
 		// A hold from an earlier format has no time.
 		return isOriginSettled(record) && (record.HeldMs == 0 || !e.WasSuppliedAfter(segment, term.FromMS(record.HeldMs)))
 	})

@@ -94,6 +94,9 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 		cause = switchio.CauseProtection
 	case !isClosed:
 		o.Counters["open_proved_by_neighbours"]++
+		if previous.Unverified && previous.Cabinet != 0 && o.MayTestLine(sw) && !o.IsLogProvedComplete() {
+			o.assumeLostTestBy(sw)
+		}
 		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() {
 			cause = switchio.CauseProtection
 		}

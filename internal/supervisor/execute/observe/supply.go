@@ -149,6 +149,9 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 			record.Held, record.Origin = true, statepb.Origin_ORIGIN_UNSPECIFIED
 		}
 	})
+	if beforeMS := o.Draft.Policy().LostTestBeforeMs; beforeMS != 0 && o.Times[segment].LostAfter < o.ToLocalTime(beforeMS) {
+		o.assumeLostTest(segment, beforeMS)
+	}
 	o.Times[segment].ChangedBefore = o.Now
 	o.WakeSegment(segment)
 	for _, sw := range o.Model.Segments[segment].Switches {
@@ -163,6 +166,7 @@ func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident
+		record.LostTestBeforeMs = 0
 		if record.Held {
 			record.Held, record.Origin = false, statepb.Origin_ORIGIN_HOLD_SUSPENDED
 		} else {

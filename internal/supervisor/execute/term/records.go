@@ -73,7 +73,7 @@ func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
 
 func (r records) GetSegmentRecord(segment grid.SegmentIndex) estimate.SegmentRecord {
 	logged := r.Draft.Segment(segment)
-	return estimate.SegmentRecord{RepairedAt: FromMS(logged.RepairedMs), Carried: decodeFinding(logged.Finding)}
+	return estimate.SegmentRecord{RepairedAt: FromMS(logged.RepairedMs), LostTestBefore: FromMS(logged.LostTestBeforeMs), Carried: decodeFinding(logged.Finding)}
 }
 
 func (r records) ListTests(segment grid.SegmentIndex) (tests []estimate.Test) {

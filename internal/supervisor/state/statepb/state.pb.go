@@ -1403,6 +1403,8 @@ type Segment struct {
 	// Only in format 2, where it stands for `finding`.
 	Carried Condition `protobuf:"varint,23,opt,name=carried,proto3" json:"carried,omitempty"`
 	Finding *Finding  `protobuf:"bytes,60,opt,name=finding,proto3" json:"finding,omitempty"`
+	// A line test whose log entry is lost may have failed on this outage before this log time, or 0.
+	LostTestBeforeMs uint64 `protobuf:"varint,110,opt,name=lost_test_before_ms,json=lostTestBeforeMs,proto3" json:"lostTestBeforeMs,omitempty"`
 	// De-energized by a person, or by a rejected plan: not restored automatically.
 	Held bool `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	// Only in format 2, where a release cleared `held` and kept this.
@@ -1477,6 +1479,13 @@ func (x *Segment) GetFinding() *Finding {
 		return x.Finding
 	}
 	return nil
+}
+
+func (x *Segment) GetLostTestBeforeMs() uint64 {
+	if x != nil {
+		return x.LostTestBeforeMs
+	}
+	return 0
 }
 
 func (x *Segment) GetHeld() bool {
@@ -2187,6 +2196,8 @@ type Policy struct {
 	ConflictVersion uint64 `protobuf:"varint,43,opt,name=conflict_version,json=conflictVersion,proto3" json:"conflictVersion,omitempty"`
 	// With entries_lost: a lower bound on the index of a lost entry.
 	LostFrom uint64 `protobuf:"varint,44,opt,name=lost_from,json=lostFrom,proto3" json:"lostFrom,omitempty"`
+	// A log time after the last line test that an entry which is known to be lost can have released, or 0. A resume keeps it.
+	LostTestBeforeMs uint64 `protobuf:"varint,110,opt,name=lost_test_before_ms,json=lostTestBeforeMs,proto3" json:"lostTestBeforeMs,omitempty"`
 	// The state comes from a backup, and no leader has taken it over yet.
 	Restored bool `protobuf:"varint,45,opt,name=restored,proto3" json:"restored,omitempty"`
 	// The salt that each restore gave to the controller addresses that were free in its backup, in ascending order.
@@ -2307,6 +2318,13 @@ func (x *Policy) GetConflictVersion() uint64 {
 func (x *Policy) GetLostFrom() uint64 {
 	if x != nil {
 		return x.LostFrom
+	}
+	return 0
+}
+
+func (x *Policy) GetLostTestBeforeMs() uint64 {
+	if x != nil {
+		return x.LostTestBeforeMs
 	}
 	return 0
 }
@@ -3043,6 +3061,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.Dead = m.Dead
 	r.Condition = m.Condition
 	r.Carried = m.Carried
+	r.LostTestBeforeMs = m.LostTestBeforeMs
 	r.Held = m.Held
 	r.HeldByOpen = m.HeldByOpen
 	r.HeldMs = m.HeldMs
@@ -3249,6 +3268,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.UnprovedFrom = m.UnprovedFrom
 	r.ConflictVersion = m.ConflictVersion
 	r.LostFrom = m.LostFrom
+	r.LostTestBeforeMs = m.LostTestBeforeMs
 	r.Restored = m.Restored
 	r.KeyringDigest = m.KeyringDigest
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
@@ -4608,6 +4628,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LostTestBeforeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostTestBeforeMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Retests != nil {
 		size, err := m.Retests.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5344,6 +5371,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LostTestBeforeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostTestBeforeMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.SlowestController != nil {
 		size, err := m.SlowestController.MarshalToSizedBufferVT(dAtA[:i])
@@ -6286,6 +6320,7 @@ func (m *Segment) SizeVT() (n int) {
 		l = m.Retests.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestBeforeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6473,6 +6508,7 @@ func (m *Policy) SizeVT() (n int) {
 		l = m.SlowestController.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestBeforeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8666,6 +8702,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTestBeforeMs", wireType)
+			}
+			m.LostTestBeforeMs = 0
+			m.LostTestBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9947,6 +9992,15 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostTestBeforeMs", wireType)
+			}
+			m.LostTestBeforeMs = 0
+			m.LostTestBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
