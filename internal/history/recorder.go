@@ -69,7 +69,8 @@ type Recorder struct {
 	// published is the empty range at the last entry that has left unpublished.
 	published Range
 	// syncVersion is the version at which the Store must be synced, or 0. It belongs to the writer.
-	syncVersion uint64
+	syncVersion   uint64
+	syncedVersion atomic.Uint64
 
 	inbox chan peerMessage
 	// isSyncDue is set from RequestSync until the writer has noticed.

@@ -13,7 +13,7 @@ import (
 // closeTimeout bounds the time for which a hung disk delays the end of Run.
 const closeTimeout = 5 * time.Second
 
-// RequestSync has the events observed so far made durable soon. Call it when the
+// RequestSync has the events observed so far made durable soon. Call it before the
 // log is compacted: until then, a restart derives lost events from the log again.
 func (r *Recorder) RequestSync() { r.isSyncDue.Store(true) }
 
@@ -108,6 +108,7 @@ func (r *Recorder) saveEvents() error {
 		r.isSyncDue.CompareAndSwap(false, isSyncDue)
 		r.ReadState(func(*state.State) { r.unsaved = append(dropLostEntries(batches, progress, r.progress), r.unsaved...) })
 	} else if hasReachedSyncVersion {
+		r.syncedVersion.Store(r.syncVersion)
 		r.syncVersion = 0
 	}
 	return err

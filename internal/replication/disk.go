@@ -109,10 +109,12 @@ func (n *Node) buildUpdate() Update {
 			FirstStart: n.recovery.isFirstStart, Lost: n.recovery.isLost, WriteCounts: writeCounts,
 			DiscardedIndex: n.status.DiscardedIndex, Skips: n.log.skips,
 		},
-		Snapshot:  n.disk.snapshot,
-		Entries:   n.log.listEntriesFrom(n.disk.firstUnsaved),
-		LastIndex: n.log.getLast().index,
-		Sync:      !planted.IsActive(planted.NoFsync),
+		Snapshot:         n.disk.snapshot,
+		IsCompaction:     n.disk.snapshot != nil && n.disk.firstUnsaved > n.log.base.index,
+		CompactedEntries: n.log.listEntries(n.disk.firstUnsaved, n.log.snapshotIndex),
+		Entries:          n.log.listEntriesFrom(n.disk.firstUnsaved),
+		LastIndex:        n.log.getLast().index,
+		Sync:             !planted.IsActive(planted.NoFsync),
 	}
 }
 
@@ -155,6 +157,9 @@ func (n *Node) finishWrite() error {
 func (n *Node) handleFullDisk(refused Update) {
 	d := &n.disk
 	d.isDirty, d.snapshot, d.retryAt = true, cmp.Or(d.snapshot, refused.Snapshot), n.now+diskRetryInterval
+	if refused.Snapshot != nil { // A full disk postpones no compaction.
+		d.firstUnsaved = 0
+	}
 	if len(refused.Entries) > 0 {
 		d.firstUnsaved = min(d.firstUnsaved, refused.Entries[0].Index)
 	}

@@ -103,9 +103,14 @@ func (l *memoryLog) appendEntries(entries []*raftpb.Entry) {
 }
 
 // listEntriesFrom returns the entries from index first on that the snapshot does not cover.
-func (l *memoryLog) listEntriesFrom(first uint64) (entries []Entry) {
-	first = min(max(first, l.snapshotIndex+1), l.getLast().index+1)
-	for _, entry := range l.entries[first-l.base.index-1:] {
+func (l *memoryLog) listEntriesFrom(first uint64) []Entry {
+	return l.listEntries(max(first, l.snapshotIndex+1), l.getLast().index)
+}
+
+// listEntries returns the entries from first to last that are in memory.
+func (l *memoryLog) listEntries(first, last uint64) (entries []Entry) {
+	first = min(max(first, l.base.index+1), last+1)
+	for _, entry := range l.entries[first-l.base.index-1 : last-l.base.index] {
 		entries = append(entries, Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.GetData()})
 	}
 	return entries

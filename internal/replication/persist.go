@@ -68,7 +68,7 @@ func (n *Node) storeReady(ready *raft.Ready) error {
 		if err := n.log.installSnapshot(snapshot, n.snapshotSkips); err != nil {
 			return err
 		}
-		n.disk.snapshot, n.disk.isDirty = &snapshot, true
+		n.disk.snapshot, n.disk.isDirty, n.disk.firstUnsaved = &snapshot, true, 0
 		n.recovery.installedBy = n.now + time.Duration(len(snapshot.Data))*snapshotTimeoutPerByte
 	}
 	if len(ready.Entries) > 0 {

@@ -68,6 +68,9 @@ type Update struct {
 	State State
 	// Snapshot, if not nil, replaces the stored one and the entries up to its Index.
 	Snapshot *Snapshot
+	// IsCompaction means that CompactedEntries, which precede Entries, may be stored in place of Snapshot.
+	IsCompaction     bool
+	CompactedEntries []Entry
 	// Entries are consecutive and overwrite stored entries with the same indexes.
 	Entries []Entry
 	// LastIndex is the end of the log after this update. Later entries are removed.

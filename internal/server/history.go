@@ -20,20 +20,7 @@ func (s *Server) createRecorder() {
 		Model: s.directory.Model, Index: s.directory.Config.Index, Count: len(s.directory.Manifest().Replicas),
 		Retention: s.directory.Config.GetHistoryRetention(), Counters: &s.counters, Logger: s.logger,
 	})
-	s.store = compactionNotifier{s.store, s.recorder}
-}
-
-// compactionNotifier has the history synced whenever the log discards entries.
-type compactionNotifier struct {
-	replication.Store
-	recorder *history.Recorder
-}
-
-func (n compactionNotifier) Save(update replication.Update) error {
-	if update.Snapshot != nil {
-		n.recorder.RequestSync()
-	}
-	return n.Store.Save(update)
+	s.store = &history.CompactionGuard{Store: s.store, Recorder: s.recorder}
 }
 
 func (s *Server) runHistory(ctx context.Context) {

@@ -33,6 +33,9 @@ func (s *Store) Save(update replication.Update) error {
 	if s.isFull {
 		return replication.ErrFull
 	}
+	if update.IsCompaction && !s.isValidCompaction(update) {
+		return errors.New("the entries of a compaction do not lead from the stored log to its snapshot")
+	}
 	crash := s.crash
 	s.crash = nil
 	if crash == nil || crash.isWritten {
@@ -42,6 +45,19 @@ func (s *Store) Save(update replication.Update) error {
 		return ErrCrashed
 	}
 	return nil
+}
+
+func (s *Store) isValidCompaction(update replication.Update) bool {
+	entries := s.current.Entries
+	if len(update.CompactedEntries) > 0 {
+		if update.CompactedEntries[0].Index > s.current.Snapshot.Index+uint64(len(entries))+1 {
+			return false
+		}
+		entries = update.CompactedEntries
+	}
+	return slices.ContainsFunc(entries, func(entry replication.Entry) bool {
+		return entry.Index == update.Snapshot.Index && entry.Term == update.Snapshot.Term
+	})
 }
 
 func (s *Store) applyUpdate(update replication.Update) {
