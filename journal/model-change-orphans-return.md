@@ -9,6 +9,6 @@ A switch with another feeder or another normal position leaves the return, with 
 
 **Cost.** The operator must request that return again.
 
-**Why the checks missed it.** `fuzz` draws no model change, and the auditor judges a run against one model.
+**Why the checks missed it.** The model edits of `fuzz` rename no feeder and move no normal open point, since the auditor judges a run against one model.
 
 **Tests.** `TestRenamedFeederKeepsItsReturn` and `TestReturnEndsForAChangedSwitch` in `internal/supervisor/migrate`.

@@ -12,5 +12,6 @@ That also fixes `return-restores-advisory-neighbour`.
 
 **Why the checks missed it.** The auditor accepted in `advisory` mode every move of a switch that a return covered, whatever it energized.
 It now accepts such a close only if the feeder that supplies it gains its own segments alone, or if it ends a return's transfer.
+The feature `modes-and-returns` of `fuzz` draws the situation, and fails without the fix.
 
 **Tests.** `TestReturnApprovesNoSupplyThroughADeadTie` in `internal/supervisor/execute`, `TestReturnApprovesNoLoadAcrossATie` in `internal/check/audit`.

@@ -62,6 +62,7 @@ var features = []feature{
 	{name: "operators", probability: 0.2, changeScenario: (*drawer).drawOperatorActions},
 	{name: "procedures", probability: 0.12, changeScenario: (*drawer).drawProcedure},
 	{name: "approvals", probability: 0.06, changeScenario: (*drawer).drawApprovals},
+	{name: "modes-and-returns", probability: 0.04, changeScenario: (*drawer).drawReturnsUnderModes},
 	{name: "indicator-marks", probability: 0.1, changeScenario: (*drawer).drawIndicatorMarks},
 	{name: "zone-reports", probability: 0.12, changeScenario: (*drawer).drawZoneReports},
 	{name: "new-cabinets", probability: 0.1, changeScenario: (*drawer).drawNewCabinets},

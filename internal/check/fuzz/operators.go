@@ -71,6 +71,28 @@ func (d *drawer) drawApprovals() {
 	d.addEvent(mode)
 }
 
+// drawReturnsUnderModes faults a backup after its pickup, so that a closed tie may be dead. It then sets the modes of
+// a feeder and its substation, before or after the faults, and repairs them in either order, each with a return to normal.
+func (d *drawer) drawReturnsUnderModes() {
+	first := d.faults[0]
+	backup := d.model.Segments[d.drawBackupSegment(first.segment)].Feeder
+	d.addFault(first.atS+d.drawUniform(2, 6), seeded.DrawElement(d, d.model.Feeders[backup].Segments...))
+	second := d.faults[len(d.faults)-1]
+	for _, f := range []fault{first, second} {
+		if d.DrawBool(0.8) {
+			d.addEvent(scenario.Event{AtS: second.atS + d.drawUniform(4, 12), Type: scenario.Repair, Bus: d.scenario.Events[f.event].Bus})
+		}
+	}
+	feeder := &d.model.Feeders[seeded.DrawElement(d, backup, d.model.Segments[first.segment].Feeder)]
+	for _, e := range []scenario.Event{{Feeder: feeder.ID}, {Substation: d.model.Substations[d.model.Sources[feeder.Source].Substation].ID}} {
+		e.Type, e.Action = scenario.Operator, scenario.ActionSetMode
+		e.AtS, e.Mode = seeded.DrawElement(d, first.atS-1, second.atS-1, second.atS+3), seeded.DrawElement(d, "advisory", "advisory", "supply_only", "automatic")
+		d.addEvent(e)
+		e.AtS, e.Mode = second.atS+d.drawUniform(14, 20), "automatic"
+		d.addEvent(e)
+	}
+}
+
 func (d *drawer) drawProcedure() {
 	startS := d.drawUniform(0.5, 8)
 	for _, e := range procedure.Draw(d.Random, d.model, startS, d.model.Segments[d.drawSegment()].Feeder) {
