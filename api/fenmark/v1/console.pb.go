@@ -1558,7 +1558,7 @@ type SegmentDetail struct {
 	Customers int32   `protobuf:"varint,4,opt,name=customers,proto3" json:"customers,omitempty"`
 	Kw        float64 `protobuf:"fixed64,5,opt,name=kw,proto3" json:"kw,omitempty"`
 	Dead      bool    `protobuf:"varint,6,opt,name=dead,proto3" json:"dead,omitempty"`
-	// No controller that senses its voltage has reported in the last 5 s.
+	// No voltage reading of the last 5 s agrees with `dead`.
 	Unknown bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// Empty, suspect, doubtful, faulted or repaired.
 	Condition       string `protobuf:"bytes,8,opt,name=condition,proto3" json:"condition,omitempty"`
@@ -2167,6 +2167,7 @@ type SwitchProblem struct {
 	Stuck         bool  `protobuf:"varint,4,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	Local         bool  `protobuf:"varint,5,opt,name=local,proto3" json:"local,omitempty"`
 	IndicatorBad  bool  `protobuf:"varint,6,opt,name=indicator_bad,json=indicatorBad,proto3" json:"indicator_bad,omitempty"`
+	DiskFailed    bool  `protobuf:"varint,7,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2239,6 +2240,13 @@ func (x *SwitchProblem) GetLocal() bool {
 func (x *SwitchProblem) GetIndicatorBad() bool {
 	if x != nil {
 		return x.IndicatorBad
+	}
+	return false
+}
+
+func (x *SwitchProblem) GetDiskFailed() bool {
+	if x != nil {
+		return x.DiskFailed
 	}
 	return false
 }
@@ -3289,14 +3297,16 @@ const file_fenmark_v1_console_proto_rawDesc = "" +
 	"\x10controller_count\x18\x02 \x01(\x05R\x0fcontrollerCount\x12!\n" +
 	"\fsilent_count\x18\x03 \x01(\x05R\vsilentCount\x12\"\n" +
 	"\rround_trip_ms\x18\x04 \x01(\x05R\vroundTripMs\x12\x12\n" +
-	"\x04down\x18\x05 \x01(\bR\x04down\"\xab\x01\n" +
+	"\x04down\x18\x05 \x01(\bR\x04down\"\xcc\x01\n" +
 	"\rSwitchProblem\x12\x16\n" +
 	"\x06switch\x18\x01 \x01(\tR\x06switch\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x19\n" +
 	"\bsilent_s\x18\x03 \x01(\x05R\asilentS\x12\x14\n" +
 	"\x05stuck\x18\x04 \x01(\bR\x05stuck\x12\x14\n" +
 	"\x05local\x18\x05 \x01(\bR\x05local\x12#\n" +
-	"\rindicator_bad\x18\x06 \x01(\bR\findicatorBad\"%\n" +
+	"\rindicator_bad\x18\x06 \x01(\bR\findicatorBad\x12\x1f\n" +
+	"\vdisk_failed\x18\a \x01(\bR\n" +
+	"diskFailed\"%\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05query\x18\x01 \x01(\tR\x05query\"\xcb\x01\n" +
 	"\x0eSearchResponse\x12:\n" +

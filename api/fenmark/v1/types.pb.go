@@ -744,7 +744,9 @@ type SwitchState struct {
 	IndicatorBad      bool     `protobuf:"varint,8,opt,name=indicator_bad,json=indicatorBad,proto3" json:"indicator_bad,omitempty"`
 	Tagged            bool     `protobuf:"varint,9,opt,name=tagged,proto3" json:"tagged,omitempty"`
 	// A person opened it, so no automatic plan closes it.
-	Held          bool `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
+	// Its controller refused the last close, since it could not write its state.
+	DiskFailed    bool `protobuf:"varint,11,opt,name=disk_failed,json=diskFailed,proto3" json:"disk_failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,13 @@ func (x *SwitchState) GetTagged() bool {
 func (x *SwitchState) GetHeld() bool {
 	if x != nil {
 		return x.Held
+	}
+	return false
+}
+
+func (x *SwitchState) GetDiskFailed() bool {
+	if x != nil {
+		return x.DiskFailed
 	}
 	return false
 }
@@ -1228,7 +1237,7 @@ type DeadSegment struct {
 	Incident     uint64      `protobuf:"varint,9,opt,name=incident,proto3" json:"incident,omitempty"`
 	NextAction   *NextAction `protobuf:"bytes,10,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
 	Held         bool        `protobuf:"varint,11,opt,name=held,proto3" json:"held,omitempty"`
-	// No controller that senses its voltage has reported in the last 5 s, so it is only last known to be dead.
+	// No controller has reported it dead in the last 5 s, so it is only last known, or inferred, to be dead.
 	Unknown       bool `protobuf:"varint,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1569,7 +1578,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x0fKIND_MARK_FIXED\x10\n" +
 	"\x12\x12\n" +
 	"\x0eKIND_MARK_OPEN\x10\v\x12\x14\n" +
-	"\x10KIND_MARK_CLOSED\x10\f\"\x96\x03\n" +
+	"\x10KIND_MARK_CLOSED\x10\f\"\xb7\x03\n" +
 	"\vSwitchState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\bposition\x18\x02 \x01(\x0e2\x14.fenmark.v1.PositionR\bposition\x12D\n" +
@@ -1581,7 +1590,9 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\rindicator_bad\x18\b \x01(\bR\findicatorBad\x12\x16\n" +
 	"\x06tagged\x18\t \x01(\bR\x06tagged\x12\x12\n" +
 	"\x04held\x18\n" +
-	" \x01(\bR\x04held\"\xdf\x04\n" +
+	" \x01(\bR\x04held\x12\x1f\n" +
+	"\vdisk_failed\x18\v \x01(\bR\n" +
+	"diskFailed\"\xdf\x04\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.fenmark.v1.Plan.StateR\x05state\x122\n" +

@@ -563,7 +563,9 @@ type Switch struct {
 	Closed bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	Local  bool `protobuf:"varint,4,opt,name=local,proto3" json:"local,omitempty"`
 	// The mechanism did not move at the last attempt.
-	Stuck        bool `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck bool `protobuf:"varint,5,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// The controller refused the last close, since it could not write its state.
+	DiskFailed   bool `protobuf:"varint,95,opt,name=disk_failed,json=diskFailed,proto3" json:"diskFailed,omitempty"`
 	IndicatorBad bool `protobuf:"varint,6,opt,name=indicator_bad,json=indicatorBad,proto3" json:"indicatorBad,omitempty"`
 	// The unresolved command. With a close, the switch is in doubt.
 	Pending *Command `protobuf:"bytes,7,opt,name=pending,proto3" json:"pending,omitempty"`
@@ -636,6 +638,13 @@ func (x *Switch) GetLocal() bool {
 func (x *Switch) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
+	}
+	return false
+}
+
+func (x *Switch) GetDiskFailed() bool {
+	if x != nil {
+		return x.DiskFailed
 	}
 	return false
 }
@@ -1728,8 +1737,10 @@ type Step struct {
 	State         StepState `protobuf:"varint,4,opt,name=state,proto3" json:"state,omitempty"`
 	Epoch         uint64    `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// An operator approved the step; only advisory mode needs that.
-	Approved bool   `protobuf:"varint,6,opt,name=approved,proto3" json:"approved,omitempty"`
-	Failure  string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	Approved bool `protobuf:"varint,6,opt,name=approved,proto3" json:"approved,omitempty"`
+	// With approved: a return to normal gave the approval, which lasts only while that return covers the step.
+	ApprovedByReturn bool   `protobuf:"varint,95,opt,name=approved_by_return,json=approvedByReturn,proto3" json:"approvedByReturn,omitempty"`
+	Failure          string `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// A command of the step ended late without moving the switch, so the plan keeps the step even if it no longer needs it.
 	WasLate bool `protobuf:"varint,8,opt,name=was_late,json=wasLate,proto3" json:"wasLate,omitempty"`
 	// The close needs both sides dead, and tests nothing.
@@ -1782,6 +1793,13 @@ func (x *Step) GetEpoch() uint64 {
 func (x *Step) GetApproved() bool {
 	if x != nil {
 		return x.Approved
+	}
+	return false
+}
+
+func (x *Step) GetApprovedByReturn() bool {
+	if x != nil {
+		return x.ApprovedByReturn
 	}
 	return false
 }
@@ -2811,6 +2829,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.Closed = m.Closed
 	r.Local = m.Local
 	r.Stuck = m.Stuck
+	r.DiskFailed = m.DiskFailed
 	r.IndicatorBad = m.IndicatorBad
 	r.Unverified = m.Unverified
 	r.UnverifiedUntilMs = m.UnverifiedUntilMs
@@ -3142,6 +3161,7 @@ func (m *Step) CloneVT() *Step {
 	r.State = m.State
 	r.Epoch = m.Epoch
 	r.Approved = m.Approved
+	r.ApprovedByReturn = m.ApprovedByReturn
 	r.Failure = m.Failure
 	r.WasLate = m.WasLate
 	r.Dead = m.Dead
@@ -3771,6 +3791,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.DiskFailed {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DiskFailed)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Returning {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.Returning)
@@ -4951,6 +4978,13 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ApprovedByReturn {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ApprovedByReturn)
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.AfterSequence != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
 		i--
@@ -6107,6 +6141,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.HeldUnderLoad)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OperatorOpenEpoch)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Returning)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.DiskFailed)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6374,6 +6409,7 @@ func (m *Step) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WasLate)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.Dead)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.AfterSequence)
+	n += protobuf_go_lite.SizeBoolNonZero(2, m.ApprovedByReturn)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7397,6 +7433,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.Returning = bool(v)
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFailed", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.DiskFailed = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9036,6 +9082,16 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ApprovedByReturn", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ApprovedByReturn = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
