@@ -1,11 +1,13 @@
-# Followers answer `unknown` just after a new cluster is ready (open)
+# Followers answered `unknown` just after a new cluster was ready
 
-Found by `fenmark fuzz`, with five replicas and a 2 ms radio. The cluster is ready 0.6 s after its first start, and two followers answer `unknown` for some switches for 2.5 s more.
-A later failure takes 17 s out of the count, so these are 58 of 1,036 states, against a limit of 5%. No answer is false.
+Found by `fenmark fuzz`, with five replicas and a 2 ms radio. The cluster was ready 0.6 s after its first start, and two followers answered `unknown` for some switches for 2.5 s more.
+Those were 58 of 1,036 states, against a limit of 5%. No answer was false.
 
-**Cause, as far as traced.** Readiness depends on the leader alone. For the last of these switches, the followers' first poll after readiness comes at 2.7 s.
-Why they could not use the first statuses was not traced. Those may have arrived before the followers could translate the clock that they echo.
+**Cause.** A status echoes the leader's clock, and was dated only once, at its arrival. A follower that had no checked relation to that clock yet kept it undated until the controller's next heartbeat.
+A restarted follower had the same window.
 
-**Why it stays.** No fix was tried. One would have a follower poll again as soon as it can date an echo.
+**Fix.** A query dates such a status again (`telemetry.Table.DateSample`). That is the bound that the status would get from a radio that delivered it now, and it is never later than the real arrival.
 
-**Test.** `TestRegressions/followers-lack-positions-at-first-start` in `internal/check/fuzz`, expected to fail.
+**Cost.** None.
+
+**Tests.** `TestStatusIsDatedOnceTheClockThatItEchoesIsRelated` in `internal/supervisor/telemetry`, and `TestRegressions/followers-lack-positions-at-first-start`.

@@ -103,8 +103,8 @@ func (s *Supervisor) findSupplier(segment grid.SegmentIndex) grid.FeederIndex {
 }
 
 func (s *Supervisor) isProved(now time.Duration, sw grid.SwitchIndex) bool {
-	link := s.Links.Link(sw)
-	return s.isFresh(now, link.SampledAfter, link.DatedFrom)
+	sampledAfter, datedFrom := s.Links.DateSample(sw)
+	return s.isFresh(now, sampledAfter, datedFrom)
 }
 
 func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor, index grid.SegmentIndex) *fenmarkv1.SegmentDetail {

@@ -63,7 +63,7 @@ func (s *Supervisor) dateLoggedPosition(now time.Duration, record *statepb.Switc
 	case status.Epoch > s.Committed.Version || status.Epoch == record.Pending.GetEpoch() && status.Result == fieldlink.ResultDone:
 		// If this replica has missed the first move, the command of the second shows it.
 	default:
-		return link.SampledAfter, link.DatedFrom
+		return s.Links.DateSample(grid.SwitchIndex(record.Index))
 	}
 	return state.Never, state.Never
 }

@@ -214,6 +214,17 @@ func (t *Table) Record(now time.Duration, sw grid.SwitchIndex, payload []byte) e
 	return nil
 }
 
+// DateSample returns Link.SampledAfter and Link.DatedFrom of sw. If those rest on no checked clock, it dates
+// the status again, since the clock that it echoes may have been related to the local one after its arrival.
+func (t *Table) DateSample(sw grid.SwitchIndex) (sampledAfter, datedFrom time.Duration) {
+	link := &t.links[sw]
+	if t.Clocks.IsChecked(link.DatedFrom) || !link.IsHeard() {
+		return link.SampledAfter, link.DatedFrom
+	}
+	_, sampledAfter, datedFrom = t.dateStatus(link.ReceivedAt, &link.Status)
+	return link.checkDate(sampledAfter, link.Status.Time+time.Millisecond), datedFrom
+}
+
 // checkDate takes a local time that should precede cabinetTime. It returns state.Never instead if that time is in the future, or if
 // the cabinet clock had passed cabinetTime by then. After an unnoticed stop of the local clock, another replica's stamp can translate to either.
 func (l *Link) checkDate(local, cabinetTime time.Duration) time.Duration {

@@ -223,3 +223,20 @@ func TestOneCabinetClockAloneShowsNoSuspend(t *testing.T) {
 		t.Error("the gains of two clocks in a row do not count as a suspend")
 	}
 }
+
+func TestStatusIsDatedOnceTheClockThatItEchoesIsRelated(t *testing.T) {
+	for checkedSince, expected := range map[time.Duration]bool{0: true, 6 * time.Second: false} {
+		table := newTestTable(t)
+		if err := recordFull(table, 2*time.Second, fieldlink.Status{Cabinet: 1, Boot: 1, Clock: remoteClock, Stamp: 5 * time.Second, Time: time.Hour, ContactTime: time.Hour}); err != nil {
+			t.Fatal(err)
+		}
+		if sampledAfter, _ := table.DateSample(0); sampledAfter != state.Never {
+			t.Errorf("the status of an unknown clock is dated at %v", sampledAfter)
+		}
+		table.Clocks.Relate(remoteClock, 7*time.Second, 3*time.Second, checkedSince)
+		sampledAfter, datedFrom := table.DateSample(0)
+		if isChecked := table.Clocks.IsChecked(datedFrom); isChecked != expected || sampledAfter > time.Second || sampledAfter < 990*time.Millisecond {
+			t.Errorf("with the clock checked since %v, the status is dated at %v (checked %t), expected just under 1s (checked %t)", checkedSince, sampledAfter, isChecked, expected)
+		}
+	}
+}
