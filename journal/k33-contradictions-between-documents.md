@@ -12,7 +12,7 @@ Found by a model that listed every promise of `6ad9d68`. Limits had also been ad
 | 3 | `no_tie` | The cause is `no_path`. The schema's comment was wrong. |
 | 4 | Stale reads | `ListPlans` is at most 5 s stale, or refused. `GetStatus` and `GetHealth` give a replica's own view, to diagnose a lost majority. |
 | 5 | Exceptions to promise 1 | There are two, and anything else is a defect. The limit of three energizations, which the auditor checks, is now stated. |
-| 6 | Exceptions to promise 4 | A saturated collector stays, since no plan can be shown before its reports arrive. The slow election is an [open defect](slow-recovery-then-handover.md). |
+| 6 | Exceptions to promise 4 | A saturated collector stays, since no plan can be shown before its reports arrive. The slow election was a [defect](slow-recovery-then-handover.md). |
 | 7 | Later load in promise 3 | It covers every later forecast step and cold load, and the auditor checks an island again at each. |
 | 8 | The auditor's excuses | Witnesses are the price of losing no write, a hold or stop must block under promise 8, and supply refutes a failed test. **Open:** the 1 s with a majority that a located fault needs is not shown to be necessary. |
 | 9 | Undecidable; `transfer_s` | The auditor's definition uses more readings, so it excuses less, and stands. An operator's open takes a hold, so promise 8 rules out a time limit for it. |

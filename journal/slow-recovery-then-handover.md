@@ -1,4 +1,4 @@
-# A plan is shown late after a slow recovery and a handover (open)
+# A plan was shown late after a slow recovery and a handover
 
 Found by `fenmark fuzz`, in a temporary build that drew each replica failure with probability 0.7. It was the only failure in 4,000 seeds from 78000001, after [K15's fixes](k15-plan-shown-applied-late.md).
 
@@ -12,7 +12,13 @@ A bare majority restarts with 500 ms syncs and 100 ms links, and elects the one 
 | The handover and its first entry | 1.5 |
 | The plan's entry | 0.6 |
 
-Only the choice of the first leader is avoidable: the other steps are the waits and syncs on which safety rests. A replica with no field link could delay its campaign.
-That was not built. It cannot help when that replica holds the longest log, since Raft then elects no other.
+**Cause.** The first leader had already committed the plan's entry, from reports that its follower relayed. It handed over just before that entry was secured, and no query is answered during a handover.
 
-**Test.** `TestRegressions/slow-recovery-then-handover` in `internal/check/fuzz`, expected to fail. The case fails under 13 of 40 simulation seeds.
+**Fix.** A leader whose link is impaired at once sends its messages through the better follower, so the handover is no longer urgent.
+It then waits until nothing has needed securing for two commit times, and for at most four of them, or 3 s. With fast disks that is a few milliseconds.
+Waiting only until the entry was secured changed nothing: the handover then began before any client had asked.
+Delaying the campaign of a replica with no field link cannot help, since here it holds the longest log.
+
+**Cost.** On slow disks, commands take one more hop for up to 3 s.
+
+**Test.** `TestRegressions/slow-recovery-then-handover` in `internal/check/fuzz`. It failed 54 of 202 runs, and now none of 302.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -35,10 +36,10 @@ func (d *delayedLink) exchangeDatagrams(g *modelGroup, datagrams []fieldlink.Dat
 	return due
 }
 
-// startFourSubstationGroup gives each substation too small a share of the probes to cause a handover.
-func startFourSubstationGroup(t *testing.T) *modelGroup {
+// startSubstationGroup has a substation for each letter of names. With four, each has too small a share of the probes to cause a handover.
+func startSubstationGroup(t *testing.T, names string) *modelGroup {
 	var sources, feeders, buses, switches []string
-	for _, name := range "abcd" {
+	for _, name := range names {
 		sources = append(sources, fmt.Sprintf(`{"id": "sub-%c", "bus": "%[1]c0", "kv": 12.47}`, name))
 		feeders = append(feeders, fmt.Sprintf(`{"id": "%c", "breaker": "s%[1]c1", "rating_kva": 8000}`, name))
 		buses = append(buses, fmt.Sprintf(`{"id": "%c0"}, {"id": "%[1]c1"}`, name))
@@ -62,11 +63,15 @@ func startFourSubstationGroup(t *testing.T) *modelGroup {
 }
 
 func TestCommandsArriveWhenTheLeadersLinkToASubstationIsDelayed(t *testing.T) {
-	checkOpen := func(delay time.Duration) error {
-		g := startFourSubstationGroup(t)
+	checkOpen := func(names string, delay time.Duration) error {
+		g := startSubstationGroup(t, names)
 		g.startField()
 		index := g.getSwitchIndex("sa2")
-		g.delayedLink = &delayedLink{g.getFieldLink(g.findLeader(), index, false), delay, map[time.Duration][]fieldlink.Datagram{}}
+		g.delayedLink = &delayedLink{g.getFieldLink(g.findLeader(), index, false), 0, map[time.Duration][]fieldlink.Datagram{}}
+		for ; len(names) == 1 && g.delayedLink.delay < 2*time.Second; g.advanceTime(time.Second) { // A sudden delay would cause a handover.
+			g.delayedLink.delay += 50 * time.Millisecond
+		}
+		g.delayedLink.delay = delay
 		g.advanceTime(10 * time.Second)
 		for range 6 {
 			g.awaitResponse(&fenmarkv1.OperateSwitchRequest{Switch: "sa2", Position: fenmarkv1.Position_POSITION_OPEN})
@@ -74,10 +79,10 @@ func TestCommandsArriveWhenTheLeadersLinkToASubstationIsDelayed(t *testing.T) {
 				return nil
 			}
 		}
-		return fmt.Errorf("with a delay of %v, sa2 has not moved after 30 s", delay)
+		return fmt.Errorf("with substations %q and a delay of %v, sa2 has not moved after 30 s", names, delay)
 	}
 	for _, delay := range []time.Duration{time.Hour, 2200 * time.Millisecond} {
-		if err := checkOpen(delay); err != nil {
+		if err := errors.Join(checkOpen("abcd", delay), checkOpen("a", delay)); err != nil {
 			t.Error(err)
 		}
 	}

@@ -23,6 +23,9 @@ const (
 	minHandoverWait = time.Second
 	maxHandoverWait = 16 * time.Second
 	handoverMemory  = time.Minute
+	// A handover takes about as long as handoverCommitCount commits.
+	handoverCommitCount = 2
+	maxHandoverDelay    = 3 * time.Second
 )
 
 // fieldCheck is the leader's judgement of the replicas' links to the field. If
@@ -34,6 +37,11 @@ type fieldCheck struct {
 	inactiveAt time.Duration
 	// ownScore is the highest score of this replica's link at the last review.
 	ownScore int
+	// unimpairedAt is the time of the last review with no verdict against this replica's link.
+	unimpairedAt time.Duration
+	// securingAt is the time of the last review at which an answer waited for an entry to be secured, or that entry was new.
+	securingAt    time.Duration
+	reliedVersion uint64
 	// hasRecoveringLink means that, at the last review, a link that counts as impaired had begun to work again.
 	hasRecoveringLink bool
 	// unansweredCount datagrams have asked for a reply since the last one came. The count reached minUnansweredCount at unansweredSince.
@@ -107,6 +115,9 @@ func (c *fieldCheck) runChecks() {
 
 func (c *fieldCheck) reviewLinks() {
 	overdueAt := c.now - c.getReplyTimeout()
+	if relied := c.supervisor.Committed.GetReliedVersion(); relied > min(c.reliedVersion, c.status.SecuredIndex) {
+		c.securingAt, c.reliedVersion = c.now, relied
+	}
 	c.hasRecoveringLink = false
 	for replica := range c.config.Count {
 		if replica != c.config.Index {
@@ -114,19 +125,43 @@ func (c *fieldCheck) reviewLinks() {
 		}
 	}
 	score, best := c.judgeLink(c.config.Index, overdueAt)
-	if min(score, c.ownScore) >= linkscore.Impaired {
-		c.handOverLeadership(best, "it reaches the field better")
+	if min(score, c.ownScore) < linkscore.Impaired {
+		c.unimpairedAt = c.now
+	}
+	if c.unimpairedAt < c.now {
+		c.avoidOwnLink(best, overdueAt)
 	} else if closer, found := c.health.findCloserReplica(); found && c.inputDelay < maxInputDelay {
 		c.handOverLeadership(closer, "it is closer to a majority")
 	}
 	c.ownScore = score
 }
 
+// avoidOwnLink hands the leadership to best, or else to another replica with a better link. Until one can take it,
+// best carries the traffic. No query is answered during a handover, so on slow disks it first lets clients see what is being secured.
+func (c *fieldCheck) avoidOwnLink(best int, overdueAt time.Duration) {
+	if handoverTime := handoverCommitCount * c.status.CommitLatency; c.now >= min(c.securingAt+handoverTime, c.unimpairedAt+2*handoverTime, c.unimpairedAt+maxHandoverDelay) {
+		for offset := range c.config.Count {
+			peer := (best + offset) % c.config.Count
+			if c.isComparable(peer) && c.history.ScoreLink(c.config.Index, peer, overdueAt) >= linkscore.Impaired && c.handOverLeadership(peer, "it reaches the field better") {
+				return
+			}
+		}
+	}
+	if c.health.getListenerMask()&(1<<best) != 0 {
+		c.routes.divertSuspectRoutes(best)
+	}
+}
+
+// isComparable reports that the link of peer counts in the verdicts on others.
+func (c *fieldCheck) isComparable(peer int) bool {
+	return c.relay.getReachableMask()&(1<<peer) != 0 && !c.health.peers[peer].GetDiskFull()
+}
+
 // judgeLink updates the verdict on the link of replica. It returns its highest score, and the reachable peer that gives it.
 func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, best int) {
-	recovery, peers := 0, c.relay.getReachableMask()&^(1<<replica)
+	recovery := 0
 	for peer := range c.config.Count {
-		if peers&(1<<peer) == 0 || c.health.peers[peer].GetDiskFull() {
+		if peer == replica || !c.isComparable(peer) {
 			continue
 		}
 		recovery = max(recovery, c.history.ScoreRecovery(replica, peer, c.now-c.getReplyTimeout()-followerAllowance))
@@ -146,9 +181,9 @@ func (c *fieldCheck) judgeLink(replica int, overdueAt time.Duration) (highest, b
 	return highest, best
 }
 
-func (c *fieldCheck) handOverLeadership(successor int, reason string) {
+func (c *fieldCheck) handOverLeadership(successor int, reason string) (isStarted bool) {
 	if c.now < c.nextHandoverAt || !c.node.TransferLeadership(successor) {
-		return
+		return false
 	}
 	c.config.Logger.Warn("handing over the leadership", "successor", successor, "reason", reason)
 	if c.now-c.nextHandoverAt > handoverMemory {
@@ -156,4 +191,5 @@ func (c *fieldCheck) handOverLeadership(successor int, reason string) {
 	}
 	c.handoverWait = min(max(2*c.handoverWait, minHandoverWait), maxHandoverWait)
 	c.nextHandoverAt = c.now + c.handoverWait
+	return true
 }

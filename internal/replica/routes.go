@@ -41,8 +41,12 @@ func (r *route) observeRequest(now time.Duration) {
 	}
 }
 
+func (r *route) isSuspect(now, replyTimeout time.Duration) bool {
+	return r.unansweredCount >= suspectRouteCount && now-r.suspectSince > replyTimeout
+}
+
 // routeTable has the leader reach each substation through a follower, while only that follower's link to it works.
-// A handover cannot do that, since each replica may have lost another substation.
+// A handover cannot do that, since each replica may have lost another substation, and one with a diverged log cannot lead.
 type routeTable struct {
 	*Replica
 	// bySubstation is valid for model and term. It is empty unless this replica leads.
@@ -53,10 +57,10 @@ type routeTable struct {
 	lastProbedIndex int
 }
 
-// resetIfOutdated gives a new term or model direct routes. With one substation, the handover covers every failure.
+// resetIfOutdated gives a new term or model direct routes.
 func (t *routeTable) resetIfOutdated() {
 	switch model := t.Model(); {
-	case !t.fieldCheck.isActive() || len(model.Substations) == 1:
+	case !t.fieldCheck.isActive():
 		t.bySubstation = nil
 	case t.bySubstation == nil || t.model != model || t.term != t.status.Term:
 		t.bySubstation, t.model, t.term = make([]route, len(model.Substations)), model, t.status.Term
@@ -97,14 +101,12 @@ func (t *routeTable) reviewRoutes() {
 		if r.Via == t.config.Index && r.unansweredCount < suspectRouteCount && len(r.probes) == 0 {
 			continue
 		}
-		previous, replyTimeout := r.Via, min(2*t.supervisor.Links.RoundTrip(substation.Switches[0]), maxRouteRoundTrip)+t.inputDelay
+		previous, replyTimeout := r.Via, t.getReplyTimeout(substation)
 		for ; len(r.probes) > 0 && t.now-r.probes[0].SentAt > replyTimeout+followerAllowance; r.probes = r.probes[1:] {
 			r.ObserveProbe(&r.probes[0], t.config.Index)
 		}
 		if r.LimitTo(listeners, t.config.Index); r.Via != previous {
-			r.unansweredCount = 0
-			t.supervisor.Counters["substation_route_changed"]++
-			t.config.Logger.Warn("the route to a substation changed", "substation", substation.ID, "via_replica", r.Via)
+			t.observeChange(r, substation)
 		}
 		if probeCount < maxRouteProbesPerReview && t.isProbeDue(r, substation, replyTimeout) {
 			probeCount++
@@ -114,10 +116,31 @@ func (t *routeTable) reviewRoutes() {
 	}
 }
 
+// divertSuspectRoutes takes the verdict that the whole link of the replica with the index via is better than the leader's.
+func (t *routeTable) divertSuspectRoutes(via int) {
+	for index := range t.bySubstation {
+		r, substation := &t.bySubstation[index], &t.model.Substations[index]
+		if r.Via == t.config.Index && r.unansweredCount > 0 && r.isSuspect(t.now, t.getReplyTimeout(substation)) {
+			r.Route = linkscore.Route{Via: via}
+			t.observeChange(r, substation)
+		}
+	}
+}
+
+func (t *routeTable) observeChange(r *route, substation *grid.Substation) {
+	r.unansweredCount = 0
+	t.supervisor.Counters["substation_route_changed"]++
+	t.config.Logger.Warn("the route to a substation changed", "substation", substation.ID, "via_replica", r.Via)
+}
+
+func (t *routeTable) getReplyTimeout(substation *grid.Substation) time.Duration {
+	return min(2*t.supervisor.Links.RoundTrip(substation.Switches[0]), maxRouteRoundTrip) + t.inputDelay
+}
+
 func (t *routeTable) isProbeDue(r *route, substation *grid.Substation, replyTimeout time.Duration) bool {
 	airTime := time.Duration(probeBytes*t.config.Count) * t.supervisor.Links.GetByteTime(substation.Switches[0], t.config.Settings.CollectorKbitS)
 	interval := max(suspectRouteInterval, time.Duration(float64(airTime)/routeProbeShare))
-	isSuspect := r.unansweredCount >= suspectRouteCount && t.now-r.suspectSince > replyTimeout
+	isSuspect := r.isSuspect(t.now, replyTimeout)
 	if !isSuspect || r.IsSilent() {
 		interval *= idleRouteDivisor
 	}

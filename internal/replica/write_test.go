@@ -45,7 +45,7 @@ func (g *modelGroup) commitWrite(caller replica.Caller, request proto.Message) *
 
 func (g *modelGroup) listTags() []*fenmarkv1.Tag {
 	g.t.Helper()
-	return g.callReplica(g.findLeader(), viewer, &fenmarkv1.ListTagsRequest{}, accepted).Message.(*fenmarkv1.ListTagsResponse).Tags
+	return g.callReplica(g.requireLeader(), viewer, &fenmarkv1.ListTagsRequest{}, accepted).Message.(*fenmarkv1.ListTagsResponse).Tags
 }
 
 // encodeRecords returns the leader's committed records, without the clocks.

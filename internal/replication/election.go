@@ -89,7 +89,8 @@ func (n *Node) getShortTermCount() int {
 
 func (n *Node) observeNewTerm() {
 	e := &n.election
-	if n.now-e.termStartedAt < shortTerm+electionTimeout*n.getTimeoutScale() {
+	// A term that a recovery skipped to has had no election, so it says nothing about the timeouts.
+	if max(e.campaignTerm, e.decidedTerm) >= n.log.term && n.now-e.termStartedAt < shortTerm+electionTimeout*n.getTimeoutScale() {
 		e.shortTermCount, e.shortTermAt = min(n.getShortTermCount()+1, maxBackoff+1), n.now
 		n.counters["short_term"]++
 	}
@@ -200,7 +201,11 @@ func (n *Node) observeCandidate(from int, term uint64) {
 
 // observePreVoteGrant ends this replica's own pre-vote in favour of a lower index. Two that cross on a slow link would both succeed, and split the vote.
 func (n *Node) observePreVoteGrant(to int) {
-	n.election.hasYielded = n.election.hasYielded || to < n.config.Index
+	if e := &n.election; to < n.config.Index && !e.hasYielded {
+		if e.hasYielded = true; e.role == raft.StatePreCandidate {
+			e.deadline = max(e.deadline, n.now+maxRoundTrip) // An earlier campaign would count the late grants of this one.
+		}
+	}
 }
 
 // observeNewVoter ends the backoff of a group with no leader, since that measured a majority without the new voter.
@@ -220,7 +225,9 @@ func (n *Node) getRetryTime() time.Duration {
 	if !n.isElectionOpen() {
 		return longAgo
 	}
-	retryAt := max(n.getVotesDeadline(), n.election.termStartedAt+maxRoundTrip)
+	// A voter's notices show a disk that has just become slow, but they begin a heartbeatInterval into its write, and lag by the round trip.
+	startedAt, votesDeadline := n.election.termStartedAt, n.getVotesDeadline()
+	retryAt := max(votesDeadline, min(votesDeadline, startedAt+maxRoundTrip)+maxRoundTrip+heartbeatInterval)
 	if e := &n.election; e.rivalTerm == n.log.term && n.now-n.peers[e.rival].heardAt < saveNoticeTimeout {
 		retryAt += 2 * maxRoundTrip
 	}

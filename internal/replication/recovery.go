@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"fenmark.example/fenmark/internal/planted"
 	"fenmark.example/fenmark/internal/replication/replicationpb"
 )
@@ -16,7 +18,9 @@ const (
 	// recoveryTimeout is how long a replica behind its floor waits for a leader.
 	recoveryTimeout = 500 * time.Millisecond
 	// maxProofWait is how long an unproved join waits for a majority that can elect a leader without this replica.
-	maxProofWait = 2 * time.Second
+	// It waits up to maxExtendedProofWait while that majority saves its votes or has a leader.
+	maxProofWait         = 2 * time.Second
+	maxExtendedProofWait = 4 * time.Second
 	// unprovedPeriod is how long after catching up an unproved replica's votes stay
 	// unproved. It exceeds a command's expiry plus the closing time, so that a quick
 	// second election does not cancel the first leader's wait.
@@ -56,8 +60,10 @@ type recovery struct {
 	phaseStartedAt time.Duration
 	probeAt        time.Duration
 	deadline       time.Duration
-	// proofDeadline ends the wait of maxProofWait. It is 0 before the wait.
-	proofDeadline time.Duration
+	// proofWaitStartedAt is 0 before the wait of maxProofWait.
+	proofWaitStartedAt time.Duration
+	// leaderSeenAt is when a leader's heartbeat last arrived before the join.
+	leaderSeenAt time.Duration
 	// installedBy is when the latest snapshot should be installed. Until then, the leader's messages may wait unhandled.
 	installedBy time.Duration
 
@@ -95,7 +101,7 @@ func (n *Node) restartProbing() {
 	for replica := range n.peers {
 		n.peers[replica].report = nil
 	}
-	n.recovery.probeAt, n.recovery.proofDeadline = n.now, 0
+	n.recovery.probeAt, n.recovery.proofWaitStartedAt = n.now, 0
 }
 
 // handleRollback runs when a peer remembers more writes of this replica than its disk has.
@@ -199,8 +205,7 @@ func (n *Node) evaluateReports() {
 	case isGroupComplete && r.witnessPhase == witnessesCollecting && n.now >= r.witnessDeadline:
 		n.joinGroup("recovery_unwitnessed", never)
 	case hasWitnesses && !r.isLost && counts.all+1 >= n.getQuorum():
-		// The terms that this join skips would depose the leader of a majority that is about to prove it.
-		if r.proofDeadline = cmp.Or(r.proofDeadline, n.now+maxProofWait); n.now < r.proofDeadline && n.countVotingPeers() >= n.getQuorum() {
+		if n.shouldAwaitProof() {
 			return
 		}
 		n.joinGroup("recovery_unproved", never)
@@ -213,6 +218,16 @@ func (n *Node) evaluateReports() {
 		return
 	}
 	n.reportClockGap()
+}
+
+// shouldAwaitProof reports that a majority is about to prove this replica. The terms that an unproved join skips would depose its leader.
+func (n *Node) shouldAwaitProof() bool {
+	r, e, limit := &n.recovery, &n.election, maxProofWait
+	r.proofWaitStartedAt = cmp.Or(r.proofWaitStartedAt, n.now)
+	if n.now-max(e.saveSeenAt, r.leaderSeenAt) < saveNoticeTimeout {
+		limit = maxExtendedProofWait
+	}
+	return n.now-r.proofWaitStartedAt < limit && n.countVotingPeers() >= n.getQuorum()
 }
 
 // countVotingPeers returns how many of the peers heard within electionTimeout can vote.
@@ -289,7 +304,20 @@ func (n *Node) joinGroup(outcome string, provedFrom time.Duration) {
 	n.disk.isDirty = true
 	n.counters[outcome]++
 	n.logger.Info("joined the group", "outcome", outcome, "term", n.log.term, "floor_index", r.floor.index, "lost_data", r.isLost)
-	n.restartRaft()
+	if n.restartRaft(); r.hasSkippedTerms {
+		n.announceTerm()
+	}
+}
+
+// announceTerm gives the recovering peers the rejection that their first pre-vote would get, since each skips to a term of its own.
+func (n *Node) announceTerm() {
+	for replica := range n.peers {
+		if report := n.peers[replica].report; report != nil && !report.Trusted {
+			n.deliverRaftMessage(&raftpb.Message{
+				Type: raftpb.MsgPreVoteResp.Enum(), From: new(toRaftID(n.config.Index)), To: new(toRaftID(replica)), Term: new(n.log.term), Reject: new(true),
+			})
+		}
+	}
 }
 
 // handleUnreachableFloor keeps the floor from blocking every election when the

@@ -59,7 +59,11 @@ func (n *Node) HandleMessage(now time.Duration, from int, data []byte) {
 		}
 	case envelope.Divergence != nil:
 		n.handleDivergence(from, envelope.Divergence)
-	case !n.recovery.hasJoined || n.status.DiskFull:
+	case !n.recovery.hasJoined:
+		if message := new(raftpb.Message); proto.Unmarshal(envelope.Raft, message) == nil && message.GetType() == raftpb.MsgHeartbeat {
+			n.recovery.leaderSeenAt = n.now
+		}
+	case n.status.DiskFull:
 	case envelope.Raft == nil:
 		n.handleProofMessage(from, &envelope)
 	default:
