@@ -32,6 +32,8 @@ type counters struct {
 	// NoRoute counts those for an unknown replica, or a controller that has not been heard.
 	NoRoute   int `json:"dropped_no_route"`
 	SendError int `json:"dropped_send_error"`
+	// NoNeighbour counts those of NoRoute that were for a peer, while no neighbour is configured.
+	NoNeighbour int `json:"dropped_no_neighbour"`
 	// ReceiveErrors counts failed reads.
 	ReceiveErrors int `json:"receive_errors"`
 }
@@ -114,15 +116,20 @@ func (r *router) routeDatagram(source netip.AddrPort, datagram []byte) {
 			sender = r.heartbeats
 		}
 		sender.AddToBundle(r.replicas[to.Index()].GetAddress(), datagram)
-	} else if sources, isKnown := r.controllers[to]; isKnown {
-		r.sendIfValid(sources.established.address, datagram)
-		r.sendIfValid(sources.newest.address, datagram)
-	} else if isPeerDatagram && !isFromNeighbour && len(r.neighbours) > 0 {
+		return
+	}
+	sources, isKnown := r.controllers[to]
+	r.sendIfValid(sources.established.address, datagram)
+	r.sendIfValid(sources.newest.address, datagram)
+	switch mayBeElsewhere := isPeerDatagram && !isFromNeighbour && (!isKnown || sources.isSilent(r.now)); {
+	case mayBeElsewhere && len(r.neighbours) > 0:
 		for _, neighbour := range r.neighbours {
 			r.sendIfValid(neighbour.GetAddress(), datagram)
 		}
-	} else {
-		r.counters.NoRoute++
+	case !isKnown:
+		if r.counters.NoRoute++; mayBeElsewhere {
+			r.counters.NoNeighbour++
+		}
 	}
 }
 

@@ -187,3 +187,21 @@ func TestTwoFalseSourcesDoNotDivertANewController(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPeerDatagramFollowsAControllerToANeighbour(t *testing.T) {
+	socket, _, err := Listen(clustertest.Reserve(t).Field)
+	check(t, err)
+	defer socket.Close()
+	collector, neighbour := listenOnLoopback(t), listenOnLoopback(t)
+	r := &router{
+		neighbours: parseNames(t, neighbour.LocalAddr().String()), controllers: map[fieldlink.Address]controllerSources{},
+		sender: udpbatch.NewSender(socket), heartbeats: udpbatch.NewSender(socket),
+	}
+	source, moved := netip.MustParseAddrPort(collector.LocalAddr().String()), fieldlink.ControllerAddress(1)
+	r.forwardPackets([]udpbatch.Packet{{Source: source, Data: buildDatagram(moved, 0)}})
+	r.now = 2 * maxSourceSilence
+	report := buildDatagram(fieldlink.ControllerAddress(0), moved)
+	r.forwardPackets([]udpbatch.Packet{{Source: source, Data: report}})
+	expectDatagram(t, neighbour, report)
+	expectDatagram(t, collector, report)
+}

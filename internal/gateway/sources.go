@@ -8,6 +8,9 @@ import (
 // sourceLifetime is for how long an address keeps a controller's datagrams after another has begun to speak for it.
 const sourceLifetime = time.Minute
 
+// maxSourceSilence is the silence after which a controller may have moved to a neighbouring gateway.
+const maxSourceSilence = 5 * time.Second
+
 // learnedAddress is an address from which a controller's datagrams have come, and the time of the last.
 type learnedAddress struct {
 	address netip.AddrPort
@@ -30,4 +33,8 @@ func (s *controllerSources) observeSource(now time.Duration, address netip.AddrP
 	} else {
 		s.newest = learnedAddress{address, now}
 	}
+}
+
+func (s *controllerSources) isSilent(now time.Duration) bool {
+	return now-max(s.established.heardAt, s.newest.heardAt) > maxSourceSilence
 }
