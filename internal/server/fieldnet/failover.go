@@ -20,6 +20,8 @@ const (
 	alarmLag = 5 * time.Second
 	// maxEvidenceAge is how long after the last delivery both gateways are tried again.
 	maxEvidenceAge = 10 * time.Second
+	// maxDelayScore is how many prompt copies it can take to clear a delayed gateway. A datagram that the radio has duplicated looks like one.
+	maxDelayScore = 6
 )
 
 // gatewaySet has a bit for each gateway of a substation.
@@ -38,6 +40,8 @@ type substationRoute struct {
 	behindSince [cluster.MaxGateways]atomic.Int64
 	// delayedSince is when this gateway's copies began to arrive over failoverLag after the other's, or 0.
 	delayedSince [cluster.MaxGateways]atomic.Int64
+	// delayScore counts this gateway's recent delayed copies, less its prompt ones. delayedSince is 0 once it is.
+	delayScore [cluster.MaxGateways]atomic.Int32
 	// acceptsBundles is whether this gateway's last delivery was in a bundle.
 	acceptsBundles [cluster.MaxGateways]atomic.Bool
 	downlink       downlinkMonitor
@@ -67,12 +71,20 @@ func (r *substationRoute) measureSince(since int64) time.Duration {
 // recordTrailingDelivery notes that a gateway delivered a datagram after the other had delivered the same or a newer one.
 func (r *substationRoute) recordTrailingDelivery(now time.Duration, index int, isDelayed bool) {
 	r.behindSince[index].Store(0)
-	r.delayedSince[1-index].Store(0)
+	r.scoreDelay(now, 1-index, false)
+	r.scoreDelay(now, index, isDelayed)
+}
+
+// scoreDelay takes one comparison of a gateway with the other. Concurrent calls may lose one.
+func (r *substationRoute) scoreDelay(now time.Duration, index int, isDelayed bool) {
+	score := r.delayScore[index].Load()
 	if isDelayed {
+		score = min(score+1, maxDelayScore)
 		r.delayedSince[index].CompareAndSwap(0, int64(now))
-	} else {
+	} else if score = max(score-1, 0); score == 0 {
 		r.delayedSince[index].Store(0)
 	}
+	r.delayScore[index].Store(score)
 }
 
 // controllerRoute chooses among the gateways of a controller's substation.

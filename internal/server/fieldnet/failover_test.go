@@ -110,3 +110,27 @@ func TestDelayedGatewayIsAvoidedAndReported(t *testing.T) {
 		expectAfterTraffic(map[netip.AddrPort]time.Duration{prompt: 0, late: 0}, 0b11)
 	}
 }
+
+func TestDuplicatedDatagramDoesNotClearADelayedGateway(t *testing.T) {
+	prompt, late := netip.MustParseAddrPort(clustertest.Reserve(t).Field), netip.MustParseAddrPort(clustertest.Reserve(t).Field)
+	socket, err := Listen(clustertest.Load(t, clustertest.Initialize(t, 1, prompt.String()+","+late.String()), 0), new(expvar.Map))
+	check(t, err)
+	defer socket.udp.Close()
+	for index := range 20 {
+		now, sources := time.Minute+time.Duration(index)*time.Second, []netip.AddrPort{prompt, late}
+		if index%4 == 3 {
+			sources = []netip.AddrPort{prompt, prompt, late, late}
+		}
+		data := fieldlinktest.SealHeartbeat(t, socket.replica.Manifest().FieldKeys, 0, 0, uint64(now.Milliseconds()))
+		for copyIndex, source := range sources {
+			arrivalAt := now + time.Duration(copyIndex%(len(sources)/2))*80*time.Millisecond
+			if source == late {
+				arrivalAt += 2 * failoverLag
+			}
+			socket.filterDatagram(arrivalAt, new(lane), receivedDatagram{&udpbatch.Packet{Data: data, Source: source}, data, fieldlink.ControllerAddress(0)})
+		}
+		if reported := socket.ListSilentGateways(); index >= 10 && !slices.Equal(reported, []netip.AddrPort{late}) {
+			t.Fatalf("after %d s, %v are reported, expected %v", index, reported, late)
+		}
+	}
+}

@@ -25,8 +25,8 @@ type downlinkMonitor struct {
 	// score rises by 1 with a request, and halves with a reply that the faster gateway must have caused. It reached suspectScore at suspectSince.
 	score        int
 	suspectSince time.Duration
-	// fallbackReplyAt is the time of the last reply that the delayed gateway may have caused.
-	fallbackReplyAt time.Duration
+	// fallbackReplyAt is the time of the last reply that the delayed gateway may have caused. Such replies have come since fallbackSince, with no gap of alarmLag.
+	fallbackReplyAt, fallbackSince time.Duration
 }
 
 func (m *downlinkMonitor) recordRequest(now time.Duration) {
@@ -41,6 +41,9 @@ func (m *downlinkMonitor) recordReply(now time.Duration, isAfterFallback bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if isAfterFallback {
+		if now-m.fallbackReplyAt >= alarmLag {
+			m.fallbackSince = now
+		}
 		m.fallbackReplyAt = now
 	} else {
 		m.score /= 2
@@ -57,7 +60,7 @@ func (m *downlinkMonitor) isSuspect(now time.Duration) bool {
 func (m *downlinkMonitor) hasFailed() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.score >= suspectScore && m.fallbackReplyAt-m.suspectSince > alarmLag
+	return m.score >= suspectScore && m.fallbackReplyAt-max(m.suspectSince, m.fallbackSince) > alarmLag
 }
 
 // requestState tracks the requests to one controller.

@@ -74,3 +74,15 @@ func TestSlowerGatewayIsUsedOnlyWhileTheFasterFailsTowardTheField(t *testing.T) 
 	expectAfterTraffic(1<<slower, bothGateways, faster)
 	expectAfterTraffic(bothGateways, 1<<faster, slower)
 }
+
+func TestRadioOutageDoesNotCountAgainstTheFasterGateway(t *testing.T) {
+	var monitor downlinkMonitor
+	for range maxScore {
+		monitor.recordRequest(time.Minute)
+	}
+	for elapsed := time.Duration(0); elapsed < 2*alarmLag; elapsed += time.Second {
+		if monitor.recordReply(2*time.Minute+elapsed, true); monitor.hasFailed() != (elapsed > alarmLag) {
+			t.Errorf("%v after the radio's return, hasFailed is %t", elapsed, monitor.hasFailed())
+		}
+	}
+}
