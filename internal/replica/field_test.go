@@ -14,6 +14,7 @@ type fieldController struct {
 	record   []byte
 	reading  switchio.Reading
 	isCutOff bool
+	saveErr  error
 	// moveCount counts the moves that the controller has requested.
 	moveCount int
 	lastMove  switchio.Request
@@ -22,8 +23,10 @@ type fieldController struct {
 func (c *fieldController) Load() ([]byte, error) { return c.record, nil }
 
 func (c *fieldController) Save(record []byte) error {
-	c.record = record
-	return nil
+	if c.saveErr == nil {
+		c.record = record
+	}
+	return c.saveErr
 }
 
 // startField gives each remote switch of the initial model a controller.

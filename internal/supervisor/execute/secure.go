@@ -16,7 +16,7 @@ const (
 	// The set of witnesses is first reviewed firstReviewDelay into a term, which keeps that work out of a failover.
 	firstReviewDelay = time.Second
 	reviewInterval   = time.Minute
-	// witnessFailureTime is the silence after which a witness is replaced.
+	// witnessFailureTime is for how long a witness may be silent, or fail to save a position, before it is replaced.
 	witnessFailureTime = 10 * time.Minute
 )
 
@@ -30,6 +30,16 @@ type securer struct {
 	pollAt, reviewAt time.Duration
 	// retirementVersion, unless it is 0, ends the previous set once it is secured.
 	retirementVersion uint64
+	// saveChecks holds the controllers that a review has asked to save a position, and that have not yet. The first review of a term asks none.
+	saveChecks  []saveCheck
+	hasReviewed bool
+}
+
+// saveCheck is a request to the controller of sw, at requestedAt, to save version.
+type saveCheck struct {
+	sw          grid.SwitchIndex
+	version     uint64
+	requestedAt time.Duration
 }
 
 func newSecurer(t *term.Term, now time.Duration) *securer {
@@ -92,7 +102,11 @@ func (s *securer) reviewSet() {
 	}
 	s.reviewAt = s.Now + reviewInterval
 	members := s.Draft.ListWitnesses(s.InitialWitnesses)
+	s.checkSaves(members)
 	hasFailed := func(sw grid.SwitchIndex) bool {
+		if index := s.findSaveCheck(sw); index >= 0 && s.Now-s.saveChecks[index].requestedAt >= witnessFailureTime {
+			return true
+		}
 		if slices.Contains(members, uint32(s.Model.GetAddress(sw))) {
 			return s.Contacts.IsSilentFor(sw, witnessFailureTime)
 		}
@@ -109,6 +123,23 @@ func (s *securer) reviewSet() {
 			policy.PreviousWitnesses, policy.Witnesses = &statepb.WitnessSet{Addresses: members}, &statepb.WitnessSet{Addresses: next, Version: s.Draft.Version}
 		})
 	}
+}
+
+// checkSaves finds the failed disks of members before a write needs them, which is only while a replica is down.
+func (s *securer) checkSaves(members []uint32) {
+	isSaved := func(check saveCheck) bool { return s.Contacts.IsWitnessed([]grid.SwitchIndex{check.sw}, check.version) }
+	s.saveChecks = slices.DeleteFunc(s.saveChecks, isSaved)
+	for _, address := range members {
+		check := saveCheck{s.Model.FindSwitchAt(int(address)), s.Committed.Version, s.Now}
+		if s.hasReviewed && check.sw != grid.None && s.findSaveCheck(check.sw) < 0 && !isSaved(check) {
+			s.saveChecks = append(s.saveChecks, check)
+		}
+	}
+	s.hasReviewed = true
+}
+
+func (s *securer) findSaveCheck(sw grid.SwitchIndex) int {
+	return slices.IndexFunc(s.saveChecks, func(check saveCheck) bool { return check.sw == sw })
 }
 
 func (s *securer) getDeadline() time.Duration {
