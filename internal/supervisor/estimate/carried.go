@@ -56,6 +56,9 @@ func (e *Estimate) findStandingFinding(s *segmentState) *CarriedFinding {
 	if s.provedPhase != unmeasured && s.provedPhase >= s.firstPhase && e.isBefore(getLogStamp(f.LogTime), e.getPhaseStart(s, s.provedPhase+1)) {
 		return nil
 	}
+	if e.sharesLastingSupply(s, getLogStamp(f.LogTime)) {
+		return nil
+	}
 	// The report may have arrived just before the finding was logged.
 	if f.FirstOutage != 0 && f.FirstOutage <= f.LastOutage && slices.ContainsFunc(s.losses, func(l *loss) bool { return l.phase == getDeadPhase(f.LastOutage) && e.isRepaired(l) }) && !s.hasInheritedLoss() {
 		return nil

@@ -122,7 +122,7 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 				}
 				lives, liveJoints := e.listEquipotential(other, s)
 				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
-				if s.Command == nil && e.mayHaveUnmarkedOpen(series[1:], dead, phase) || e.mayAwaitMarkedClose(s, dead, phase) {
+				if s.Command == nil && e.mayHaveUnmarkedOpen(s, series[1:], dead, phase) || e.mayAwaitMarkedClose(s, dead, phase) {
 					continue
 				}
 				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
@@ -150,9 +150,17 @@ func (e *Estimate) mayAwaitMarkedClose(s *switchState, dead *segmentState, phase
 }
 
 // mayHaveUnmarkedOpen reports that a person may have opened one of joints, which are silent, since no trip explains the start of a dead phase.
-func (e *Estimate) mayHaveUnmarkedOpen(joints []*switchState, dead *segmentState, phase int) bool {
-	return len(joints) > 0 &&
-		slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool { return l.phase == phase && !e.isTrip(l) })
+// If s has no controller, only its own trip makes it likelier to be open than they are.
+func (e *Estimate) mayHaveUnmarkedOpen(s *switchState, joints []*switchState, dead *segmentState, phase int) bool {
+	return len(joints) > 0 && slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool {
+		return l.phase == phase && (!e.isTrip(l) || !s.device.Remote && (!s.device.IsProtective() || e.hasReportedCut(l)))
+	})
+}
+
+// hasReportedCut reports that a switch has reported the open that caused l.
+func (e *Estimate) hasReportedCut(l *loss) bool {
+	_, ends := e.collectTrip(l)
+	return slices.ContainsFunc(ends, func(b *border) bool { return b.hasCutSupply })
 }
 
 // followsLastCloses reports that no switch of series can have closed after a moment.

@@ -172,6 +172,11 @@ func (e *Estimate) getMatchedSegment(index grid.SegmentIndex) *segmentState {
 			e.spreadLosses([]*loss{e.addLoss(member, 0, cut)})
 		}
 	}
+	for _, member := range section {
+		for _, l := range member.losses {
+			l.isProved = l.isProved || member.phase == unmeasured && e.sharesLastingSupply(member, e.getLossStamp(l))
+		}
+	}
 	return s
 }
 
@@ -258,6 +263,9 @@ func (e *Estimate) mayInherit(l *loss, b *border, far *segmentState) bool {
 	if l.origin == nil && b.hasInferredFuseTrip() && e.hasJoinedLiveSensor(far, getLogStamp(b.Sighting.LogTime)) && e.hasJoinedLiveSensor(far, e.getLossStamp(l)) {
 		return false // far is the supply side of the fuse.
 	}
+	if e.isRecordedBesideMark(l, b, far) {
+		return false
+	}
 	return len(far.losses) == 0 && isFirstSharedLoss(l, b) || !e.isKnownBeyond(far, e.getLossStamp(l))
 }
 
@@ -280,7 +288,7 @@ func (e *Estimate) listJoinedSensors(s *segmentState, conducts func(terminal) bo
 // hasJoinedLiveSensor reports that s is unmeasured, and that closed switches which can neither report nor trip join it to a segment
 // whose records end live after moment. Those records hold every loss of s up to moment, and s has inherited them.
 func (e *Estimate) hasJoinedLiveSensor(s *segmentState, moment eventorder.Stamp) bool {
-	sensors := e.listJoinedSensors(s, func(t terminal) bool { return !t.device.IsProtective() && t.Sighting == nil && t.isLastClosed() })
+	sensors := e.listJoinedSensors(s, terminal.isUnmovedJoint)
 	return e.containsLiveBeyond(sensors, moment)
 }
 

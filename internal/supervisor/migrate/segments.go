@@ -40,6 +40,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.Held, merged.Probed = merged.Held || other.Held, merged.Probed || other.Probed
 		merged.ColdLoads = mergeColdLoads(merged.ColdLoads, other.ColdLoads)
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
+		merged.AssumedSupplyMs = max(merged.AssumedSupplyMs, other.AssumedSupplyMs)
 		merged.MeasuredScale = max(merged.MeasuredScale, other.MeasuredScale)
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 		merged.LostTestBeforeMs = max(merged.LostTestBeforeMs, other.LostTestBeforeMs)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
@@ -136,6 +137,18 @@ func (o *Observer) extendFindings(sw grid.SwitchIndex) {
 		}
 	}
 	o.putFindings(extended)
+}
+
+// maxMarkDelay is how long after an open its mark still reinstates a fault.
+const maxMarkDelay = 24 * time.Hour
+
+// reinstateFaults follows a person's report that sw is open. The open came earlier, so a supply that was assumed to pass sw may never have done so.
+func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
+	for _, segment := range slices.Clone(o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments) {
+		if record := o.Draft.Segment(segment); record.Dead && record.AssumedSupplyMs > record.RepairedMs && o.StampLogTime() < term.FromMS(record.AssumedSupplyMs)+maxMarkDelay {
+			o.markInZone(segment)
+		}
+	}
 }
 
 // raiseFinding gives finding a verdict that rests on no recorded outage, so that only a later repair report or supply ends it.

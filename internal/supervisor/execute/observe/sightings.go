@@ -7,6 +7,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -128,6 +129,10 @@ func (o *Observer) putSighting(sw grid.SwitchIndex, sighting *statepb.Sighting) 
 
 // MarkPosition records where a crew has left a switch that has no controller.
 func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
+	if !isClosed {
+		defer o.reinstateFaults(sw)
+	}
+	mayHaveTripped := o.Draft.Switch(sw).MayHaveTripped
 	o.resolvePossibleTrip(sw, isClosed)
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
 		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
@@ -135,6 +140,8 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		if isClosed {
 			mark.LastOpenMs = record.Inferred.GetLogTimeMs()
 			o.extendFindings(sw)
+		} else if record.Closed && !mayHaveTripped {
+			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](slices.DeleteFunc(o.FindInterrupted(sw), o.Draft.IsDead))...)
 		}
 		o.setPosition(sw, isClosed, switchio.CauseManual)
 		o.putSighting(sw, mark)

@@ -58,7 +58,7 @@ func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
 		isHeldLive := (record.Held || isHoldSuspended(record)) && !isDead(t, e, segment)
 		if isHeldLive && isSupplyProved(t, e, segment, slices.Contains(s.ended, segment)) {
 			s.supplied = append(s.supplied, segment)
-		} else if isHeldLive || !e.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) {
+		} else if isHeldLive || !e.IsDead(segment) && e.IsMeasured(segment) && !e.IsMeasuredLive(segment) || isDead(t, e, segment) && e.HasLiveJoinedSensors(segment) {
 			s.unconfirmed = append(s.unconfirmed, segment)
 		}
 		switch dead, wasDead := isDead(t, e, segment), t.Draft.IsDead(segment); {
@@ -163,6 +163,10 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsMeasuredLive(segment) {
 		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
+	}
+	if o.Draft.HoldsKnownFault(segment) && !e.IsMeasured(segment) {
+		nowMS := term.RoundUpMS(o.StampLogTime())
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.AssumedSupplyMs = nowMS })
 	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident

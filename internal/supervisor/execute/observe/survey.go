@@ -108,6 +108,8 @@ func deriveCondition(t *term.Term, e *estimate.Estimate, segment grid.SegmentInd
 		return statepb.Condition_CONDITION_SUSPECT
 	case verdict == estimate.Pending:
 		return record.Condition
+	case !e.IsMeasured(segment) && !isDead(t, e, segment):
+		return record.Condition // markLive reads it.
 	case verdict == estimate.Doubtful || isLeftSuspect:
 		return statepb.Condition_CONDITION_DOUBTFUL
 	case record.Condition == statepb.Condition_CONDITION_REPAIRED:

@@ -1442,6 +1442,8 @@ type Segment struct {
 	MeasuredFactor float64 `protobuf:"fixed64,10,opt,name=measured_factor,json=measuredFactor,proto3" json:"measuredFactor,omitempty"`
 	// The log time at which the last repair report arrived, or 0.
 	RepairedMs uint64 `protobuf:"varint,11,opt,name=repaired_ms,json=repairedMs,proto3" json:"repairedMs,omitempty"`
+	// The log time at which a supply that none of its own switches measured ended a known fault, or 0.
+	AssumedSupplyMs uint64 `protobuf:"varint,140,opt,name=assumed_supply_ms,json=assumedSupplyMs,proto3" json:"assumedSupplyMs,omitempty"`
 	// The one deliberate test of this outage has been used.
 	Probed bool `protobuf:"varint,13,opt,name=probed,proto3" json:"probed,omitempty"`
 	// The interruptions of live customers for this segment's outage, by transfers and by retests.
@@ -1598,6 +1600,13 @@ func (x *Segment) GetMeasuredFactor() float64 {
 func (x *Segment) GetRepairedMs() uint64 {
 	if x != nil {
 		return x.RepairedMs
+	}
+	return 0
+}
+
+func (x *Segment) GetAssumedSupplyMs() uint64 {
+	if x != nil {
+		return x.AssumedSupplyMs
 	}
 	return 0
 }
@@ -3095,6 +3104,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.MeasuredScale = m.MeasuredScale
 	r.MeasuredFactor = m.MeasuredFactor
 	r.RepairedMs = m.RepairedMs
+	r.AssumedSupplyMs = m.AssumedSupplyMs
 	r.Probed = m.Probed
 	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
@@ -4654,6 +4664,13 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.AssumedSupplyMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AssumedSupplyMs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LostTestBeforeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostTestBeforeMs))
@@ -6356,6 +6373,7 @@ func (m *Segment) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestBeforeMs)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.AssumedSupplyMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8754,6 +8772,15 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostTestBeforeMs = 0
 			m.LostTestBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AssumedSupplyMs", wireType)
+			}
+			m.AssumedSupplyMs = 0
+			m.AssumedSupplyMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

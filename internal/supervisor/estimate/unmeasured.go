@@ -1,0 +1,58 @@
+package estimate
+
+import (
+	"slices"
+
+	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
+	"fenmark.example/fenmark/internal/switchio"
+)
+
+// An unmeasured segment has the voltage of the measured ones that closed switches with no controller join to it.
+// That assumes no unmarked open, so the caller must reinstate a fault that this ends if such an open is marked later.
+
+// isUnmovedJoint reports a closed switch that cannot trip, and that has no sighting.
+func (t terminal) isUnmovedJoint() bool {
+	return !t.device.IsProtective() && t.Sighting == nil && t.isLastClosed()
+}
+
+// HasLiveJoinedSensors reports that segment is unmeasured, and that unmoved joints connect it to measured segments, all of whose records end live.
+func (e *Estimate) HasLiveJoinedSensors(segment grid.SegmentIndex) bool {
+	sensors := e.listJoinedSensors(e.getSegment(segment), terminal.isUnmovedJoint)
+	return len(sensors) > 0 && !slices.ContainsFunc(sensors, func(sensor *segmentState) bool { return !isLivePhase(sensor.phase) })
+}
+
+// sharesLastingSupply reports that s is unmeasured, and that unmoved joints connect it to measured segments, all of which have had a lasting supply after moment.
+func (e *Estimate) sharesLastingSupply(s *segmentState, moment eventorder.Stamp) bool {
+	sensors := e.listJoinedSensors(s, terminal.isUnmovedJoint)
+	return len(sensors) > 0 && !slices.ContainsFunc(sensors, func(sensor *segmentState) bool {
+		return sensor.provedPhase < sensor.firstPhase || !e.isBeforeBy(moment, e.getPhaseStart(sensor, sensor.provedPhase+1), e.settings.MaxTripTime+e.settings.SenseTime)
+	})
+}
+
+// isRecordedBesideMark reports that l may precede the close that the mark of b reports, and that a sensor on the side of far, which is
+// unmeasured, has recorded that time. If the switch was closed at l, that sensor has the loss too, or the current of a fuse between them.
+func (e *Estimate) isRecordedBesideMark(l *loss, b *border, far *segmentState) bool {
+	if b.device.Remote || b.Sighting == nil || !b.Sighting.IsClosed || far.phase != unmeasured {
+		return false
+	}
+	lostAt := e.getLossStamp(l)
+	if e.isBefore(getLogStamp(b.Sighting.LogTime), lostAt) {
+		return false
+	}
+	sensors := e.listJoinedSensors(far, func(t terminal) bool {
+		return t.isKnownClosed() && !t.MayHaveTripped && e.isUnmovedSince(t.switchState, lostAt)
+	})
+	return e.hasJoinedLiveSensor(far, lostAt) ||
+		e.containsLiveBeyond(sensors, lostAt) && !slices.ContainsFunc(sensors, func(sensor *segmentState) bool { return e.mayHavePassageAt(sensor, lostAt) })
+}
+
+// mayHavePassageAt reports whether a switch of s has recorded fault current that may coincide with moment.
+func (e *Estimate) mayHavePassageAt(s *segmentState, moment eventorder.Stamp) bool {
+	return slices.ContainsFunc(s.terminals, func(t terminal) bool {
+		return slices.ContainsFunc(t.Events, func(event switchio.Event) bool {
+			return event.Passage != switchio.NoPassage && !e.isBeforeBy(e.getLatestCause(t.switchState, event.Time), moment, e.getOverlapTime()) &&
+				!e.isBeforeBy(moment, e.getEarliestCause(t.switchState, event.Time), e.getOverlapTime())
+		})
+	})
+}

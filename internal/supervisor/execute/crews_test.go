@@ -1,0 +1,160 @@
+package execute_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"fenmark.example/fenmark/internal/grid"
+)
+
+var (
+	firstCrewSeed = flag.Uint64("crew-seed", 1, "the first seed of TestRandomCrewSequences")
+	crewSeedCount = flag.Uint64("crew-count", 20, "the number of seeds of TestRandomCrewSequences")
+	replayedCase  = flag.String("crew-case", "", "a case that TestRandomCrewSequences has printed, to play instead of the seeds")
+)
+
+func drawElement(random *rand.Rand, elements ...string) string {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawCrewNetwork returns a case with no steps.
+func drawCrewNetwork(random *rand.Rand) crewCase {
+	c := crewCase{hasLineTests: random.IntN(2) == 0}
+	buses, switchIDs := [2][]string{{"a1"}, {"b1"}}, []string{"a0-a1", "b0-b1"}
+	addSwitch := func(from, to string, kinds ...string) {
+		if id := from + "-" + to; !slices.Contains(switchIDs, id) {
+			switchIDs, c.switches = append(switchIDs, id), append(c.switches, id+":"+drawElement(random, kinds...))
+		}
+	}
+	for feeder, addedCount := range []int{2 + random.IntN(4), random.IntN(3)} {
+		for index := range addedCount {
+			bus := fmt.Sprintf("%c%d", 'a'+feeder, index+2)
+			addSwitch(drawElement(random, buses[feeder][max(0, index-1):]...), bus, "manual", "manual", "manual", "fuse", "fuse", "remote", "remote", "recloser")
+			buses[feeder] = append(buses[feeder], bus)
+		}
+	}
+	for range 1 + random.IntN(2) {
+		addSwitch(drawElement(random, buses[0][1:]...), drawElement(random, buses[1]...), "tie", "manual-tie")
+	}
+	return c
+}
+
+// listTargets returns the targets to which each verb applies now.
+func (p *crewPlayer) listTargets() map[string][]string {
+	targets := map[string][]string{"restart": {"-"}, "wait": {"- 15s", "- 15s", "- 60s", "- 120s"}}
+	addTarget := func(verb, id string, isApplicable bool) {
+		if isApplicable {
+			targets[verb] = append(targets[verb], id)
+		}
+	}
+	for segment := range grid.SegmentIndex(len(p.model.Segments)) {
+		id, draft := p.model.SegmentID(segment), p.getTerm().Draft
+		addTarget("fault", id, p.isLive(segment) && p.model.Segments[segment].Source == grid.None && len(p.removeFaults) < 2)
+		addTarget("follow", id, draft.IsDead(segment) || !p.isLive(segment))
+		addTarget("repair", id, !p.isLive(segment))
+		addTarget("release", id, draft.NeedsRelease(segment))
+		addTarget("tag", id, !p.isLive(segment))
+		addTarget("untag", id, p.tagIDs[segment] != 0)
+	}
+	for sw := range grid.SwitchIndex(len(p.model.Switches)) {
+		addTarget("open", p.model.Switches[sw].ID, p.isClosed[sw])
+		addTarget("move", p.model.Switches[sw].ID, !p.model.Switches[sw].Remote && (p.isClosed[sw] || p.isSafeToClose(sw)))
+		addTarget("close", p.model.Switches[sw].ID, !p.isClosed[sw] && p.isSafeToClose(sw))
+	}
+	addTarget("mark", "-", len(p.unmarked) > 0)
+	return targets
+}
+
+// playRandomCrewCase draws each step from the state that the earlier ones have left. It returns the case and its first violation.
+func playRandomCrewCase(t *testing.T, seed uint64) (crewCase, error) {
+	const stepCount = 40
+	random := rand.New(rand.NewPCG(seed, 0))
+	c := drawCrewNetwork(random)
+	p := startCrewPlayer(t, c)
+	verbs := strings.Fields("fault fault follow follow follow follow follow repair repair repair release release tag untag untag open open close close close close close wait wait wait wait restart")
+	if seed%2 == 0 {
+		verbs = append(verbs, "move", "move", "move", "mark", "mark", "mark", "mark", "mark", "mark")
+	}
+	for len(c.steps) < stepCount && p.violation == nil {
+		verb := drawElement(random, verbs...)
+		if targets := p.listTargets()[verb]; len(targets) > 0 {
+			step := verb + " " + drawElement(random, targets...)
+			if verb == "follow" || verb == "open" || verb == "close" {
+				step += drawElement(random, "", "", "", " 5s", " 45s", " -5s", " -45s")
+			}
+			c.steps, p.violation = append(c.steps, step), p.playSteps(step)
+		}
+	}
+	return c, p.playSteps(finalCrewSteps...)
+}
+
+// listSimplerCases returns the cases that lack one step, one mark delay, or one switch that supplies no other.
+func listSimplerCases(c crewCase) (simpler []crewCase) {
+	for index, step := range slices.Backward(c.steps) {
+		simpler = append(simpler, crewCase{c.switches, c.hasLineTests, slices.Delete(slices.Clone(c.steps), index, index+1)})
+		if words := strings.Fields(step); len(words) == 3 && words[0] != "wait" {
+			simpler = append(simpler, crewCase{c.switches, c.hasLineTests, slices.Replace(slices.Clone(c.steps), index, index+1, words[0]+" "+words[1])})
+		}
+	}
+	for index, text := range c.switches {
+		id, kind, _ := strings.Cut(text, ":")
+		if _, bus, _ := strings.Cut(id, "-"); crewSwitchKinds[kind].NormallyOpen || strings.Count(strings.Join(c.switches, " "), bus) == 1 {
+			simpler = append(simpler, crewCase{slices.Delete(slices.Clone(c.switches), index, index+1), c.hasLineTests, c.steps})
+		}
+	}
+	return simpler
+}
+
+// shrinkCrewCase returns a case with a violation of the same kind, none of whose simpler cases has one.
+func shrinkCrewCase(t *testing.T, c crewCase, kind error) crewCase {
+	simpler := listSimplerCases(c)
+	for index, passCount := 0, 0; passCount < len(simpler); {
+		if candidate := simpler[index%len(simpler)]; errors.Is(playCrewCase(t, candidate), kind) {
+			c, simpler, passCount = candidate, listSimplerCases(candidate), 0
+		} else {
+			index, passCount = index+1, passCount+1
+		}
+	}
+	return c
+}
+
+func checkCrewCase(t *testing.T, text string) {
+	if err := playCrewCase(t, parseCrewCase(text)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRandomCrewSequences(t *testing.T) {
+	if *replayedCase != "" {
+		checkCrewCase(t, *replayedCase)
+		return
+	}
+	for seed := *firstCrewSeed; seed < *firstCrewSeed+*crewSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if c, err := playRandomCrewCase(t, seed); err != nil {
+				shrunk := shrinkCrewCase(t, c, errors.Unwrap(err))
+				t.Errorf("%v; replay with -log -crew-case '%v'", playCrewCase(t, shrunk), shrunk)
+			}
+		})
+	}
+}
+
+func TestCrewRegressions(t *testing.T) {
+	for name, text := range map[string]string{
+		"tie mark after an outage of the backup":     "a1-a2:manual a2-a3:manual b1-b2:manual a2-b2:manual-tie | true | open b0-b1, close b0-b1, fault a3, open a1-a2, open a2-a3, repair a2, release a2, close a2-b2",
+		"suspect supplied from its far side":         "a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a1, open a1-a2, close a3-b1",
+		"late open mark reinstates a fault":          "a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a2, open a1-a2, move a2-a3, close a3-b1, wait - 60s, open a3-b1",
+		"unmarked open beside another manual switch": "a1-a2:manual a2-a3:manual a3-a4:remote | false | fault a3, move a2-a3, close a0-a1, wait - 15s, mark -, repair a2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCrewCase(t, text)
+		})
+	}
+}
