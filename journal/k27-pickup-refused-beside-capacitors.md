@@ -13,4 +13,4 @@ The close is admitted only if every case keeps every limit. That covers the same
 **Still refused.** A tree with more cases keeps the bound, since their number is exponential. A pickup that really needs a capacitor which a later open
 could remove is refused on purpose: any controller may open on its own, and no supervisor could then prevent the overload.
 
-**Tests.** `TestRatingIsCheckedAtTheWorstExactCase` in `internal/supervisor/limits`, and the case `pickup-depends-on-capacitor` in `internal/check/fuzz`.
+**Tests.** `TestRatingIsCheckedAtTheWorstExactCase` in `internal/supervisor/limits`, and the cases `pickup-depends-on-capacitor` and `source-bound-refuses-pickup` in `internal/check/fuzz`.

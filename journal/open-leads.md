@@ -8,6 +8,7 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Replicas and the field
 
+- A replica starts from the first model, so its `config.json` must still name a gateway for a substation that was removed since.
 - A witness whose disk fails, but which answers, is never replaced. With three substations, one of them with under three controllers, one collector can block the recovery quorum.
 - `findFallbackGateway` compares silence, not delay, with `maxUsefulDelay`, so commands can take a gateway that delivers them expired.
 - With one substation, a leader whose datagrams are delayed may never hand over.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/powerflow"
 )
 
@@ -269,6 +270,27 @@ func TestGeneratorHoldsItsVoltageOnResistiveFeeder(t *testing.T) {
 		model, _ := n.importModel(t)
 		requireValues(t, map[string][2]float64{"the generator's voltage": {solveVoltage(t, model, "1"), 1}})
 	}
+}
+
+func TestVoltageControlConvergesWhereLossMovesTheVoltage(t *testing.T) {
+	n := newTestNet(20, 20)
+	line := n.addLine(0, 1)
+	line["length_km"], line["r_ohm_per_km"], line["x_ohm_per_km"] = 10, 0.9, 0.2
+	n.addRow("gen", cells{"bus": 1, "p_mw": 6, "vm_pu": 1.05})
+	model, _ := n.importModel(t)
+	requireValues(t, map[string][2]float64{"the generator's voltage": {solveVoltage(t, model, "1"), 1.05}})
+}
+
+// The solution has the generator absorb 14.6 Mvar.
+func TestVoltageControlConvergesAtExtremeReactivePower(t *testing.T) {
+	n := newTestNet(20, 20)
+	line := n.addLine(0, 1)
+	line["length_km"], line["r_ohm_per_km"], line["x_ohm_per_km"] = 10, 0.9, 0.4
+	n.addRow("gen", cells{"bus": 1, "p_mw": 10, "vm_pu": 0.98})
+	knownbug.ExpectFailure(t, "import-voltage-control-diverges", func() error {
+		_, err := Import("net.json", []byte(n.encodeFile(t)), Options{})
+		return err
+	})
 }
 
 func TestAbsorbedReactivePowerIsLoad(t *testing.T) {

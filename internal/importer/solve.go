@@ -10,7 +10,12 @@ const (
 	// minImpedancePU stands for the impedance of a closed switch and of a slack.
 	minImpedancePU    = 1e-9
 	solverTolerancePU = 1e-10
-	maxIterationCount = 500
+	maxIterationCount = 2000
+	// Reactive power is corrected once the voltages change by less than settledFraction of their deviation from the setpoints.
+	settledFraction = 0.05
+	// A correction that leaves more than minDeviationRatio of the deviation halves the later ones, down to minStepFraction.
+	minDeviationRatio = 0.9
+	minStepFraction   = 0.125
 	// maxRegulatingBusCount bounds the dense matrix that couples the generators with voltage control.
 	maxRegulatingBusCount = 300
 )
@@ -157,6 +162,8 @@ func (f *circuitFlow) iterateVoltages() bool {
 	}
 	sensitivities := reactances.factorMatrix()
 	next, corrections := make([]complex128, len(f.nodes)), make([]complex128, len(regulating))
+	// On a resistive feeder, the loss of the reactive current moves the voltage more than the reactance predicts.
+	stepFraction, previousDeviation := 1.0, math.Inf(1)
 	for range maxIterationCount {
 		for node, index := range f.nodes {
 			b, voltage := &f.buses[index], f.voltages[node]
@@ -166,20 +173,27 @@ func (f *circuitFlow) iterateVoltages() bool {
 			next[f.nodeOf[s.bus]] += complex(s.voltagePU, 0) / complex(0, minImpedancePU)
 		}
 		admittances.solveInPlace(next)
-		change := 0.0
+		change, maxDeviation := 0.0, 0.0
 		for node, voltage := range next {
 			change, f.voltages[node] = max(change, cmplx.Abs(voltage-f.voltages[node])), voltage
 		}
 		for i, index := range regulating {
 			deviation := f.buses[index].setpointPU - cmplx.Abs(next[f.nodeOf[index]])
-			change, corrections[i] = max(change, math.Abs(deviation)), complex(0, 1000*deviation)
+			maxDeviation, corrections[i] = max(maxDeviation, math.Abs(deviation)), complex(0, 1000*deviation)
 		}
-		if change < solverTolerancePU {
+		if max(change, maxDeviation) < solverTolerancePU {
 			return true
 		}
+		if change > settledFraction*maxDeviation {
+			continue
+		}
+		if maxDeviation > minDeviationRatio*previousDeviation {
+			stepFraction = max(stepFraction/2, minStepFraction)
+		}
+		previousDeviation = maxDeviation
 		sensitivities.solveInPlace(corrections)
 		for i, index := range regulating {
-			f.buses[index].generation += corrections[i]
+			f.buses[index].generation += complex(stepFraction, 0) * corrections[i]
 		}
 	}
 	f.problems.Addf("the file's load flow did not converge in %d iterations; check the units of its loads and impedances", maxIterationCount)

@@ -80,8 +80,8 @@ func (p *Planner) evaluateFeeder(feeder grid.FeederIndex) verdict {
 	switch {
 	case loading < 1-limits.CoarseError:
 		return verdict{isFeasible: true, margin: min(margin, 1-loading)}
-	// Forward and reverse flow peak at different scales, so with both, loading is only an upper bound.
-	case loading < 1+limits.CoarseError || demand.ReverseKW+demand.ReverseKVAR > 0 && len(p.ForecastScales()) > 1 ||
+	// Forward and reverse flow peak at different scales and opens, so with both, loading is only an upper bound.
+	case loading < 1+limits.CoarseError || demand.ReverseKW+demand.ReverseKVAR > 0 ||
 		p.checker.IsSourceExcepted(sourceIndex, p.options.PeakScale):
 		return p.evaluateIsland(feeder)
 	default:

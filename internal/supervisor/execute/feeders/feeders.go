@@ -28,7 +28,7 @@ type Reviewer struct {
 	reliefPlans     map[grid.FeederIndex]uint64
 	reliefHistories map[grid.SegmentIndex]reliefHistory
 	reliefMargins   map[grid.FeederIndex][]reliefMargin
-	// lastMeteredScales holds, for a segment that no meter covers, its measured scale before any extrapolation of this term.
+	// lastMeteredScales holds, for a segment with a missing meter, the result of retainMeteredScale.
 	lastMeteredScales map[grid.SegmentIndex]float64
 
 	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.

@@ -204,7 +204,7 @@ func (r *Reviewer) scheduleModelChange(live liveFeeder, view presentView) bool {
 }
 
 // logMeasuredScales logs the scale of each segment whose load, by the samples since a local time, is above the forecast.
-// It lowers a logged scale only with canLower, and not between two meters if another one there is missing, which may have measured it better.
+// It lowers a logged scale only with canLower. Where a meter between two others is missing, it keeps at least what that one measured.
 func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLower bool) {
 	meters, view := r.listMeters(live, since)
 	// The fit starts from the forecast, so no earlier measurement can keep it from finding a solution.
@@ -228,8 +228,13 @@ func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLo
 			scale = 0
 		}
 		meter, isMetered := nearestMeters[segment]
-		if !isMetered || scale < logged && (!canLower || lacksMeterBehind[meter] || r.Draft.IsDead(segment)) {
+		if !isMetered || scale < logged && (!canLower || r.Draft.IsDead(segment)) {
 			continue
+		}
+		if lacksMeterBehind[meter] {
+			scale = max(scale, r.retainMeteredScale(segment))
+		} else {
+			delete(r.lastMeteredScales, segment)
 		}
 		r.logMeasuredScale(live.feeder, segment, scale)
 	}

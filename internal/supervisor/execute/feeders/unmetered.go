@@ -19,7 +19,6 @@ func (r *Reviewer) extrapolateScales(live liveFeeder, nearestMeters map[grid.Seg
 		case isMetered:
 			feeder := r.Model.Segments[segment].Feeder
 			meteredByFeeder[feeder] = append(meteredByFeeder[feeder], segment)
-			delete(r.lastMeteredScales, segment)
 		default:
 			unmetered = append(unmetered, segment)
 		}
@@ -27,12 +26,18 @@ func (r *Reviewer) extrapolateScales(live liveFeeder, nearestMeters map[grid.Seg
 	for _, segment := range unmetered {
 		metered := meteredByFeeder[r.Model.Segments[segment].Feeder]
 		if scale, hasLoad := r.findMedianScale(metered); hasLoad {
-			if _, exists := r.lastMeteredScales[segment]; !exists {
-				r.lastMeteredScales[segment] = r.Draft.Segment(segment).MeasuredScale
-			}
-			r.logMeasuredScale(live.feeder, segment, max(scale, r.lastMeteredScales[segment]))
+			r.logMeasuredScale(live.feeder, segment, max(scale, r.retainMeteredScale(segment)))
 		}
 	}
+}
+
+// retainMeteredScale returns the scale that segment had when this term first found one of its meters missing.
+func (r *Reviewer) retainMeteredScale(segment grid.SegmentIndex) float64 {
+	logged := r.Draft.Segment(segment).MeasuredScale
+	if retained, exists := r.lastMeteredScales[segment]; !exists || logged < retained { // A new forecast may have discarded it.
+		r.lastMeteredScales[segment] = logged
+	}
+	return r.lastMeteredScales[segment]
 }
 
 // findMedianScale returns the median of the measured scales of segments, weighted by nominal load. It sorts segments.
