@@ -9,6 +9,7 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
 	"fenmark.example/fenmark/internal/supervisor/state"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // GetSettings returns the committed modes and forecast.
@@ -35,7 +36,11 @@ func (s *Supervisor) GetSettings(now time.Duration) *fenmarkv1.GetSettingsRespon
 		response.PeakScale = s.settings.PeakScale
 	}
 	logTimeMS := uint64(committed.LogTime(now).Milliseconds())
-	for _, step := range committed.ListForecastSteps(committed.LogTime(now)) {
+	steps := committed.ListForecastSteps(committed.LogTime(now))
+	if len(steps) > 0 && steps[0].FromMs > logTimeMS { // Formats 1 and 2 could log a forecast with no step in force.
+		steps = append([]*statepb.ForecastStep{{Scale: s.settings.PeakScale}}, steps...)
+	}
+	for _, step := range steps {
 		response.Forecast = append(response.Forecast, &fenmarkv1.SetForecastRequest_Step{AtS: float64(max(step.FromMs, logTimeMS)-logTimeMS) / 1000, Scale: step.Scale})
 		response.PeakScale = max(response.PeakScale, step.Scale)
 	}

@@ -47,11 +47,12 @@ func (e *Estimate) ListOrigins(segments []grid.SegmentIndex) []Origin {
 
 // ListUndatedSwitches returns the switches around the segments that may have lost voltage together with segment, if
 // the events of that loss have been dropped at one of them since a finding was carried. Otherwise it returns nil.
-func (e *Estimate) ListUndatedSwitches(segment grid.SegmentIndex) (switches []grid.SwitchIndex) {
+// isJudged waives the finding, for an outage that was logged in a format with none.
+func (e *Estimate) ListUndatedSwitches(segment grid.SegmentIndex, isJudged bool) (switches []grid.SwitchIndex) {
 	losses := e.listPresentLosses(e.getMatchedSegment(segment))
 	isDropped := false
 	for _, l := range losses {
-		if !e.isCovered(l) {
+		if !isJudged && !e.isCovered(l) {
 			return nil
 		}
 		trip, _ := e.collectTrip(l)

@@ -56,10 +56,10 @@ func upgradeFormat2Entry(entry *statepb.Entry) {
 	}
 }
 
-// resolveOrigin replaces ORIGIN_NOT_LOGGED in the next record of a segment.
+// resolveOrigin replaces ORIGIN_NOT_LOGGED in the next record of a segment by an earlier release of the same outage.
 func (s *State) resolveOrigin(record statepb.Segment) statepb.Segment {
 	if previous := &s.segments[record.Index]; record.Origin == statepb.Origin_ORIGIN_NOT_LOGGED {
-		if record.Origin = statepb.Origin_ORIGIN_UNSPECIFIED; previous.Origin == statepb.Origin_ORIGIN_RELEASED && previous.OutageCount == record.OutageCount {
+		if previous.Origin == statepb.Origin_ORIGIN_RELEASED && previous.OutageCount == record.OutageCount {
 			record.Origin, record.HeldMs = previous.Origin, previous.HeldMs
 		}
 	}

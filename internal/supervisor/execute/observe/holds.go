@@ -58,7 +58,7 @@ func listOriginChanges(t *term.Term, e *estimate.Estimate, dead, renewed []grid.
 // isOriginFinal reports that events of the start of the outage of segment have been dropped, and that this step logs no person's open around it.
 // Each earlier open was judged with those events, and without them would only seem unordered.
 func isOriginFinal(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool {
-	undated := e.ListUndatedSwitches(segment)
+	undated := e.ListUndatedSwitches(segment, t.Draft.Segment(segment).Origin == statepb.Origin_ORIGIN_NOT_LOGGED)
 	return undated != nil && !slices.ContainsFunc(t.MovedSwitches, func(sw grid.SwitchIndex) bool { return t.Draft.Switch(sw).Held && slices.Contains(undated, sw) })
 }
 

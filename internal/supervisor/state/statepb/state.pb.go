@@ -78,7 +78,7 @@ const (
 	Origin_ORIGIN_RELEASED Origin = 3
 	// It was held, and is logged as live although none of its switches has shown that. The hold returns if it proves dead.
 	Origin_ORIGIN_HOLD_SUSPENDED Origin = 4
-	// Only in an upgraded entry of format 2, which logged no origin: a release of the same outage stands.
+	// A release with format 1 or 2 judged it, and logged no origin. A release of its hold stands.
 	Origin_ORIGIN_NOT_LOGGED Origin = 5
 )
 
