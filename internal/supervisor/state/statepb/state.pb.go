@@ -1204,6 +1204,8 @@ type Finding struct {
 	CanClear bool `protobuf:"varint,6,opt,name=can_clear,json=canClear,proto3" json:"canClear,omitempty"`
 	// A log time after the start of every covered outage.
 	LogTimeMs uint64 `protobuf:"varint,7,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
+	// At first_outage, one trip's current entered, and one switch had yet to report whether it left. It has no effect without can_clear.
+	HasSingleEntry bool `protobuf:"varint,8,opt,name=has_single_entry,json=hasSingleEntry,proto3" json:"hasSingleEntry,omitempty"`
 }
 
 func (x *Finding) Reset() {
@@ -1259,6 +1261,13 @@ func (x *Finding) GetLogTimeMs() uint64 {
 		return x.LogTimeMs
 	}
 	return 0
+}
+
+func (x *Finding) GetHasSingleEntry() bool {
+	if x != nil {
+		return x.HasSingleEntry
+	}
+	return false
 }
 
 // ColdLoad is a load multiplier that holds until a log time.
@@ -2998,6 +3007,7 @@ func (m *Finding) CloneVT() *Finding {
 	r.CanRise = m.CanRise
 	r.CanClear = m.CanClear
 	r.LogTimeMs = m.LogTimeMs
+	r.HasSingleEntry = m.HasSingleEntry
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4402,6 +4412,11 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasSingleEntry {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasSingleEntry)
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LogTimeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
@@ -6272,6 +6287,7 @@ func (m *Finding) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.CanRise)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.CanClear)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasSingleEntry)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8189,6 +8205,16 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSingleEntry", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasSingleEntry = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
