@@ -91,6 +91,7 @@ func (g *modelGroup) advanceTime(duration time.Duration) {
 			}
 			g.deliverToField(output.Datagrams)
 			for _, response := range output.Responses {
+				response.CompleteMessage()
 				g.responses[response.ID] = response
 			}
 		}

@@ -19,6 +19,15 @@ type Response struct {
 	ID      uint64
 	Message proto.Message
 	Refusal *fenmarkv1.Refusal
+	// complete, unless it is nil, adds the rows of Message.
+	complete func()
+}
+
+// CompleteMessage must run once before Message is read. It may take long, and any goroutine may call it.
+func (r Response) CompleteMessage() {
+	if r.complete != nil {
+		r.complete()
+	}
 }
 
 type request struct {
@@ -126,7 +135,10 @@ func (r *Replica) serveRequest(q request) {
 	case r.GetActiveLeader() == nil:
 		r.respond(q.id, nil, r.refuseAsFollower())
 	case isListTags:
-		r.deferResponse(q.id, readRequest, func() Response { return Response{ID: q.id, Message: r.supervisor.ListTags(r.now, listTags.Ids...)} })
+		r.deferResponse(q.id, readRequest, func() Response {
+			list, complete := r.supervisor.ListTags(r.now, listTags.Ids...)
+			return Response{ID: q.id, Message: list, complete: complete}
+		})
 	default:
 		r.serveWrite(waitingWrite{q.id, &supervisor.Write{Caller: q.caller, Request: write}})
 	}
@@ -212,7 +224,7 @@ func (r *Replica) respond(id uint64, message proto.Message, refusal *fenmarkv1.R
 	if refusal != nil {
 		message = nil
 	}
-	r.output.Responses = append(r.output.Responses, Response{id, message, refusal})
+	r.output.Responses = append(r.output.Responses, Response{ID: id, Message: message, Refusal: refusal})
 }
 
 // deferResponse ties a response to the next log entry, which makes it linearizable.

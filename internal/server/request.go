@@ -114,6 +114,7 @@ func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func
 		if response.Refusal != nil {
 			return nil, convertRefusal(response.Refusal)
 		}
+		response.CompleteMessage()
 		if status, ok := response.Message.(*fenmarkv1.GetStatusResponse); ok {
 			s.addRuntimeCounters(status)
 			s.addHistoryStatus(status)

@@ -49,24 +49,46 @@ type OutageQuery struct {
 	leader    *execute.Leader
 	startedAt time.Duration
 	remaining []grid.SegmentIndex
+	// rows holds the first rows of a long list, each as of version or later, and undescribed the other segments.
+	rows        map[grid.SegmentIndex]*fenmarkv1.DeadSegment
+	version     uint64
+	undescribed []grid.SegmentIndex
 }
 
+// maxOutageRowsPerCall keeps one call well under a heartbeat between replicas.
+const maxOutageRowsPerCall = 1024
+
 // PrepareOutages has the planner explain at most maxAreaCount of the dead areas of query, and returns their number.
+// A long list is also searched and described in parts, of which each counts as maxAreaCount.
 // Once that is below maxAreaCount, ListOutages needs a search only for an area that has changed since. Only the leader can.
 func (s *Supervisor) PrepareOutages(now time.Duration, query *OutageQuery, maxAreaCount int) (areaCount int) {
 	draft, advisor := s.Leader.Draft(), s.newAdvisor(now, s.Leader.Draft())
 	if query.leader != s.Leader {
 		query.leader, query.startedAt = s.Leader, now
 		query.remaining, _ = selectDeadSegments(draft, query.Request.GetBuses()) // ListOutages returns the refusal.
+		query.rows, query.version, query.undescribed = map[grid.SegmentIndex]*fenmarkv1.DeadSegment{}, s.Committed.Version, query.remaining
 	}
-	for ; len(query.remaining) > 0 && areaCount < maxAreaCount; query.remaining = query.remaining[1:] {
+	for endCount := max(len(query.remaining)-maxOutageRowsPerCall, 0); len(query.remaining) > endCount && areaCount < maxAreaCount; query.remaining = query.remaining[1:] {
 		segment := query.remaining[0]
 		if _, isCached := s.Leader.FindExplanation(segment, query.startedAt); !isCached && draft.IsDead(segment) && advisor.ExplainSegment(segment).NeedsLeader {
 			s.Leader.Explain(segment)
 			areaCount++
 		}
 	}
-	return areaCount
+	if len(query.remaining) > 0 {
+		return maxAreaCount
+	}
+	if areaCount == maxAreaCount || len(query.undescribed) <= maxOutageRowsPerCall {
+		return areaCount
+	}
+	advisor = s.newLeaderAdvisor(now)
+	for _, segment := range query.undescribed[:maxOutageRowsPerCall] {
+		if draft.IsDead(segment) {
+			query.rows[segment] = s.describeOutage(now, query.startedAt, advisor, segment)
+		}
+	}
+	query.undescribed = query.undescribed[maxOutageRowsPerCall:]
+	return maxAreaCount
 }
 
 // ListOutages returns the dead segments with their reasons. Only the leader can.
@@ -81,17 +103,28 @@ func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmar
 	}
 	advisor, response := s.newLeaderAdvisor(now), &fenmarkv1.ListOutagesResponse{Version: s.Committed.Version}
 	for _, index := range segments {
-		segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(validAt, advisor, index)
-		response.Segments = append(response.Segments, &fenmarkv1.DeadSegment{
-			Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
-			DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident, Held: record.Held, Unknown: s.isUnobserved(now, advisor, index),
-			Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction,
-		})
+		row, record := query.rows[index], draft.Segment(index)
+		if row != nil && query.leader == s.Leader && row.DeadSinceUnixMs == record.DeadSinceWallMs {
+			response.Version = query.version
+		} else {
+			row = s.describeOutage(now, validAt, advisor, index)
+		}
+		response.Segments = append(response.Segments, row)
 	}
 	if len(request.GetBuses()) == 0 {
 		response.Segments = append(response.Segments, listPossibleOutages(draft, advisor)...)
 	}
 	return response, nil
+}
+
+func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.Advisor, index grid.SegmentIndex) *fenmarkv1.DeadSegment {
+	draft := s.Leader.Draft()
+	segment, record, reason := &draft.Model.Segments[index], draft.Segment(index), s.explainSegment(validAt, advisor, index)
+	return &fenmarkv1.DeadSegment{
+		Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
+		DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident, Held: record.Held, Unknown: s.isUnobserved(now, advisor, index),
+		Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction,
+	}
 }
 
 // listPossibleOutages returns the segments that count as live behind a switch that may have tripped.

@@ -148,12 +148,9 @@ func (s *Supervisor) ListPlans(now time.Duration, request *fenmarkv1.ListPlansRe
 	return response
 }
 
-// ListTags returns the committed tags that have one of ids, or with no ids, all of them.
-func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) *fenmarkv1.ListTagsResponse {
-	response := &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
-	advisor := s.newAdvisor(now, s.Committed)
-	mayBeLive := memoizePredicate(advisor.MayBeLive)
-	isProvedDead := memoizePredicate(func(segment grid.SegmentIndex) bool { return s.isProvedDead(now, advisor, segment) })
+// ListTags returns the committed tags that have one of ids, or with no ids, all of them. The response lacks
+// them until complete has run. That is most of the work, and it reads no mutable state, so any goroutine may do it later.
+func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) (response *fenmarkv1.ListTagsResponse, complete func()) {
 	var tags []*statepb.Tag
 	if len(ids) == 0 {
 		tags = s.Committed.Tags()
@@ -163,23 +160,28 @@ func (s *Supervisor) ListTags(now time.Duration, ids ...uint64) *fenmarkv1.ListT
 			tags = append(tags, tag)
 		}
 	}
+	model, advisor, supplies := s.Committed.Model, s.newAdvisor(now, s.Committed), map[grid.SegmentIndex]segmentSupply{}
 	for _, tag := range tags {
-		response.Tags = append(response.Tags, DescribeTag(s.Committed.Model, tag, mayBeLive, isProvedDead))
+		if tag.Bus == grid.None {
+			continue
+		}
+		segment := model.Buses[tag.Bus].Segment
+		if _, isKnown := supplies[segment]; !isKnown {
+			mayBeLive := advisor.MayBeLive(segment)
+			supplies[segment] = segmentSupply{mayBeLive, !mayBeLive && s.isProvedDead(now, advisor, segment)}
+		}
 	}
-	return response
+	mayBeLive := func(segment grid.SegmentIndex) bool { return supplies[segment].mayBeLive }
+	isProvedDead := func(segment grid.SegmentIndex) bool { return supplies[segment].isProvedDead }
+	response = &fenmarkv1.ListTagsResponse{Version: s.Committed.Version}
+	return response, func() {
+		for _, tag := range tags {
+			response.Tags = append(response.Tags, DescribeTag(model, tag, mayBeLive, isProvedDead))
+		}
+	}
 }
 
-func memoizePredicate(predicate func(grid.SegmentIndex) bool) func(grid.SegmentIndex) bool {
-	results := map[grid.SegmentIndex]bool{}
-	return func(segment grid.SegmentIndex) bool {
-		result, isKnown := results[segment]
-		if !isKnown {
-			result = predicate(segment)
-			results[segment] = result
-		}
-		return result
-	}
-}
+type segmentSupply struct{ mayBeLive, isProvedDead bool }
 
 // DescribeTag converts a logged tag for the API.
 func DescribeTag(model *grid.Model, tag *statepb.Tag, mayBeLive, isProvedDead func(grid.SegmentIndex) bool) *fenmarkv1.Tag {

@@ -188,6 +188,7 @@ func (s *simulation) releaseOutput(node *replicaNode, output *replica.Output) {
 		s.sendPeerMessage(node, message)
 	}
 	for _, response := range output.Responses {
+		response.CompleteMessage()
 		s.sendResponse(response)
 	}
 }
