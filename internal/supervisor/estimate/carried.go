@@ -18,6 +18,8 @@ type CarriedFinding struct {
 	SupplyCount int
 	// CanRise and CanClear mean that reports were missing, which may yet raise the verdict, or prove the segment clear.
 	CanRise, CanClear bool
+	// Trippers, unless empty, lists the silent switches of which one must have tripped if an Unproved fault was shown.
+	Trippers []grid.SwitchIndex
 	// LogTime follows the start of every covered outage.
 	LogTime time.Duration
 }
@@ -140,6 +142,9 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	if f.Verdict, f.SupplyCount = e.judgeOutages(segment, func(*switchState) bool { return false }); f.Verdict == Provisional {
 		f.Verdict = Unproved
 	}
+	if f.Verdict == Unproved {
+		f.Trippers = e.listTrippers(segment)
+	}
 	for _, l := range open {
 		if l.phase != 0 {
 			f.FirstOutage = min(f.FirstOutage, getOutageNumber(l.phase))
@@ -161,6 +166,23 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 		f.LogTime = standing.LogTime
 	}
 	return f
+}
+
+// listTrippers returns the switches through all of which a supply must pass for segment to be clear, or nil if no such supply clears it.
+func (e *Estimate) listTrippers(segment grid.SegmentIndex) (trippers []grid.SwitchIndex) {
+	if verdict, _ := e.judgeOutages(segment, func(s *switchState) bool { trippers = append(trippers, s.index); return true }); verdict != Clear {
+		return nil
+	}
+	slices.Sort(trippers)
+	return slices.Compact(trippers)
+}
+
+// isStoppedByTrippers reports that a supply through the switches for which isOnPath holds cannot reach the fault of f, since each of its Trippers would still be open.
+func (e *Estimate) isStoppedByTrippers(f *CarriedFinding, isOnPath func(*switchState) bool) bool {
+	return f.Verdict == Unproved && len(f.Trippers) > 0 && !slices.ContainsFunc(f.Trippers, func(sw grid.SwitchIndex) bool {
+		s := e.getSwitch(sw)
+		return !s.staysOpenAfterTrip() || countMatches(s.Events, isClosedEvent) < len(s.Events) || e.mayHaveClosedSince(s, getLogStamp(f.LogTime)) || !isOnPath(s)
+	})
 }
 
 // lacksReports reports that a switch around the zone of l may yet report on it, or that the verdict depends on the way of the next supply.

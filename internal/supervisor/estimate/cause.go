@@ -89,8 +89,8 @@ func (b border) mayBeClosedUnreported() bool { return b.device.Remote && !b.isRe
 func (b *border) mayHaveCausedLoss() bool { return b.hasTripped || b.isUnmatched || !b.isFinal }
 
 // staysOpenAfterTrip reports a switch that counts as closed, and that nothing would have closed again if it had tripped.
-func (b *border) staysOpenAfterTrip() bool {
-	return b.IsSilent && b.isKnownClosed() && b.Command == nil && b.Sighting == nil
+func (s *switchState) staysOpenAfterTrip() bool {
+	return s.IsSilent && s.isKnownClosed() && s.Command == nil && s.Sighting == nil
 }
 
 // listPossibleSupplies returns the supply paths of l that the records do not rule out.

@@ -121,6 +121,10 @@ func (e *Estimate) judgeLosses(s *segmentState, isOnPath func(*switchState) bool
 	if carried == nil {
 		return verdict, supplyCount
 	}
+	// The remaining events alone may lack the proof that needs those trips. Only indications of a fault override it.
+	if coveredVerdict <= Provisional && e.isStoppedByTrippers(carried, isOnPath) {
+		return verdict, supplyCount + carried.SupplyCount
+	}
 	return max(verdict, carried.revise(coveredVerdict, max(verdict, coveredVerdict), hasFirstLoss)), supplyCount + carried.SupplyCount
 }
 

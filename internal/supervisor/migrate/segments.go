@@ -25,7 +25,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		return &statepb.Segment{Index: int32(segment)}
 	}
 	merged := c.current.Segment(predecessors[0]).CloneVT()
-	merged.Index, merged.Finding = int32(segment), c.getFinding(predecessors[0])
+	merged.Index, merged.Finding = int32(segment), c.convertTrippers(c.getFinding(predecessors[0]))
 	for _, predecessor := range predecessors[1:] {
 		other := c.current.Segment(predecessor)
 		if getSeverity(other.Condition) > getSeverity(merged.Condition) {
@@ -64,6 +64,18 @@ func (c *conversion) getFinding(earlier grid.SegmentIndex) *statepb.Finding {
 		return finding
 	}
 	return c.current.Segment(earlier).Finding
+}
+
+// convertTrippers returns finding with the indexes of the next model. If one of its switches is removed, the verdict holds for every supply.
+func (c *conversion) convertTrippers(finding *statepb.Finding) *statepb.Finding {
+	finding = finding.CloneVT()
+	for index, sw := range finding.GetTrippers() {
+		if finding.Trippers[index] = int32(c.switches[sw]); c.switches[sw] == grid.None {
+			finding.Trippers = nil
+			break
+		}
+	}
+	return finding
 }
 
 // getLatestOutage returns the number of a segment's present outage or, if it is live, of its last.

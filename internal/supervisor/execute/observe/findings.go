@@ -154,7 +154,7 @@ func (o *Observer) reinstateFaults(sw grid.SwitchIndex) {
 // raiseFinding gives finding a verdict that rests on no recorded outage, so that only a later repair report or supply ends it.
 func (o *Observer) raiseFinding(finding *statepb.Finding, verdict statepb.Finding_Verdict) {
 	finding.Verdict, finding.CanClear, finding.LogTimeMs = verdict, false, term.RoundUpMS(o.StampLogTime())
-	finding.FirstOutage = 0
+	finding.FirstOutage, finding.Trippers = 0, nil
 }
 
 // CounterIndicatorMarks names the count of the changes by MarkIndicator.

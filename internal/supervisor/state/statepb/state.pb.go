@@ -1206,6 +1206,8 @@ type Finding struct {
 	LogTimeMs uint64 `protobuf:"varint,7,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
 	// At first_outage, one trip's current entered, and one switch had yet to report whether it left. It has no effect without can_clear.
 	HasSingleEntry bool `protobuf:"varint,8,opt,name=has_single_entry,json=hasSingleEntry,proto3" json:"hasSingleEntry,omitempty"`
+	// With VERDICT_UNPROVED, unless empty: the silent switches of which one must have tripped if a fault was shown.
+	Trippers []int32 `protobuf:"varint,63,rep,packed,name=trippers,proto3" json:"trippers,omitempty"`
 }
 
 func (x *Finding) Reset() {
@@ -1268,6 +1270,13 @@ func (x *Finding) GetHasSingleEntry() bool {
 		return x.HasSingleEntry
 	}
 	return false
+}
+
+func (x *Finding) GetTrippers() []int32 {
+	if x != nil {
+		return x.Trippers
+	}
+	return nil
 }
 
 // ColdLoad is a load multiplier that holds until a log time.
@@ -3008,6 +3017,7 @@ func (m *Finding) CloneVT() *Finding {
 	r.CanClear = m.CanClear
 	r.LogTimeMs = m.LogTimeMs
 	r.HasSingleEntry = m.HasSingleEntry
+	r.Trippers = protobuf_go_lite.CloneSlice(m.Trippers)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4412,6 +4422,13 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.Trippers) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.Trippers)
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.HasSingleEntry {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasSingleEntry)
@@ -6288,6 +6305,7 @@ func (m *Finding) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.CanClear)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasSingleEntry)
+	n += protobuf_go_lite.SizeVarintPacked(2, m.Trippers)
 	n += len(m.unknownFields)
 	return n
 }
@@ -8215,6 +8233,36 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasSingleEntry = bool(v)
+		case 63:
+			if wireType == 0 {
+				var v int32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.Trippers = append(m.Trippers, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.Trippers) == 0 {
+					m.Trippers = make([]int32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintInt32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.Trippers = append(m.Trippers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Trippers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
