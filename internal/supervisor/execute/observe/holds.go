@@ -118,11 +118,18 @@ func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 	o.WakeSwitch(sw)
 }
 
-// isSupplyProved reports that the switches of a held segment show its supply or, if none has a controller, that the marked positions do.
+// isSupplyProved reports that the switches of a held segment show its supply. If none has a controller, those of the held segments joined to it must, or else the marked positions.
 // Unless they have just reported the end of an outage, their records must reach beyond the start of the hold: a silent switch's record stays live.
 func isSupplyProved(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex, hasOutageEnded bool) bool {
-	if !slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote }) {
-		return true
+	hasSensor := func(member grid.SegmentIndex) bool {
+		return slices.ContainsFunc(t.Model.Segments[member].Switches, func(sw grid.SwitchIndex) bool { return t.Model.Switches[sw].Remote })
+	}
+	if !hasSensor(segment) {
+		joined := t.Walker.Walk(func(sw grid.SwitchIndex, far grid.SegmentIndex) bool {
+			return !t.Model.Switches[sw].Remote && t.Draft.IsClosed(sw) && (t.Draft.Segment(far).Held || isHoldSuspended(t.Draft.Segment(far)))
+		}, segment).Segments
+		sensed := slices.DeleteFunc(joined, func(member grid.SegmentIndex) bool { return !hasSensor(member) })
+		return len(sensed) == 0 || slices.ContainsFunc(sensed, func(member grid.SegmentIndex) bool { return isSupplyProved(t, e, member, false) })
 	}
 	heldAt := t.ToLocalTime(t.Draft.Segment(segment).HeldMs)
 	return e.IsMeasuredLive(segment) && (hasOutageEnded || slices.ContainsFunc(t.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
