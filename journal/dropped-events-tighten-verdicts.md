@@ -10,6 +10,7 @@ Found by `fenmark fuzz`, as `wrong_estimate`. Each row names its regression case
 | `seed-200029307` | Without a replaced cabinet's events, an unproved segment fell into its neighbour's zone. | The finding is frozen, unless a switch that may have carried the current may yet report. In that case the stricter verdict stands. |
 | `seed-200068005` | A fault could have been shown only by the trip of a silent recloser, so a supply through that switch was safe. The carried finding lost this exception. | The finding lists such switches. The exception lasts while each stays silent, and has no recorded or possible move. |
 | `seed-200003753` | The check read only the first part of a divided segment, and then the merged one. | It takes the strictest part. |
+| `seed-200079495` | The check expected a report on a divided segment's first part from the controllers of its second. | It counts only those of the compared part. |
 | `seed-1202261` | The check missed an indicator mark that one step set and removed. | It counts the marks. |
 
 **Cost.** One log entry for each extended test.

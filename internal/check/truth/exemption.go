@@ -48,11 +48,18 @@ func (m *Monitor) exemptUntilMoveReported(sw grid.SwitchIndex) exemption {
 }
 
 // exemptUntilSupplyReported lasts until a report of the latest change of segment's supply is due from one of its controllers. Only contact after since counts.
-func (m *Monitor) exemptUntilSupplyReported(segment grid.SegmentIndex, since time.Duration) exemption {
-	changedAt := max(since, m.segments[segment].lostAt, m.segments[segment].restoredAt)
+func (c comparison) exemptUntilSupplyReported(segment grid.SegmentIndex, since time.Duration) exemption {
+	changedAt, sensors := max(since, c.segments[segment].lostAt, c.segments[segment].restoredAt), c.listSensors(segment)
 	return func(evidence audit.Evidence, at time.Duration) bool {
-		return !slices.ContainsFunc(m.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool { return evidence.IsReportDue(sw, changedAt, at) })
+		return !slices.ContainsFunc(sensors, func(sw grid.SwitchIndex) bool { return evidence.IsReportDue(sw, changedAt, at) })
 	}
+}
+
+// listSensors returns the switches with a controller around the part of segment that is compared. The leader's model may divide it, or lack a tie.
+func (c comparison) listSensors(segment grid.SegmentIndex) []grid.SwitchIndex {
+	return slices.DeleteFunc(slices.Clone(c.model.Segments[segment].Switches), func(sw grid.SwitchIndex) bool {
+		return !c.model.Switches[sw].Remote || !slices.Contains(c.leader.Model.Segments[c.convertSegment(segment)].Switches, c.convertSwitch(sw))
+	})
 }
 
 // exemptContraryMark applies if, at time markedBy, sw had a mark that contradicts the plant.

@@ -1,7 +1,6 @@
 package truth
 
 import (
-	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
@@ -36,9 +35,7 @@ func (c comparison) checkHold(segment grid.SegmentIndex) {
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayLoseEntries(lostAt, at) })
 	}
 	// Only the marked positions tell whether a segment with no controller has supply.
-	if !record.Dead && !slices.ContainsFunc(c.model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
-		return c.model.Switches[sw].Remote && c.convertSwitch(sw) != grid.None
-	}) {
+	if !record.Dead && len(c.listSensors(segment)) == 0 {
 		exemptions = append(exemptions, c.exemptBorderingMoves(c.listJoined(segment), c.now)...)
 		exemptions = append(exemptions, func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayBeMarkedSupplied(segment, at) })
 	}
