@@ -5,7 +5,7 @@ When the reports arrived, automation restored the segments that the operator had
 
 **Cause.** Only the switch's hold showed that an open was an operator's. The close in the same batch of events ended that hold before the outage was judged.
 
-**Fix.** The log keeps the epoch of each switch's latest open by an operator. An event with that epoch is a person's open, whatever follows it.
+**Fix.** The log keeps the epoch of each switch's latest open by an operator. An event with that epoch is a person's open, until the switch is released. Without that end, the regression case `released-open-holds-again` strands a segment.
 
 **Cost.** One field in a switch's record.
 

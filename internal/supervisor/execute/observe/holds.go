@@ -113,7 +113,7 @@ func (o *Observer) ReleaseSegment(segment grid.SegmentIndex) {
 // ReleaseSwitch lets automation close sw.
 func (o *Observer) ReleaseSwitch(sw grid.SwitchIndex) {
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
-		record.Held, record.HeldByOperator, record.HeldUnderLoad = false, false, false
+		record.Held, record.HeldByOperator, record.HeldUnderLoad, record.OperatorOpenEpoch = false, false, false, 0
 	})
 	o.WakeSwitch(sw)
 }
