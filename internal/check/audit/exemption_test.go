@@ -46,3 +46,15 @@ func TestExpiredRequestNeverRuns(t *testing.T) {
 		{"late probe", expired, story{events: probe, script: "5 open sA3\n18.1 operator 0\n58 close sA3 probe"}},
 	})
 }
+
+func TestUnansweredRequestMatchesNoAutomaticPlan(t *testing.T) {
+	request := func(position string) string {
+		return makeOperation(3, `"operate_switch", "switches": ["sA3"], "position": "`+position+`"`)
+	}
+	const transfer = "\n50 open sA3 plan=9\n51 close tieB"
+	runPromiseCases(t, ForbiddenMove, []promiseCase{
+		{"automatic close", "opened by hand", story{events: request("closed"), script: "5 manual sA3 open\n49 plan 9 running sA3=closed purpose=restoration\n50 close sA3 plan=9"}},
+		{"automatic open", "", story{events: request("open"), script: "49 plan 9 running sA3=open purpose=transfer" + transfer}},
+		{"operator's open", "a person de-energized", story{events: request("open"), script: "49 plan 9 running sA3=open purpose=operator" + transfer}},
+	})
+}

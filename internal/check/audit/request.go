@@ -23,6 +23,9 @@ func (r *replay) matchOperatorMove(index grid.SwitchIndex, record *trace.Record)
 			// A late open is still the operator's, and so is held. A late close has no exemption.
 			return plan == record.Plan && (record.Position == trace.Open || r.isOperatorEventRecent(event))
 		}
+		if sightings := r.timeline.operations.sightings[record.Plan]; len(sightings) > 0 && sightings[0].Purpose != "" && sightings[0].Purpose != trace.PurposeOperator {
+			return false // A request that was never answered would otherwise match every later move.
+		}
 		return (r.scenario.Events[event].Position == scenario.PositionOpen) == (record.Position == trace.Open) && r.isOperatorEventRecent(event)
 	})
 	if i >= 0 {

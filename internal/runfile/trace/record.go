@@ -87,8 +87,11 @@ const (
 	PlanLost      PlanState = "lost"
 )
 
-// PurposeReturnToNormal is the Purpose of a plan that carries out a return to normal.
-const PurposeReturnToNormal = "return_to_normal"
+// The values of Purpose that the auditor reads.
+const (
+	PurposeReturnToNormal = "return_to_normal"
+	PurposeOperator       = "operator"
+)
 
 // SwitchPosition is one step of a plan, or one switch in a query's answer.
 type SwitchPosition struct {
