@@ -20,6 +20,8 @@ type CarriedFinding struct {
 	CanRise, CanClear bool
 	// Trippers, unless empty, lists the silent switches of which one must have tripped if an Unproved fault was shown.
 	Trippers []grid.SwitchIndex
+	// PartialCount belongs to the loss of FirstOutage, before any of its events were dropped.
+	PartialCount
 	// LogTime follows the start of every covered outage.
 	LogTime time.Duration
 }
@@ -152,6 +154,9 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 		f.CanRise = f.CanRise || e.lacksReports(l)
 	}
 	if f.CanClear = f.CanRise; standing == nil {
+		if len(open) == 1 {
+			f.PartialCount = e.countReportedPassages(open[0])
+		}
 		return f
 	}
 	f.CanClear = f.CanClear && (standing.CanClear || standing.Verdict == Clear)
@@ -164,6 +169,9 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	}
 	if !slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !e.isCovered(l) }) {
 		f.LogTime = standing.LogTime
+	}
+	if f.FirstOutage == standing.FirstOutage && f.LastOutage == standing.LastOutage {
+		f.PartialCount = standing.PartialCount
 	}
 	return f
 }

@@ -109,6 +109,9 @@ func (e *Estimate) judgeLosses(s *segmentState, isOnPath func(*switchState) bool
 		if f := e.judgeLoss(l); f.verdict != Unproved || len(f.trippers) == 0 || slices.ContainsFunc(f.trippers, func(s *switchState) bool { return !isOnPath(s) }) {
 			lossVerdict = f.verdict
 		}
+		if e.isClearedByLateReports(l, carried) {
+			lossVerdict = Clear
+		}
 		hasFirstLoss = hasFirstLoss || carried != nil && isFirstLoss(l, carried)
 		if e.isCovered(l) {
 			coveredVerdict = max(coveredVerdict, lossVerdict)

@@ -36,6 +36,38 @@ func TestRetainedEventsOfNewCabinetsLocateAFault(t *testing.T) {
 	}
 }
 
+// a23 is silent at the trip, and reports only after the other cabinets and the leader have been replaced.
+func TestLateReportDividesAZoneWithNewCabinets(t *testing.T) {
+	for _, faultedBus := range []string{"a2", "a3"} {
+		f := startFixture(t, removeLineTests)
+		restoreRadio := f.beginEvent(scenario.Event{Type: scenario.RadioDown, Switches: []string{"a23"}})
+		f.playFault(faultedBus)
+		f.replaceCabinets("a-cb", "a12", "a34", "ab", "ac")
+		f.advanceTime(compactionTime)
+		f.restartReplica()
+		f.advanceTime(settleTime)
+		f.expectDead("a2 a3")
+		restoreRadio()
+		f.advanceTime(compactionTime)
+		f.expectDead(faultedBus)
+		f.expectTripsAndFailedTests(1, 0)
+	}
+}
+
+func TestNewCabinetOfTheSilentSwitchKeepsTheWholeZone(t *testing.T) {
+	for _, faultedBus := range []string{"a2", "a3"} {
+		f := startFixture(t, removeLineTests)
+		restoreRadio := f.beginEvent(scenario.Event{Type: scenario.RadioDown, Switches: []string{"a23"}})
+		f.playFault(faultedBus)
+		f.replaceCabinets(feederASwitches...)
+		f.advanceTime(settleTime)
+		restoreRadio()
+		f.advanceTime(compactionTime)
+		f.expectDead("a2 a3")
+		f.expectTripsAndFailedTests(1, 0)
+	}
+}
+
 func TestNewCabinetsKeepEveryVerdict(t *testing.T) {
 	for _, delay := range []time.Duration{0, compactionTime} {
 		f := startFixture(t, removeLineTests)

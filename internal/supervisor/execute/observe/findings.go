@@ -83,9 +83,14 @@ func (o *Observer) freezeFindings(findings state.Findings) {
 func (o *Observer) carryPastRecord(sw grid.SwitchIndex) state.Findings {
 	findings := o.carryFindingsAt(sw)
 	// A fault that awaited reports may yet locate needs no finding, unless this record shows its current.
-	if events := o.Draft.Observation(sw).Events; !hasPassageSinceSupply(events, grid.From) && !hasPassageSinceSupply(events, grid.To) {
-		findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
+	var flaggedSides []grid.SegmentIndex
+	for side, segment := range o.Model.Switches[sw].Segments {
+		if hasPassageSinceSupply(o.Draft.Observation(sw).Events, grid.Side(side)) {
+			flaggedSides = append(flaggedSides, segment)
+		}
 	}
+	dependent := o.NewEstimate().ListDependentSegments(flaggedSides)
+	findings.Segments = slices.DeleteFunc(findings.Segments, func(f state.SegmentFinding) bool { return isPending(f) && !slices.Contains(dependent, f.Segment) })
 	if o.Draft.Switch(sw).Unverified && o.Draft.Policy().UnprovedFrom == 0 {
 		o.assumeLostTestBy(sw)
 	}

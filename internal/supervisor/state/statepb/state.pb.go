@@ -1204,10 +1204,12 @@ type Finding struct {
 	CanClear bool `protobuf:"varint,6,opt,name=can_clear,json=canClear,proto3" json:"canClear,omitempty"`
 	// A log time after the start of every covered outage.
 	LogTimeMs uint64 `protobuf:"varint,7,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
-	// At first_outage, one trip's current entered, and one switch had yet to report whether it left. It has no effect without can_clear.
+	// Unless unreported_addresses is empty, only those switches had not reported first_outage, and the
+	// others had flagged one entry of current, or else no passage. Neither field has an effect without can_clear.
 	HasSingleEntry bool `protobuf:"varint,8,opt,name=has_single_entry,json=hasSingleEntry,proto3" json:"hasSingleEntry,omitempty"`
 	// With VERDICT_UNPROVED, unless empty: the silent switches of which one must have tripped if a fault was shown.
-	Trippers []int32 `protobuf:"varint,63,rep,packed,name=trippers,proto3" json:"trippers,omitempty"`
+	Trippers            []int32  `protobuf:"varint,63,rep,packed,name=trippers,proto3" json:"trippers,omitempty"`
+	UnreportedAddresses []uint32 `protobuf:"varint,9,rep,packed,name=unreported_addresses,json=unreportedAddresses,proto3" json:"unreportedAddresses,omitempty"`
 }
 
 func (x *Finding) Reset() {
@@ -1275,6 +1277,13 @@ func (x *Finding) GetHasSingleEntry() bool {
 func (x *Finding) GetTrippers() []int32 {
 	if x != nil {
 		return x.Trippers
+	}
+	return nil
+}
+
+func (x *Finding) GetUnreportedAddresses() []uint32 {
+	if x != nil {
+		return x.UnreportedAddresses
 	}
 	return nil
 }
@@ -3018,6 +3027,7 @@ func (m *Finding) CloneVT() *Finding {
 	r.LogTimeMs = m.LogTimeMs
 	r.HasSingleEntry = m.HasSingleEntry
 	r.Trippers = protobuf_go_lite.CloneSlice(m.Trippers)
+	r.UnreportedAddresses = protobuf_go_lite.CloneSlice(m.UnreportedAddresses)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -4429,6 +4439,11 @@ func (m *Finding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xfa
+	}
+	if len(m.UnreportedAddresses) > 0 {
+		i = protobuf_go_lite.EncodeVarintPacked(dAtA, i, m.UnreportedAddresses)
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.HasSingleEntry {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasSingleEntry)
@@ -6305,6 +6320,7 @@ func (m *Finding) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.CanClear)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasSingleEntry)
+	n += protobuf_go_lite.SizeVarintPacked(1, m.UnreportedAddresses)
 	n += protobuf_go_lite.SizeVarintPacked(2, m.Trippers)
 	n += len(m.unknownFields)
 	return n
@@ -8233,6 +8249,36 @@ func (m *Finding) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.HasSingleEntry = bool(v)
+		case 9:
+			if wireType == 0 {
+				var v uint32
+				v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				m.UnreportedAddresses = append(m.UnreportedAddresses, v)
+			} else if wireType == 2 {
+				packedStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+				if err != nil {
+					return err
+				}
+				iNdEx = packedStart
+				var elementCount int
+				elementCount = protobuf_go_lite.PackedVarintElementCount(dAtA[iNdEx:postIndex])
+				if elementCount != 0 && len(m.UnreportedAddresses) == 0 {
+					m.UnreportedAddresses = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					v, iNdEx, err = protobuf_go_lite.DecodeVarintUint32(dAtA, iNdEx)
+					if err != nil {
+						return err
+					}
+					m.UnreportedAddresses = append(m.UnreportedAddresses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedAddresses", wireType)
+			}
 		case 63:
 			if wireType == 0 {
 				var v int32
