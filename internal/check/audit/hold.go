@@ -86,7 +86,11 @@ func (r *replay) holdSwitch(index grid.SwitchIndex, h *hold, lost []grid.Segment
 			r.holdSegments(behind, hold{reportedAt: h.reportedAt, isUncertain: true})
 		}
 	}
-	holdUnordered(r.findLossThrough(index))
+	loss, behind := r.findLossThrough(index)
+	if loss != nil && r.isBetweenRecentTrips(index, loss) {
+		behind = loss.segments
+	}
+	holdUnordered(loss, behind)
 	if h.requestedAt != forever {
 		r.holdRequestedLoad(index, h, lost)
 	}
@@ -98,6 +102,16 @@ func (r *replay) holdSwitch(index grid.SwitchIndex, h *hold, lost []grid.Segment
 			}
 		}
 	}
+}
+
+// isBetweenRecentTrips reports that a switch lay between the two supplies of a loop, of which loss cut the second, and that the first
+// tripped too recently to be ordered before now. The switch may then have been the last supply of either side.
+func (r *replay) isBetweenRecentTrips(index grid.SwitchIndex, loss *episode) bool {
+	first := r.segments[loss.segments[0]].loopTrip
+	return first != nil && r.now-first.t <= getSimultaneityWindow(r.scenario) &&
+		slices.ContainsFunc(r.model.Switches[first.root].Segments[:], func(side grid.SegmentIndex) bool {
+			return loss.contains(side) && slices.Contains(loss.listPath(side), index)
+		})
 }
 
 // holdRequestedLoad allows a hold on the segments behind a switch that seemed live when its open was requested, and that lost supply before it opened.

@@ -14,6 +14,7 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 	const openSectionalizer = `"operate_switch", "switches": ["sA2"], "position": "open"`
 	withoutTieC := []string{`"from": "c1", "to": "a4"`, `"from": "c1", "to": "b1"`}
 	const divided = isolation + "10.9 close cbA\n11 open sA3\n"
+	const loop = "1 manual tieB closed\n10 fault a1\n"
 	cases := []struct {
 		name     string
 		stranded []string
@@ -44,6 +45,8 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 		{"trip after a failed open", []string{"a1", "a3", "a4"}, story{events: makeOperation(3, openBreaker), script: "3.1 operator 0 id=7\n8 plan 7 failed cbA=open" + isolation}},
 		{"open by hand sensed with the trip", nil, story{script: "10 fault a1\n10.1 trip cbA\n10.15 manual sA2 open\n10.3 grant sA1"}},
 		{"open by hand sensed after the trip", []string{"a4"}, story{script: "10 fault a1\n10.1 trip cbA\n10.2 manual sA2 open\n10.3 grant sA1"}},
+		{"open by hand sensed with both trips of a loop", nil, story{script: loop + "10.1 trip cbA\n10.1 trip cbB\n10.15 manual sA1 open"}},
+		{"open by hand sensed after one trip of a loop", []string{"a3", "a4", "b0"}, story{script: loop + "10.01 trip cbA\n10.1 trip cbB\n10.15 manual sA1 open"}},
 		{"open by hand sensed with a transfer's open", nil, story{script: "10 open sA3\n10.01 manual cbA open"}},
 		{"open by hand sensed after a transfer's open", []string{"a4"}, story{script: "10 open sA3\n10.1 manual cbA open"}},
 		{"trip during a refused open", []string{"a1", "a3", "a4"}, story{events: makeOperation(10, openBreaker), script: isolation + "10.5 operator 0 refused"}},
