@@ -54,7 +54,7 @@ func TestOperatorCommands(t *testing.T) {
 }
 
 func TestTokensRotateWhileAReplicaIsDown(t *testing.T) {
-	d := startWithoutField(t)
+	d := startField(t)
 	d.runBlock(page, "Tokens", 0, "ana")
 	d.run("cp cluster/profiles/ana.json old.json; cp cluster/profiles/admin.json old-admin.json")
 	d.killReplicas(2)

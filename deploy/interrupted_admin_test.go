@@ -83,7 +83,7 @@ func TestReplaceReplicaCompletesWhenRepeatedAfterAKill(t *testing.T) {
 }
 
 func TestAdministratorKeepsAccessWhenARotationFindsNoMajority(t *testing.T) {
-	d := startWithoutField(t)
+	d := startField(t)
 	d.run("cp cluster/profiles/admin.json old.json")
 	d.killReplicas(0, 1)
 	d.expect("fenmark admin token add admin --role administrator", 3, "admin sync")
@@ -138,7 +138,7 @@ func postAsAna(replica int, method string) string {
 }
 
 func TestChangeThatReachedOnlyAMinorityIsSuperseded(t *testing.T) {
-	d := startWithoutField(t)
+	d := startField(t)
 	d.run("fenmark admin token add ana --role operator; cp -r cluster lost")
 	d.killReplicas(0, 1)
 	d.expect("fenmark admin token add ben --role viewer --dir lost", 3, "1 of 3")
@@ -153,7 +153,7 @@ func TestChangeThatReachedOnlyAMinorityIsSuperseded(t *testing.T) {
 }
 
 func TestRestartedReplicaServesNoRevokedTokenBeforeItReachesAPeer(t *testing.T) {
-	d := startWithoutField(t)
+	d := startField(t)
 	d.run("fenmark admin token add ana --role administrator")
 	d.killReplicas(0)
 	d.run("fenmark admin token revoke ana")

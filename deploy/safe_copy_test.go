@@ -31,3 +31,16 @@ func TestKeyCommandsOfAnOlderCopyUseTheModelInForce(t *testing.T) {
 	f.run("fenmark admin provision -o safe-keys --dir safe", "added")
 	f.run("fenmark admin key revoke added -o other-keys --dir other", "added")
 }
+
+func TestRestoreWithACopiedManifestReplacesARevokedAdminToken(t *testing.T) {
+	d := startWithoutField(t)
+	d.run("cp -r cluster safe; fenmark admin token add admin --role administrator; fenmark admin token revoke admin --keep-newest; fenmark admin backup -o fenmark.backup")
+	d.killReplicas(0, 1, 2)
+	d.run("cp safe/profiles/admin.json revoked.json; cp machine-0/manifest.json safe; fenmark admin restore fenmark.backup --dir safe")
+	d.run("for index in 0 1 2; do rm -r machine-$index; mv safe/replica-$index machine-$index; done")
+	for index := range 3 {
+		d.startReplica(index)
+	}
+	d.waitForOutput("fenmark admin sync --dir safe", "3 of 3")
+	d.waitForOutput("fenmark tags --profile revoked.json", "unknown or revoked")
+}

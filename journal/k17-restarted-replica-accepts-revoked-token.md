@@ -7,7 +7,6 @@ metrics, and the calls that need the authority's signature, so `admin sync` stil
 
 **Cost.** A replica that restarts alone no longer serves its history.
 
-**Not covered.** A revocation that only two of three replicas stored is unknown to a majority if one of those returns on an old disk while the other is down.
-It takes effect again when that one returns.
+A majority with one old disk needed [a second fix](old-disk-revives-token.md).
 
 **Test.** `TestRestartedReplicaServesNoRevokedTokenBeforeItReachesAPeer` in `deploy`.

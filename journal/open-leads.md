@@ -8,7 +8,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Answers and administration
 
-- Copying a replica's `manifest.json` into an older cluster directory may fail after a rotation of the authority or of the administrator's token.
 
 ## Checks
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"fenmark.example/fenmark/api/client"
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -44,6 +45,8 @@ type adminSession struct {
 	*cluster.Directory
 	api     *client.Client
 	console *Console
+	// isRevoking makes it an error, and not a warning, if an old disk could still undo the change.
+	isRevoking bool
 }
 
 func (f *clusterFlag) useSession(console *Console, use func(*adminSession) error) error {
@@ -106,7 +109,47 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 	if _, err := fmt.Fprintln(s.console.Out, summary); err != nil {
 		return err
 	}
-	return s.activateAdminToken(ctx)
+	if err := s.activateAdminToken(ctx); err != nil || len(failures) == 0 || s.awaitSecuredManifest(ctx) {
+		return err
+	}
+	if s.isRevoking {
+		return errManifestUnsecured
+	}
+	_, err := fmt.Fprintln(s.console.Err, "warning:", errManifestUnsecured)
+	return err
+}
+
+const (
+	securedManifestTimeout      = 3 * time.Second
+	securedRevocationTimeout    = 15 * time.Second
+	securedManifestPollInterval = 50 * time.Millisecond
+)
+
+var errManifestUnsecured = errors.New("the change is in force, but a replica's return on an old disk could undo it, since a replica lacks it and too few witness controllers have answered; " +
+	"bring back every replica or repair the radio, then run `fenmark admin sync`")
+
+// awaitSecuredManifest reports whether some replica shows the directory's manifest as secured before the timeout.
+func (s *adminSession) awaitSecuredManifest(ctx context.Context) (isSecured bool) {
+	timeout := securedManifestTimeout
+	if s.isRevoking {
+		timeout = securedRevocationTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for ctx.Err() == nil {
+		results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (bool, error) {
+			for ; ctx.Err() == nil; time.Sleep(securedManifestPollInterval) {
+				response, err := replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{})
+				if err == nil && response.ManifestSecured && response.ManifestVersion >= s.Manifest.Version {
+					cancel()
+					return true, nil
+				}
+			}
+			return false, ctx.Err()
+		})
+		isSecured = len(listFailures(results)) < len(results)
+	}
+	return isSecured
 }
 
 func listFailures[Response any](results []replicaResult[Response]) (failures []error) {

@@ -91,7 +91,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		isManifestOld := session.Manifest.LacksChangesOf(backup.Manifest)
 		if isManifestOld && !c.RevokeTokens {
 			return usageError("the backup was taken under manifest version %d, whose changes this directory's version %d lacks, so a restore would revive revoked credentials. "+
-				"Copy manifest.json from a replica's directory into %s, or if none is left, add --revoke-tokens", backup.Manifest.Version, session.Manifest.Version, c.Dir)
+				"Copy manifest.json from a replica's directory into %s, or if none is left or the authority has been rotated since this copy, add --revoke-tokens", backup.Manifest.Version, session.Manifest.Version, c.Dir)
 		}
 		model, err := session.prepareRestoredModel(backup)
 		if err != nil {
@@ -110,7 +110,7 @@ func (c *restoreCommand) Run(ctx context.Context, console *Console) error {
 		for index := range session.Manifest.Replicas {
 			printReplicaDirectory(console, session.Directory, index)
 		}
-		_, err = fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. Tags, holds, modes, marks, forecasts and model changes made after %s are LOST, as is any later revocation that this directory lacks: make them again, then run `fenmark closing resume`.\n",
+		_, err = fmt.Fprintf(console.Out, "Closing is stopped, and a switch that may have been tagged does not open. Tags, holds, modes, marks, forecasts and model changes made after %s are LOST, as is any later revocation that this directory lacks: make them again, tag each known fault that `fenmark outages` no longer lists, then run `fenmark closing resume`.\n",
 			backup.Created.Local().Format(time.DateTime))
 		return err
 	})

@@ -206,6 +206,7 @@ func (c *revokeKeyCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			return err
 		}
+		session.isRevoking = true
 		session.Keyring().RevokeController(fieldlink.ControllerAddress(model.GetAddress(found[0])))
 		session.AddFieldGeneration()
 		if err := session.Save(); err != nil {

@@ -73,6 +73,7 @@ func (c *revokeTokenCommand) Run(ctx context.Context, console *Console) error {
 		if err := session.RevokeTokens(c.Name, c.KeepNewest); err != nil {
 			return err
 		}
+		session.isRevoking = true
 		return session.publishManifest(ctx)
 	})
 }

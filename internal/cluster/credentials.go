@@ -37,9 +37,8 @@ func (d *Directory) AddToken(name, role string) error {
 	if name == AdminName && role != "administrator" {
 		return input.Errorf("token", "role is %q, and the name %q needs the role administrator", role, name)
 	}
-	profile := d.buildProfile("fenmark_" + rand.Text())
 	isStaged := name == AdminName && len(d.Manifest.Tokens) > 0
-	d.Manifest.Tokens = append(d.Manifest.Tokens, Token{Name: name, Role: role, SHA256: hashToken(profile.Token)})
+	profile := d.createToken(name, role)
 	if isStaged {
 		return WriteSecret(filepath.Join(d.Path, stagedAdminFile), []byte(profile.Token))
 	}
@@ -103,6 +102,25 @@ func (d *Directory) resetTokens() error {
 		return err
 	}
 	return d.Save()
+}
+
+// replaceRevokedAdminToken gives the profile AdminName a new token if the manifest, which may be a replica's newer one, lacks its own. Call Save afterwards.
+func (d *Directory) replaceRevokedAdminToken() error {
+	profile, err := client.LoadProfile(d.ProfilePath(AdminName))
+	if err != nil {
+		return err
+	}
+	if _, exists := d.Manifest.FindToken(profile.Token); exists {
+		return nil
+	}
+	return WriteSecret(d.ProfilePath(AdminName), encodeJSON(d.createToken(AdminName, "administrator")))
+}
+
+// createToken adds a new token to the manifest, and returns its profile.
+func (d *Directory) createToken(name, role string) *client.Profile {
+	profile := d.buildProfile("fenmark_" + rand.Text())
+	d.Manifest.Tokens = append(d.Manifest.Tokens, Token{Name: name, Role: role, SHA256: hashToken(profile.Token)})
+	return profile
 }
 
 // CheckCertificate returns an error if the manifest does not accept certificate, unless a later manifest introduced it.

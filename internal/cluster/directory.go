@@ -103,6 +103,11 @@ func (d *Directory) Relocate(spec Spec) error {
 	if len(spec.Replicas) != len(d.Manifest.Replicas) {
 		return input.Errorf(d.Path, "the replica count is %d, expected %d", len(spec.Replicas), len(d.Manifest.Replicas))
 	}
+	for index := range spec.Replicas { // A copy of the directory may have changed the replicas' manifest.
+		if err := d.includeStoredManifest(filepath.Join(d.ReplicaDirectory(index), manifestFile)); err != nil {
+			return err
+		}
+	}
 	var configs []*Config
 	for index, replica := range spec.Replicas {
 		d.Manifest.Replicas[index].Endpoints = replica.Listen

@@ -215,8 +215,47 @@ func (r *Replica) ObservePeerManifest(index int, data []byte) {
 	}
 }
 
-// KnowsManifestInForce reports that, since its start, the replica's manifest has included those of a majority.
-// Until then, it may accept credentials that were revoked while it was down.
-func (r *Replica) KnowsManifestInForce() bool {
-	return 2*(1+bits.OnesCount32(r.agreeingPeers.Load())) > len(r.Manifest().Replicas)
+// ListDigests returns the digest of m, and then those of its ancestors. It returns nil for the first format, whose successors may not list it.
+func (m *Manifest) ListDigests() []string {
+	if m.Format == firstManifestFormat {
+		return nil
+	}
+	return append([]string{m.computeDigest()}, m.Ancestors...)
+}
+
+// includesDigest reports that digest is "", or that of m or an ancestor.
+func (m *Manifest) includesDigest(digest string) bool {
+	return digest == "" || slices.Contains(m.ListDigests(), digest)
+}
+
+// loggedManifest caches the comparison of an installed manifest with the digest in the replicated log.
+type loggedManifest struct {
+	digest    string
+	installed *Manifest
+	isMissing bool
+}
+
+// ObserveLoggedManifest notes the digest of the manifest that the committed log names. isCurrent means that the log is provably recent.
+func (r *Replica) ObserveLoggedManifest(digest string, isCurrent bool) {
+	if logged, installed := r.logged.Load(), r.Manifest(); logged == nil || logged.digest != digest || logged.installed != installed {
+		r.logged.Store(&loggedManifest{digest, installed, !installed.includesDigest(digest)})
+	}
+	if isCurrent {
+		r.hasSeenCurrentLog.Store(true)
+	}
+}
+
+// CheckManifestInForce returns an error if the installed manifest may accept credentials that have been revoked.
+// A bare majority may consist of replicas that were down and replicas on old disks, so its manifests count only together with a current log.
+func (r *Replica) CheckManifestInForce() error {
+	agreeingCount, replicaCount := 1+bits.OnesCount32(r.agreeingPeers.Load()), len(r.Manifest().Replicas)
+	switch hasSeenCurrentLog, logged := r.hasSeenCurrentLog.Load(), r.logged.Load(); {
+	case 2*agreeingCount <= replicaCount:
+		return errors.New("since its start, no majority has confirmed its manifest")
+	case logged != nil && logged.isMissing:
+		return errors.New("its manifest lacks a change that the log names; start the other replicas, or run `fenmark admin sync` from the newest cluster directory")
+	case agreeingCount < replicaCount && !hasSeenCurrentLog:
+		return errors.New("since its start, neither a leader nor every replica has confirmed its manifest; see `fenmark status`")
+	}
+	return nil
 }

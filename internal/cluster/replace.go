@@ -78,9 +78,12 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 		}
 	}
 	if revokesTokens {
-		if err := d.resetTokens(); err != nil {
-			return err
-		}
+		err = d.resetTokens()
+	} else {
+		err = d.replaceRevokedAdminToken()
+	}
+	if err != nil {
+		return err
 	}
 	snapshot, restoredAt := replication.Snapshot{Index: backup.Index, Term: backup.Term, Data: backup.Data}, time.Now()
 	return d.stageReplicas(configs, func() error {

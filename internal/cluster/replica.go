@@ -35,6 +35,9 @@ type Replica struct {
 	peerExpiries sync.Map
 	// agreeingPeers has a bit for each peer whose manifest the installed one has included.
 	agreeingPeers atomic.Uint32
+	// logged and hasSeenCurrentLog are set by ObserveLoggedManifest.
+	logged            atomic.Pointer[loggedManifest]
+	hasSeenCurrentLog atomic.Bool
 }
 
 // LoadReplica reads and checks the replica directory at path.
@@ -127,6 +130,9 @@ func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
 	changed = !manifest.IsEqual(installed)
 	if !manifest.Includes(installed) {
 		return false, fmt.Errorf("%w: received version %d, installed version %d", ErrOldManifest, manifest.Version, installed.Version)
+	}
+	if logged := r.logged.Load(); logged != nil && !manifest.includesDigest(logged.digest) {
+		return false, fmt.Errorf("%w: received version %d lacks a change that the log names; use the newest cluster directory", ErrOldManifest, manifest.Version)
 	}
 	if changed {
 		// A revocation takes effect even if the disk is full.

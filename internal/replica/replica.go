@@ -87,6 +87,8 @@ type Replica struct {
 	suspendedLeader *execute.Leader
 	// reportedIndexes are the applied and the publishable index at the last call of Observer.ObserveProgress.
 	reportedIndexes [2]uint64
+	// manifestDigests is the argument of SetManifestDigests.
+	manifestDigests []string
 }
 
 // New loads the store and starts the replica.
@@ -140,6 +142,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
 			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, DivergedIndex: r.status.DivergedIndex,
 			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay, ReplicaSettings: r.health.listSettings(),
+			ManifestDigests: r.manifestDigests,
 		})
 	}
 	r.inputsPending = false

@@ -41,22 +41,32 @@ func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.Get
 		}
 		manifestData = manifest.Marshal()
 	}
+	state := s.readCredentialState(ctx)
 	return &fenmarkv1.GetCredentialsResponse{
 		Manifest:                manifestData,
 		ManifestVersion:         manifest.Version,
 		CertificateSerial:       cluster.FormatSerial(certificate),
 		CertificateExpiryUnixMs: certificate.NotAfter.UnixMilli(),
-		KeyGenerations:          s.listKeyGenerations(ctx),
+		KeyGenerations:          state.keyGenerations,
+		ManifestSecured:         state.logged.IsSecured && slices.Index(manifest.ListDigests(), state.logged.Digest) == 0,
 	}, nil
 }
 
-// listKeyGenerations returns nil, which counts no controller as heard, if the event loop does not answer.
-func (s adminService) listKeyGenerations(ctx context.Context) []uint32 {
+// credentialState is the event loop's share of GetCredentials.
+type credentialState struct {
+	keyGenerations []uint32
+	logged         replica.LoggedManifest
+}
+
+// readCredentialState returns the zero value, which counts no controller as heard, if the event loop does not answer.
+func (s adminService) readCredentialState(ctx context.Context) credentialState {
 	ctx, cancel := context.WithTimeout(ctx, keyGenerationsTimeout)
 	defer cancel()
-	result := make(chan []uint32, 1)
-	if s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) { result <- core.ListKeyGenerations() }) != nil {
-		return nil
+	result := make(chan credentialState, 1)
+	if s.InspectAtOnce(ctx, func(_ time.Duration, core *replica.Replica) {
+		result <- credentialState{core.ListKeyGenerations(), core.GetLoggedManifest()}
+	}) != nil {
+		return credentialState{}
 	}
 	return <-result
 }

@@ -109,12 +109,12 @@ func (s *Server) authenticateRequest(request *http.Request, role fenmarkv1.Role)
 	if !strings.EqualFold(scheme, "Bearer") {
 		return replica.Caller{}, connect.NewError(connect.CodeUnauthenticated, errors.New(`the request has no "Authorization: Bearer TOKEN" header`))
 	}
-	isManifestKnown := s.directory.KnowsManifestInForce()
+	manifestErr := s.directory.CheckManifestInForce()
 	token, ok := s.directory.Manifest().FindToken(strings.TrimSpace(secret))
-	if !isManifestKnown && (!ok || !slices.Contains(recoveryPaths, request.URL.Path)) {
+	if manifestErr != nil && (!ok || !slices.Contains(recoveryPaths, request.URL.Path)) {
 		return replica.Caller{}, convertRefusal(&fenmarkv1.Refusal{
 			Code: fenmarkv1.Refusal_CODE_NOT_LEADER, Leader: -1, // Only this code promises that a write had no effect.
-			Reason: fmt.Sprintf("replica %d cannot check the token: since its start, no majority has confirmed its manifest", s.directory.Config.Index),
+			Reason: fmt.Sprintf("replica %d cannot check the token: %v", s.directory.Config.Index, manifestErr),
 		})
 	}
 	if !ok {

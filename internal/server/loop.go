@@ -42,6 +42,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	s.urgentRelays.maxByteCount = baseRelayQueueBytes + relayQueueBytesPerSwitch*len(s.core.Model().Switches)
 	s.routineRelays.maxByteCount = s.urgentRelays.maxByteCount
 	routineInterval := routineGatherCount * udpbatch.ChooseGatherTime(len(s.core.Model().Switches))
+	s.core.SetManifestDigests(manifest.ListDigests())
 	var routineDue time.Duration // 0 while no heartbeat is held
 	for {
 		routine := s.field.Routine
@@ -162,11 +163,12 @@ func (s *Server) runTask(work task) {
 	}
 }
 
-// applyManifest gives the core any new field keys, and returns the installed manifest.
+// applyManifest gives the core any new digests and field keys, and returns the installed manifest.
 func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
 	installed := s.directory.Manifest()
 	if installed != applied {
 		s.logger.Info("manifest installed", "version", installed.Version)
+		s.core.SetManifestDigests(installed.ListDigests())
 		if !reflect.DeepEqual(installed.FieldKeys, applied.FieldKeys) {
 			s.core.SetKeys(installed.FieldKeys)
 		}
@@ -197,6 +199,8 @@ func (s *Server) sendOutput(output *replica.Output, err error) error {
 		return err
 	}
 	s.followModel()
+	logged := s.core.GetLoggedManifest()
+	s.directory.ObserveLoggedManifest(logged.Digest, logged.IsCurrent)
 	for _, message := range output.Messages {
 		s.peers.SendOn(message.Channel, message.To, message.Data)
 	}

@@ -25,6 +25,7 @@ func PrepareRestore(data []byte, committedIndex uint64, restoredAt time.Time) ([
 		policy.LostFrom = committedIndex + 1
 	}
 	policy.ClosingStopped, policy.EntriesLost, policy.Restored = true, true, true
+	policy.ManifestDigest, policy.ManifestIndex = "", 0 // The restore checks the backup's manifest itself, and may be told to do without it.
 	policy.StopReason = "restored from a backup; check the tags, holds, modes and manual switches before resuming"
 	// An earlier restore of the same backup has given out fewer ids than milliseconds have passed since.
 	snapshot.LastId = max(snapshot.LastId+restoredIDGap, uint64(max(restoredAt.UnixMilli(), 0)))

@@ -75,9 +75,11 @@ type GetCredentialsResponse struct {
 	// that this replica has received since it started, or 0.
 	KeyGenerations []uint32 `protobuf:"varint,4,rep,packed,name=key_generations,json=keyGenerations,proto3" json:"key_generations,omitempty"`
 	// The contents of manifest.json, if the request has a valid authority_proof.
-	Manifest      []byte `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Manifest []byte `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	// The log names this manifest in an entry that no loss of a minority of the replicas' disks can remove.
+	ManifestSecured bool `protobuf:"varint,6,opt,name=manifest_secured,json=manifestSecured,proto3" json:"manifest_secured,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetCredentialsResponse) Reset() {
@@ -143,6 +145,13 @@ func (x *GetCredentialsResponse) GetManifest() []byte {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *GetCredentialsResponse) GetManifestSecured() bool {
+	if x != nil {
+		return x.ManifestSecured
+	}
+	return false
 }
 
 type InstallManifestRequest struct {
@@ -394,13 +403,14 @@ const file_fenmark_v1_admin_proto_rawDesc = "" +
 	"\x16fenmark/v1/admin.proto\x12\n" +
 	"fenmark.v1\"@\n" +
 	"\x15GetCredentialsRequest\x12'\n" +
-	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\xf4\x01\n" +
+	"\x0fauthority_proof\x18\x01 \x01(\fR\x0eauthorityProof\"\x9f\x02\n" +
 	"\x16GetCredentialsResponse\x12)\n" +
 	"\x10manifest_version\x18\x01 \x01(\x04R\x0fmanifestVersion\x12-\n" +
 	"\x12certificate_serial\x18\x02 \x01(\tR\x11certificateSerial\x12;\n" +
 	"\x1acertificate_expiry_unix_ms\x18\x03 \x01(\x03R\x17certificateExpiryUnixMs\x12'\n" +
 	"\x0fkey_generations\x18\x04 \x03(\rR\x0ekeyGenerations\x12\x1a\n" +
-	"\bmanifest\x18\x05 \x01(\fR\bmanifest\"4\n" +
+	"\bmanifest\x18\x05 \x01(\fR\bmanifest\x12)\n" +
+	"\x10manifest_secured\x18\x06 \x01(\bR\x0fmanifestSecured\"4\n" +
 	"\x16InstallManifestRequest\x12\x1a\n" +
 	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"\x19\n" +
 	"\x17InstallManifestResponse\"7\n" +

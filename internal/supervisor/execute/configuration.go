@@ -18,6 +18,15 @@ func (l *Leader) recordKeyring() {
 	}
 }
 
+// recordManifest logs the first of digests if the others, its ancestors, include the logged one.
+func (l *Leader) recordManifest(digests []string) {
+	if logged := l.Draft().Policy().ManifestDigest; logged == "" && len(digests) > 0 || slices.Index(digests, logged) > 0 {
+		l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) {
+			policy.ManifestDigest, policy.ManifestIndex = digests[0], l.Draft().Version
+		})
+	}
+}
+
 // recordReplicaSettings logs the settings of the replicas in contact. Those of the others stay in force.
 func (l *Leader) recordReplicaSettings(heard []*statepb.Settings) {
 	earlier := l.Draft().Policy()

@@ -99,6 +99,7 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 		}
 	}
 	l.recordKeyring()
+	l.recordManifest(progress.ManifestDigests)
 	for _, conflict := range progress.Conflicts {
 		l.recordConflict(conflict)
 	}

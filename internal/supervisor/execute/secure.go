@@ -55,7 +55,7 @@ func (s *securer) needsEntry() bool { return s.retirementVersion == s.Draft.Vers
 
 // getUnsecuredVersion returns the last committed index that must be secured and is not, or 0.
 func (s *securer) getUnsecuredVersion() uint64 {
-	required := max(s.Committed.GetReliedVersion(), s.Progress.SkipIndex)
+	required := max(s.Committed.GetReliedVersion(), s.Committed.Policy().ManifestIndex, s.Progress.SkipIndex)
 	if s.retirementVersion <= s.Committed.Version {
 		required = max(required, s.retirementVersion)
 	}

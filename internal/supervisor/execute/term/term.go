@@ -65,6 +65,8 @@ type Progress struct {
 	Conflicts []replication.Conflict
 	// ReplicaSettings holds each replica's configured settings, by index, or nil if it is out of contact.
 	ReplicaSettings []*statepb.Settings
+	// ManifestDigests identifies this replica's manifest, and then its ancestors. It may be empty.
+	ManifestDigests []string
 	// CommitLatency is the longest recent time from a proposal to its commit.
 	CommitLatency time.Duration
 	// InputDelay is how long urgent statuses have lately waited in the replica's own queues.

@@ -2259,6 +2259,9 @@ type Policy struct {
 	AddressSalts []*AddressSalt `protobuf:"bytes,60,rep,name=address_salts,json=addressSalts,proto3" json:"addressSalts,omitempty"`
 	// The digest of the field keyring from which the grants' peer keys derive.
 	KeyringDigest uint64 `protobuf:"fixed64,100,opt,name=keyring_digest,json=keyringDigest,proto3" json:"keyringDigest,omitempty"`
+	// The digest of the newest manifest that a leader has held, or "", and the index of the entry that logged it.
+	ManifestDigest string `protobuf:"bytes,111,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifestDigest,omitempty"`
+	ManifestIndex  uint64 `protobuf:"varint,112,opt,name=manifest_index,json=manifestIndex,proto3" json:"manifestIndex,omitempty"`
 	// The configured settings of each replica, by index, as last heard. One that was never heard has an empty record.
 	ReplicaSettings []*Settings `protobuf:"bytes,101,rep,name=replica_settings,json=replicaSettings,proto3" json:"replicaSettings,omitempty"`
 	// The controller with the longest sensing delay, if that exceeds every replica's.
@@ -2400,6 +2403,20 @@ func (x *Policy) GetAddressSalts() []*AddressSalt {
 func (x *Policy) GetKeyringDigest() uint64 {
 	if x != nil {
 		return x.KeyringDigest
+	}
+	return 0
+}
+
+func (x *Policy) GetManifestDigest() string {
+	if x != nil {
+		return x.ManifestDigest
+	}
+	return ""
+}
+
+func (x *Policy) GetManifestIndex() uint64 {
+	if x != nil {
+		return x.ManifestIndex
 	}
 	return 0
 }
@@ -3331,6 +3348,8 @@ func (m *Policy) CloneVT() *Policy {
 	r.LostTestBeforeMs = m.LostTestBeforeMs
 	r.Restored = m.Restored
 	r.KeyringDigest = m.KeyringDigest
+	r.ManifestDigest = m.ManifestDigest
+	r.ManifestIndex = m.ManifestIndex
 	r.SubstationModes = protobuf_go_lite.CloneSlice(m.SubstationModes)
 	r.Forecast = protobuf_go_lite.CloneVTSlice(m.Forecast)
 	r.Witnesses = protobuf_go_lite.CloneVTValue(m.Witnesses)
@@ -5470,6 +5489,20 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ManifestIndex != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ManifestIndex))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0x80
+	}
+	if len(m.ManifestDigest) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.ManifestDigest)
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.LostTestBeforeMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LostTestBeforeMs))
 		i--
@@ -6613,6 +6646,8 @@ func (m *Policy) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestBeforeMs)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.ManifestDigest)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ManifestIndex)
 	n += len(m.unknownFields)
 	return n
 }
@@ -10201,6 +10236,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostTestBeforeMs = 0
 			m.LostTestBeforeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 111:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestDigest", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ManifestDigest = v
+		case 112:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestIndex", wireType)
+			}
+			m.ManifestIndex = 0
+			m.ManifestIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
