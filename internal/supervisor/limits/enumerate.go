@@ -128,7 +128,7 @@ func (c *Checker) isEveryCaseWithinLimits(s State, in scope, level loadLevel) bo
 			normalScope = c.getCaseScope(feeder)
 		}
 		values := c.getNormalExcesses(normalScope.source, level.scale).exact
-		if hasOpen {
+		if _, isBroken := values[m.element]; hasOpen && (!isBroken || !c.flow.carriesPickup(&m)) {
 			values = c.enumerateNormalExcesses(normalScope, level.scale)
 		}
 		value, isBroken = values[m.element]

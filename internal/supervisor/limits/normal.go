@@ -117,6 +117,25 @@ func (c *Checker) getVariant(s State, in scope, level loadLevel, under condition
 	return v
 }
 
+// carriesPickup reports that a closed tie lies at or behind the rated element of m. An open can then leave a
+// state that no open leaves from the normal one, so the normal state's worst case excuses nothing.
+func (f *flow) carriesPickup(m *measurement) bool {
+	if m.kind == LowVoltage {
+		return false
+	}
+	for i := range f.nodes {
+		if branch := f.nodes[i].branch; branch.kind != SwitchRating || !f.model.Switches[branch.index].NormallyOpen {
+			continue
+		}
+		for index := int32(i); index != grid.None; index = f.nodes[index].parent {
+			if n := &f.nodes[index]; m.element == n.branch || m.element == (element{FeederRating, int32(n.feeder)}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // isExcused applies the normal-state exception to a quantity beyond its limit:
 // one that breaks the limit in the normal state too is held to its normal-state
 // value, cold load aside. If it is not excused, m.limit is the limit that applies.
@@ -137,6 +156,9 @@ func (c *Checker) isExcused(s State, in scope, m *measurement, level loadLevel) 
 	exactValue, isBroken := normal.exact[m.element]
 	if !isBroken {
 		return isWithin(conditions{measuredLoad, true}, worstValue) && isWithin(conditions{coldLoad, false}, m.limit)
+	}
+	if c.flow.carriesPickup(m) {
+		worstValue = exactValue
 	}
 	if !isWithin(conditions{measuredLoad, true}, worstValue) || !isWithin(conditions{measuredLoad, false}, exactValue) ||
 		c.flow.hasSupport && !isWithin(conditions{forecastLoad, false}, exactValue) {
