@@ -98,7 +98,7 @@ func (o *Observer) recordSection(s *sectionSupply) {
 		o.recordColdLoads(s.estimate, segment, s.segments)
 	}
 	for index, segment := range s.stillDead {
-		o.Times[segment].LostAfter = s.lossTimes[index]
+		o.SetLossTime(segment, s.lossTimes[index])
 	}
 	for _, segment := range s.unconfirmed {
 		o.unconfirmed.Schedule(segment, o.Now+5*inferenceInterval)
@@ -125,7 +125,7 @@ func isDead(t *term.Term, e *estimate.Estimate, segment grid.SegmentIndex) bool 
 func (o *Observer) recordSupply(e *estimate.Estimate, segment grid.SegmentIndex) {
 	switch dead, wasDead := isDead(o.Term, e, segment), o.Draft.IsDead(segment); {
 	case dead:
-		if o.Times[segment].LostAfter = o.BoundLossTime(e, segment); !wasDead {
+		if o.SetLossTime(segment, o.BoundLossTime(e, segment)); !wasDead {
 			o.markDead(e, segment)
 		}
 	case wasDead:

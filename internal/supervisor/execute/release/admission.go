@@ -56,7 +56,7 @@ func (v admissionView) CheckEnergize(sw grid.SwitchIndex, segments []grid.Segmen
 	for _, segment := range segments {
 		isProbe = isProbe && !v.Draft.Segment(segment).Probed
 		if v.Draft.IsDead(segment) {
-			v.Times[segment].LostAfter = v.BoundLossTime(v.estimate, segment)
+			v.SetLossTime(segment, v.BoundLossTime(v.estimate, segment))
 		}
 	}
 	if isProbe {

@@ -150,7 +150,7 @@ func (r *Restorer) applyDecision(d *decision) {
 	}
 	for index, segment := range d.area {
 		r.MarkPlanned(segment, notBefore)
-		r.Times[segment].LostAfter = d.segments[index].lostAfter
+		r.SetLossTime(segment, d.segments[index].lostAfter)
 		delete(r.explanations, segment)
 		r.marks[segment].isLimited = d.isLimited
 		r.faultRate.observeIncident(r.Term, r.Draft.Segment(segment))

@@ -98,11 +98,16 @@ func (t *Term) BoundLossTime(e *estimate.Estimate, segment grid.SegmentIndex) ti
 	return t.Now - deadTime
 }
 
+// SetLossTime stores a result of BoundLossTime from the present step.
+func (t *Term) SetLossTime(segment grid.SegmentIndex, lostAfter time.Duration) {
+	t.Times[segment].LostAfter, t.Times[segment].boundedAt = lostAfter, t.Now
+}
+
 // GetRetainedDeadTime bounds, on the local clock, the logged outage of segment by the last value of SegmentTimes.LostAfter, for when
 // replaced cabinets no longer date it. It returns false if there is none, or if the local clock may have stopped since.
 func (t *Term) GetRetainedDeadTime(segment grid.SegmentIndex) (time.Duration, bool) {
 	record := t.Draft.Segment(segment)
-	if !record.Dead || t.Times[segment].LostAfter <= t.steadySince {
+	if !record.Dead || t.Times[segment].LostAfter == state.Never || t.Times[segment].boundedAt <= t.steadySince {
 		return 0, false
 	}
 	return max(t.Now-t.Times[segment].LostAfter, t.Draft.GetOutageAge(record)), true

@@ -127,6 +127,8 @@ type Term struct {
 type SegmentTimes struct {
 	// LostAfter precedes the start of the present outage. It is state.Never if nothing bounds that.
 	LostAfter time.Duration
+	// boundedAt is the time of the last SetLossTime.
+	boundedAt time.Duration
 	// ChangedBefore follows every change of the segment's voltage and of its switches.
 	ChangedBefore time.Duration
 }
@@ -136,7 +138,7 @@ func New(config Config, now time.Duration) *Term {
 	model := config.Committed.Model
 	t := &Term{
 		Config: config, Tools: config.WorkerTools[0], Model: model, Draft: state.NewDraft(config.Committed, config.Workers), Now: now, Since: now, steadySince: now,
-		Times: slices.Repeat([]SegmentTimes{{state.Never, now}}, len(model.Segments)), configuredSettings: config.Settings,
+		Times: slices.Repeat([]SegmentTimes{{LostAfter: state.Never, ChangedBefore: now}}, len(model.Segments)), configuredSettings: config.Settings,
 		Agenda: Agenda{DueAreas: NewDenseTimers[grid.SegmentIndex](len(model.Segments)), areas: make([]areaPace, len(model.Segments))},
 	}
 	// Records round their times up, and those of this term must be later. An election takes longer than that.
