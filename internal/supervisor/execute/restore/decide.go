@@ -134,7 +134,13 @@ func (v *planView) planAdmittedPickups(options plan.Options) plan.Result {
 		return plan.Result{}
 	}
 	options.PeakScale, options.Conditions = v.PeakScale, v.buildConditions()
+	earlierRefused := slices.Clone(v.refused)
 	result := v.planAroundRefusals(options)
+	if len(result.Steps) == 0 && len(v.refused) > len(earlierRefused) {
+		if partial := v.planWithoutUnproved(options, earlierRefused); len(partial.Steps) > 0 {
+			return partial
+		}
+	}
 	// A test that ended at a switch of unknown position is not repeated by a close from beyond that switch. Only the
 	// estimator knows that, but it cannot divide a set, so it decides alone once the planner has no division left.
 	if len(result.Steps) == 0 && slices.ContainsFunc(v.failedSets, func(set *estimate.FailedSet) bool { return !set.IsExplained && len(set.Reached) < len(set.Possible) }) {
@@ -147,6 +153,25 @@ func (v *planView) planAdmittedPickups(options plan.Options) plan.Result {
 			return unrestricted
 		}
 		v.refused, v.refusedTesters, result.Limited = refused, refusedTesters, result.Limited || unrestricted.Limited
+	}
+	return result
+}
+
+// planWithoutUnproved plans with only the switches in refused excluded, and requires a line test for every unproved segment. The planner otherwise
+// requires none for one that is safe from one side, so a close from another side is refused together with the clear segments before it.
+func (v *planView) planWithoutUnproved(options plan.Options, refused []grid.SwitchIndex) plan.Result {
+	if !slices.ContainsFunc(v.segments, func(s segmentView) bool { return s.verdict == estimate.Unproved && !s.needsLineTest }) {
+		return plan.Result{}
+	}
+	options.Conditions = v.buildConditions()
+	options.Conditions.NeedsLineTest = func(segment grid.SegmentIndex) bool {
+		return v.getSegment(segment).needsLineTest || v.getSegment(segment).verdict == estimate.Unproved
+	}
+	allRefused, refusedTesters := v.refused, v.refusedTesters
+	v.refused = refused
+	result := v.planAroundRefusals(options)
+	if len(result.Steps) == 0 {
+		v.refused, v.refusedTesters = allRefused, refusedTesters
 	}
 	return result
 }
