@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor"
@@ -107,4 +108,17 @@ func TestSuspectBehindARemovedTieOutlastsCompaction(t *testing.T) {
 	f.advanceTime(compactionTime)
 	f.expectTripsAndFailedTests(0, 1)
 	expectEqual(t, "whether c1 needs a line test", f.getTerm().NewEstimate().NeedsLineTest(f.model.GetSegmentOfBus("c1")), true)
+}
+
+func TestModelChangeOfARestoredLoadRefusesAnEarlierApproval(t *testing.T) {
+	for bus, expectedRefusal := range map[string]string{"a4": "version", "b1": ""} {
+		f := startFixture(t, removeTieAC)
+		f.sendWrite(&fenmarkv1.SetModeRequest{Mode: fenmarkv1.Mode_MODE_ADVISORY, Feeder: "b"}, "")
+		f.playFault("a1")
+		reviewed := f.getOnlyActivePlan()
+		f.applyModelEdit(func(network *grid.Network) {
+			network.Buses[slices.IndexFunc(network.Buses, func(record grid.BusRecord) bool { return record.ID == bus })].KW = 1100
+		})
+		f.approvePlan(reviewed, expectedRefusal)
+	}
 }

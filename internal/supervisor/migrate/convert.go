@@ -240,6 +240,9 @@ func (c *conversion) findStrictestMode(feeder *grid.Feeder) (mode state.Mode) {
 // convertPlan drops the steps of removed switches, which only a finished plan can have.
 func (c *conversion) convertPlan(plan *statepb.Plan) {
 	plan = plan.CloneVT()
+	if plan.State < statepb.PlanState_PLAN_STATE_APPLIED && slices.ContainsFunc(plan.Pickups, c.hasLoadChanged) {
+		plan.Version = c.index // An approval of the earlier version did not see this load.
+	}
 	plan.Segments, plan.Pickups, plan.ApprovedPickups = c.listSuccessors(plan.Segments), c.listSuccessors(plan.Pickups), c.listSuccessors(plan.ApprovedPickups)
 	slices.Sort(plan.Pickups)
 	slices.Sort(plan.ApprovedPickups)
@@ -248,6 +251,14 @@ func (c *conversion) convertPlan(plan *statepb.Plan) {
 	}
 	plan.Steps = slices.DeleteFunc(plan.Steps, func(step *statepb.Step) bool { return step.Switch == grid.None })
 	c.Entry.Plans = append(c.Entry.Plans, plan)
+}
+
+// hasLoadChanged reports that a successor of the earlier segment has another nominal load or number of customers.
+func (c *conversion) hasLoadChanged(segment int32) bool {
+	earlier := &c.base.Segments[segment]
+	return slices.ContainsFunc(c.successors[segment], func(successor grid.SegmentIndex) bool {
+		return c.next.Segments[successor].KW != earlier.KW || c.next.Segments[successor].Customers != earlier.Customers
+	})
 }
 
 // convertTag keeps a tag on its element, and copies it to the other successors of its segment.
