@@ -4,7 +4,7 @@ Found by a tester (a model). A model change raised a dead segment's customers fr
 
 **Cause.** A plan's version followed the list of segments that it restores, and not their load.
 
-**Fix.** A change of such a segment's load or customers gives an unfinished plan a new version.
+**Fix.** A change of such a segment's customers gives an unfinished plan a new version. A change of its `kw` was already refused.
 
 **Cost.** The operator reviews the plan again.
 

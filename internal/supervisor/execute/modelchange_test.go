@@ -117,7 +117,7 @@ func TestModelChangeOfARestoredLoadRefusesAnEarlierApproval(t *testing.T) {
 		f.playFault("a1")
 		reviewed := f.getOnlyActivePlan()
 		f.applyModelEdit(func(network *grid.Network) {
-			network.Buses[slices.IndexFunc(network.Buses, func(record grid.BusRecord) bool { return record.ID == bus })].KW = 1100
+			network.Buses[slices.IndexFunc(network.Buses, func(record grid.BusRecord) bool { return record.ID == bus })].Customers = 999
 		})
 		f.approvePlan(reviewed, expectedRefusal)
 	}

@@ -240,7 +240,7 @@ func (c *conversion) findStrictestMode(feeder *grid.Feeder) (mode state.Mode) {
 // convertPlan drops the steps of removed switches, which only a finished plan can have.
 func (c *conversion) convertPlan(plan *statepb.Plan) {
 	plan = plan.CloneVT()
-	if plan.State < statepb.PlanState_PLAN_STATE_APPLIED && slices.ContainsFunc(plan.Pickups, c.hasLoadChanged) {
+	if plan.State < statepb.PlanState_PLAN_STATE_APPLIED && slices.ContainsFunc(plan.Pickups, c.hasCustomerCountChanged) {
 		plan.Version = c.index // An approval of the earlier version did not see this load.
 	}
 	plan.Segments, plan.Pickups, plan.ApprovedPickups = c.listSuccessors(plan.Segments), c.listSuccessors(plan.Pickups), c.listSuccessors(plan.ApprovedPickups)
@@ -253,11 +253,11 @@ func (c *conversion) convertPlan(plan *statepb.Plan) {
 	c.Entry.Plans = append(c.Entry.Plans, plan)
 }
 
-// hasLoadChanged reports that a successor of the earlier segment has another nominal load or number of customers.
-func (c *conversion) hasLoadChanged(segment int32) bool {
+// hasCustomerCountChanged reports that a successor of the earlier segment has another number of customers. A change of its load is an obstacle.
+func (c *conversion) hasCustomerCountChanged(segment int32) bool {
 	earlier := &c.base.Segments[segment]
 	return slices.ContainsFunc(c.successors[segment], func(successor grid.SegmentIndex) bool {
-		return c.next.Segments[successor].KW != earlier.KW || c.next.Segments[successor].Customers != earlier.Customers
+		return c.next.Segments[successor].Customers != earlier.Customers
 	})
 }
 
