@@ -2,10 +2,11 @@ package deploy_test
 
 import "testing"
 
-func TestOldDiskOfABareMajorityRevivesNoToken(t *testing.T) {
+// startWithOldDisk revokes the token of ana while replica 2 is down, and stops every replica.
+// old-disk is the directory of replica 1, and safe the cluster directory, from before the revocation.
+func startWithOldDisk(t *testing.T) *field {
 	f := startField(t)
 	f.run("fenmark admin token add ana --role operator; cp -r cluster safe")
-	f.placeTag("earlier")
 	f.killReplicas(1)
 	f.run("cp -r machine-1 old-disk")
 	f.startReplica(1)
@@ -14,18 +15,26 @@ func TestOldDiskOfABareMajorityRevivesNoToken(t *testing.T) {
 	f.placeTag("later") // The remaining replicas have a leader.
 	f.run("fenmark admin token revoke ana", "2 of 3")
 	f.killReplicas(0, 1)
-	f.run("mv machine-1 new-disk; mv old-disk machine-1")
+	return f
+}
+
+func TestOldDiskOfABareMajorityRevivesNoToken(t *testing.T) {
+	f := startWithOldDisk(t)
+	f.run("rm -r machine-1; mv old-disk machine-1")
 	f.startReplica(1)
 	f.startReplica(2)
-	f.waitForOutput("fenmark status", "has witnessed entry")
-	for _, index := range []int{1, 2} {
-		f.run(postAsAna(index, "ConsoleService/ListEvents"), "cannot check the token")
+	for _, index := range []int{1, 2} { // This refusal follows the majority's agreement on the old manifest.
+		f.waitForOutput(postAsAna(index, "ConsoleService/ListEvents"), "neither a leader nor every replica")
 	}
+	f.startReplica(0)
+	f.waitForOutput(postAsAna(1, "SupervisorService/ListTags"), "revoked")
+}
 
-	// With the newer log and only the older manifest, the two elect a leader.
-	f.killReplicas(1)
-	f.run("cp machine-1/manifest.json new-disk; rm -r machine-1; mv new-disk machine-1")
+func TestManifestOlderThanTheLogRevivesNoToken(t *testing.T) {
+	f := startWithOldDisk(t)
+	f.run("cp old-disk/manifest.json machine-1")
 	f.startReplica(1)
+	f.startReplica(2)
 	for _, index := range []int{1, 2} {
 		f.waitForOutput(postAsAna(index, "SupervisorService/ListTags"), "lacks a change that the log names")
 	}

@@ -13,4 +13,4 @@ The check stops tokens only: revoked field keys and certificates work again unti
 
 **Cost.** A restarted bare majority serves no history until it has a leader. With a replica down and no witnesses, each change of the manifest waits 3 s, and a revocation exits with status 3 after 15 s.
 
-**Tests.** `TestOldDiskOfABareMajorityRevivesNoToken` and `TestRevocationWithNoWitnessIsNotConfirmed` in `deploy`, and `TestRelocateKeepsTheReplicasNewerManifest` in `internal/cluster`.
+**Tests.** `TestOldDiskOfABareMajorityRevivesNoToken`, `TestManifestOlderThanTheLogRevivesNoToken` and `TestRevocationWithNoWitnessIsNotConfirmed` in `deploy`, and `TestRelocateKeepsTheReplicasNewerManifest` in `internal/cluster`.
