@@ -111,8 +111,11 @@ func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmar
 		}
 		response.Segments = append(response.Segments, row)
 	}
-	if len(request.GetBuses()) == 0 {
-		response.Segments = append(response.Segments, listPossibleOutages(draft, advisor)...)
+	for _, row := range listPossibleOutages(draft, advisor) {
+		isInSegment := func(bus string) bool { return draft.Model.SegmentID(draft.Model.GetSegmentOfBus(bus)) == row.Id }
+		if len(request.GetBuses()) == 0 || slices.ContainsFunc(request.GetBuses(), isInSegment) {
+			response.Segments = append(response.Segments, row)
+		}
 	}
 	return response, nil
 }

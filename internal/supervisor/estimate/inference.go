@@ -23,6 +23,8 @@ type Inference struct {
 	HasStayedOpen bool
 	// IsByPassage means that the proof is fault current which only this switch can have cleared.
 	IsByPassage bool
+	// UnsensedZone lists the segments in which that current may have ended, if no sensor can have observed their loss of voltage.
+	UnsensedZone []grid.SegmentIndex
 	// IsAfterCommand means that the outage which proves the switch open began after its unanswered open had expired.
 	IsAfterCommand bool
 	// Sensors lists the switches in contact whose next status may give the proof.
@@ -39,10 +41,13 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	case isInDoubt && e.hasEnergizedNothing(s):
 		return Inference{Position: Open, HasStayedOpen: s.Sighting == nil || s.Sighting.HasStayedOpen}
 	case (s.isKnownClosed() || isInDoubt) && (e.haveVoltagesDiffered(s) || e.wouldJoinSupplies(s) || e.isOnlyCut(s)):
-		return Inference{Position: Open, IsAfterCommand: e.hasSupplyOutlastedOpen(s)}
-	case e.isOnlyTrip(s):
-		return Inference{Position: Open, IsByPassage: true}
-	case !s.isKnownClosed():
+		unsensedZone, _ := e.checkOnlyTrip(s)
+		return Inference{Position: Open, IsAfterCommand: e.hasSupplyOutlastedOpen(s), UnsensedZone: unsensedZone}
+	case s.isKnownClosed():
+		if unsensedZone, isOnlyTrip := e.checkOnlyTrip(s); isOnlyTrip {
+			return Inference{Position: Open, IsByPassage: true, UnsensedZone: unsensedZone}
+		}
+	default:
 		if isSupply, isOnlySupply := e.checkSupply(s); isSupply && (isInDoubt || isOnlySupply && s.device.Remote) {
 			return Inference{Position: Closed, IsOnlySupply: isOnlySupply}
 		}
@@ -153,14 +158,14 @@ func (e *Estimate) mayAwaitMarkedClose(s *switchState, dead *segmentState, phase
 // If s has no controller, only its own trip makes it likelier to be open than they are.
 func (e *Estimate) mayHaveUnmarkedOpen(s *switchState, joints []*switchState, dead *segmentState, phase int) bool {
 	return len(joints) > 0 && slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool {
-		return l.phase == phase && (!e.isTrip(l) || !s.device.Remote && (!s.device.IsProtective() || e.hasReportedCut(l)))
+		return l.phase == phase && (!e.isTrip(l) || !s.device.Remote && (!s.device.IsProtective() || e.mayHaveReportedCut(l)))
 	})
 }
 
-// hasReportedCut reports that a switch has reported the open that caused l.
-func (e *Estimate) hasReportedCut(l *loss) bool {
+// mayHaveReportedCut reports that a switch has reported the open that caused l, or that such events may have been dropped.
+func (e *Estimate) mayHaveReportedCut(l *loss) bool {
 	_, ends := e.collectTrip(l)
-	return slices.ContainsFunc(ends, func(b *border) bool { return b.hasCutSupply })
+	return slices.ContainsFunc(ends, func(b *border) bool { return b.hasCutSupply || e.mayExtendBeyond(l, b) })
 }
 
 // followsLastCloses reports that no switch of series can have closed after a moment.
@@ -260,24 +265,29 @@ func (e *Estimate) findOnlyCut(l *loss) (only *switchState) {
 	return only
 }
 
-// isOnlyTrip reports fault current that left the nearest reporting switch toward the source live, and that no switch but s can have cleared.
-func (e *Estimate) isOnlyTrip(s *switchState) bool {
+// checkOnlyTrip reports fault current that left the nearest reporting switch toward the source live, and that no switch but s can have cleared.
+func (e *Estimate) checkOnlyTrip(s *switchState) (unsensedZone []grid.SegmentIndex, isOnlyTrip bool) {
 	if !s.device.IsProtective() || !s.isKnownClosed() {
-		return false
+		return nil, false
 	}
 	for _, side := range s.device.Segments {
 		upstream, _ := e.walk(side, func(t terminal) bool { return t.switchState != s && t.IsSilent && t.isKnownClosed() })
 		for _, member := range upstream {
 			for _, t := range member.terminals {
 				for index := 1; index < len(t.Events) && t.switchState != s; index++ {
-					if e.isLivePassage(t, index) && e.findOnlyTrip(t, t.Events[index].Time) == s {
-						return true
+					if !e.isLivePassage(t, index) {
+						continue
+					}
+					sensedAt := t.Events[index].Time
+					p := livePassage{t, e.getEarliestCause(t.switchState, sensedAt), e.getLatestCause(t.switchState, sensedAt)}
+					if only := e.findOnlyTrip(p); only.switchState == s {
+						return e.listUnsensedZone(only, p), true
 					}
 				}
 			}
 		}
 	}
-	return false
+	return nil, false
 }
 
 // isLivePassage reports fault current into the terminal's segment, in an event after which the switch has stayed closed and live.
@@ -291,31 +301,30 @@ func (e *Estimate) isLivePassageUntil(t terminal, index int, until time.Duration
 		!slices.ContainsFunc(t.Events[index:], func(later switchio.Event) bool { return later.Time <= until && (!later.Closed || !later.Live[t.side]) })
 }
 
-// findOnlyTrip returns the one switch beyond entry that may have tripped on the passage that entry sensed at a cabinet time, or nil.
-func (e *Estimate) findOnlyTrip(entry terminal, sensedAt time.Duration) (only *switchState) {
+// findOnlyTrip returns the supply terminal of the one switch that may have tripped on p, or a zero terminal.
+func (e *Estimate) findOnlyTrip(p livePassage) (only terminal) {
+	entry, earliest, latest := p.entry, p.earliest, p.latest
 	region, _ := e.findIsland(entry.device.Segments[entry.side], func(t terminal) bool { return t.index != entry.index && t.mayBeClosed() })
-	earliest, latest := e.getEarliestCause(entry.switchState, sensedAt), e.getLatestCause(entry.switchState, sensedAt)
-	var behind grid.SegmentIndex
 	for _, member := range region {
 		for _, t := range member.terminals {
 			switch {
-			case t.index == entry.index || t.switchState == only:
+			case t.index == entry.index || t.switchState == only.switchState:
 			case t.Command != nil || !e.isUnmovedSince(t.switchState, earliest):
-				return nil
+				return terminal{}
 			case !t.device.IsProtective() || !t.isKnownClosed() || e.isCompleteBeyond(t.switchState, latest):
-			case only != nil:
-				return nil
+			case only.switchState != nil:
+				return terminal{}
 			default:
-				only, behind = t.switchState, t.getFarSegment()
+				only = t
 			}
 		}
 	}
-	if only == nil {
-		return nil
+	if only.switchState == nil {
+		return terminal{}
 	}
-	cutOff, _ := e.walk(behind, func(t terminal) bool { return t.switchState != only && t.mayBeClosed() })
+	cutOff, _ := e.walk(only.getFarSegment(), func(t terminal) bool { return t.switchState != only.switchState && t.mayBeClosed() })
 	if e.containsLiveBeyond(cutOff, latest) {
-		return nil
+		return terminal{}
 	}
 	return only
 }

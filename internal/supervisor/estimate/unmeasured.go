@@ -47,6 +47,14 @@ func (e *Estimate) isRecordedBesideMark(l *loss, b *border, far *segmentState) b
 		e.containsLiveBeyond(sensors, lostAt) && !slices.ContainsFunc(sensors, func(sensor *segmentState) bool { return e.mayHavePassageAt(sensor, lostAt) })
 }
 
+// hasUnmeasuredSideStayedLive is isRecordedBesideMark for the far side of b, which must not be a source's, with sensors whose records reach back to l.
+func (e *Estimate) hasUnmeasuredSideStayedLive(l *loss, b *border) bool {
+	far := e.getSegment(b.getFarSegment())
+	sensors := e.listJoinedSensors(far, func(t terminal) bool { return t.index != b.index && t.isKnownClosed() })
+	return e.isRecordedBesideMark(l, b, far) &&
+		!slices.ContainsFunc(sensors, func(s *segmentState) bool { return !e.isBefore(e.getPhaseStart(s, s.firstPhase), e.getLossStamp(l)) })
+}
+
 // mayHavePassageAt reports whether a switch of s has recorded fault current that may coincide with moment.
 func (e *Estimate) mayHavePassageAt(s *segmentState, moment eventorder.Stamp) bool {
 	return slices.ContainsFunc(s.terminals, func(t terminal) bool {
@@ -55,4 +63,24 @@ func (e *Estimate) mayHavePassageAt(s *segmentState, moment eventorder.Stamp) bo
 				!e.isBeforeBy(moment, e.getEarliestCause(t.switchState, event.Time), e.getOverlapTime())
 		})
 	})
+}
+
+// listUnsensedZone returns the unmeasured segments of the zone that the switch of t cut off at p, except those repaired since.
+// It returns nil if a measured one may have had supply, since its switches report the loss.
+func (e *Estimate) listUnsensedZone(t terminal, p livePassage) []grid.SegmentIndex {
+	zone := e.listTripZone(t, p)
+	if slices.ContainsFunc(zone, func(segment grid.SegmentIndex) bool {
+		return e.IsMeasured(segment) && !e.wasDeadBefore(e.getSegment(segment), p.earliest)
+	}) {
+		return nil
+	}
+	return slices.DeleteFunc(zone, func(segment grid.SegmentIndex) bool {
+		repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
+		return e.IsMeasured(segment) || repairedAt != 0 && e.isBefore(p.latest, getLogStamp(repairedAt))
+	})
+}
+
+// wasDeadBefore reports that the records of s end in an outage that began before any trip that could be sensed together with moment.
+func (e *Estimate) wasDeadBefore(s *segmentState, moment eventorder.Stamp) bool {
+	return isDeadPhase(s.phase) && e.isBeforeBy(e.getPhaseStart(s, s.phase), moment, e.getOverlapTime())
 }

@@ -91,7 +91,7 @@ func (e *Estimate) listSupplyPaths(l *loss) [][]*border {
 
 // wasOpenAtTrip reports, if a trip caused l, that end was closed only later: it is marked closed, cannot trip, and its other side kept its voltage.
 func (e *Estimate) wasOpenAtTrip(l *loss, end *border) bool {
-	return isJoint(end) && end.isKnownClosed() && (end.Sighting != nil || end.SightingDroppedAt != 0) && !e.mayExtendBeyond(l, end)
+	return isJoint(end) && end.isKnownClosed() && (end.Sighting != nil || end.SightingDroppedAt != 0) && (!e.mayExtendBeyond(l, end) || e.hasUnmeasuredSideStayedLive(l, end))
 }
 
 // mayHaveLoop reports whether the segments of the trip of l may have had a second supply. Only a person can cause that, so either

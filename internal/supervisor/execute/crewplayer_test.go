@@ -23,6 +23,7 @@ var (
 	errUnsafeAdvice   = errors.New("unsafe advice")
 	errWrongPosition  = errors.New("wrong position")
 	errForgottenFault = errors.New("forgotten fault")
+	errUnlistedOutage = errors.New("unlisted outage")
 	errLoggedDead     = errors.New("live segment logged as dead")
 )
 
@@ -82,7 +83,8 @@ type crewPlayer struct {
 	// isMarked holds the switches that have not moved since their mark.
 	isMarked map[grid.SwitchIndex]bool
 	// needsReport holds the suspects that the observations did not exclude, and that have no repair report. Unless a sensor shows their supply, they stay listed.
-	needsReport map[grid.SegmentIndex]bool
+	needsReport      map[grid.SegmentIndex]bool
+	isClosedUnmarked map[grid.SwitchIndex]bool
 	// unmarked lists the switches that a crew has moved, and has yet to mark. Nothing is promised meanwhile.
 	unmarked  []grid.SwitchIndex
 	violation error
@@ -91,8 +93,8 @@ type crewPlayer struct {
 func startCrewPlayer(t *testing.T, c crewCase) *crewPlayer {
 	f := startFixture(t, c.replaceNetwork)
 	p := &crewPlayer{
-		needsReport: map[grid.SegmentIndex]bool{},
-		fixture:     f, isClosed: map[grid.SwitchIndex]bool{}, isMarked: map[grid.SwitchIndex]bool{},
+		isClosedUnmarked: map[grid.SwitchIndex]bool{}, needsReport: map[grid.SegmentIndex]bool{},
+		fixture: f, isClosed: map[grid.SwitchIndex]bool{}, isMarked: map[grid.SwitchIndex]bool{},
 		removeFaults: map[grid.SegmentIndex]func(){}, tagIDs: map[grid.SegmentIndex]uint64{}, isHeld: map[grid.SegmentIndex]bool{},
 	}
 	for sw, device := range f.model.Switches {
@@ -267,7 +269,7 @@ func (p *crewPlayer) moveAndMark(sw grid.SwitchIndex, isClosed bool, markDelay t
 	if p.followPlant(max(markDelay, time.Second)); !isEarly && !device.Remote {
 		p.sendWrite(mark, "")
 	}
-	p.isMarked[sw] = !device.Remote && p.isClosed[sw] == isClosed
+	p.isMarked[sw], p.isClosedUnmarked[sw] = !device.Remote && p.isClosed[sw] == isClosed, false
 }
 
 func (p *crewPlayer) moveInPlant(sw grid.SwitchIndex, isClosed bool) {
@@ -337,10 +339,12 @@ func (p *crewPlayer) followPlant(duration time.Duration) {
 			p.reportViolation(errUnsafeCommand, "%s closed onto %s", record.Switch, hazard)
 		}
 		sides := p.model.Switches[sw].Segments
-		wasLive := p.isLive(sides[grid.From])
+		// An unmarked close that is undone before any mark leaves no observation.
+		startsHold := p.isLive(sides[grid.From]) && record.Cause == trace.CauseManual && !p.isClosedUnmarked[sw]
+		p.isClosedUnmarked[sw] = isClosed && slices.Contains(p.unmarked, sw)
 		p.isClosed[sw], p.isMarked[sw] = isClosed, false
 		for _, member := range slices.Concat(p.listJoined(sides[grid.From]), p.listJoined(sides[grid.To])) {
-			p.isHeld[member] = !p.isLive(member) && (p.isHeld[member] || wasLive && record.Cause == trace.CauseManual)
+			p.isHeld[member] = !p.isLive(member) && (p.isHeld[member] || startsHold)
 		}
 	}
 	p.records = nil
@@ -370,6 +374,11 @@ func (p *crewPlayer) checkAdvice() {
 }
 
 func (p *crewPlayer) checkSettledState() {
+	isListed := map[string]bool{}
+	for _, outage := range p.sendRequest(&fenmarkv1.ListOutagesRequest{}).(*fenmarkv1.ListOutagesResponse).Segments {
+		isListed[outage.Id] = true
+	}
+	p.followPlant(0)
 	draft := p.getTerm().Draft
 	for sw := range grid.SwitchIndex(len(p.model.Switches)) {
 		if p.isMarked[sw] && draft.IsClosed(sw) != p.isClosed[sw] {
@@ -379,6 +388,9 @@ func (p *crewPlayer) checkSettledState() {
 	for segment := range grid.SegmentIndex(len(p.model.Segments)) {
 		if p.isLive(segment) && (draft.IsDead(segment) || draft.HoldsKnownFault(segment)) && (!p.needsReport[segment] || p.isSensed(segment)) {
 			p.reportViolation(errLoggedDead, "%s has %v", p.model.SegmentID(segment), draft.Segment(segment).Condition)
+		}
+		if !p.isLive(segment) && !isListed[p.model.SegmentID(segment)] {
+			p.reportViolation(errUnlistedOutage, "%s is dead", p.model.SegmentID(segment))
 		}
 		if p.removeFaults[segment] != nil && draft.IsDead(segment) && p.getVerdict(p.model.SegmentID(segment)) == estimate.Clear && len(draft.FailedTestsOf(segment)) == 0 {
 			p.reportViolation(errForgottenFault, "%s is dead and counts as clear", p.model.SegmentID(segment))

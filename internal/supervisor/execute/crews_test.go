@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 )
 
 var (
@@ -149,6 +150,11 @@ func TestCrewRegressions(t *testing.T) {
 	for name, text := range map[string]string{
 		"tie mark after an outage of the backup":     "a1-a2:manual a2-a3:manual b1-b2:manual a2-b2:manual-tie | true | open b0-b1, close b0-b1, fault a3, open a1-a2, open a2-a3, repair a2, release a2, close a2-b2",
 		"suspect supplied from its far side":         "a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a1, open a1-a2, close a3-b1",
+		"tie mark from an unsensed backup":           "a1-a2:fuse b1-b2:fuse a2-b2:manual-tie | false | fault a1, fault b1, repair b1, open a1-a2, close a2-b2",
+		"fuse trip beside an unmarked open":          "a1-a2:fuse a2-a3:manual a3-b1:tie | true | fault a1, move a2-a3, repair a1, wait - 60s, fault a2",
+		"fuse trip on a backfed lateral":             "a1-a2:fuse a2-a3:fuse a3-b1:manual-tie | true | open a2-a3, close a3-b1, fault a1, open a1-a2, close a2-a3, fault a2",
+		"fuse trip on a backup after a pickup":       "a1-a2:manual a2-a3:manual a3-a4:fuse b1-b2:fuse a4-b2:manual-tie | false | fault a4, repair a4, close a4-b2, repair b2, fault b2",
+		"open of a supplied suspect":                 "a1-a2:manual a2-a3:manual a3-b1:manual-tie | true | fault a2, open a2-a3, release a3, close a3-b1, open a3-b1, repair a3, repair a2, repair a1",
 		"late open mark reinstates a fault":          "a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a2, open a1-a2, move a2-a3, close a3-b1, wait - 60s, open a3-b1",
 		"unmarked open beside another manual switch": "a1-a2:manual a2-a3:manual a3-a4:remote | false | fault a3, move a2-a3, close a0-a1, wait - 15s, mark -, repair a2",
 	} {
@@ -157,4 +163,10 @@ func TestCrewRegressions(t *testing.T) {
 			checkCrewCase(t, text)
 		})
 	}
+}
+
+func TestFuseTripSoonAfterATieMarkListsItsWholeOutage(t *testing.T) {
+	knownbug.ExpectFailure(t, "fuse-trip-after-tie-mark-omits-segment", func() error {
+		return playCrewCase(t, parseCrewCase("a1-a2:manual a2-a3:fuse a2-a4:manual a4-a5:remote a3-b1:manual-tie | true | open a1-a2, close a3-b1, fault a5"))
+	})
 }

@@ -38,6 +38,7 @@ func TestUnexplainedFaultCurrentListsTheFusesThatIndicatorsAllow(t *testing.T) {
 	f := startFixture(t, addFusedLateral("a2", "x"), addFusedLateral("a2", "y"), addFusedLateral("a4", "z"))
 	removeFault := f.playFault("x")
 	f.expectOutages("x:possible_trip y:possible_trip")
+	f.expectMatch(f.getNextAction("y").Text, "^Have a crew inspect s-y")
 	f.markPosition("s-y", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	f.restartReplica()
 	f.advanceTime(compactionTime)

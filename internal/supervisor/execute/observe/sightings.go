@@ -7,7 +7,6 @@ import (
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
-	"fenmark.example/fenmark/internal/supervisor/state"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -107,6 +106,9 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 	}
 	command := previous.Pending
 	o.putSighting(sw, &statepb.Sighting{StayedOpen: inference.HasStayedOpen, ByCommand: !isClosed && command != nil && !command.Close && !command.OnlyIfDead})
+	for _, segment := range inference.UnsensedZone {
+		o.markInZone(segment)
+	}
 	if command.GetClose() {
 		o.Counters["in_doubt_close_resolved"]++
 	}
@@ -137,19 +139,29 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	if record := o.Draft.Switch(sw); isClosed != record.Closed || !isClosed && !record.Held && !record.Tripped && !record.Inferred.GetByPerson() && record.Inferred != nil {
 		o.carrySettledFindings(sw) // A segment with no switch of its own shares its neighbour's events only while sw joins them.
 		mark := &statepb.Sighting{ByPerson: true}
+		var dropped []grid.SegmentIndex
 		if isClosed {
 			mark.LastOpenMs = record.Inferred.GetLogTimeMs()
 			o.extendFindings(sw)
 		} else if record.Closed && !mayHaveTripped {
-			o.droppedSegments = append(o.droppedSegments, state.ConvertIndexes[int32](slices.DeleteFunc(o.FindInterrupted(sw), o.Draft.IsDead))...)
+			dropped = o.listPossiblySupplied(sw)
 		}
 		o.setPosition(sw, isClosed, switchio.CauseManual)
 		o.putSighting(sw, mark)
 		o.ReissueGrants(sw)
 		o.deriveSupply()
+		for _, segment := range dropped {
+			o.HoldSegment(segment)
+		}
 	} else if isClosed && record.Inferred == nil {
 		// The crew may be about to undo an unmarked open, which the voltages could yet prove.
 		o.carrySettledFindings(sw)
 		o.putSighting(sw, &statepb.Sighting{ByPerson: true})
 	}
+}
+
+// listPossiblySupplied returns the segments whose supply an open of sw may end. One with no sensor may be live although it is logged as dead.
+func (o *Observer) listPossiblySupplied(sw grid.SwitchIndex) []grid.SegmentIndex {
+	e := o.NewEstimate()
+	return slices.DeleteFunc(o.FindInterrupted(sw), func(segment grid.SegmentIndex) bool { return o.Draft.IsDead(segment) && e.IsMeasured(segment) })
 }
