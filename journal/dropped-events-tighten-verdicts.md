@@ -14,3 +14,5 @@ Found by `fenmark fuzz`, as `wrong_estimate`. Each row names its regression case
 | `seed-1202261` | The check missed an indicator mark that one step set and removed. | It counts the marks. |
 
 **Cost.** One log entry for each extended test.
+
+**Open.** Where the stricter verdict stands, a segment that needed a line test needs a repair report. `seed-200029307` shows that under some seeds, and is expected to fail.
