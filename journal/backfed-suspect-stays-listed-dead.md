@@ -9,4 +9,4 @@ A crew that has opened such a switch and not yet marked it gives the same observ
 
 **Cost.** For 24 hours, or until a repair report, a later open makes a healthy segment a suspect again. A suspect behind a fuse or a closed mark still needs a repair report: the fuse may have blown, and the mark may be early.
 
-**Test.** `TestCrewRegressions` in `internal/supervisor/execute`.
+**Test.** `TestCrewRegressions` and `TestLateOpenMarkReinstatesAFault` in `internal/supervisor/execute`.

@@ -8,4 +8,4 @@ Found by `TestRandomCrewSequences`. A lateral with no sensor lost its feeder, an
 
 **Cost.** None known.
 
-**Test.** The three "fuse trip" cases of `TestCrewRegressions` in `internal/supervisor/execute`.
+**Test.** The "fuse trip" cases of `TestCrewRegressions` in `internal/supervisor/execute`.
