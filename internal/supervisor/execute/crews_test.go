@@ -172,12 +172,12 @@ func TestFuseTripSoonAfterATieMarkListsItsWholeOutage(t *testing.T) {
 }
 
 func TestLateOpenMarkReinstatesAFault(t *testing.T) {
-	c := parseCrewCase("a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a2, open a1-a2, move a2-a3, close a3-b1, wait - 60s")
+	c := parseCrewCase("a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a2, open a1-a2, move a2-a3, close a3-b1, repair a1, wait - 120s")
 	p := startCrewPlayer(t, c)
 	p.checkError(p.playSteps(c.steps...))
-	p.expectOutages("a1:faulted")
+	p.expectOutages("")
 	p.checkError(p.playSteps(finalCrewSteps...))
-	p.expectOutages("a1:faulted a2:faulted")
+	p.expectOutages("a2:faulted")
 }
 
 func TestCrewSequencesWithKnownBugs(t *testing.T) {
