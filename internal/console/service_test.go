@@ -125,7 +125,7 @@ func TestReplacedReplicaCopiesTheHistoryThatTheLogHasLost(t *testing.T) {
 	}
 	index := (int(getStatus(u.client).GetLeader()) + 1) % u.client.ReplicaCount()
 	replaced := u.client.Replica(index)
-	for getStatus(replaced).GetCounters()["snapshot_saved"] == 0 {
+	for getStatus(replaced).GetCounters()["stored_log_compacted"] == 0 {
 		_, err := u.client.SetForecast(ctx, forecast)
 		check(t, err)
 	}

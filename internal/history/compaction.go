@@ -2,16 +2,21 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/replication"
 )
 
-// CompactionGuard is a log store that keeps entries until their events are durable in the history.
-// It postpones a compaction at most until the next one, so a failed history cannot fill the disk.
+// maxCompactionDelay keeps a hung history from filling the disk.
+const maxCompactionDelay = time.Hour
+
+// CompactionGuard is a log store that keeps entries until their events are durable in the history, unless that has failed.
 type CompactionGuard struct {
 	replication.Store
-	Recorder  *Recorder
+	Recorder *Recorder
+	// postponed is the oldest compaction that waits. Later ones are skipped.
 	postponed *replication.Snapshot
+	deadline  time.Time
 }
 
 // Save implements replication.Store.
@@ -19,20 +24,23 @@ func (g *CompactionGuard) Save(update replication.Update) error {
 	if update.Snapshot != nil {
 		g.Recorder.RequestSync()
 	}
-	var postponed *replication.Snapshot
-	switch {
-	case update.IsCompaction:
-		update.Snapshot, postponed = g.postponed, update.Snapshot
-		update.Entries, update.CompactedEntries, update.IsCompaction = slices.Concat(update.CompactedEntries, update.Entries), nil, false
-	case update.Snapshot != nil: // The leader's snapshot replaces entries that the store lacks.
-	case g.postponed != nil && g.postponed.Index <= g.Recorder.syncedVersion.Load():
+	if update.IsCompaction {
+		if g.postponed == nil {
+			g.postponed, g.deadline = update.Snapshot, time.Now().Add(maxCompactionDelay)
+		}
+		update.Entries = slices.Concat(update.CompactedEntries, update.Entries)
+		update.Snapshot, update.CompactedEntries, update.IsCompaction = nil, nil, false
+	} else if update.Snapshot == nil && g.isCompactionDue() {
 		update.Snapshot = g.postponed
-	default:
-		postponed = g.postponed
 	}
 	err := g.Store.Save(update)
-	if err == nil {
-		g.postponed = postponed
+	if err == nil && update.Snapshot != nil {
+		g.postponed = nil
+		g.Recorder.Counters.Add("stored_log_compacted", 1)
 	}
 	return err
+}
+
+func (g *CompactionGuard) isCompactionDue() bool {
+	return g.postponed != nil && (g.postponed.Index <= g.Recorder.syncedVersion.Load() || g.Recorder.Store.GetProblem() != nil || time.Now().After(g.deadline))
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"testing"
 
 	"fenmark.example/fenmark/internal/replication"
@@ -28,8 +29,13 @@ func TestLogKeepsEntriesUntilTheirEventsAreDurable(t *testing.T) {
 	check(t, f.saveEvents())
 	saveEntry(false, 1)
 
-	t.Log("A history that stores nothing postpones only one compaction.")
+	t.Log("Further compactions end no wait, but a failure of the history does.")
 	saveEntry(true, 1)
+	saveEntry(true, 1)
+	saveEntry(false, 1)
+	f.Store.setProblem(errors.New("the disk has failed"))
+	saveEntry(false, 4)
+	f.Store.setProblem(nil)
 	saveEntry(true, 4)
 
 	t.Log("The leader's snapshot is stored at once, and replaces the postponed one.")

@@ -99,7 +99,9 @@ func (r *Recorder) saveEvents() error {
 	switch {
 	case err != nil:
 	case isSyncDue || hasReachedSyncVersion:
-		err = r.Store.fs.RunDurably(func() error { return r.Store.appendBatches(batches...) })
+		if err = r.Store.fs.RunDurably(func() error { return r.Store.appendBatches(batches...) }); err == nil {
+			r.syncedVersion.Store(published.Through)
+		}
 	case len(batches) > 0 || r.Store.GetProblem() != nil:
 		err = r.Store.appendBatches(batches...)
 	}
@@ -108,7 +110,6 @@ func (r *Recorder) saveEvents() error {
 		r.isSyncDue.CompareAndSwap(false, isSyncDue)
 		r.ReadState(func(*state.State) { r.unsaved = append(dropLostEntries(batches, progress, r.progress), r.unsaved...) })
 	} else if hasReachedSyncVersion {
-		r.syncedVersion.Store(r.syncVersion)
 		r.syncVersion = 0
 	}
 	return err
