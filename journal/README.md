@@ -108,23 +108,34 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [advice-closes-manual-tie-onto-tag](advice-closes-manual-tie-onto-tag.md) | The next action closed a manual tie onto a tag |
 | [advised-hand-close-assumes-line-test](advised-hand-close-assumes-line-test.md) | The check of a close by hand relied on a line test |
 | [advised-open-refused-by-proposed-plan](advised-open-refused-by-proposed-plan.md) | The advised open was refused, since a proposed plan held it |
+| [advised-tie-invents-fault-on-backup](advised-tie-invents-fault-on-backup.md) | Marking a tie closed placed a fault in the live backup |
+| [advised-tie-takes-supply-from-blown-fuse](advised-tie-takes-supply-from-blown-fuse.md) | A crew was told to close a tie to a lateral whose fuse may have blown |
 | [advisory-return-needs-approval](advisory-return-needs-approval.md) | In advisory mode, a return waited for another approval |
+| [alarms-advise-close-that-outages-forbids](alarms-advise-close-that-outages-forbids.md) | `alarms` said that a close by hand passes after `outages` had forbidden it |
 | [audit-log-drops-long-request](audit-log-drops-long-request.md) | The audit log held nothing of a long request |
 | [audit-log-omits-writes-after-rollback](audit-log-omits-writes-after-rollback.md) | After a rollback, an intact replica's audit log omitted writes |
 | [audit-log-reverses-withdrawal](audit-log-reverses-withdrawal.md) | The audit log recorded a withdrawal as a request |
 | [audit-log-silently-stale](audit-log-silently-stale.md) | The audit log omitted writes while one disk was low |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
-| [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | A bad indicator on the path of a fault current strands the load around it (open) |
+| [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
+| [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stays off normal after all repairs (open) |
+| [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | An indicator that was marked bad stranded healthy load |
+| [bad-indicator-on-side-branch](bad-indicator-on-side-branch.md) | A bad indicator made its branch a suspect of every trip on the feeder |
 | [blown-fuse-raises-no-alarm](blown-fuse-raises-no-alarm.md) | A blown fuse raised no alarm if another lay further down the feeder |
+| [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
 | [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
 | [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
 | [change-model-errors-lack-refusal](change-model-errors-lack-refusal.md) | `ChangeModel`'s errors lacked the `Refusal`, or its next action |
 | [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
+| [clear-load-stays-off-after-backup-load-rises](clear-load-stays-off-after-backup-load-rises.md) | A failed line test beside a silent switch kept healthy load off |
+| [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
+| [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
 | [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
 | [console-blames-radio-for-missing-line-test](console-blames-radio-for-missing-line-test.md) | A missing line test was blamed on the radio |
 | [console-blames-radio-without-leader](console-blames-radio-without-leader.md) | With no majority, the console blamed the radio |
 | [console-calls-unproved-segment-dead](console-calls-unproved-segment-dead.md) | The console called a tagged segment dead with no proof |
+| [console-cannot-record-intact-fuse](console-cannot-record-intact-fuse.md) | The console could record an inspected fuse only as open |
 | [console-history-view](console-history-view.md) | The history view lost clicks, hid failures and misread filters |
 | [console-leftover-messages](console-leftover-messages.md) | The console kept messages that were no longer true |
 | [console-misstates-return](console-misstates-return.md) | The console promised moves that a return does not make |
@@ -133,21 +144,31 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [console-repair-queue-misstates-gain](console-repair-queue-misstates-gain.md) | The repair queue misstated what a repair restores |
 | [controller-ignores-new-address](controller-ignores-new-address.md) | A controller fell silent when its own IP address changed |
 | [controller-needs-both-gateways-at-boot](controller-needs-both-gateways-at-boot.md) | A controller exited if one of its two gateways had no route at boot |
+| [copied-manifest-locks-out-admin](copied-manifest-locks-out-admin.md) | A restore with a replica's manifest locked the administrator out |
 | [corrected-forecast-blocks-restoration](corrected-forecast-blocks-restoration.md) | One mistyped forecast disabled restoration, even after its correction |
+| [correction-invents-incident](correction-invents-incident.md) | A corrected outage got a new incident |
+| [counterexample-steps-break-nothing](counterexample-steps-break-nothing.md) | The plant refutes a counterexample with an unreported line test (open) |
 | [crash-restart-forgets-fault](crash-restart-forgets-fault.md) | New cabinets erased part of a located fault |
 | [crash-restart-invents-faults](crash-restart-invents-faults.md) | New cabinets made healthy segments faulted |
+| [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | Six crew sequences mislead the estimate (open) |
 | [damaged-history-fails-client](damaged-history-fails-client.md) | One damaged history failed the command |
+| [delayed-gateway-alarm-flaps](delayed-gateway-alarm-flaps.md) | A gateway that was 100 ms behind raised its alarm only now and then |
 | [delayed-gateway-still-used](delayed-gateway-still-used.md) | A gateway that was seconds behind stayed in use |
 | [delayed-substation-link-never-rerouted](delayed-substation-link-never-rerouted.md) | A leader whose link to one substation was delayed let every command expire |
 | [delayed-write-commits-after-refusal](delayed-write-commits-after-refusal.md) | A refused close ran later |
 | [disabled-feeder-picks-up-load](disabled-feeder-picks-up-load.md) | A disabled or advisory feeder picked up load automatically |
 | [diverged-replica-waits-for-log-index](diverged-replica-waits-for-log-index.md) | A replica with lost automatic entries could not rejoin an idle log |
 | [doubtful-fuse-blamed-on-radio](doubtful-fuse-blamed-on-radio.md) | An outage behind two fuses was blamed on the radio |
+| [dropped-events-tighten-verdicts](dropped-events-tighten-verdicts.md) | Dropping events made verdicts stricter (open) |
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
+| [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
+| [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that is marked closed before its close can count as open after it (open) |
+| [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
 | [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
 | [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
 | [empty-disk-never-recovers-on-slow-link](empty-disk-never-recovers-on-slow-link.md) | A replica with an empty disk never recovered over a slow link |
+| [empty-witnesses-block-recovery](empty-witnesses-block-recovery.md) | A restarted bare majority waits if five witnesses have lost their disks |
 | [empty-witnesses-count-toward-recovery](empty-witnesses-count-toward-recovery.md) | Witnesses with empty disks completed a recovery quorum |
 | [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
 | [failed-close-keeps-return](failed-close-keeps-return.md) | A transfer whose close failed did not withdraw the return to normal |
@@ -156,25 +177,35 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [failed-open-holds-later-trip](failed-open-holds-later-trip.md) | A failed open of a silent breaker turned its later trip into a hold |
 | [failed-probe-counts-as-tested](failed-probe-counts-as-tested.md) | A probe that tested nothing counted as the one test |
 | [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
+| [failed-transfer-starts-no-pause](failed-transfer-starts-no-pause.md) | A transfer whose close failed started no pause |
 | [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
+| [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
 | [first-free-address-exhausts-memory](first-free-address-exhausts-memory.md) | One accepted model change exhausted every replica's memory |
 | [first-start-ignores-witnesses](first-start-ignores-witnesses.md) | Two initial disks started a second history |
-| [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answer `unknown` just after a new cluster is ready (open) |
+| [followers-lack-positions-at-first-start](followers-lack-positions-at-first-start.md) | Followers answered `unknown` just after a new cluster was ready |
 | [forecast-future-step-applies-now](forecast-future-step-applies-now.md) | A forecast that starts in the future applied at once |
+| [full-remote-tie-hides-manual-supply](full-remote-tie-hides-manual-supply.md) | A remote tie with no headroom hid the advice for every other supply |
 | [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
 | [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
 | [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |
+| [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that is pulled during another feeder's fault holds nothing (open) |
+| [fuse-trip-after-earlier-outage-counts-as-clear](fuse-trip-after-earlier-outage-counts-as-clear.md) | A crew was advised to replace a fuse onto its fault |
+| [fuse-trip-after-tie-mark-omits-segment](fuse-trip-after-tie-mark-omits-segment.md) | A fuse that blows soon after a tie's mark leaves a dead segment unlisted (open) |
+| [fuse-zone-omits-faulted-lateral](fuse-zone-omits-faulted-lateral.md) | Behind a blown fuse, the segment that held the fault was called healthy |
+| [gained-controller-erases-mark](gained-controller-erases-mark.md) | A manual switch that gained a controller lost its marked position |
 | [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
 | [go-client-cancel-without-key](go-client-cancel-without-key.md) | The Go client cancelled a key that it had just made up |
 | [go-client-overwrites-key-header](go-client-overwrites-key-header.md) | The Go client replaced a key in the caller's header |
 | [gross-load-collapse-blocks-source](gross-load-collapse-blocks-source.md) | A feeder that depends on its generation stopped restoration on its siblings |
 | [group-resize-disables-local-isolation](group-resize-disables-local-isolation.md) | A backup restored into a new cluster left local isolation off |
 | [hand-close-discards-measured-load](hand-close-discards-measured-load.md) | A close by hand discarded measured load, and a pickup overloaded the backup |
+| [hand-close-onto-located-fault-during-test](hand-close-onto-located-fault-during-test.md) | A close by hand just before a failed line test stranded a healthy segment |
 | [hand-close-trip-blames-wrong-segment](hand-close-trip-blames-wrong-segment.md) | A close by hand onto a fault placed it on the wrong side |
 | [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
 | [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
 | [held-switch-released-by-unrelated-close](held-switch-released-by-unrelated-close.md) | An unrelated close released a held switch |
+| [high-forecast-excuses-cold-load](high-forecast-excuses-cold-load.md) | A forecast that is too high lets cold load overload a feeder (open) |
 | [history-accepts-unknown-feeder](history-accepts-unknown-feeder.md) | The history of a misspelled feeder was empty |
 | [history-calls-hand-open-isolation](history-calls-hand-open-isolation.md) | The history said that an open by hand isolated a fault |
 | [history-derivation-panic-ends-replicas](history-derivation-panic-ends-replicas.md) | A panic in the derivation of events would end every replica |
@@ -189,10 +220,12 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [import-drops-tie-switch-impedance](import-drops-tie-switch-impedance.md) | Import lost a tie's impedance, a generator bus's voltage limit and a DC link |
 | [import-hides-absorbed-reactive-power](import-hides-absorbed-reactive-power.md) | Reactive power that a generator absorbs counted toward no limit |
 | [import-ignores-max-loading](import-ignores-max-loading.md) | Import ignored `max_loading_percent` |
+| [import-loss-differs-silently](import-loss-differs-silently.md) | An import changed the loss, and cut the list of shared ratings, with no note |
 | [import-negative-generator-hides-load](import-negative-generator-hides-load.md) | Negative generation hid load |
 | [import-overrates-parallel-transformers](import-overrates-parallel-transformers.md) | Import overrated a substation with parallel supplies |
 | [import-refuses-three-winding-on-feeder](import-refuses-three-winding-on-feeder.md) | Import refused a three-winding transformer on a feeder |
 | [import-switch-rating-not-referred](import-switch-rating-not-referred.md) | Import left a switch's rating unreferred |
+| [import-voltage-control-diverges](import-voltage-control-diverges.md) | The importer refuses some solvable files with voltage control (partly fixed) |
 | [incident-timeline-omits-close](incident-timeline-omits-close.md) | A timeline omitted the close that ended its outage |
 | [indicator-mark-clears-located-fault](indicator-mark-clears-located-fault.md) | Marking an indicator bad closed onto a located fault |
 | [inferred-fault-expires](inferred-fault-expires.md) | A fault behind a blown fuse became testable with no new event |
@@ -207,13 +240,21 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [k13-stale-position-after-suspend](k13-stale-position-after-suspend.md) | A stale position passed as fresh after a suspend |
 | [k14-version-falls-after-two-recoveries](k14-version-falls-after-two-recoveries.md) | The version of an answer fell after two unproved recoveries |
 | [k15-plan-shown-applied-late](k15-plan-shown-applied-late.md) | A finished plan was shown as applied over 5 s late (K15) |
+| [k16-counterexample-at-its-trip](k16-counterexample-at-its-trip.md) | The plant seemed to refute a proof that a segment is undecidable (K16) |
 | [k17-restarted-replica-accepts-revoked-token](k17-restarted-replica-accepts-revoked-token.md) | K17: a replica that was down accepted revoked tokens until it reached a peer |
 | [k18-gateway-learns-wrong-address](k18-gateway-learns-wrong-address.md) | One unauthenticated datagram diverted a controller's commands |
 | [k19-recovery-waits-with-no-cause](k19-recovery-waits-with-no-cause.md) | No leader was elected, and nothing said why |
 | [k2-repair-report-clears-nothing](k2-repair-report-clears-nothing.md) | An accepted repair report could clear nothing, with no warning |
 | [k21-pauses-at-scale](k21-pauses-at-scale.md) | Pauses at 12,000 controllers (K21) |
+| [k22-late-isolation](k22-late-isolation.md) | K22: faults were isolated late |
+| [k23-untested-suspects](k23-untested-suspects.md) | K23: a suspect stays dead although the auditor finds a line test for it |
+| [k24-estimate-too-wide](k24-estimate-too-wide.md) | After a close by hand, the estimate was wider than the auditor's (partly open) |
+| [k25-stranded-load](k25-stranded-load.md) | K25: healthy load stays dead (open cases) |
+| [k26-slow-sensors-strand-load](k26-slow-sensors-strand-load.md) | With slow sensors, a healthy segment stayed dead |
+| [k27-brief-supplies-and-slow-search](k27-brief-supplies-and-slow-search.md) | K27: three brief supplies lock a segment out, and a slow search exceeds 60 s (open) |
+| [k27-pickup-refused-beside-capacitors](k27-pickup-refused-beside-capacitors.md) | K27: a pickup was refused on a feeder with capacitors |
+| [k28-repeated-retests](k28-repeated-retests.md) | K28: the search for one hidden fault interrupted the same customers three times |
 | [k3-damaged-manifest-drops-table](k3-damaged-manifest-drops-table.md) | One damaged bit could drop the newest table of the log |
-| [k26-slow-sensors-strand-load](k26-slow-sensors-strand-load.md) | With slow sensors, a healthy segment stays dead |
 | [k33-contradictions-between-documents](k33-contradictions-between-documents.md) | The documents contradicted each other in 21 places |
 | [k4-restore-loses-later-entries](k4-restore-loses-later-entries.md) | A restore, or the loss of most disks, loses later entries |
 | [k5-line-test-meets-known-fault](k5-line-test-meets-known-fault.md) | A line test met a located fault, or repeated a failed test |
@@ -230,18 +271,27 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [known-leader-loses-one-collector](known-leader-loses-one-collector.md) | A leader that lost one collector restored nothing behind it (K20) |
 | [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
 | [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
+| [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
+| [late-report-after-new-cabinets](late-report-after-new-cabinets.md) | A late report cleared nothing once a cabinet had been replaced |
 | [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
 | [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
 | [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
 | [light-load-overload-admitted](light-load-overload-admitted.md) | A restoration overloaded a feeder at light load |
+| [limit-advice-omits-open-that-fits](limit-advice-omits-open-that-fits.md) | A manual tie that could carry part of an outage was advised against for all of it |
+| [line-test-meets-located-fault](line-test-meets-located-fault.md) | Two more line tests met a located fault |
 | [list-plans-deposes-leader](list-plans-deposes-leader.md) | Viewers that listed the plans deposed the leader |
 | [load-draws](load-draws.md) | What the fuzzer's new load draws found |
 | [long-forecast-stalls-every-leader](long-forecast-stalls-every-leader.md) | One valid forecast stalled each leader in turn |
+| [long-lists-hold-event-loop](long-lists-hold-event-loop.md) | A whole list of tags or outages held the event loop for longer than a heartbeat |
+| [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a loss of entries, healthy segments with no line test stay dead (open) |
 | [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
 | [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
 | [lost-open-widens-hold](lost-open-widens-hold.md) | A hold crossed a tie that was only in doubt |
-| [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault is isolated late when its only report is lost and repeated to a dead replica (open) |
+| [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault was isolated late when its only report was lost and repeated to a dead replica |
+| [lost-test-result-is-forgotten](lost-test-result-is-forgotten.md) | A line test whose result was lost with its cabinet was forgotten |
+| [lower-nominal-load-lowers-measurement](lower-nominal-load-lowers-measurement.md) | Lowering a dead segment's `kw` lowered its measured load |
 | [manual-open-blocks-upstream-restoration](manual-open-blocks-upstream-restoration.md) | An open manual switch blocked the restoration of the segments upstream of it |
+| [manual-open-strands-fused-lateral](manual-open-strands-fused-lateral.md) | An open by hand left a healthy fused lateral unproved |
 | [manual-switch-open-not-held](manual-switch-open-not-held.md) | An open of a switch with no controller was backfed |
 | [many-tags-depose-leader](many-tags-depose-leader.md) | With many tags, `fenmark tags place` deposed each leader in turn |
 | [mark-closed-effects-are-false](mark-closed-effects-are-false.md) | A mark that followed its move printed false effects |
@@ -249,6 +299,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [mark-open-invents-faults](mark-open-invents-faults.md) | A prompt `mark open` placed faults in healthy segments |
 | [measured-load-counted-twice](measured-load-counted-twice.md) | Raising the forecast to the measured load counted that load twice |
 | [merged-skips-exclude-intact-replica](merged-skips-exclude-intact-replica.md) | After 65 restarts within a bare majority, the third replica could not rejoin |
+| [missed-trip-in-loop](missed-trip-in-loop.md) | A missed flag at a tripped breaker stranded a segment of a loop |
 | [mode-change-heard-late](mode-change-heard-late.md) | Nearly half of the controllers heard a new mode later than 2 s |
 | [model-apply-commits-after-refusal](model-apply-commits-after-refusal.md) | `admin model apply` reported a refusal, and the change committed later |
 | [model-change-drops-hold](model-change-drops-hold.md) | A model change ended a hold |
@@ -258,46 +309,68 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [model-change-faults-healthy-segments](model-change-faults-healthy-segments.md) | A model change placed faults in healthy segments |
 | [model-change-forgets-located-fault](model-change-forgets-located-fault.md) | A model change forgot a fault behind a manual switch |
 | [model-change-hides-blown-fuse](model-change-hides-blown-fuse.md) | A model change just after a fuse blew suppressed its alarm |
+| [model-change-invents-hold](model-change-invents-hold.md) | A model change held a tripped segment |
+| [model-change-keeps-approval-version](model-change-keeps-approval-version.md) | An approval was accepted after a model change had raised the plan's load |
 | [model-change-moves-manual-switch](model-change-moves-manual-switch.md) | A model change overwrote a manual switch's position |
 | [model-change-needs-unlisted-keys](model-change-needs-unlisted-keys.md) | After a `key revoke`, a model change left an untouched controller unable to take a grant |
+| [model-change-orphans-return](model-change-orphans-return.md) | After a model change, a return could not be listed or withdrawn, and still approved closes |
 | [model-change-removes-closed-tie](model-change-removes-closed-tie.md) | A model change could remove a tie that carried load |
 | [model-change-rewrites-past-indices](model-change-rewrites-past-indices.md) | A model change altered past indices |
 | [model-change-strands-witness-set](model-change-strands-witness-set.md) | A model change removed the witnesses, and a majority acknowledged nothing |
 | [model-change-upstream-drops-hold](model-change-upstream-drops-hold.md) | A model change on the live side ended a hold |
 | [model-diff-crashes-replicas](model-diff-crashes-replicas.md) | `admin model diff` crashed a majority of the replicas |
+| [moved-controller-loses-local-isolation](moved-controller-loses-local-isolation.md) | A controller that moved to another gateway lost its local isolation |
 | [new-cabinet-drops-events](new-cabinet-drops-events.md) | The retained events of a new cabinet were discarded |
+| [new-cabinets-lose-dead-time](new-cabinets-lose-dead-time.md) | Replacing a dead segment's cabinets gave it the full cold load |
 | [new-cluster-grants-inhibited](new-cluster-grants-inhibited.md) | After a new `init`, local isolation was off while the cluster was ready |
 | [new-grant-cuts-off-relayed-controller](new-grant-cuts-off-relayed-controller.md) | A new grant made a relayed controller silent |
+| [new-leader-and-cabinets-lose-dead-time](new-leader-and-cabinets-lose-dead-time.md) | New cabinets after a change of leader caused the highest cold load (open) |
 | [no-relief-after-forecast-raised](no-relief-after-forecast-raised.md) | An overloaded backup got no relief and no alarm if the forecast was right |
 | [normal-exception-only-at-peak](normal-exception-only-at-peak.md) | A later peak made admission less strict |
 | [offline-backup-tail-hides-lost-tag](offline-backup-tail-hides-lost-tag.md) | After the restore of an offline backup, a switch with a lost tag opened |
+| [offline-certificate-revives-token](offline-certificate-revives-token.md) | `rotate-certificate --offline` from an older cluster directory revived a revoked token |
 | [old-cluster-grant-defeats-tag](old-cluster-grant-defeats-tag.md) | A grant of an earlier cluster opened a switch under a confirmed tag |
+| [old-disk-revives-token](old-disk-revives-token.md) | One old disk and one stopped replica revived a revoked token |
+| [old-outage-proves-manual-switch-open](old-outage-proves-manual-switch-open.md) | A closed switch with no controller was inferred open |
 | [older-key-file-no-commands](older-key-file-no-commands.md) | A controller that returned to a valid older key file could not be commanded |
+| [one-fault-probed-twice](one-fault-probed-twice.md) | One fault could be probed twice |
+| [only-diverged-replica-reaches-field](only-diverged-replica-reaches-field.md) | Queries were refused while only a diverged replica reached the field |
+| [open-by-hand-with-trips-in-loop](open-by-hand-with-trips-in-loop.md) | The auditor expected held load of a loop to be restored |
+| [open-cuts-fault-before-trip](open-cuts-fault-before-trip.md) | The auditor demanded the isolation of a fault that nothing had sensed |
+| [open-mark-holds-no-unsensed-segment](open-mark-holds-no-unsensed-segment.md) | A marked open did not hold a segment with no sensor |
 | [operator-close-runs-after-majority-returns](operator-close-runs-after-majority-returns.md) | An operator's close ran 41 s late, when the majority returned |
 | [operator-open-backfed-before-its-report](operator-open-backfed-before-its-report.md) | An operator's open was backfed before its report |
 | [operator-open-never-times-out](operator-open-never-times-out.md) | An operator's open to a silent controller stayed `running` |
+| [operator-open-reported-with-dead-close](operator-open-reported-with-dead-close.md) | An operator's open held nothing if it was reported together with a later close |
 | [oversize-write-deposes-leader](oversize-write-deposes-leader.md) | A write over its limit deposed the leader |
 | [partial-repair-closes-onto-tested-fault](partial-repair-closes-onto-tested-fault.md) | A neighbour's repair report ended a whole failed test |
 | [partial-repair-energizes-rest-of-zone](partial-repair-energizes-rest-of-zone.md) | A report for one segment energized the rest of its zone |
+| [passed-line-test-proves-nothing](passed-line-test-proves-nothing.md) | K25: a segment that had passed a line test stayed a suspect |
 | [pending-return-undoes-later-switching](pending-return-undoes-later-switching.md) | An old return to normal undid an operator's later transfer |
 | [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
+| [plan-changes-within-one-version](plan-changes-within-one-version.md) | A plan showed as running and then as applied at one version |
 | [plan-timeline-ends-at-running](plan-timeline-ends-at-running.md) | A list of events ended with a plan still running |
 | [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
+| [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
+| [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
 | [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
 | [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
 | [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
 | [refused-write-reported-in-effect](refused-write-reported-in-effect.md) | A cancelled write was reported as committed and in effect |
+| [refuted-leads-on-the-field](refuted-leads-on-the-field.md) | Suspected bugs of the replicas and the field that break no promise |
 | [regained-controller-keeps-tag-confirmed](regained-controller-keeps-tag-confirmed.md) | A tag stayed confirmed when its switch gained a controller |
 | [relayed-controller-never-polled-again](relayed-controller-never-polled-again.md) | A relayed controller that fell silent was never polled again |
 | [release-hold-crosses-open-tie](release-hold-crosses-open-tie.md) | A release crossed an open tie |
+| [relief-margin-outlasts-spike](relief-margin-outlasts-spike.md) | The margin of a repeated relief kept a segment dead after the load had fallen |
 | [relief-oscillates-on-picked-up-load](relief-oscillates-on-picked-up-load.md) | Relief dropped a grown load, and restoration picked it up again without end |
 | [relief-repeats-stuck-switch](relief-repeats-stuck-switch.md) | Relief commanded a stuck switch without end |
+| [relief-worsens-light-load-overload](relief-worsens-light-load-overload.md) | An open after a pickup worsened a normal overload at light load |
 | [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
-| [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | A repair report that was sent before a trip leaves its segment a suspect (open) |
+| [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | The audit counted a repair report from its acknowledgement |
 | [repair-settled-by-dead-sensor](repair-settled-by-dead-sensor.md) | A repair report behind silent switches omitted a segment that had just tripped |
 | [repairs-stale-after-pause](repairs-stale-after-pause.md) | After a pause, the list of repairs was 25 s stale |
 | [repeated-model-apply-acknowledged-unsecured](repeated-model-apply-acknowledged-unsecured.md) | A repeated `admin model apply` succeeded before its change was safe |
@@ -310,6 +383,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
 | [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
 | [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
+| [restore-forgets-failed-line-test](restore-forgets-failed-line-test.md) | After a restore, a switch with no line test closed onto a fault that a line test had met |
 | [restore-gap-misdated](restore-gap-misdated.md) | After a restore, the lost period was reported as complete |
 | [restore-invents-tag-placements](restore-invents-tag-placements.md) | After a restore, every tag was listed as placed again |
 | [restore-lowers-epochs](restore-lowers-epochs.md) | A third restore lowered the epochs |
@@ -323,48 +397,71 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [restored-segment-stays-listed-dead](restored-segment-stays-listed-dead.md) | A restored segment beside a blown fuse is listed as dead for about 40 s |
 | [restored-tag-not-enforced](restored-tag-not-enforced.md) | After a restore, a switch moved under a tag shown as confirmed |
 | [return-and-probe-print-no-effect](return-and-probe-print-no-effect.md) | Several writes printed no effect |
+| [return-approves-close-behind-dead-tie](return-approves-close-behind-dead-tie.md) | A return loaded an advisory backup through a tie that was dead when the plan was made |
 | [return-fails-across-fuse](return-fails-across-fuse.md) | A return to normal fails if a fuse lies in the transferred section, and the closing switch has no line test |
 | [return-loads-advisory-backup](return-loads-advisory-backup.md) | One feeder's return approved new load on an advisory backup |
 | [return-releases-hold-silently](return-releases-hold-silently.md) | A return to normal ended a switch's hold, and printed that holds apply |
+| [return-restores-advisory-neighbour](return-restores-advisory-neighbour.md) | One feeder's return restored an advisory neighbour |
 | [return-undoes-neighbour-switching](return-undoes-neighbour-switching.md) | Returning one feeder undid an operator's switching on another |
 | [returning-last-write-discarded](returning-last-write-discarded.md) | A returning replica discarded a lost write with no conflict |
 | [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
 | [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
 | [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
+| [sensorless-outage-dated-late](sensorless-outage-dated-late.md) | An outage of a segment with no sensor was dated from the radio's return |
+| [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
+| [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
+| [silent-held-switch-closed-by-hand](silent-held-switch-closed-by-hand.md) | An unreported close of a silent, held switch let automation energize the held segment |
+| [silent-meter-keeps-spike](silent-meter-keeps-spike.md) | A spike beside a silent meter kept a backup full |
 | [silent-meter-lowers-measured-load](silent-meter-lowers-measured-load.md) | A short radio outage left a segment's measured load too low |
 | [slow-link-never-gets-list](slow-link-never-gets-list.md) | An answer that took over 2 s never arrived |
-| [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan is shown late after a slow recovery and a handover (open) |
+| [slow-recovery-then-handover](slow-recovery-then-handover.md) | A plan was shown late after a slow recovery and a handover |
+| [split-segment-counted-twice](split-segment-counted-twice.md) | The report counted part of a split segment twice |
 | [stale-approval-energizes-more](stale-approval-energizes-more.md) | An approval at an old version energized a segment that nobody reviewed |
 | [stale-copy-revives-token](stale-copy-revives-token.md) | Repeating a refused command from an older copy of `cluster/` revived revoked tokens |
+| [stale-record-ends-hold](stale-record-ends-hold.md) | A closed mark ended a hold on the stale record of a silent controller |
 | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
+| [stuck-tie-hides-overload](stuck-tie-hides-overload.md) | A stuck tie's retry hid an overload |
 | [stuck-tie-voids-measurement](stuck-tie-voids-measurement.md) | A stuck tie's retries kept a feeder from being measured |
 | [stuck-ties-starve-working-tie](stuck-ties-starve-working-tie.md) | Two stuck ties starved a working one |
 | [substation-gateways-break-local-isolation](substation-gateways-break-local-isolation.md) | With a gateway for each substation, controllers beside a tie could not isolate |
-| [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stays dead although the auditor finds a safe way to it |
+| [supply-only-overrides-advisory](supply-only-overrides-advisory.md) | A feeder's supply-only mode lifted its substation's advisory mode |
+| [suspect-behind-fuse-blocks-tie](suspect-behind-fuse-blocks-tie.md) | A suspect behind a fuse kept a tie from restoring its clear neighbours |
+| [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stayed dead although the auditor found a safe way to it |
 | [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
+| [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
-| [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop leave a healthy segment unproved (open) |
+| [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
+| [two-trips-in-loop-strand-segment](two-trips-in-loop-strand-segment.md) | Two trips in a loop left a healthy segment unproved |
 | [unanswered-test-energizes-suspect](unanswered-test-energizes-suspect.md) | A switch with no line test closed onto the suspect of an unanswered test |
 | [uncommitted-write-stops-all-closing](uncommitted-write-stops-all-closing.md) | A write that never committed stopped all closing |
+| [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
+| [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
+| [unmarked-open-proves-another-switch-open](unmarked-open-proves-another-switch-open.md) | An open that awaited its mark made another switch count as open |
 | [unmarked-open-proves-fuse-open](unmarked-open-proves-fuse-open.md) | An unmarked open was taken for a blown fuse |
+| [unmarked-open-upstream-of-trip](unmarked-open-upstream-of-trip.md) | A recloser's trip hid an unmarked open on its supply side |
 | [unobserved-tag-shown-as-not-live](unobserved-tag-shown-as-not-live.md) | A tag with silent controllers was listed as not live |
-| [unordered-open-holds-trip-outage](unordered-open-holds-trip-outage.md) | An open that cannot be dated holds a trip's outage (open) |
+| [unordered-open-holds-trip-outage](unordered-open-holds-trip-outage.md) | A person's open held the outage of an earlier trip |
 | [unproved-lateral-advised-to-repair](unproved-lateral-advised-to-repair.md) | A healthy lateral behind a manual switch was advised a repair |
 | [unresolved-gateway-name-stops-replicas](unresolved-gateway-name-stops-replicas.md) | One gateway name that did not resolve kept every replica from starting |
 | [unresolved-name-stops-gateway](unresolved-name-stops-gateway.md) | One replica name that did not resolve kept a gateway from starting |
-| [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stays off (open) |
+| [unrestored-load-sweep](unrestored-load-sweep.md) | Four cases in which healthy load stayed off |
 | [unsecured-plan-shown-applied](unsecured-plan-shown-applied.md) | The console and the history showed a plan as applied, and it was then lost |
 | [unseen-rollback-sweep](unseen-rollback-sweep.md) | What the fuzzer found once it drew unseen rollbacks |
 | [unsensed-pickup-frees-capacity](unsensed-pickup-frees-capacity.md) | The planner offered a backup's capacity twice, for a moment |
+| [unverified-switch-loses-position](unverified-switch-loses-position.md) | A model change recorded an open, held switch as closed |
 | [up-cannot-resume-after-new-switch](up-cannot-resume-after-new-switch.md) | `up` could not resume after a model change added a controller |
 | [up-overwrites-deployed-cluster](up-overwrites-deployed-cluster.md) | `up --dir .` overwrote a deployment's cluster directory |
+| [upgrade-invents-holds-and-faults](upgrade-invents-holds-and-faults.md) | The upgrade from `238b796` invented holds and faults |
 | [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
-| [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict becomes stricter with no new observation (open) |
+| [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |
+| [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
+| [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
 | [withdrawal-ends-backup-return](withdrawal-ends-backup-return.md) | Withdrawing one feeder's return ended a separate return of its backup |
 | [witness-set-takes-absent-controllers](witness-set-takes-absent-controllers.md) | A model change made witnesses of controllers that were not installed |
+| [witness-with-failed-disk-is-kept](witness-with-failed-disk-is-kept.md) | A witness that answered but could not save was never replaced |
 | [witnesses-lose-disks-after-answering](witnesses-lose-disks-after-answering.md) | Three intact replicas never elected a leader |

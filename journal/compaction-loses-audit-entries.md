@@ -4,9 +4,11 @@ Found by `soak`, once it drew frequent compactions: 2 of 4 runs. After a minorit
 
 **Cause.** The log discarded entries first, and the history was synced up to 200 ms later. A replica that was killed in between could not derive those events again, and all replicas compact at about the same entry.
 
-**Fix.** The stored log keeps the entries until the history has synced their events. The next compaction ends that wait, so a failed history cannot fill the disk.
+**Fix.** The stored log keeps the entries until the history has synced their events. A failure of the history ends that wait, and so does an hour, so the log cannot fill the disk.
 
-**Cost.** While the history cannot be written, the stored log is up to twice as long.
+A first version let the next compaction end the wait. Seeds 12 and 13 then passed, but 21 and 23 failed: events are stored only once their entries are secured, which can take longer than that.
+
+**Cost.** The stored log is longer meanwhile, and one snapshot stays in memory.
 
 **Tests.** `TestLogKeepsEntriesUntilTheirEventsAreDurable`. The in-memory store now checks, in every simulated run, that a compaction can be postponed.
-`soak --duration 4m --feeders 200` then passed once each with the two seeds that had failed, 12 and 13.
+`soak --duration 4m --feeders 200` then passed once each with seeds 13, 21 and 23. `TestReplacedReplicaCopiesTheHistoryThatTheLogHasLost` now waits for the compaction of the stored log.

@@ -14,7 +14,7 @@ These histories are derived from the traces. The plant has not confirmed them.
 | `seed-7310065` | A close goes unanswered, and the cabinet is replaced before it can report. | Its line test failed. The only record is destroyed, and a second test would repeat it. |
 | `close-released-to-replaced-cabinet` | A close is released just after its cabinet was replaced, before the leader knows. | The old cabinet took the close and failed its test. No report says when a cabinet started, so a fix needs a new field in the field link. The new controller's lower epoch is no proof, since an old disk looks like an intact one. |
 | `mark-between-two-trips` | An indicator that located a fault is marked bad. The segment before it has had a brief supply, which another fault's current ended. | The indicator was false, and the second fault masked the first in that segment. |
-| `seed-7310113` | The controller between two segments is paused at the trip, and its cabinet is replaced. | The located fault is on its other side. The only record is destroyed. |
+| `seed-7310113` | The controller between two segments is paused at the trip, and its cabinet is replaced. | Fixed by [late-report-after-new-cabinets](late-report-after-new-cabinets.md) or a change beside it; not bisected. |
 | `silent-switch-beside-loop-trip` | A loop trips, and a branch with a silent switch loses supply. No switch has a line test. | A second fault lies behind that switch, and an indicator further up missed. The auditor builds no history for a trip in a loop. |
 | `silent-recloser-in-transfer` | A recloser's controller dies just before a return to normal interrupts its segments. The switch that should pick them up has no line test. | The recloser tripped on a fault behind it just before the open, and the indicators above it missed. |
 

@@ -2,10 +2,6 @@
 
 Testers and reviewers (models) noted these. Each is from the code, unless it says that it was seen.
 
-## Switching and fault location
-
-- A failed close of a transfer for an outage starts no pause before the next transfer.
-
 ## Replicas and the field
 
 - After an unproved election, a failed line test may be forgotten if an old disk lost its entry, no controller witnessed that entry, and its cabinet was replaced.
@@ -14,7 +10,7 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 ## Answers and administration
 
 - Seen once after an upgrade: the interruption of a return to normal was filed under an older incident than its fault's.
-
-## Checks
-
-- Failing `fuzz` seeds with late or stranded load and no case yet: 7300082, 7300615 and 7300907 at `a04d2af`; 7310065 and 7310113 at `39099cd`.
+- Seen: after a `radio_delay` of 5.5 s, corrections moved two rightly logged outages by that delay.
+- Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios.
+- Seen: a printed command fails for an id that starts with "-", and `report --to 1970-01-01` reports up to now.
+- The overview's totals count an outage that is only inferred.
