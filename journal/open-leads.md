@@ -12,5 +12,4 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen once after an upgrade: the interruption of a return to normal was filed under an older incident than its fault's.
 - Seen: after a `radio_delay` of 5.5 s, corrections moved two rightly logged outages by that delay.
 - Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios.
-- Seen: a printed command fails for an id that starts with "-", and `report --to 1970-01-01` reports up to now.
 - The overview's totals count an outage that is only inferred.

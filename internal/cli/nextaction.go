@@ -26,21 +26,37 @@ func quoteWord(id string) string {
 	return "'" + strings.ReplaceAll(id, "'", `'\''`) + "'"
 }
 
+// formatFlag returns a flag with the value id. A separate value must not look like a flag.
+func formatFlag(name, id string) string {
+	if strings.HasPrefix(id, "-") {
+		return " " + name + "=" + quoteWord(id)
+	}
+	return " " + name + " " + quoteWord(id)
+}
+
+// formatArgument returns the positional argument id, with the command's flags.
+func formatArgument(id, flags string) string {
+	if strings.HasPrefix(id, "-") {
+		return strings.TrimSpace(flags + " -- " + quoteWord(id))
+	}
+	return quoteWord(id) + flags
+}
+
 func buildCommand(next *fenmarkv1.NextAction) string {
-	bus, sw, area := quoteWord(next.Bus), quoteWord(next.Switch), ""
+	sw, area, moreBuses := formatArgument(next.Switch, ""), "", ""
 	if next.Feeder != "" {
-		area = " --feeder " + quoteWord(next.Feeder)
+		area = formatFlag("--feeder", next.Feeder)
 	} else if next.Substation != "" {
-		area = " --substation " + quoteWord(next.Substation)
+		area = formatFlag("--substation", next.Substation)
 	}
 	for _, id := range next.MoreBuses {
-		bus += " --also " + quoteWord(id)
+		moreBuses += formatFlag("--also", id)
 	}
 	return map[fenmarkv1.NextAction_Kind]string{
-		fenmarkv1.NextAction_KIND_PLACE_TAG:      "tags place --bus " + bus + " --reason CREW",
+		fenmarkv1.NextAction_KIND_PLACE_TAG:      "tags place" + formatFlag("--bus", next.Bus) + " --reason CREW",
 		fenmarkv1.NextAction_KIND_RELEASE_TAG:    fmt.Sprint("tags release ", next.Id),
-		fenmarkv1.NextAction_KIND_REPORT_REPAIR:  fmt.Sprintf("outages repair %s --return-to-normal --incident %d", bus, next.Id),
-		fenmarkv1.NextAction_KIND_RELEASE_HOLD:   "outages release-hold " + bus,
+		fenmarkv1.NextAction_KIND_REPORT_REPAIR:  "outages repair " + formatArgument(next.Bus, fmt.Sprintf("%s --return-to-normal --incident %d", moreBuses, next.Id)),
+		fenmarkv1.NextAction_KIND_RELEASE_HOLD:   "outages release-hold " + formatArgument(next.Bus, ""),
 		fenmarkv1.NextAction_KIND_APPROVE_PLAN:   fmt.Sprintf("plans approve %d --version %d", next.Id, next.Version),
 		fenmarkv1.NextAction_KIND_ABORT_PLAN:     fmt.Sprint("plans abort ", next.Id),
 		fenmarkv1.NextAction_KIND_RESUME_CLOSING: "closing resume",

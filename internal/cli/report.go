@@ -55,7 +55,9 @@ func (c *clusterReportCommand) Run(ctx context.Context, console *Console) error 
 	}
 	end := time.Now()
 	if !c.To.value.IsZero() {
-		end, request.ToUnixMs = c.To.value, c.To.value.UnixMilli()
+		if end, request.ToUnixMs = c.To.value, c.To.value.UnixMilli(); request.ToUnixMs <= 0 {
+			return usageError("--to is %s, expected a time after 1970-01-01T00:00:00Z", end.Format(time.RFC3339))
+		}
 	}
 	if !c.From.value.IsZero() {
 		request.FromUnixMs = c.From.value.UnixMilli()
