@@ -205,3 +205,24 @@ func TestReturnApprovesNoPickupOfAnAdvisoryNeighbour(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.expectDead("b1")
 }
+
+func TestWithdrawalEndsTheApprovalOfAReturn(t *testing.T) {
+	for _, delay := range []time.Duration{2200 * time.Millisecond, 2600 * time.Millisecond, 3 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := startFixture(t)
+			f.playFault("a4")()
+			f.setFeederMode("", fenmarkv1.Mode_MODE_ADVISORY)
+			restoreRadio := f.cutRadio("a34")
+			f.sendWrite(&fenmarkv1.ReportRepairRequest{Bus: "a4", ReturnToNormal: true}, "")
+			f.waitUntil(func() bool { return f.getSwitch("a34").Pending != nil })
+			f.sendWrite(&fenmarkv1.ReturnToNormalRequest{Feeder: "a", Withdraw: true}, "")
+			f.advanceTime(delay) // The command expires unheard.
+			restoreRadio()
+			f.advanceTime(settleTime)
+			f.expectDead("a4")
+			f.approvePlan(f.getOnlyActivePlan(), "")
+			f.advanceTime(settleTime)
+			f.expectDead("")
+		})
+	}
+}

@@ -14,18 +14,21 @@ import (
 var errNotApproved = errors.New("the close would energize a segment that its approval does not cover")
 
 // ApprovePlan approves the plan's present steps and pickups. Each close is still admitted when it is released.
-func (r *Releaser) ApprovePlan(active *statepb.Plan) {
+func (r *Releaser) ApprovePlan(active *statepb.Plan) { r.approveSteps(active, false) }
+
+// approveSteps approves active for an operator or, if isByReturn is set, for a return to normal.
+func (r *Releaser) approveSteps(active *statepb.Plan, isByReturn bool) {
 	approved := active.CloneVT()
 	approved.ApprovedPickups = approved.Pickups
 	for _, step := range approved.Steps {
-		step.Approved = true
+		step.Approved, step.ApprovedByReturn = true, isByReturn && !isApprovedByOperator(step)
 	}
 	r.putPlan(approved)
 	r.WakeSegments(approved.Segments)
 }
 
 // updateApproval logs a change of the pickups of a plan that needs an approval, which gives it a new version.
-// If they exceed the approved ones, its closes wait for another approval. It returns the plan as logged.
+// If they exceed the approved ones, its closes wait for another approval, as they do once a return no longer covers them. It returns the plan as logged.
 func (r *Releaser) updateApproval(active *statepb.Plan) *statepb.Plan {
 	if !active.NeedsApproval || isEnding(active) {
 		return active
@@ -38,13 +41,23 @@ func (r *Releaser) updateApproval(active *statepb.Plan) *statepb.Plan {
 		}
 		r.putPlan(active)
 	}
-	if active.State == statepb.PlanState_PLAN_STATE_PROPOSED && !active.Aborted && r.isApprovedByReturn(active) {
-		r.ApprovePlan(active)
+	reliesOnReturn := func(step *statepb.Step) bool { return IsWaiting(step) && step.Approved && step.ApprovedByReturn }
+	switch isCovered := r.isApprovedByReturn(active); {
+	case isCovered && active.State == statepb.PlanState_PLAN_STATE_PROPOSED && !active.Aborted:
+		r.approveSteps(active, true)
+	case !isCovered && slices.ContainsFunc(active.Steps, reliesOnReturn):
+		active = active.CloneVT()
+		for _, step := range active.Steps {
+			step.Approved = step.Approved && !reliesOnReturn(step)
+		}
+		r.putPlan(active)
 	}
 	return r.Draft.ActivePlan(active.Id)
 }
 
-// isApprovedByReturn reports that a return to normal covers every step of active that awaits an approval, each a close, and that
+func isApprovedByOperator(step *statepb.Step) bool { return step.Approved && !step.ApprovedByReturn }
+
+// isApprovedByReturn reports that a return to normal covers every waiting step of active that no operator has approved, each a close, and that
 // normally closed switches alone will supply every pickup. Load that crosses a tie, in either direction, involves another feeder.
 func (r *Releaser) isApprovedByReturn(active *statepb.Plan) bool {
 	willConductNormally := func(sw grid.SwitchIndex) bool {
@@ -57,7 +70,7 @@ func (r *Releaser) isApprovedByReturn(active *statepb.Plan) bool {
 		return r.Draft.IsClosed(sw)
 	}
 	return !slices.ContainsFunc(active.Steps, func(step *statepb.Step) bool {
-		return IsAwaitingApproval(active, step) && (!step.Close || !r.Draft.IsReturning(grid.SwitchIndex(step.Switch)))
+		return IsWaiting(step) && !isApprovedByOperator(step) && (!step.Close || !r.Draft.IsReturning(grid.SwitchIndex(step.Switch)))
 	}) && !slices.ContainsFunc(active.Pickups, func(segment int32) bool {
 		return !r.Walker.WalkClosed(willConductNormally, grid.SegmentIndex(segment)).IsSupplied()
 	})
