@@ -36,7 +36,7 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 				printRow(table, "", "", "", "", "", "", tie)
 			}
 			if segment.Unknown && segment.Cause != advice.CausePossibleTrip {
-				printRow(table, "", "", "", "", "", "", "warning: no controller reports its voltage, so it is only last known to be dead")
+				printRow(table, "", "", "", "", "", "", "warning: no controller reports its voltage, so it is only last known to be dead, or inferred to be")
 			}
 			if segment.Held && segment.Cause != "held" {
 				printRow(table, "", "", "", "", "", "", "it is also held")

@@ -113,7 +113,7 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 	described := &fenmarkv1.SegmentDetail{
 		Id: model.SegmentID(index), Feeder: GetFeederID(model, segment.Feeder), Customers: int32(segment.Customers), Kw: segment.KW,
 		Dead: record.Dead, Condition: ConditionNames[record.Condition], Held: record.Held, Incident: record.Incident,
-		Tagged: s.Committed.IsSegmentTagged(index), Unknown: s.isUnobserved(now, advisor, index),
+		Tagged: s.Committed.IsSegmentTagged(index), Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
 	}
 	if described.Tagged && record.Dead {
 		described.Unknown = !s.isProvedDead(now, advisor, index)

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"slices"
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -17,9 +18,15 @@ func (s *Supervisor) dateConfirmations(now time.Duration, entry *statepb.Entry) 
 	}
 }
 
-// isUnobserved reports that no controller that senses the voltage of segment has reported in the last 5 s.
-func (s *Supervisor) isUnobserved(now time.Duration, advisor *advice.Advisor, segment grid.SegmentIndex) bool {
-	return !advisor.IsObserved(segment, func(sw grid.SwitchIndex) bool { return s.isProved(now, sw) })
+// hasMatchingReading reports that a controller has, in the last 5 s, sensed segment as dead or, if isDead is false, as live.
+// The logged supply may be an inference that the last readings of unreachable controllers contradict.
+func (s *Supervisor) hasMatchingReading(now time.Duration, advisor *advice.Advisor, segment grid.SegmentIndex, isDead bool) bool {
+	if s.Committed.Model.Segments[segment].Source != grid.None { // A source is always live, and ListSensors excludes it.
+		return advisor.IsObserved(segment, func(sw grid.SwitchIndex) bool { return s.isProved(now, sw) })
+	}
+	return slices.ContainsFunc(advisor.ListSensors(segment), func(sensor advice.Sensor) bool {
+		return s.isProved(now, sensor.Switch) && s.Links.Link(sensor.Switch).Status.Live[sensor.Side] != isDead
+	})
 }
 
 // isProvedDead reports whether a crew may be told that a tagged segment is dead: the log and every fresh reading agree on that, and
