@@ -192,15 +192,22 @@ func (a *Advisor) PredictRepair(segments ...grid.SegmentIndex) (effects Effects)
 
 // PredictHoldRelease returns the effects of a release at segment, which ends the holds on held and heldSwitches.
 func (a *Advisor) PredictHoldRelease(segment grid.SegmentIndex, held []grid.SegmentIndex, heldSwitches []grid.SwitchIndex) (effects Effects) {
-	var switches []string
+	var switches, manualSwitches []string
 	for _, sw := range heldSwitches {
-		switches = append(switches, a.model.Switches[sw].ID)
+		if device := &a.model.Switches[sw]; device.Remote {
+			switches = append(switches, device.ID)
+		} else {
+			manualSwitches = append(manualSwitches, device.ID)
+		}
 	}
 	if len(held) > 0 {
 		effects = buildWarning("This ends the hold on %s. What has no fault or tag may be energized at once.", a.nameLoad(held))
 	}
 	if len(switches) > 0 {
 		effects = append(effects, buildWarning("Automation may then close %s.", wording.JoinNames(switches))...)
+	}
+	if len(manualSwitches) > 0 {
+		effects = append(effects, buildNote("This ends the hold on %s, which only a crew can close.", wording.JoinNames(manualSwitches))...)
 	}
 	if effects == nil {
 		return buildNote("Nothing is held at segment %s.", a.model.SegmentID(segment))

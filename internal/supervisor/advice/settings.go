@@ -13,7 +13,7 @@ import (
 var modeConsequences = map[state.Mode]string{
 	state.Automatic:  "Where no stricter mode applies, dead segments with no fault, tag or hold may be energized at once.",
 	state.Advisory:   "Its plans wait for approval.",
-	state.SupplyOnly: "Its faults are not isolated, and its customers are not restored, automatically.",
+	state.SupplyOnly: "Its faults are not isolated, and its customers are not restored, automatically. Where no other mode forbids that, it may pick up dead segments of other feeders at once.",
 	state.Disabled:   "Its faults are not isolated, its customers are not restored, and it picks up no load, automatically.",
 }
 
@@ -105,7 +105,7 @@ func (a *Advisor) PredictCondition(sw grid.SwitchIndex, mark fenmarkv1.MarkSwitc
 	case fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_BAD:
 		return buildNote("Fault location no longer relies on the indicator of %s, so more segments may wait for a patrol.", id)
 	case fenmarkv1.MarkSwitchRequest_MARK_INDICATOR_GOOD:
-		return buildWarning("Fault location relies on the indicator of %s again. Segments that it clears may be energized at once.", id)
+		return buildWarning("Fault location relies on the indicator of %s again. Segments that it clears may be energized at once. One that is already unproved or faulted still needs a line test or a repair report.", id)
 	default:
 		return buildWarning("Automation may move %s at once. Everyone must be clear.", id)
 	}
