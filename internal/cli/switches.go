@@ -48,6 +48,7 @@ func describeSwitch(state *fenmarkv1.SwitchState) string {
 	addNote(state.CommandedPosition != fenmarkv1.Position_POSITION_UNKNOWN, "commanded "+formatEnum(state.CommandedPosition))
 	addNote(state.Local, "local")
 	addNote(state.Stuck, "stuck")
+	addNote(state.DiskFailed, "disk failed")
 	addNote(state.IndicatorBad, "bad indicator")
 	addNote(state.Held, "held")
 	addNote(state.Tagged, "tagged")

@@ -87,6 +87,12 @@ func (s surveyor) addSwitchAlarms(sw grid.SwitchIndex) {
 			Text: "Switch " + device.ID + " did not move when commanded", NextAction: s.advisor.AdviseOnStuckSwitch(sw),
 		})
 	}
+	if record.DiskFailed {
+		s.addAlarm(device.Feeder, &fenmarkv1.Alarm{
+			Id: "disk/" + device.ID, Priority: medium, Kind: "controller_disk", Switch: device.ID,
+			Text: "The controller of " + device.ID + " cannot write its state to disk, so it refuses every close", NextAction: s.advisor.AdviseOnFailedDisk(sw),
+		})
+	}
 	if record.MayHaveTripped {
 		behind, reason := s.advisor.ExplainPossibleTrip(sw)
 		text := "Possible outage: " + reason.Detail

@@ -164,13 +164,13 @@ func (s surveyor) surveySwitches() {
 			s.updateSummaries(device.Feeder, func(summary *fenmarkv1.AreaSummary) { summary.SilentCount++ })
 		}
 		s.addSwitchAlarms(sw)
-		if silentFor == 0 && !record.Stuck && !record.Local && !record.IndicatorBad {
+		if silentFor == 0 && !record.Stuck && !record.DiskFailed && !record.Local && !record.IndicatorBad {
 			continue
 		}
 		if s.health.ProblemCount++; s.health.ProblemCount <= maxProblems {
 			s.health.Problems = append(s.health.Problems, &fenmarkv1.SwitchProblem{
 				Switch: device.ID, Feeder: supervisor.GetFeederID(s.model, device.Feeder), SilentS: int32(silentFor.Seconds()),
-				Stuck: record.Stuck, Local: record.Local, IndicatorBad: record.IndicatorBad,
+				Stuck: record.Stuck, DiskFailed: record.DiskFailed, Local: record.Local, IndicatorBad: record.IndicatorBad,
 			})
 		}
 	}

@@ -143,6 +143,7 @@ func (d *derivation) compareSwitch(previous, record *statepb.Switch) {
 	}
 	addChange(record.Closed != previous.Closed, describeMove(previous, record))
 	addChange(record.Stuck && !previous.Stuck, "is stuck")
+	addChange(record.DiskFailed && !previous.DiskFailed, "cannot close, since its controller's disk has failed")
 	addChange(record.Local && !previous.Local, "is in local mode")
 	addChange(previous.Local && !record.Local, "is in remote mode")
 }

@@ -33,7 +33,7 @@ func (s *Supervisor) DescribeSwitch(now time.Duration, sw grid.SwitchIndex) *fen
 	device, record, link := &s.Committed.Model.Switches[sw], s.Committed.Switch(sw), s.Links.Link(sw)
 	described := &fenmarkv1.SwitchState{
 		Id: device.ID, LastKnownPosition: toPosition(record.Closed), NormalPosition: toPosition(!device.NormallyOpen),
-		Local: record.Local, Stuck: record.Stuck, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
+		Local: record.Local, Stuck: record.Stuck, DiskFailed: record.DiskFailed, IndicatorBad: record.IndicatorBad, Tagged: s.Committed.IsSwitchTagged(sw), Held: record.Held,
 	}
 	sampledAfter, datedFrom := s.dateLoggedPosition(now, record, link)
 	if s.isFresh(now, sampledAfter, datedFrom) || planted.IsActive(planted.StaleRead) {

@@ -10,7 +10,7 @@ import (
 
 // willBeClosed returns the position of sw once every unfinished plan is done.
 func (a *Advisor) willBeClosed(sw grid.SwitchIndex) bool {
-	if _, step := a.current.FindStep(sw); step != nil && !a.current.Switch(sw).Stuck && !a.isSilent(sw) {
+	if _, step := a.current.FindStep(sw); step != nil && !a.current.HasDefect(sw, step.Close) && !a.isSilent(sw) {
 		return step.Close
 	}
 	return a.current.IsClosed(sw)

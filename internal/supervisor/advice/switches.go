@@ -37,6 +37,8 @@ func (a *Advisor) findPlanObstacle(sw grid.SwitchIndex, closing bool) *Reason {
 	switch record := a.current.Switch(sw); {
 	case record.Stuck:
 		return &Reason{Detail: "its mechanism is stuck", NextAction: a.AdviseOnStuckSwitch(sw)}
+	case closing && record.DiskFailed:
+		return &Reason{Detail: "its controller cannot write its state to disk", NextAction: a.AdviseOnFailedDisk(sw)}
 	case closing && record.Held:
 		return &Reason{Cause: CauseHeld, Detail: "it is held open since a person opened it", NextAction: a.AdviseOnHeldSwitch(sw)}
 	}
@@ -56,6 +58,12 @@ func (a *Advisor) IsOperable(sw grid.SwitchIndex) bool {
 // AdviseOnStuckSwitch returns the action that makes a stuck switch usable again.
 func (a *Advisor) AdviseOnStuckSwitch(sw grid.SwitchIndex) *fenmarkv1.NextAction {
 	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_FIXED, sw, "Automation keeps retrying %s, so tag it do-not-operate before a crew works on it. Then mark it as fixed.")
+}
+
+// AdviseOnFailedDisk returns the action that lets a controller with a failed disk close sw again.
+func (a *Advisor) AdviseOnFailedDisk(sw grid.SwitchIndex) *fenmarkv1.NextAction {
+	return a.adviseOnSwitch(fenmarkv1.NextAction_KIND_MARK_FIXED, sw,
+		"Automation keeps retrying %s, so tag it do-not-operate before a crew repairs its controller's disk. Then mark it as fixed.")
 }
 
 // AdviseOnHeldSwitch returns the action that hands a held switch back to automation.

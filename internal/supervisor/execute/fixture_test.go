@@ -1,6 +1,7 @@
 package execute_test
 
 import (
+	"errors"
 	"flag"
 	"log/slog"
 	"slices"
@@ -79,16 +80,23 @@ type fixture struct {
 
 type cabinet struct {
 	*controller.Controller
+	store emptyStore
 	// replacementCount is added to the plant's cabinet id and loss counts.
 	replacementCount uint32
 	// lastSequence is that of the latest event, and firstSequence that of the first which the present cabinet retains.
 	firstSequence, lastSequence uint64
 }
 
-type emptyStore struct{}
+type emptyStore struct{ hasFailed bool }
 
-func (emptyStore) Load() ([]byte, error) { return nil, nil }
-func (emptyStore) Save([]byte) error     { return nil }
+func (*emptyStore) Load() ([]byte, error) { return nil, nil }
+
+func (s *emptyStore) Save([]byte) error {
+	if s.hasFailed {
+		return errors.New("the disk has failed")
+	}
+	return nil
+}
 
 func startFixture(t *testing.T, changes ...func(*grid.Network)) *fixture {
 	network, played := buildNetwork(), scenario.Default()
@@ -135,7 +143,7 @@ func (f *fixture) startController(sw grid.SwitchIndex) {
 	f.lastID++
 	address := fieldlink.ControllerAddress(int(sw))
 	core, err := controller.New(controller.Config{
-		Address: address, Key: f.keys.ControllerKey(address), ReplicaCount: 1, Boot: uint32(f.lastID), Store: emptyStore{}, SenseTime: supervisor.DefaultSettings().SenseTime,
+		Address: address, Key: f.keys.ControllerKey(address), ReplicaCount: 1, Boot: uint32(f.lastID), Store: &f.cabinets[sw].store, SenseTime: supervisor.DefaultSettings().SenseTime,
 	}, f.now)
 	f.checkError(err)
 	f.cabinets[sw].Controller = core

@@ -71,7 +71,7 @@ const positionConsequence = "Confirm only after the crew has moved or inspected 
 const marks = {
   MARK_INDICATOR_BAD: ["Indicator is bad", "has a bad indicator", "Fault location will no longer rely on it to clear a segment. No known fault is cleared."],
   MARK_INDICATOR_GOOD: ["Indicator is good", "has a good indicator", "Fault location will use its fault passage."],
-  MARK_FIXED: ["Mark as fixed", "is fixed", "Its stuck flag is cleared, and plans rely on it again."],
+  MARK_FIXED: ["Mark as fixed", "is fixed", "Its flag for a stuck mechanism or a failed disk is cleared, and plans rely on it again."],
   MARK_OPEN: ["Record as open", "is open", positionConsequence],
   MARK_CLOSED: ["Record as closed", "is closed", positionConsequence],
 };

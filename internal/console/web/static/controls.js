@@ -38,14 +38,14 @@ function renderSegmentControls(context, segment, tags) {
 
 /** @param {Context} context @param {SwitchDetail} device @param {SegmentDetail[]} segments */
 function renderSwitchControls(context, device, segments) {
-  const { id, position, lastKnownPosition, normalPosition, indicatorBad, stuck } = device.state;
+  const { id, position, lastKnownPosition, normalPosition, indicatorBad, stuck, diskFailed } = device.state;
   const side = segments.findLast((segment) => segment.feeder && [device.fromSegment, device.toSegment].includes(segment.id));
   return renderElement(`Switch ${id}`, listSwitchNotes(device).map((note) => renderChip("notice", note)), [
     `A ${device.kind} between ${device.fromSegment} and ${device.toSegment}, normally ${formatEnum(normalPosition)}. `,
     position !== "POSITION_UNKNOWN" ? `It is ${formatEnum(position)} and carries ${device.currentA} A.` : `Its position is unknown; it was last known to be ${formatEnum(lastKnownPosition)}.`,
   ], [
     ...device.remote ? [buildMove(id, "Open"), buildMove(id, "Close")] : [buildMark(id, "MARK_OPEN"), buildMark(id, "MARK_CLOSED")],
-    buildSwitchTag(id), device.remote && buildMark(id, indicatorBad ? "MARK_INDICATOR_GOOD" : "MARK_INDICATOR_BAD"), stuck && buildMark(id, "MARK_FIXED"),
+    buildSwitchTag(id), device.remote && buildMark(id, indicatorBad ? "MARK_INDICATOR_GOOD" : "MARK_INDICATOR_BAD"), (stuck || diskFailed) && buildMark(id, "MARK_FIXED"),
     device.held && side !== undefined && buildHoldRelease(side.id, id),
   ], context);
 }

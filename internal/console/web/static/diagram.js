@@ -31,7 +31,7 @@ export function getSegmentState(segment) {
 export function listSwitchNotes({ state, inDoubt, tripped, held, remote }) {
   const isKnown = state.position !== "POSITION_UNKNOWN";
   return /** @type {string[]} */ ([
-    inDoubt && "in doubt", !isKnown && (remote ? "unknown" : `manual, ${formatEnum(state.lastKnownPosition)}`), state.stuck && "stuck", state.local && "local",
+    inDoubt && "in doubt", !isKnown && (remote ? "unknown" : `manual, ${formatEnum(state.lastKnownPosition)}`), state.stuck && "stuck", state.diskFailed && "disk failed", state.local && "local",
     state.commandedPosition === "POSITION_OPEN" && "opening", tripped && "tripped", held && "held",
     isKnown && !tripped && state.position !== state.normalPosition && formatEnum(state.position), state.indicatorBad && "bad indicator",
   ].filter(Boolean));

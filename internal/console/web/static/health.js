@@ -42,7 +42,7 @@ export const healthView = {
     renderPanel("Switches with a problem", node("span", null, `${health.problems.length} of ${formatCount(health.problemCount)}`),
       renderTable(["Switch", "Feeder", "Problem"], health.problems.map((problem) => [problem.switch, renderFeederLink(problem.feeder, { switch: problem.switch }), [
         problem.silentS > 0 && renderChip("low", `silent for ${formatDuration(problem.silentS * 1000)}`), problem.stuck && renderChip("medium", "stuck"),
-        problem.local && renderChip("notice", "local"), problem.indicatorBad && renderChip("notice", "bad indicator"),
+        problem.diskFailed && renderChip("medium", "disk failed"), problem.local && renderChip("notice", "local"), problem.indicatorBad && renderChip("notice", "bad indicator"),
       ]]), "None.")),
   ],
 };

@@ -117,6 +117,9 @@ func (o *Observer) resolveCommand(sw grid.SwitchIndex, result fieldlink.Result) 
 	o.outcomes = append(o.outcomes, outcome)
 	o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) {
 		record.Pending, record.Stuck = nil, result == fieldlink.ResultNoMotion || record.Stuck && result != fieldlink.ResultDone
+		// An open proceeds on a failed disk, so only a close that began proves a write.
+		hasSaved := command.Close && (result == fieldlink.ResultDone || result == fieldlink.ResultNoMotion || result == fieldlink.ResultLineTestFailed)
+		record.DiskFailed = result == fieldlink.ResultDiskFailed || record.DiskFailed && !hasSaved
 	})
 	if mayHaveTested := outcome.IsReached || result == fieldlink.ResultLineTestFailed || result == fieldlink.ResultUnknown; command.Probe && !mayHaveTested {
 		for _, segment := range command.Energizes {

@@ -23,7 +23,7 @@ func (r *Releaser) isSupplyComing(segment grid.SegmentIndex) bool {
 		if !r.Draft.IsInDoubt(sw) {
 			continue
 		}
-		if record.Unverified || record.Stuck || r.Contacts.IsSilent(sw) || !r.IsUnderWay(sw) || r.hasNoPossibleSupply(sw) {
+		if record.Unverified || r.Draft.HasDefect(sw, true) || r.Contacts.IsSilent(sw) || !r.IsUnderWay(sw) || r.hasNoPossibleSupply(sw) {
 			return false
 		}
 		arrivesAt := r.ToLocalTime(record.Pending.ReleasedMs) + r.Progress.CommitLatency + r.Links.RoundTrip(sw)

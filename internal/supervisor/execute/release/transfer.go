@@ -23,7 +23,7 @@ func (r *Releaser) prepareTransfer(opened, closed grid.SwitchIndex, purpose stat
 	if r.Draft.Policy().ClosingStopped {
 		return errStopped
 	}
-	if !r.IsOperable(closed) || r.Draft.Switch(closed).Stuck {
+	if !r.IsOperable(closed) || r.Draft.HasDefect(closed, true) {
 		return errors.New("the switch that would pick up the load is not operable")
 	}
 	if err := r.CheckTransfer(opened, closed, getAuthority(&statepb.Plan{Purpose: purpose}, nil)); err != nil {
@@ -73,7 +73,7 @@ func (r *Releaser) CanResupply(closed grid.SwitchIndex, segment grid.SegmentInde
 // CanTransfer reports whether a transfer of live load may be planned now.
 func (r *Releaser) CanTransfer(opened, closed grid.SwitchIndex, authority Authority) bool {
 	for _, sw := range []grid.SwitchIndex{opened, closed} {
-		if !r.IsOperable(sw) || r.Draft.IsReserved(sw) || r.Draft.Switch(sw).Stuck || r.CheckOperable(sw, sw == closed, authority) != nil {
+		if !r.IsOperable(sw) || r.Draft.IsReserved(sw) || r.Draft.HasDefect(sw, sw == closed) || r.CheckOperable(sw, sw == closed, authority) != nil {
 			return false
 		}
 	}

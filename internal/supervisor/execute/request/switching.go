@@ -43,7 +43,7 @@ func (h *Handler) OperateSwitch(sw grid.SwitchIndex, closing bool) uint64 {
 }
 
 // FindProbeSwitch returns a switch that can line-test the suspect segment from a live side.
-// It returns one that is flagged as stuck only if no other can.
+// It returns one that is stuck, or whose controller's disk has failed, only if no other can.
 func (h *Handler) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, error) {
 	switch record := h.Draft.Segment(segment); {
 	case !h.Draft.HoldsKnownFault(segment) && record.Condition != statepb.Condition_CONDITION_DOUBTFUL:
@@ -54,7 +54,7 @@ func (h *Handler) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, 
 		return grid.None, errors.New("the segment is not isolated")
 	}
 	var refusals []error
-	var stuckSwitches []grid.SwitchIndex
+	var defectiveSwitches []grid.SwitchIndex
 	for _, sw := range h.Model.Segments[segment].Switches {
 		err := h.checkManualMove(sw, true, release.Probe)
 		if !h.Links.HasLineTest(sw) {
@@ -63,14 +63,14 @@ func (h *Handler) FindProbeSwitch(segment grid.SegmentIndex) (grid.SwitchIndex, 
 		switch {
 		case err != nil:
 			refusals = append(refusals, fmt.Errorf("%s: %w", h.Model.Switches[sw].ID, err))
-		case h.Draft.Switch(sw).Stuck:
-			stuckSwitches = append(stuckSwitches, sw)
+		case h.Draft.HasDefect(sw, true):
+			defectiveSwitches = append(defectiveSwitches, sw)
 		default:
 			return sw, nil
 		}
 	}
-	if len(stuckSwitches) > 0 {
-		return stuckSwitches[0], nil
+	if len(defectiveSwitches) > 0 {
+		return defectiveSwitches[0], nil
 	}
 	return grid.None, errors.Join(refusals...)
 }
@@ -92,9 +92,9 @@ func (h *Handler) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 	h.observer.MarkPosition(sw, isClosed)
 }
 
-// MarkFixed clears the stuck flag of sw.
+// MarkFixed clears the Stuck and DiskFailed flags of sw.
 func (h *Handler) MarkFixed(sw grid.SwitchIndex) {
-	h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Stuck = false })
+	h.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Stuck, record.DiskFailed = false, false })
 	h.releaser.ClearStepFailure(sw)
 	h.WakeSwitch(sw)
 }

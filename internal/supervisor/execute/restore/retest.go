@@ -102,7 +102,7 @@ func (v *planView) listRetestCandidates(suspects []grid.SegmentIndex) (candidate
 	for _, target := range suspects {
 		for _, joint := range v.Model.Segments[target].Switches {
 			supply := v.Model.Switches[joint].Across(target)
-			if v.Draft.IsDead(supply) || v.MayTestLine(joint) || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) || v.Draft.Switch(joint).Stuck {
+			if v.Draft.IsDead(supply) || v.MayTestLine(joint) || v.Draft.MayBeClosed(joint) || !v.CanClose(joint) || v.Draft.HasDefect(joint, true) {
 				continue
 			}
 			for _, tester := range v.listTesters(supply) {

@@ -24,11 +24,11 @@ func (v *planView) planPickups(options plan.Options) plan.Result {
 	return result
 }
 
-// listStuckSwitches returns those around the area, in the order of their last attempts.
+// listStuckSwitches returns those around the area, with the open ones whose controller's disk has failed, in the order of their last attempts.
 func (v *planView) listStuckSwitches() (stuck []grid.SwitchIndex) {
 	for _, segment := range v.area {
 		for _, sw := range v.Model.Segments[segment].Switches {
-			if v.Draft.Switch(sw).Stuck && !slices.Contains(stuck, sw) {
+			if v.Draft.HasDefect(sw, !v.Draft.IsClosed(sw)) && !slices.Contains(stuck, sw) {
 				stuck = append(stuck, sw)
 			}
 		}
