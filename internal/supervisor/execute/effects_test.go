@@ -17,7 +17,7 @@ func TestGoodMarkSaysThatUnprovedSegmentsRemain(t *testing.T) {
 	f.setClosingStopped(false)
 	f.advanceTime(settleTime)
 	f.expectDead("a1 a2")
-	expectEqual(t, "the next action", f.getNextAction("a2").GetKind(), fenmarkv1.NextAction_KIND_REPORT_REPAIR)
+	expectEqual(t, "the next action", f.getNextAction("a2").GetKind(), fenmarkv1.NextAction_KIND_PLACE_TAG) // A crew tags a suspect before its patrol.
 	f.reportRepair("a2")
 	f.expectDead("a1")
 }
