@@ -1,10 +1,9 @@
-# Six crew sequences mislead the estimate (open)
+# Five crew sequences mislead the estimate (open)
 
 Found by `go test ./internal/supervisor/execute -run RandomCrew -crew-seed 2001 -crew-count 600`. None has been traced, and no fix has been tried.
 
 | cases | sequence | result |
 | --- | --- | --- |
-| 1 | A crew closes a manual switch with no mark, a fault behind it trips the breaker, and the crew opens it again. | **Closing it is advised, onto the fault.** A sensor behind the switch saw the supply, so this should be decidable. |
 | 3 | A fault trips protection around moves by hand that are marked late or never. | A dead segment with no sensor is not listed. |
 | 2 | A crew supplies segments with no sensor through a manual tie, beside a suspect. | A live segment stays listed as dead. |
 

@@ -29,7 +29,7 @@ func (e *Estimate) mayBeShown(l *loss) bool {
 		return false
 	case own.isEntryCounted():
 		return !e.areEntriesExplained(l, node, boundary)
-	case !own.isEntryMissed && (!own.isPartial && !containsBorder(node, border.mayBeClosedUnreported) || e.hasNoSag(l)):
+	case !own.isEntryMissed && (!own.isPartial && !containsBorder(node, border.mayBeClosedUnreported) && !e.mayHaveUnmarkedSupply(l, node) || e.hasNoSag(l)):
 		return false
 	case e.isInheritedWithoutCurrent(l):
 		return false
@@ -84,6 +84,13 @@ func findNearestProtection(path []*border) int {
 
 // mayBeClosedUnreported reports a switch that counts as open only because it has reported no close by hand.
 func (b border) mayBeClosedUnreported() bool { return b.device.Remote && !b.isReported && !b.conducts }
+
+// mayHaveUnmarkedSupply reports that a sensor observed l, that no recorded position explains the supply before it, and that a switch
+// of node with no controller counts as open. A crew may have closed that switch, and fault current may have entered through it.
+func (e *Estimate) mayHaveUnmarkedSupply(l *loss, node []*loss) bool {
+	return l.origin != nil && containsBorder(node, func(b border) bool { return !b.device.Remote && !b.conducts }) &&
+		!e.hasNoSag(l.origin) && len(e.listPossibleSupplies(l)) == 0
+}
 
 // mayHaveCausedLoss reports whether the protective switch of b may have tripped at the instant of its loss.
 func (b *border) mayHaveCausedLoss() bool { return b.hasTripped || b.isUnmatched || !b.isFinal }

@@ -171,6 +171,23 @@ func TestFuseTripSoonAfterATieMarkListsItsWholeOutage(t *testing.T) {
 	})
 }
 
+func TestFaultDuringAnUnmarkedCloseIsNotClear(t *testing.T) {
+	for name, text := range map[string]string{
+		"sensed segment":   "a1-a2:manual a2-a3:remote | false | open a1-a2, move a1-a2, fault a2, move a1-a2, release a2, close a0-a1",
+		"unsensed segment": "a1-a2:manual a2-a3:manual a3-a4:remote | false | open a1-a2, move a1-a2, fault a2, move a1-a2, release a2, close a0-a1",
+		"restart":          "a1-a2:manual a2-a3:remote | true | open a1-a2, move a1-a2, wait - 60s, fault a2, move a1-a2, release a2, repair a1, wait - 120s, restart -",
+		"remote tie":       "a1-a2:manual a2-b1:tie | false | open a1-a2, move a1-a2, fault a2, move a1-a2, release a2, close a0-a1",
+		"manual tie":       "a1-a2:remote a2-b1:manual-tie | false | open a1-a2, move a2-b1, fault a2, move a2-b1, release a2, close b0-b1",
+		"fuse":             "a1-a2:fuse a2-a3:remote | false | open a1-a2, move a1-a2, fault a2, release a2",
+		"upstream fuse":    "a1-a2:fuse a2-a3:manual a3-a4:remote | false | open a2-a3, move a2-a3, fault a3, move a2-a3, release a3, close a1-a2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCrewCase(t, text)
+		})
+	}
+}
+
 func TestLateOpenMarkReinstatesAFault(t *testing.T) {
 	c := parseCrewCase("a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a2, open a1-a2, move a2-a3, close a3-b1, repair a1, wait - 120s")
 	p := startCrewPlayer(t, c)
@@ -187,7 +204,6 @@ func TestCrewSequencesWithKnownBugs(t *testing.T) {
 		"fuse trip among undone moves":                "a1-a2:fuse a2-a4:fuse b1-b2:manual b2-b3:remote a4-b3:manual-tie | false | fault a4, move a1-a2, repair a4, move a1-a2, mark -, fault a2, move a4-b3, move b1-b2, move b1-b2",
 		"fuse trip before a late open mark":           "a1-a2:recloser a2-a4:fuse a4-a5:fuse a5-b1:tie | false | move a4-a5, close a5-b1, fault a4",
 		"trip of the backup before a late open mark":  "a1-a2:manual a2-a3:manual b1-b2:fuse a2-b2:manual-tie | true | move a1-a2, close a2-b2, fault a3",
-		"fault during a close that is never marked":   "a1-a2:manual a2-a3:remote | false | open a1-a2, move a1-a2, fault a2, move a1-a2, release a2, close a0-a1",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
