@@ -1,10 +1,9 @@
-# Five crew sequences mislead the estimate (open)
+# A segment behind a possible trip stays listed as held after its feeder returns (open)
 
-Found by `go test ./internal/supervisor/execute -run RandomCrew -crew-seed 2001 -crew-count 600`. None has been traced, and no fix has been tried.
+Found by `TestRandomCrewSequences`. One of two fuses in series blows, and no sensor lies between them. An operator opens the breaker, and a crew closes it. The segment between the fuses is live, but stays listed as `held`.
 
-| cases | sequence | result |
-| --- | --- | --- |
-| 3 | A fault trips protection around moves by hand that are marked late or never. | A dead segment with no sensor is not listed. |
-| 2 | A crew supplies segments with no sensor through a manual tie, beside a suspect. | A live segment stays listed as dead. |
+**Cause.** A supply is not assumed to return through a fuse that may have tripped. Either fuse gives the same observations, so the segment must stay listed, but its cause should be `possible_trip`, as before the open.
+
+**Not fixed.** Logging it as live could end its carried finding. No fix has been tried.
 
 **Test.** `TestCrewSequencesWithKnownBugs` in `internal/supervisor/execute`, expected to fail.

@@ -1,9 +1,13 @@
-# A fuse that blows soon after a tie's mark leaves a dead segment unlisted (open)
+# A blown fuse left a dead segment with no sensor unlisted
 
-Found by `TestRandomCrewSequences`. A crew closes and marks a manual tie, and 2 s later a fault blows a fuse behind it. The fault is located, and the sensed segments are listed with the advice to inspect the fuses. The segment with no sensor just behind the fuse stays logged as live.
+Found by `TestRandomCrewSequences`, in four sequences with three causes.
 
-**Likely cause.** A switch with a mark proves no voltage on its other side, since the mark may be early. So nothing proves the fuse open, and the segment takes its supply from the recorded positions.
+| sequence | cause | fix |
+| --- | --- | --- |
+| A fuse blows 2 s after a tie's mark, which may be early, so nothing proves the fuse open. | A sensor further out passed the current on. That counted as its explanation, although the sensor lost voltage with it. | The nearest fuse between the two sensors is a possible trip. |
+| A fuse blows while an open awaits its mark, and a tie is closed. | The recorded positions formed a loop, so the far side of the fuse seemed supplied. | A fuse in a loop is a candidate if nothing measures its far side. Its zone ends at segments that stayed live. |
+| A tie is closed behind two fuses that may have tripped. | Each fuse counted as the supply of the segment between them. | In a loop, a possible trip proves no supply. |
 
-No fix has been tried.
+**Cost.** More fuses raise `possible_trip`, and need an inspection.
 
-**Test.** `TestFuseTripSoonAfterATieMarkListsItsWholeOutage` in `internal/supervisor/execute`, expected to fail.
+**Test.** `TestFuseTripSoonAfterATieMarkListsItsWholeOutage` and `TestCrewRegressions` in `internal/supervisor/execute`.

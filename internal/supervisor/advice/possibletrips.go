@@ -13,8 +13,15 @@ const CausePossibleTrip = "possible_trip"
 
 // ExplainPossibleTrip returns, for a switch that may have tripped, the segments behind it that count as live, and their Reason.
 func (a *Advisor) ExplainPossibleTrip(sw grid.SwitchIndex) (behind []grid.SegmentIndex, reason Reason) {
-	for _, side := range a.model.Switches[sw].Segments {
-		if island := a.walker.WalkClosed(func(other grid.SwitchIndex) bool { return other != sw && a.current.IsClosed(other) }, side); !island.IsSupplied() {
+	sides := a.model.Switches[sw].Segments
+	isOtherClosed := func(other grid.SwitchIndex) bool { return other != sw && a.current.IsClosed(other) }
+	isInLoop := a.walker.WalkClosed(isOtherClosed, sides[grid.From]).IsSupplied() && a.walker.WalkClosed(isOtherClosed, sides[grid.To]).IsSupplied()
+	// The second supply of a loop may have tripped too.
+	conducts := func(other grid.SwitchIndex) bool {
+		return isOtherClosed(other) && (!isInLoop || !a.current.Switch(other).MayHaveTripped)
+	}
+	for _, side := range sides {
+		if island := a.walker.WalkClosed(conducts, side); !island.IsSupplied() {
 			behind = append(behind, slices.DeleteFunc(island.Segments, a.current.IsDead)...)
 		}
 	}

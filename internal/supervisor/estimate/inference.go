@@ -127,7 +127,7 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 				}
 				lives, liveJoints := e.listEquipotential(other, s)
 				series := slices.Concat([]*switchState{s}, deadJoints, liveJoints)
-				if s.Command == nil && e.mayHaveUnmarkedOpen(s, series[1:], dead, phase) || e.mayAwaitMarkedClose(s, dead, phase) {
+				if s.Command == nil && e.mayHaveUnmarkedOpen(s, series[1:], dead, phase) || e.mayAwaitMarkedClose(s, dead, phase, lives) {
 					continue
 				}
 				start, end := e.getPhaseStart(dead, phase), e.getPhaseStart(dead, phase+1)
@@ -142,7 +142,8 @@ func (e *Estimate) haveVoltagesDiffered(s *switchState) bool {
 
 // mayAwaitMarkedClose reports that a crew may have yet to make the close that the mark of s announced, in a dead phase of one side.
 // Only a switch that can trip may instead have closed and opened again, which needs a supply since it was last known to be open.
-func (e *Estimate) mayAwaitMarkedClose(s *switchState, dead *segmentState, phase int) bool {
+// otherSide lists the measured segments that have the voltage of its other side.
+func (e *Estimate) mayAwaitMarkedClose(s *switchState, dead *segmentState, phase int, otherSide []*segmentState) bool {
 	if s.device.Remote || s.Sighting == nil || !s.Sighting.IsClosed {
 		return false
 	}
@@ -150,8 +151,30 @@ func (e *Estimate) mayAwaitMarkedClose(s *switchState, dead *segmentState, phase
 		return true
 	}
 	lostAt := e.getPhaseStart(dead, phase)
+	if slices.ContainsFunc(otherSide, func(other *segmentState) bool { return e.hasAwaitedCloseThrough(s, other, lostAt) }) || e.hasOtherCause(dead, phase, otherSide) {
+		return true
+	}
 	hadBriefSupply := slices.ContainsFunc(dead.losses, func(l *loss) bool { return l.phase == phase-2 && !l.isProved })
 	return !e.isBefore(getLogStamp(s.Sighting.LogTime), lostAt) && (!hadBriefSupply || e.isBefore(lostAt, getLogStamp(s.Sighting.LastOpenAt)))
+}
+
+// hasAwaitedCloseThrough reports that segment was dead at moment, in an outage during which the marked close of s may not have happened.
+func (e *Estimate) hasAwaitedCloseThrough(s *switchState, segment *segmentState, moment eventorder.Stamp) bool {
+	return slices.ContainsFunc(segment.losses, func(l *loss) bool {
+		return e.lastsThrough(l, moment) && e.mayAwaitMarkedClose(s, segment, l.phase, nil)
+	})
+}
+
+// hasOtherCause reports that no fault current from otherSide began the dead phase of dead: its
+// sensors flagged none, and the loss had no sag or follows from the reported open of another switch.
+func (e *Estimate) hasOtherCause(dead *segmentState, phase int, otherSide []*segmentState) bool {
+	return len(otherSide) > 0 && slices.ContainsFunc(e.getMatchedSegment(dead.index).losses, func(l *loss) bool {
+		if l.phase != phase || slices.ContainsFunc(otherSide, func(other *segmentState) bool { return e.mayHavePassageAt(other, e.getLossStamp(l)) }) {
+			return false
+		}
+		_, ends := e.collectTrip(l)
+		return !e.isTrip(l) || slices.ContainsFunc(ends, func(b *border) bool { return b.hasCutSupply })
+	})
 }
 
 // mayHaveUnmarkedOpen reports that a person may have opened one of joints, which are silent, since no trip explains the start of a dead phase.

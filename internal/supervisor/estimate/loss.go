@@ -243,9 +243,12 @@ func (e *Estimate) findSimultaneous(l *loss, b *border, far *segmentState) *loss
 
 // wasDeadThrough reports that a segment was dead at a moment, and had been since before any trip that could be sensed together with it.
 func (e *Estimate) wasDeadThrough(s *segmentState, moment eventorder.Stamp) bool {
-	return slices.ContainsFunc(s.losses, func(l *loss) bool {
-		return l.phase != 0 && e.isBeforeBy(e.getLossStamp(l), moment, e.getOverlapTime()) && e.isBefore(moment, e.getPhaseStart(s, l.phase+1))
-	})
+	return slices.ContainsFunc(s.losses, func(l *loss) bool { return e.lastsThrough(l, moment) })
+}
+
+// lastsThrough is wasDeadThrough for the outage that l began.
+func (e *Estimate) lastsThrough(l *loss, moment eventorder.Stamp) bool {
+	return l.phase != 0 && e.isBeforeBy(e.getLossStamp(l), moment, e.getOverlapTime()) && e.isBefore(moment, e.getPhaseStart(l.segment, l.phase+1))
 }
 
 // areApart reports that two moments provably differ.

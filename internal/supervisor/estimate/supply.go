@@ -46,14 +46,18 @@ func (s *segmentState) isMeasuredLive() bool { return isLivePhase(s.phase) && !s
 // to those whose own observations are missing or older.
 func (e *Estimate) spreadSupply(section []*segmentState) {
 	// witness is the measured segment from which the supply has spread, or nil for a source.
-	type front struct{ segment, witness *segmentState }
+	// An unmeasured suspect stays dead until its repair report, but passes on the supply of a marked close.
+	type front struct {
+		segment, witness *segmentState
+		isBehindSuspect  bool
+	}
 	var fronts []front
 	for _, s := range section {
 		s.supply = supplyDead
 		if s.isMeasuredLive() {
-			s.supply, fronts = supplyLive, append(fronts, front{s, s})
+			s.supply, fronts = supplyLive, append(fronts, front{segment: s, witness: s})
 		} else if !isDeadPhase(s.phase) && slices.ContainsFunc(s.terminals, func(t terminal) bool { return t.isKnownClosed() && e.isSource(t.getFarSegment()) }) {
-			s.supply, fronts = supplyLive, append(fronts, front{s, nil})
+			s.supply, fronts = supplyLive, append(fronts, front{segment: s})
 		}
 	}
 	for next := 0; next < len(fronts); next++ {
@@ -63,8 +67,15 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 				continue
 			}
 			far := e.getSegment(t.getFarSegment())
-			if far.supply == supplyDead && e.receivesSupply(far, t, witness) {
-				far.supply, fronts = supplyLive, append(fronts, front{far, witness})
+			// Behind a suspect the supply is unproved, so it may end no verdict.
+			isBehindSuspect := fronts[next].isBehindSuspect
+			switch {
+			case far.supply != supplyDead:
+			case e.receivesSupply(far, t, witness) && (!isBehindSuspect || far.phase == unmeasured && len(e.records.ListTests(far.index)) == 0 && e.GetVerdict(far.index) == Clear):
+				far.supply, fronts = supplyLive, append(fronts, front{far, witness, isBehindSuspect})
+			case far.phase == unmeasured && !t.device.Remote && !t.device.IsProtective() && (t.Sighting != nil || isBehindSuspect) &&
+				e.GetVerdict(far.index) >= Doubtful && !slices.ContainsFunc(fronts, func(f front) bool { return f.segment == far }):
+				fronts = append(fronts, front{far, witness, true})
 			}
 		}
 	}

@@ -72,7 +72,7 @@ func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (
 				switch {
 				case t.index == p.entry.index || containsSegment(region[:position], t.getFarSegment()):
 				case e.explainsPassage(t, p):
-					return nil
+					return e.selectCuttingFuses(candidates, member, p)
 				case e.mayHaveCleared(t, p, reportTime):
 					candidates = append(candidates, PossibleTrip{t.index, e.listTripZone(t, p), e.isFuseMarkedOpen(t, p)})
 				case e.isFuseMarkedOpen(t, p):
@@ -87,6 +87,21 @@ func (e *Estimate) listTripCandidates(p livePassage, reportTime time.Duration) (
 	return candidates
 }
 
+// selectCuttingFuses returns the fuses among candidates that may have cut off unmeasured segments together with traversed, which
+// lost voltage at p. The current passed on through a switch of traversed, whose events locate the fault, so the results have no Zone.
+func (e *Estimate) selectCuttingFuses(candidates []PossibleTrip, traversed *segmentState, p livePassage) (fuses []PossibleTrip) {
+	if !isDeadPhase(traversed.phase) || e.isBefore(p.latest, e.getPhaseStart(traversed, traversed.phase)) {
+		return nil
+	}
+	for _, candidate := range candidates {
+		if s := e.getSwitch(candidate.Switch); !s.device.Remote && s.isKnownClosed() &&
+			slices.Contains(candidate.Zone, traversed.index) && countMatches(candidate.Zone, e.IsMeasured) < len(candidate.Zone) {
+			fuses = append(fuses, PossibleTrip{Switch: candidate.Switch})
+		}
+	}
+	return fuses
+}
+
 // isFuseMarkedOpen reports a fuse whose open mark may have followed p.
 func (e *Estimate) isFuseMarkedOpen(t terminal, p livePassage) bool {
 	return !t.device.Remote && t.device.IsProtective() && t.IsHeld && t.Sighting != nil && !e.isBefore(getLogStamp(t.Sighting.LogTime), p.earliest)
@@ -95,9 +110,19 @@ func (e *Estimate) isFuseMarkedOpen(t terminal, p livePassage) bool {
 // listTripZone returns the segments behind t whose nearest protection it may have been at p.
 func (e *Estimate) listTripZone(t terminal, p livePassage) []grid.SegmentIndex {
 	zone, _ := e.walk(t.getFarSegment(), func(other terminal) bool {
-		return !other.device.IsProtective() && (other.mayBeClosed() || e.getPositionAt(other.switchState, p.earliest, true) != Open)
+		return !other.device.IsProtective() && (other.mayBeClosed() || e.getPositionAt(other.switchState, p.earliest, true) != Open) &&
+			!e.hasStayedLiveThrough(other.getFarSegment(), p)
 	})
 	return listIndexes(zone)
+}
+
+// hasStayedLiveThrough reports that the records of segment end in a supply that began before p, and outlasted it.
+func (e *Estimate) hasStayedLiveThrough(segment grid.SegmentIndex, p livePassage) bool {
+	if e.isSource(segment) {
+		return true
+	}
+	s := e.getSegment(segment)
+	return isLivePhase(s.phase) && e.isBefore(e.getPhaseStart(s, s.phase), p.earliest) && e.isKnownBeyond(s, p.latest)
 }
 
 // explainsPassage reports that the switch of t passed the current on, or is known to have tripped on it.
@@ -124,6 +149,10 @@ func (e *Estimate) mayHaveCleared(t terminal, p livePassage, reportTime time.Dur
 		return false
 	}
 	cutOff, isSupplied := e.walk(t.getFarSegment(), func(other terminal) bool { return other.index != t.index && other.mayBeClosed() })
+	if isSupplied && !t.device.Remote && t.isKnownClosed() {
+		// The positions form a loop, so another of its switches with no controller may be open and await its mark.
+		return !e.isSource(t.getFarSegment()) && !e.IsMeasured(t.getFarSegment())
+	}
 	return !isSupplied && !e.containsLiveBeyond(cutOff, p.latest)
 }
 

@@ -156,6 +156,10 @@ func TestCrewRegressions(t *testing.T) {
 		"fuse trip on a backfed lateral, with late marks": "a1-a2:fuse a1-a3:fuse a2-a4:fuse b1-b2:fuse a4-b1:manual-tie a3-b2:tie | true | move b1-b2, move a2-a4, close a4-b1, fault a1, open a1-a2, close a2-a4, fault a2",
 		"fuse trip on a backup after a pickup":            "a1-a2:manual a2-a3:manual a3-a4:fuse b1-b2:fuse a4-b2:manual-tie | false | fault a4, repair a4, close a4-b2, repair b2, fault b2",
 		"open of a supplied suspect":                      "a1-a2:manual a2-a3:manual a3-b1:manual-tie | true | fault a2, open a2-a3, release a3, close a3-b1, open a3-b1, repair a3, repair a2, repair a1",
+		"repaired segment behind a supplied suspect":      "a1-a2:manual a2-a4:manual a4-b1:manual-tie | true | fault a1, fault b1, follow b1, repair a2, follow b1, open a1-a2, follow b1, close a4-b1",
+		"fuse trip before a late open mark":               "a1-a2:recloser a2-a4:fuse a4-a5:fuse a5-b1:tie | false | move a4-a5, close a5-b1, fault a4",
+		"trip of the backup before a late open mark":      "a1-a2:manual a2-a3:manual b1-b2:fuse a2-b2:manual-tie | true | move a1-a2, close a2-b2, fault a3",
+		"fuse trip among undone moves":                    "a1-a2:fuse a2-a4:fuse b1-b2:manual b2-b3:remote a4-b3:manual-tie | false | fault a4, move a1-a2, repair a4, move a1-a2, mark -, fault a2, move a4-b3, move b1-b2, move b1-b2",
 		"unmarked open beside another manual switch":      "a1-a2:manual a2-a3:manual a3-a4:remote | false | fault a3, move a2-a3, close a0-a1, wait - 15s, mark -, repair a2",
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -166,9 +170,7 @@ func TestCrewRegressions(t *testing.T) {
 }
 
 func TestFuseTripSoonAfterATieMarkListsItsWholeOutage(t *testing.T) {
-	knownbug.ExpectFailure(t, "fuse-trip-after-tie-mark-omits-segment", func() error {
-		return playCrewCase(t, parseCrewCase("a1-a2:manual a2-a3:fuse a2-a4:manual a4-a5:remote a3-b1:manual-tie | true | open a1-a2, close a3-b1, fault a5"))
-	})
+	checkCrewCase(t, "a1-a2:manual a2-a3:fuse a2-a4:manual a4-a5:remote a3-b1:manual-tie | true | open a1-a2, close a3-b1, fault a5")
 }
 
 func TestFaultDuringAnUnmarkedCloseIsNotClear(t *testing.T) {
@@ -188,6 +190,29 @@ func TestFaultDuringAnUnmarkedCloseIsNotClear(t *testing.T) {
 	}
 }
 
+func TestEarlyFuseMarkOutlastsALossThatTheFuseDidNotCause(t *testing.T) {
+	for name, steps := range map[string][2]string{
+		"trip, then backfeed":        {"open a2-a3", "fault a1, close a3-b1"},
+		"manual open, then backfeed": {"open a2-a3", "open a1-a2, close a3-b1"},
+		"backfeed, then trip":        {"open a2-a3, close a3-b1", "fault a1"},
+		"backfeed, then manual open": {"open a2-a3, close a3-b1", "open a1-a2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := parseCrewCase("a1-a2:manual a2-a3:fuse a2-a4:remote a3-b1:tie | true | " + steps[0])
+			p := startCrewPlayer(t, c)
+			p.checkError(p.playSteps(c.steps...))
+			fuse := p.model.SwitchByID["a2-a3"]
+			p.sendWrite(newClosedMark("a2-a3"), "")
+			p.followPlant(settleTime)
+			p.checkError(p.playSteps(strings.Split(steps[1], ", ")...))
+			if p.followPlant(settleTime); !p.getTerm().Draft.IsClosed(fuse) {
+				t.Error("a2-a3 is logged as open, although the crew has yet to close it")
+			}
+		})
+	}
+}
+
 func TestLateOpenMarkReinstatesAFault(t *testing.T) {
 	c := parseCrewCase("a1-a2:manual a2-a3:manual a3-b1:tie | true | fault a2, open a1-a2, move a2-a3, close a3-b1, repair a1, wait - 120s")
 	p := startCrewPlayer(t, c)
@@ -199,11 +224,7 @@ func TestLateOpenMarkReinstatesAFault(t *testing.T) {
 
 func TestCrewSequencesWithKnownBugs(t *testing.T) {
 	for name, text := range map[string]string{
-		"repaired segment behind a supplied suspect":  "a1-a2:manual a2-a4:manual a4-b1:manual-tie | true | fault a1, fault b1, follow b1, repair a2, follow b1, open a1-a2, follow b1, close a4-b1",
 		"backfed lateral after cycles of its breaker": "a1-a2:fuse a2-a3:fuse b1-b2:manual b1-b3:remote a3-b3:manual-tie | false | open a2-a3, close a3-b3, fault b2, close a2-a3, fault a3, open a0-a1, close a0-a1, open a0-a1, close a0-a1",
-		"fuse trip among undone moves":                "a1-a2:fuse a2-a4:fuse b1-b2:manual b2-b3:remote a4-b3:manual-tie | false | fault a4, move a1-a2, repair a4, move a1-a2, mark -, fault a2, move a4-b3, move b1-b2, move b1-b2",
-		"fuse trip before a late open mark":           "a1-a2:recloser a2-a4:fuse a4-a5:fuse a5-b1:tie | false | move a4-a5, close a5-b1, fault a4",
-		"trip of the backup before a late open mark":  "a1-a2:manual a2-a3:manual b1-b2:fuse a2-b2:manual-tie | true | move a1-a2, close a2-b2, fault a3",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
