@@ -1,0 +1,13 @@
+# A late report does not clear a segment that has a lateral with no sensor
+
+Found by a tester (a model) on real processes. The remote switch s3 joins a3 to a4, which has a remote tie. A manual switch joins the lateral m1, with no sensor, to a4.
+
+1. The radio of s3 fails for 50 s. One second into that, a fault begins in a3. Its zone is a3, a4 and m1.
+2. The radio returns. s3 reports no passage, and is opened.
+3. The healthy m1 stays `faulted`, and a4 `inseparable`. The tie never closes, and the advice sends a crew to m1.
+
+If the radio fails for 20 s, both are restored. In `fenmark simulate` the auditor reports `time_limit`, also with a fuse in place of the manual switch. It reports none with a failure of 35 s, or with no lateral.
+
+**Likely cause.** The finding is carried while s3 is silent. `CarriedFinding.revise` and `isClearedByLateReports` both need `isFirstLoss`, which is false for every inherited loss. So no report can clear a segment with no sensor.
+
+**Open.** `TestLateReportClearsAnUnsensedLateral` in `internal/supervisor/execute`.
