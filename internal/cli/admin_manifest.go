@@ -31,24 +31,28 @@ func (f *clusterFlag) changeManifest(ctx context.Context, console *Console, chan
 	})
 }
 
-// fetchManifests returns each replica's manifest, or nil. It returns an error too if fewer than a majority answer.
-func (s *adminSession) fetchManifests(ctx context.Context) ([]*cluster.Manifest, error) {
+// fetchManifests returns each replica's manifest, or nil, and the digests that their logs name. It returns an error too if fewer than a majority answer.
+func (s *adminSession) fetchManifests(ctx context.Context) (held []*cluster.Manifest, loggedDigests []string, err error) {
+	type fetched struct {
+		manifest     *cluster.Manifest
+		loggedDigest string
+	}
 	proof, err := s.CreateAuthorityProof()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (*cluster.Manifest, error) {
+	results := callEachReplica(ctx, s.api, func(ctx context.Context, replica *client.Replica) (fetched, error) {
 		response, err := replica.GetCredentials(ctx, &fenmarkv1.GetCredentialsRequest{AuthorityProof: proof})
 		if err != nil {
-			return nil, err
+			return fetched{}, err
 		}
-		return s.ParseManifest(response.Manifest)
+		manifest, err := s.ParseManifest(response.Manifest)
+		return fetched{manifest, response.LoggedManifestDigest}, err
 	})
-	held := make([]*cluster.Manifest, len(results))
-	for index, result := range results {
-		held[index] = result.response
+	for _, result := range results {
+		held, loggedDigests = append(held, result.response.manifest), append(loggedDigests, result.response.loggedDigest)
 	}
-	return held, checkMajority(results)
+	return held, loggedDigests, checkMajority(results)
 }
 
 // reconcileManifest brings the directory's manifest up to date with the replicas that answer. fetchErr is that of fetchManifests.
@@ -56,11 +60,11 @@ func (s *adminSession) reconcileManifest(ctx context.Context, discardsStaged boo
 	if err := s.activateAdminToken(ctx); err != nil {
 		return nil, nil, err
 	}
-	held, fetchErr = s.fetchManifests(ctx)
+	held, loggedDigests, fetchErr := s.fetchManifests(ctx)
 	if ctx.Err() != nil {
 		return nil, nil, ctx.Err()
 	}
-	if err = s.Reconcile(held, discardsStaged); errors.Is(err, cluster.ErrDiverged) {
+	if err = s.Reconcile(held, discardsStaged, loggedDigests...); errors.Is(err, cluster.ErrDiverged) {
 		err = fmt.Errorf("%w. Run `fenmark admin sync --discard-staged`, then repeat every change that did not succeed from this directory", err)
 	}
 	if err == nil { // The manifest may now revoke a replica that is connected, or name other addresses.

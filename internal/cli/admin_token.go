@@ -38,7 +38,7 @@ type listTokensCommand struct{ clusterFlag }
 // Run lists each token that an answering replica accepts, or the directory's tokens if none answers.
 func (c *listTokensCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
-		held, err := session.fetchManifests(ctx)
+		held, _, err := session.fetchManifests(ctx)
 		if err != nil {
 			fmt.Fprintf(console.Err, "warning: the replicas may accept other tokens than these: %v\n", err)
 		} else if session.IsStaged(held) {

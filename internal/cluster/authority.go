@@ -71,9 +71,9 @@ func (d *Directory) IsRotatingAuthority() bool {
 }
 
 // AddAuthority creates the next authority, and saves a manifest and profiles that
-// trust both. During a rotation it only writes the profiles again.
+// trust both. During a rotation it only writes the profiles again, unless the next authority's key is lost.
 func (d *Directory) AddAuthority() error {
-	if d.IsRotatingAuthority() {
+	if d.IsRotatingAuthority() && !d.isNextAuthorityLost() {
 		return d.updateProfiles()
 	}
 	identity, err := createAuthority()
@@ -88,6 +88,14 @@ func (d *Directory) AddAuthority() error {
 		return err
 	}
 	return d.saveAuthorities(d.authority.Leaf, next.Leaf)
+}
+
+// isNextAuthorityLost reports that the directory lacks the key of the next authority, which has not been promoted elsewhere.
+func (d *Directory) isNextAuthorityLost() bool {
+	_, statErr := os.Stat(filepath.Join(d.Path, nextAuthorityFile))
+	set, err := parseAuthorities(manifestFile, d.encodeAuthorities())
+	own := authoritySet{certificates: []*x509.Certificate{d.authority.Leaf}}
+	return errors.Is(statErr, fs.ErrNotExist) && err == nil && d.authority.Leaf.Equal(set.certificates[0]) && own.hasSigned(d.Manifest.encodeSignedPart(), d.Manifest.Signature)
 }
 
 // PromoteAuthority makes the next authority issue all further certificates and

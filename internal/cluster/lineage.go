@@ -104,8 +104,19 @@ func (d *Directory) IsStaged(held []*Manifest) bool { return !isMajority(held, d
 // Reconcile makes the directory's manifest include those that the replicas hold, as far as that is safe.
 // held is nil for a replica that did not answer. If the directory has changes that the manifest in force
 // lacks, and lacks some of its changes, Reconcile returns ErrDiverged, or with discardsStaged drops the former.
-func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool) error {
+// loggedDigests are those that the replicas' logs name.
+func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool, loggedDigests ...string) error {
 	inForce := findManifestInForce(held)
+	includesLogged := func(manifest *Manifest) bool {
+		return manifest != nil && !slices.ContainsFunc(loggedDigests, func(digest string) bool { return !manifest.includesDigest(digest) })
+	}
+	if inForce != nil && !includesLogged(inForce) { // The majority includes an old disk, and has lost a confirmed change.
+		for _, manifest := range append([]*Manifest{d.Manifest}, held...) {
+			if includesLogged(manifest) && (!includesLogged(inForce) || manifest.Includes(inForce)) {
+				inForce = manifest
+			}
+		}
+	}
 	if inForce == nil {
 		for _, manifest := range held {
 			if manifest != nil && !d.Manifest.Includes(manifest) && manifest.Includes(d.Manifest) {

@@ -69,3 +69,41 @@ func TestStagedChangeOfTheFirstFormatIsNotDelivered(t *testing.T) {
 		t.Errorf("with the change at a majority: %v", err)
 	}
 }
+
+// createDirectoryCopies returns two directories with one authority and manifest.
+func createDirectoryCopies(t *testing.T) (first, second *Directory) {
+	authority, err := createAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, second = createFirstFormatDirectory(t, authority, 1), createFirstFormatDirectory(t, authority, 1)
+	if err := errors.Join(first.Save(), second.adoptManifest(first.Manifest), WriteSecret(second.Path+"/"+authorityFile, authority)); err != nil {
+		t.Fatal(err)
+	}
+	return first, second
+}
+
+func TestLoggedManifestOutranksAMajorityThatLacksIt(t *testing.T) {
+	current, older := createDirectoryCopies(t)
+	older.createToken("revoked", "operator")
+	if err := errors.Join(current.Save(), older.Save()); err != nil {
+		t.Fatal(err)
+	}
+	logged, diverged := *current.Manifest, *older.Manifest
+	held := []*Manifest{&logged, &diverged, &diverged}
+	if err := older.Reconcile(held, false, logged.computeDigest()); !errors.Is(err, ErrDiverged) {
+		t.Errorf("the older copy's error is %v, expected %v", err, ErrDiverged)
+	}
+	for _, d := range []*Directory{current, older} {
+		if err := d.Reconcile(held, d == older, logged.computeDigest()); err != nil || len(d.Manifest.Tokens) > 0 || !d.Manifest.Includes(&diverged) {
+			t.Errorf("the error is %v and the tokens are %v, expected a successor of all three with no token", err, d.Manifest.Tokens)
+		}
+	}
+}
+
+func TestCopyWithoutTheNextAuthorityReplacesIt(t *testing.T) {
+	lost, safe := createDirectoryCopies(t)
+	if err := errors.Join(lost.AddAuthority(), safe.adoptManifest(lost.Manifest), safe.AddAuthority(), safe.PromoteAuthority()); err != nil {
+		t.Error(err)
+	}
+}

@@ -49,6 +49,7 @@ func (s adminService) GetCredentials(ctx context.Context, request *fenmarkv1.Get
 		CertificateExpiryUnixMs: certificate.NotAfter.UnixMilli(),
 		KeyGenerations:          state.keyGenerations,
 		ManifestSecured:         state.logged.IsSecured && slices.Index(manifest.ListDigests(), state.logged.Digest) == 0,
+		LoggedManifestDigest:    state.logged.Digest,
 	}, nil
 }
 
