@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/eventorder"
 )
 
 // CarriedFinding is the verdict on a segment's outages at the time when some of their events were dropped. The remaining
@@ -84,6 +85,13 @@ func (e *Estimate) isCovered(l *loss) bool {
 	// A whole section is carried at once.
 	origin := e.records.GetSegmentRecord(l.origin.segment.index).Carried
 	return origin != nil && origin.LogTime <= f.LogTime && e.isCovered(l.origin)
+}
+
+// wasClearedByRemovedSensor reports that s is unmeasured, and has a finding from after moment that clears a measured outage.
+func (e *Estimate) wasClearedByRemovedSensor(s *segmentState, moment eventorder.Stamp) bool {
+	f := e.records.GetSegmentRecord(s.index).Carried
+	return s.phase == unmeasured && f != nil && f.Verdict == Clear && f.FirstOutage != 0 && f.FirstOutage <= f.LastOutage &&
+		e.isBeforeBy(moment, getLogStamp(f.LogTime), timeResolution)
 }
 
 // isDecidedByFinding reports a covered loss whose remaining events can change nothing.

@@ -336,7 +336,7 @@ func (e *Estimate) findSightedCut(s *segmentState) *loss {
 			continue
 		}
 		sightedAt := getLogStamp(t.Sighting.LogTime)
-		if t.hasInferredFuseTrip() && e.sharesUnknownSupply(s, sightedAt) {
+		if t.hasInferredFuseTrip() && e.sharesUnknownSupply(s, sightedAt) || e.wasClearedByRemovedSensor(s, sightedAt) {
 			continue
 		}
 		if _, isSupplied := e.findIsland(s.index, terminal.mayBeClosed); !isSupplied && !e.isKnownBeyond(s, sightedAt) {
