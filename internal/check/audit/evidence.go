@@ -34,10 +34,13 @@ func (e Evidence) IsMarkDue(index grid.SwitchIndex, movedAt, now time.Duration) 
 	})
 }
 
-// HasContraryMark reports a switch that has been marked in the other position since its last move before time now. The supervisor must believe such a mark.
+// HasContraryMark reports a switch that has been marked in the other position since its last move before time now. The supervisor must believe such a mark,
+// until a later mark or a report of its controller is due.
 func (e Evidence) HasContraryMark(index grid.SwitchIndex, now time.Duration) bool {
 	movedAt := e.history.getPeriodStart(index, e.history.findPeriod(index, now))
-	return e.hasMark(index, trace.PositionOf(!e.history.isClosedAt(index, now)), func(w *write) bool { return w.mayPrecede(now) && w.answeredAt >= movedAt })
+	return e.hasMark(index, trace.PositionOf(!e.history.isClosedAt(index, now)), func(w *write) bool {
+		return w.mayPrecede(now) && w.answeredAt >= movedAt && (w.answeredAt > now || !e.IsMarkDue(index, w.answeredAt, now) && !e.IsReportDue(index, w.answeredAt, now))
+	})
 }
 
 func (e Evidence) hasMark(index grid.SwitchIndex, position trace.Position, matches func(*write) bool) bool {
