@@ -42,14 +42,14 @@ type suspectState struct {
 	repairedMS      uint64
 	unansweredCount int
 	observedAt      time.Duration
-	// restrictions holds the latest ones by segment, for each set of silent controllers.
-	restrictions map[string][]restriction
+	// restrictions holds the latest ones by segment and bus, for each set of silent controllers.
+	restrictions map[string][][]restriction
 }
 
 func newSuspectState() suspectState {
 	return suspectState{
 		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, observations: map[grid.SwitchIndex]*estimate.Observation{},
-		badMarks: map[grid.SwitchIndex]bool{}, restrictions: map[string][]restriction{},
+		badMarks: map[grid.SwitchIndex]bool{}, restrictions: map[string][][]restriction{},
 	}
 }
 
@@ -110,32 +110,39 @@ func (c comparison) checkSuspects() {
 	if c.now < s.observedAt+observationSettleTime {
 		return
 	}
-	e, present := c.leader.NewEstimate(), make([]restriction, len(c.segments))
+	e, present := c.leader.NewEstimate(), make([][]restriction, len(c.segments))
 	for segment := range grid.SegmentIndex(len(c.segments)) {
-		if index := c.convertSegment(segment); c.segments[segment].isDead && c.leader.Draft.IsDead(index) {
-			present[segment] = c.getStrictestRestriction(e, segment)
+		if !c.segments[segment].isDead || !c.leader.Draft.IsDead(c.convertSegment(segment)) {
+			continue
 		}
-		if earlier != nil && !isAllowedChange(earlier[segment], present[segment], hasMark) {
-			c.fail("segment %q needed %s, and with no new observation or report needs %s", c.model.SegmentID(segment), restrictionNames[earlier[segment]], restrictionNames[present[segment]])
+		if present[segment] = c.listRestrictions(e, segment); earlier == nil {
+			continue
+		}
+		if i := findForbiddenChange(earlier[segment], present[segment], hasMark); i >= 0 {
+			c.fail("segment %q needed %s, and with no new observation or report needs %s", c.model.SegmentID(segment), restrictionNames[earlier[segment][i]], restrictionNames[present[segment][i]])
 		}
 	}
 	s.restrictions[silence] = present
 }
 
-func isAllowedChange(earlier, present restriction, hasMark bool) bool {
-	return earlier == present || earlier == restrictionUnknown || present == restrictionUnknown || hasMark && present > earlier
+// findForbiddenChange returns the index of a bus of one segment whose restriction may not change from earlier to present, or -1.
+// A merge of the segment's parts may extend the strictest restriction to all of them.
+func findForbiddenChange(earlier, present []restriction, hasMark bool) int {
+	for i, before := range earlier {
+		mayRise := hasMark || present[i] <= slices.Max(earlier) || slices.Contains(earlier, restrictionUnknown)
+		if before != restrictionUnknown && present[i] != restrictionUnknown && (present[i] < before || !mayRise) {
+			return i
+		}
+	}
+	return -1
 }
 
-// getStrictestRestriction covers all the parts into which the leader's model divides segment.
-func (c comparison) getStrictestRestriction(e *estimate.Estimate, segment grid.SegmentIndex) (strictest restriction) {
+// listRestrictions returns the restriction of each bus of segment, which the leader's model may divide.
+func (c comparison) listRestrictions(e *estimate.Estimate, segment grid.SegmentIndex) (restrictions []restriction) {
 	for _, bus := range c.model.Segments[segment].Buses {
-		part := getRestriction(e, c.leader.Model.GetSegmentOfBus(c.model.Buses[bus].ID))
-		if part == restrictionUnknown {
-			return part
-		}
-		strictest = max(strictest, part)
+		restrictions = append(restrictions, getRestriction(e, c.leader.Model.GetSegmentOfBus(c.model.Buses[bus].ID)))
 	}
-	return strictest
+	return restrictions
 }
 
 func getRestriction(e *estimate.Estimate, segment grid.SegmentIndex) restriction {
