@@ -34,7 +34,7 @@ func TestRatingIsCheckedAtTheWorstExactCase(t *testing.T) {
 			}
 		}
 		// The check also rates the far side of the source's reactance, which has up to 0.3% more with a leading current.
-		for _, factor := range []float64{1 - 1e-5, 1.004} {
+		for _, factor := range []float64{1 - 1e-5, []float64{1.001, 1.004}[seed%2]} {
 			*[]*float64{&network.Feeders[0].RatingKVA, &network.Sources[0].RatingKVA}[seed%2] = factor * highestKVA
 			// The tree is a pickup, so that no bound of the normal state excuses it.
 			model := buildModel(t, network)
