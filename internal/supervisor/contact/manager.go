@@ -67,6 +67,8 @@ type contact struct {
 	sentAt, firstAttemptAt time.Duration
 	// changeCount is the link's ChangeCount that the leader has been told of.
 	changeCount uint32
+	// currentA is that of the last status taken in this term.
+	currentA uint32
 	// isRequested makes the next status an update. isPolling has polls sent until one is answered.
 	isRequested, isPolling bool
 	// wasRequested is isRequested as of the newest status.
@@ -130,9 +132,9 @@ type Manager struct {
 	sweepStart int
 	collectors []collector // by substation
 	shards     []shard
-	// updates and deadSided join those of the shards.
-	updates, deadSided []grid.SwitchIndex
-	witnessRounds      witnessRounds
+	// updates, deadSided and changedCurrents join those of the shards.
+	updates, deadSided, changedCurrents []grid.SwitchIndex
+	witnessRounds                       witnessRounds
 }
 
 // NewManager starts a term. The first Begin returns every switch whose status is ahead of the log.
@@ -213,11 +215,12 @@ func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
 	m.minMatch = minMatch
 	m.runShards(func(s *shard) int { return len(s.received) }, (*Manager).beginShard)
 	m.pollOverdueHeartbeats()
-	m.updates, m.deadSided = m.updates[:0], m.deadSided[:0]
+	m.updates, m.deadSided, m.changedCurrents = m.updates[:0], m.deadSided[:0], m.changedCurrents[:0]
 	for index := range m.shards {
 		s := &m.shards[index]
 		m.updates, s.updates = append(m.updates, s.updates...), s.updates[:0]
 		m.deadSided, s.deadSided = append(m.deadSided, s.deadSided...), s.deadSided[:0]
+		m.changedCurrents, s.changedCurrents = append(m.changedCurrents, s.changedCurrents...), s.changedCurrents[:0]
 	}
 	for _, sw := range m.updates {
 		m.contacts[sw].hasUpdate = false
@@ -227,6 +230,9 @@ func (m *Manager) Begin(now time.Duration, minMatch uint64) []grid.SwitchIndex {
 
 // ListDeadSided returns the switches of which the last Begin took in a status with a dead side, changed or not.
 func (m *Manager) ListDeadSided() []grid.SwitchIndex { return m.deadSided }
+
+// ListChangedCurrents returns the switches of which the last Begin took in a new current. That alone is an update only for a breaker.
+func (m *Manager) ListChangedCurrents() []grid.SwitchIndex { return m.changedCurrents }
 
 // SetTime takes the place of Begin before a Flush that follows only commits.
 func (m *Manager) SetTime(now time.Duration) {

@@ -18,6 +18,8 @@ type shard struct {
 	timers                 timerHeap
 	// deadSided holds those of received whose status shows a dead side.
 	deadSided []grid.SwitchIndex
+	// changedCurrents holds those of received whose current differs from that of the status before.
+	changedCurrents []grid.SwitchIndex
 	// busyCollectors have queued messages, of which the first is due at drainAt.
 	busyCollectors []*collector
 	drainAt        time.Duration
@@ -72,6 +74,9 @@ func (m *Manager) beginShard(s *shard) {
 		m.takeStatus(sw)
 		if m.Links.Link(sw).Status.Live != [2]bool{true, true} {
 			s.deadSided = append(s.deadSided, sw)
+		}
+		if c, currentA := &m.contacts[sw], m.Links.Link(sw).Status.CurrentA; c.currentA != currentA {
+			c.currentA, s.changedCurrents = currentA, append(s.changedCurrents, sw)
 		}
 	}
 	s.received = s.received[:0]

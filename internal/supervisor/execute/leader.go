@@ -112,6 +112,9 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 			l.WakeSwitch(sw)
 		}
 	}
+	for _, sw := range l.Contacts.ListChangedCurrents() {
+		l.reviewer.NoteCurrent(sw)
+	}
 	for _, sw := range l.Contacts.ListDeadSided() {
 		l.observer.ScheduleAnchorChecks(sw)
 	}

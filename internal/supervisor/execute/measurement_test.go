@@ -66,3 +66,36 @@ func TestExcessLoadIsExtrapolatedBehindASilentBreaker(t *testing.T) {
 	f.scaleLoads(2, "a4")
 	expectFirstSegment(1.2, false)
 }
+
+func TestSecondSilentMeterKeepsMeasuredLoad(t *testing.T) {
+	f := startFixture(t)
+	expectScaleSum := func(expected float64) {
+		t.Helper()
+		f.advanceTime(2 * settleTime)
+		if sum := f.getSegment("a1").MeasuredScale + f.getSegment("a2").MeasuredScale; math.Abs(sum-expected) > 0.1 {
+			t.Fatalf("the sum of the measured scales of a1 and a2 is %g, expected %g", sum, expected)
+		}
+	}
+	restoreSectionalizer := f.cutRadio("a12")
+	f.scaleLoads(1.2, "a4")
+	expectScaleSum(0)
+	f.scaleLoads(2, "a1")
+	expectScaleSum(3)
+	restoreBreaker := f.cutRadio("a-cb")
+	expectScaleSum(3)
+	restoreSectionalizer()
+	expectScaleSum(3)
+	restoreBreaker()
+	expectScaleSum(2)
+}
+
+func TestBranchExcessIsMeasuredAtConstantBreakerCurrent(t *testing.T) {
+	f := startFixture(t)
+	f.advanceTime(settleTime)
+	f.scaleLoads(0.5, "a3")
+	f.scaleLoads(1.5, "a4")
+	f.advanceTime(settleTime)
+	if scale := f.getSegment("a4").MeasuredScale; math.Abs(scale-1.5) > 0.05 {
+		t.Fatalf("the measured scale of a4 is %g, expected 1.5", scale)
+	}
+}

@@ -28,8 +28,8 @@ type Reviewer struct {
 	reliefPlans     map[grid.FeederIndex]uint64
 	reliefHistories map[grid.SegmentIndex]reliefHistory
 	reliefMargins   map[grid.FeederIndex][]reliefMargin
-	// lastMeteredScales holds, for a segment with a missing meter, the result of retainMeteredScale.
-	lastMeteredScales map[grid.SegmentIndex]float64
+	// scaleFloors holds the lower bounds of the measured scale of each segment with a missing meter.
+	scaleFloors map[grid.SegmentIndex][]scaleFloor
 
 	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.
 	sweepFeeder grid.FeederIndex
@@ -43,7 +43,7 @@ func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)), moveTimes: make([]time.Duration, len(t.Model.Switches)),
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
 		reliefHistories: map[grid.SegmentIndex]reliefHistory{}, reliefMargins: map[grid.FeederIndex][]reliefMargin{},
-		lastMeteredScales: map[grid.SegmentIndex]float64{},
+		scaleFloors: map[grid.SegmentIndex][]scaleFloor{},
 	}
 }
 

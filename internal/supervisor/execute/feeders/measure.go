@@ -41,7 +41,6 @@ type liveFeeder struct {
 }
 
 // NoteCurrent has the feeder that supplies sw reviewed if sw reports a new current, or if it is a breaker that has fallen silent.
-// Only a breaker's current is an update, so the others are then compared at intervals.
 func (r *Reviewer) NoteCurrent(sw grid.SwitchIndex) {
 	amps, noted := r.Links.Link(sw).Status.CurrentA, float64(r.notedAmps[sw])
 	if math.Abs(float64(amps)-noted) > meterTolerance/4*noted || r.Model.Switches[sw].Heads != grid.None && r.Contacts.IsSilent(sw) {
@@ -112,6 +111,11 @@ func (r *Reviewer) hasSample(sw grid.SwitchIndex, since time.Duration) bool {
 	return !r.Contacts.IsSilent(sw) && r.Draft.IsClosed(sw) && r.IsLogged(sw) && r.Links.Link(sw).SampledAfter >= since
 }
 
+// hasAllSamples reports that every remote switch of live has sampled its current since a local time.
+func (r *Reviewer) hasAllSamples(live liveFeeder, since time.Duration) bool {
+	return !slices.ContainsFunc(live.Parents, func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].Remote && !r.hasSample(sw, since) })
+}
+
 // listMeters returns the switches of live that have sampled their current since a local time, and the breaker if
 // it has since the last switching. The view has the highest load that was expected at any of those samples.
 func (r *Reviewer) listMeters(live liveFeeder, since time.Duration) (meters []grid.SwitchIndex, view presentView) {
@@ -157,7 +161,7 @@ func (r *Reviewer) measureLoad(live liveFeeder) bool {
 	}
 	r.logMeasuredScales(live, m.polledAt, true)
 	// A meter that returns with its earlier current would start no measurement.
-	m.isCurrent = m.isCurrent && !slices.ContainsFunc(live.Parents, func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].Remote && !r.hasSample(sw, m.polledAt) })
+	m.isCurrent = m.isCurrent && r.hasAllSamples(live, m.polledAt)
 	if !m.isCurrent {
 		r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)
 	}
@@ -191,12 +195,10 @@ func (r *Reviewer) MeasureBackups() {
 }
 
 // scheduleModelChange reports whether the currents need another comparison even if they stay as they are, and schedules it.
-// That is so if the breaker is silent, or if the load that view expects is going to fall, or has.
+// That is so if a meter has no sample of this configuration, or if the load that view expects is going to fall, or has.
 func (r *Reviewer) scheduleModelChange(live liveFeeder, view presentView) bool {
 	isCold := func(segment grid.SegmentIndex) bool { return view.GetColdFactor(segment) > 1+meterTolerance/4 }
-	isRemote := func(sw grid.SwitchIndex) bool { return r.Model.Switches[sw].Remote }
-	if view.forecastScale == r.GetScaleInForce(r.Now) && !slices.ContainsFunc(live.Segments, isCold) &&
-		(!r.Contacts.IsSilent(live.Parents[0]) || !slices.ContainsFunc(live.Parents, isRemote)) {
+	if view.forecastScale == r.GetScaleInForce(r.Now) && !slices.ContainsFunc(live.Segments, isCold) && r.hasAllSamples(live, live.settledAt) {
 		return false
 	}
 	r.DueFeeders.Schedule(live.feeder, r.Now+term.TransferInterval)
@@ -208,7 +210,10 @@ func (r *Reviewer) scheduleModelChange(live liveFeeder, view presentView) bool {
 func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLower bool) {
 	meters, view := r.listMeters(live, since)
 	// The fit starts from the forecast, so no earlier measurement can keep it from finding a solution.
-	nearestMeters, lacksMeterBehind := map[grid.SegmentIndex]grid.SwitchIndex{}, map[grid.SwitchIndex]bool{}
+	nearestMeters := map[grid.SegmentIndex]grid.SwitchIndex{}
+	// A zone is the segments with the same nearest meter upstream. The zone at the head of the feeder may have none.
+	missingByMeter := map[grid.SwitchIndex][]grid.SwitchIndex{}
+	var missingAtHead []grid.SwitchIndex
 	for i, segment := range live.Segments {
 		sw := live.Parents[i]
 		meter, isMetered := nearestMeters[r.Model.Switches[sw].Across(segment)]
@@ -217,7 +222,11 @@ func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLo
 		}
 		if isMetered {
 			nearestMeters[segment], view.fitted[segment] = meter, view.forecastScale*view.GetColdFactor(segment)
-			lacksMeterBehind[meter] = lacksMeterBehind[meter] || sw != meter && r.Model.Switches[sw].Remote
+			if sw != meter && r.Model.Switches[sw].Remote {
+				missingByMeter[meter] = append(missingByMeter[meter], sw)
+			}
+		} else if i == 0 || r.Model.Switches[sw].Remote {
+			missingAtHead = append(missingAtHead, sw)
 		}
 	}
 	view.fitLoads(live.feeder, live.Component, meters)
@@ -228,13 +237,16 @@ func (r *Reviewer) logMeasuredScales(live liveFeeder, since time.Duration, canLo
 			scale = 0
 		}
 		meter, isMetered := nearestMeters[segment]
+		if canLower && isMetered {
+			r.updateScaleFloors(segment, missingByMeter[meter], missingAtHead)
+		} else if canLower {
+			r.updateScaleFloors(segment, missingAtHead, missingAtHead)
+		}
 		if !isMetered || scale < logged && (!canLower || r.Draft.IsDead(segment)) {
 			continue
 		}
-		if lacksMeterBehind[meter] {
-			scale = max(scale, r.retainMeteredScale(segment))
-		} else {
-			delete(r.lastMeteredScales, segment)
+		if canLower {
+			scale = max(scale, r.getScaleFloor(segment))
 		}
 		r.logMeasuredScale(live.feeder, segment, scale)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // extrapolateScales gives the segments of live that have no entry in nearestMeters, as behind a silent breaker, the excess
-// that the metered segments of their normal feeder share. No scale falls below the one that was logged before its extrapolation.
+// that the metered segments of their normal feeder share. No scale falls below its floor.
 func (r *Reviewer) extrapolateScales(live liveFeeder, nearestMeters map[grid.SegmentIndex]grid.SwitchIndex) {
 	var unmetered []grid.SegmentIndex
 	meteredByFeeder := map[grid.FeederIndex][]grid.SegmentIndex{}
@@ -26,18 +26,45 @@ func (r *Reviewer) extrapolateScales(live liveFeeder, nearestMeters map[grid.Seg
 	for _, segment := range unmetered {
 		metered := meteredByFeeder[r.Model.Segments[segment].Feeder]
 		if scale, hasLoad := r.findMedianScale(metered); hasLoad {
-			r.logMeasuredScale(live.feeder, segment, max(scale, r.retainMeteredScale(segment)))
+			r.logMeasuredScale(live.feeder, segment, max(scale, r.getScaleFloor(segment)))
 		}
 	}
 }
 
-// retainMeteredScale returns the scale that segment had when this term first found one of its meters missing.
-func (r *Reviewer) retainMeteredScale(segment grid.SegmentIndex) float64 {
-	logged := r.Draft.Segment(segment).MeasuredScale
-	if retained, exists := r.lastMeteredScales[segment]; !exists || logged < retained { // A new forecast may have discarded it.
-		r.lastMeteredScales[segment] = logged
+// scaleFloor is the scale that a segment had when this term found meter missing from its zone.
+type scaleFloor struct {
+	meter grid.SwitchIndex
+	scale float64
+	// isShared means that another meter was already missing, so scale may include the excess of other segments.
+	isShared bool
+}
+
+// updateScaleFloors gives segment one floor for each switch of missingInZone, and removes those of meters that have returned.
+// A shared floor also stays while its meter is in missingAtHead, since no other meter then reports the other segments' excess.
+func (r *Reviewer) updateScaleFloors(segment grid.SegmentIndex, missingInZone, missingAtHead []grid.SwitchIndex) {
+	logged, isShared := r.Draft.Segment(segment).MeasuredScale, len(r.scaleFloors[segment]) > 0
+	floors := slices.DeleteFunc(r.scaleFloors[segment], func(floor scaleFloor) bool {
+		return !slices.Contains(missingInZone, floor.meter) && (!floor.isShared || !slices.Contains(missingAtHead, floor.meter))
+	})
+	for i := range floors {
+		floors[i].scale = min(floors[i].scale, logged) // A new forecast may have discarded it.
 	}
-	return r.lastMeteredScales[segment]
+	for _, meter := range missingInZone {
+		if !slices.ContainsFunc(floors, func(floor scaleFloor) bool { return floor.meter == meter }) {
+			floors = append(floors, scaleFloor{meter, logged, isShared})
+		}
+	}
+	if r.scaleFloors[segment] = floors; len(floors) == 0 {
+		delete(r.scaleFloors, segment)
+	}
+}
+
+// getScaleFloor returns the highest floor of segment, or 0.
+func (r *Reviewer) getScaleFloor(segment grid.SegmentIndex) (scale float64) {
+	for _, floor := range r.scaleFloors[segment] {
+		scale = max(scale, floor.scale)
+	}
+	return scale
 }
 
 // findMedianScale returns the median of the measured scales of segments, weighted by nominal load. It sorts segments.
