@@ -1,12 +1,14 @@
-# A forecast that is too high lets cold load overload a feeder (open)
+# A forecast that was too high let cold load overload a feeder
 
 Found by the fuzzer. With a forecast 40% too high, a close put 7,203 kVA on a 5,749 kVA feeder.
 
-**Cause.** At the forecast's scale, the normal state breaks the rating, so the exception of promise 3 disregards cold load. At the true load, the normal state keeps it.
+**Cause.** At the forecast's scale, the normal state breaks the rating, so the exception of promise 3 disregarded cold load. At the true load, the normal state keeps it.
 
-**Tried.** Holding cold load to the normal state's value passes both cases. But a feeder that is really overloaded in its normal state could then never get all of its own load
-back, which promise 6 requires, and three tests of the limit check failed. It also still allows an overload up to that value.
+**Fix.** The leader measures each feeder's load as a fraction of the forecast in force. Cold load is disregarded at a step only if the normal state also breaks the limit at that fraction of the step.
+Otherwise the state must keep the limit, with cold load, at the highest scale at which the normal state does. This only adds refusals. The fraction is not logged: a new leader starts from 0.
 
-**What a fix needs.** The exception should apply only where measured load confirms the forecast. The log keeps only load above the forecast.
+**Cost.** A feeder that is really overloaded in its normal state gets its last segments back only once a part of it has been measured, with at least 10 A.
 
-**Tests.** The cases `high-forecast-excuses-cold-load` and `tenfold-forecast-excuses-cold-load` in `internal/check/fuzz` are expected to fail.
+**Limits.** The fraction comes from one meter for the whole feeder. A forecast that is right now and too high later cannot be detected, so its later steps keep the exception.
+
+**Tests.** `TestColdLoadIsExcusedOnlyByMeasuredLoad` in `internal/supervisor/limits`, and the cases `high-forecast-excuses-cold-load`, `tenfold-forecast-excuses-cold-load` and `seed-200083706` in `internal/check/fuzz`.

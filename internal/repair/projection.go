@@ -160,3 +160,6 @@ func (p *projection) WarmScale(segment grid.SegmentIndex) float64 {
 }
 
 func (p *projection) ForecastScales() []float64 { return nil }
+
+// GetConfirmedFraction implements plan.View.
+func (p *projection) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }

@@ -140,3 +140,6 @@ func (o *Outage) InterruptedScale(grid.SegmentIndex) float64 { return 1 }
 
 // ForecastScales implements plan.View.
 func (o *Outage) ForecastScales() []float64 { return nil }
+
+// GetConfirmedFraction implements plan.View.
+func (o *Outage) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }

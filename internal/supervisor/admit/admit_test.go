@@ -65,8 +65,9 @@ type testView struct {
 func (v *testView) IsClosed(sw grid.SwitchIndex) bool {
 	return slices.Contains(v.closed, sw) || slices.Contains(v.inDoubt, sw)
 }
-func (v *testView) WarmScale(grid.SegmentIndex) float64 { return 1 }
-func (v *testView) ForecastScales() []float64           { return nil }
+func (v *testView) WarmScale(grid.SegmentIndex) float64           { return 1 }
+func (v *testView) ForecastScales() []float64                     { return nil }
+func (v *testView) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }
 
 func (v *testView) LoadScale(segment grid.SegmentIndex) float64 {
 	if segment == v.cold {

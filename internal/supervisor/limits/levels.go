@@ -31,10 +31,17 @@ type loadLevel struct {
 type exception struct {
 	element
 	normalSource grid.SourceIndex
+	scale        float64
 	violation    Violation
 }
 
-// assessScope checks the limits that feeder's load affects over the range of the forecast.
+// isExceptedAt reports whether the normal state breaks the limit of e at scale.
+func (c *Checker) isExceptedAt(e exception, scale float64) bool {
+	_, isBroken := c.getNormalExcesses(e.normalSource, scale).exact[e.element]
+	return isBroken
+}
+
+// assessScope checks the limits that feeder's load affects over the range of the forecast, and below each exception that measured load does not confirm.
 func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakScale float64, isCoarse bool) Assessment {
 	scales, peak := s.ForecastScales(), loadLevel{peakScale, 1, peakScale}
 	if len(scales) > 0 {
@@ -42,27 +49,35 @@ func (c *Checker) assessScope(s State, in scope, feeder grid.FeederIndex, peakSc
 	}
 	c.exceptions = c.exceptions[:0]
 	result := c.assessLevel(s, in, feeder, peak, isCoarse)
-	if result.Violation.Kind != 0 || len(scales) < 2 || scales[0] >= peakScale || !c.flow.hasSupport && len(c.exceptions) == 0 {
+	if result.Violation.Kind != 0 {
 		return result
 	}
-	isWithinLimits := func(scale float64) bool {
-		lower := c.assessLevel(s, in, feeder, loadLevel{scale, scale / peakScale, scale}, isCoarse)
-		result.Violation, result.Margin, result.Work = lower.Violation, min(result.Margin, lower.Margin), result.Work+lower.Work
-		result.Demand.Cover(lower.Demand)
-		return lower.Violation.Kind == 0
-	}
-	if !isWithinLimits(scales[0]) || len(c.exceptions) == 0 {
-		return result
-	}
-	indexes := c.selectLevels(scales)
-	if len(indexes) > maxLevelCount {
-		result.Violation = c.exceptions[0].violation
-		return result
-	}
-	for _, index := range indexes[1 : len(indexes)-1] {
-		if !isWithinLimits(scales[index]) {
-			break
+	isWithinLimits := func(levels ...float64) bool {
+		if len(levels) > maxLevelCount {
+			result.Violation = c.exceptions[0].violation
 		}
+		for i := 0; i < len(levels) && result.Violation.Kind == 0; i++ {
+			lower := c.assessLevel(s, in, feeder, loadLevel{levels[i], levels[i] / peakScale, levels[i]}, isCoarse)
+			result.Violation, result.Margin, result.Work = lower.Violation, min(result.Margin, lower.Margin), result.Work+lower.Work
+			result.Demand.Cover(lower.Demand)
+		}
+		return result.Violation.Kind == 0
+	}
+	needsLowestScale := len(scales) > 1 && scales[0] < peakScale && (c.flow.hasSupport || len(c.exceptions) > 0)
+	if needsLowestScale && isWithinLimits(scales[0]) && len(c.exceptions) > 0 {
+		indexes := c.selectLevels(scales)
+		if len(indexes) > maxLevelCount {
+			result.Violation = c.exceptions[0].violation
+			return result
+		}
+		for _, index := range indexes[1 : len(indexes)-1] {
+			if !isWithinLimits(scales[index]) {
+				break
+			}
+		}
+	}
+	if result.Violation.Kind == 0 && len(c.exceptions) > 0 {
+		isWithinLimits(c.listUnconfirmedThresholds(s)...)
 	}
 	return result
 }
@@ -73,10 +88,7 @@ func (c *Checker) selectLevels(scales []float64) []int {
 	samples := sampleScales(scales)
 	indexes := slices.Clone(samples)
 	for _, e := range c.exceptions {
-		isExcepted := func(index int) bool {
-			_, isBroken := c.getNormalExcesses(e.normalSource, scales[index]).exact[e.element]
-			return isBroken
-		}
+		isExcepted := func(index int) bool { return c.isExceptedAt(e, scales[index]) }
 		for i, high := range samples[1:] {
 			low, isHighExcepted := samples[i], isExcepted(high)
 			if isExcepted(low) == isHighExcepted {

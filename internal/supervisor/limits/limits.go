@@ -26,6 +26,8 @@ type State interface {
 	// ForecastScales lists the distinct forecast scales from now on in ascending
 	// order, in constant time. It may be empty if the peak is the only one.
 	ForecastScales() []float64
+	// GetConfirmedFraction returns the fraction of the forecast, from 0 to 1, that the feeder's measured load confirms.
+	GetConfirmedFraction(grid.FeederIndex) float64
 }
 
 // CoarseError bounds the relative error of the figures of an Assessment.
@@ -162,6 +164,11 @@ func (c *Checker) ComputeSourceKVA(s State, index grid.SourceIndex, feeders Dema
 	return math.Sqrt(power2)
 }
 
+// HasException reports whether the normal-state exception applies to any limit of the source's island.
+func (c *Checker) HasException(source grid.SourceIndex, peakScale float64) bool {
+	return len(c.getNormalExcesses(source, peakScale).worstCase) > 0
+}
+
 // IsSourceExcepted reports whether the normal-state exception applies to the source's rating.
 func (c *Checker) IsSourceExcepted(source grid.SourceIndex, peakScale float64) bool {
 	_, isBroken := c.getNormalExcesses(source, peakScale).worstCase[element{SourceRating, int32(source)}]
@@ -228,7 +235,7 @@ func (c *Checker) assessLevel(s State, in scope, feeder grid.FeederIndex, level 
 			result.Violation = c.describeExcess(*m)
 			break
 		}
-		c.exceptions = append(c.exceptions, exception{m.element, c.getNormalSource(m), c.describeExcess(*m)})
+		c.exceptions = append(c.exceptions, exception{m.element, c.getNormalSource(m), level.scale, c.describeExcess(*m)})
 	}
 	return result
 }

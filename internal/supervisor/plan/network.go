@@ -283,3 +283,8 @@ func (n *network) WarmScale(index grid.SegmentIndex) float64 { return n.view.War
 
 // ForecastScales implements limits.State.
 func (n *network) ForecastScales() []float64 { return n.view.ForecastScales() }
+
+// GetConfirmedFraction implements limits.State.
+func (n *network) GetConfirmedFraction(feeder grid.FeederIndex) float64 {
+	return n.view.GetConfirmedFraction(feeder)
+}

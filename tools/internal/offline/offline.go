@@ -160,3 +160,6 @@ func (n *Network) WarmScale(grid.SegmentIndex) float64 { return 1 }
 
 // ForecastScales implements plan.View.
 func (n *Network) ForecastScales() []float64 { return nil }
+
+// GetConfirmedFraction implements plan.View.
+func (n *Network) GetConfirmedFraction(grid.FeederIndex) float64 { return 1 }

@@ -141,6 +141,7 @@ func (r *Reviewer) measureLoad(live liveFeeder) bool {
 		meters, view := r.listMeters(live, live.settledAt)
 		m.exceedsModel = view.isExceeded(live.feeder, meters)
 		m.isCurrent = !r.scheduleModelChange(live, view)
+		r.confirmForecast(live, meters, view)
 		if m.exceedsModel || slices.ContainsFunc(live.Segments, func(segment grid.SegmentIndex) bool { return r.Draft.Segment(segment).MeasuredScale > 0 }) {
 			m.isPolling, m.polledAt = true, r.Now
 		}

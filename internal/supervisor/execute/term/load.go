@@ -29,6 +29,27 @@ func (t *Term) NewLoadView(since time.Duration) LoadView {
 // ForecastScales implements limits.State.
 func (v LoadView) ForecastScales() []float64 { return v.forecast.scales }
 
+// loadSample is a lower bound on a feeder's load scale, without cold load, at a local time.
+type loadSample struct {
+	scale     float64
+	sampledAt time.Duration
+}
+
+// SetLoadSample stores a lower bound on the present load scale of feeder, without cold load.
+func (t *Term) SetLoadSample(feeder grid.FeederIndex, scale float64) {
+	t.loadSamples[feeder] = loadSample{scale, t.Now}
+}
+
+// GetConfirmedFraction implements limits.State. It compares the last load sample of
+// feeder with the highest forecast scale since, and returns 0 if this term has none.
+func (t *Term) GetConfirmedFraction(feeder grid.FeederIndex) float64 {
+	sample := t.loadSamples[feeder]
+	if sample.scale == 0 {
+		return 0
+	}
+	return min(1, sample.scale/t.GetScaleInForce(sample.sampledAt))
+}
+
 // WarmScale is the multiplier without cold load.
 func (v LoadView) WarmScale(segment grid.SegmentIndex) float64 {
 	return max(v.PeakScale, v.Draft.Segment(segment).MeasuredScale)
