@@ -120,6 +120,11 @@ func (e *Estimate) judgeOrigin(l *loss, zone *lossZone) Origin {
 	switch hasTrip := zone.hasTrip && !isTripExcluded; {
 	case zone.hasAutomaticOpen:
 		return OriginCommand
+	case hasTrip && e.mayHaveUnrelatedSag(l, zone):
+		if e.isCutByManualSwitch(l, zone) {
+			return OriginPerson
+		}
+		return OriginPossiblePerson
 	case hasTrip && (!hasNoSag || !containsBorder(zone.members, border.mayHaveOpenedUnreported)):
 		return OriginTrip
 	case hasTrip:
@@ -264,31 +269,38 @@ func (e *Estimate) hasCoincidentFaultCurrent(l *loss, zone *lossZone) bool {
 	if !containsBorder(zone.members, border.mayHaveTrippedUnreported) {
 		return false
 	}
-	hasFaultCurrent := func(t terminal) bool {
-		for index := 1; index < len(t.Events); index++ {
-			event := &t.Events[index]
-			isTrip := !t.startsRun(index) && !event.Closed && t.Events[index-1].Closed && event.Cause == switchio.CauseProtection
-			if (isTrip || event.Passage != switchio.NoPassage && event.HasSag) &&
-				!e.isBeforeBy(e.getLatestCause(t.switchState, event.Time), e.getLossStamp(l), timeResolution) &&
-				!e.isBeforeBy(e.getLossStamp(l), e.getEarliestCause(t.switchState, event.Time), timeResolution) {
-				return true
-			}
-		}
-		return false
-	}
+	hasFaultCurrent := func(t terminal) bool { return e.hasFaultCurrentAt(t, l, 0) }
 	return containsBorder(zone.members, func(b border) bool { return hasFaultCurrent(b.terminal) }) || slices.ContainsFunc(e.listSupplyingTerminals(zone), hasFaultCurrent)
+}
+
+// hasFaultCurrentAt reports a passage or a trip at the switch of t that may be simultaneous with l, or precede it by up to maxLead.
+func (e *Estimate) hasFaultCurrentAt(t terminal, l *loss, maxLead time.Duration) bool {
+	for index := 1; index < len(t.Events); index++ {
+		event := &t.Events[index]
+		isTrip := !t.startsRun(index) && !event.Closed && t.Events[index-1].Closed && event.Cause == switchio.CauseProtection
+		if (isTrip || event.Passage != switchio.NoPassage && event.HasSag) &&
+			!e.isBeforeBy(e.getLatestCause(t.switchState, event.Time), e.getLossStamp(l), maxLead+timeResolution) &&
+			!e.isBeforeBy(e.getLossStamp(l), e.getEarliestCause(t.switchState, event.Time), timeResolution) {
+			return true
+		}
+	}
+	return false
 }
 
 func (b border) mayHaveTrippedUnreported() bool {
 	return b.device.IsProtective() && b.mayHaveOpenedUnreported()
 }
 
-// isManualOpenProved reports that every controller on both sides has reported past l, so that only a person at a switch with no controller explains it.
+// isManualOpenProved reports that only a person at a switch with no controller explains l.
 // A live switch reports no sag, and its indicator may miss, so a fuse is ruled out only by a closed switch that lost voltage with no sag.
 func (e *Estimate) isManualOpenProved(l *loss, zone *lossZone) bool {
+	return (!containsBorder(zone.members, border.mayHaveTrippedUnreported) || slices.ContainsFunc(zone.members, e.hasNoSag)) && e.isCutByManualSwitch(l, zone)
+}
+
+// isCutByManualSwitch reports that every controller on both sides has reported past l, so that only a switch with no controller can have cut the supply.
+func (e *Estimate) isCutByManualSwitch(l *loss, zone *lossZone) bool {
 	if len(zone.boundary) == 0 || slices.ContainsFunc(zone.boundary, func(b *border) bool { return b.device.Remote }) ||
-		containsBorder(zone.members, func(b border) bool { return b.device.Remote && b.mayHaveOpenedUnreported() }) ||
-		containsBorder(zone.members, border.mayHaveTrippedUnreported) && !slices.ContainsFunc(zone.members, e.hasNoSag) {
+		containsBorder(zone.members, func(b border) bool { return b.device.Remote && b.mayHaveOpenedUnreported() }) {
 		return false
 	}
 	return !slices.ContainsFunc(e.listSupplyingTerminals(zone), func(t terminal) bool {
