@@ -584,6 +584,8 @@ type Switch struct {
 	MovedByAutomation bool `protobuf:"varint,70,opt,name=moved_by_automation,json=movedByAutomation,proto3" json:"movedByAutomation,omitempty"`
 	// A return to normal was requested since the last move, and covers this switch.
 	Returning bool `protobuf:"varint,80,opt,name=returning,proto3" json:"returning,omitempty"`
+	// For a tie: the id of the feeder that automation last supplied through it. A person's move or the end of that feeder's return to normal clears it.
+	SuppliedFeeder string `protobuf:"bytes,97,opt,name=supplied_feeder,json=suppliedFeeder,proto3" json:"suppliedFeeder,omitempty"`
 	// The last move was a protection trip.
 	Tripped bool `protobuf:"varint,10,opt,name=tripped,proto3" json:"tripped,omitempty"`
 	// The electronics whose events are logged, or 0, and the sequence number of the last of them.
@@ -717,6 +719,13 @@ func (x *Switch) GetReturning() bool {
 		return x.Returning
 	}
 	return false
+}
+
+func (x *Switch) GetSuppliedFeeder() string {
+	if x != nil {
+		return x.SuppliedFeeder
+	}
+	return ""
 }
 
 func (x *Switch) GetTripped() bool {
@@ -2892,6 +2901,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.OperatorOpenEpoch = m.OperatorOpenEpoch
 	r.MovedByAutomation = m.MovedByAutomation
 	r.Returning = m.Returning
+	r.SuppliedFeeder = m.SuppliedFeeder
 	r.Tripped = m.Tripped
 	r.Cabinet = m.Cabinet
 	r.Sequence = m.Sequence
@@ -3850,6 +3860,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.SuppliedFeeder) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.SuppliedFeeder)
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x8a
 	}
 	if m.DiskFailed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.DiskFailed)
@@ -6239,6 +6256,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.OperatorOpenEpoch)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Returning)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.DiskFailed)
+	n += protobuf_go_lite.SizeStringNonEmpty(2, m.SuppliedFeeder)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7546,6 +7564,16 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.DiskFailed = bool(v)
+		case 97:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuppliedFeeder", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SuppliedFeeder = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
