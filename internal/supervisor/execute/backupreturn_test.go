@@ -1,11 +1,9 @@
 package execute_test
 
 import (
-	"errors"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 )
 
 func TestReturnCoversABackupWhoseTieHasReopened(t *testing.T) {
@@ -18,10 +16,6 @@ func TestReturnCoversABackupWhoseTieHasReopened(t *testing.T) {
 	f.repairAndReturn("a3")
 	f.repairAndReturn("a4")
 	f.expectDead("")
-	knownbug.ExpectFailure(t, "backup-stays-off-normal", func() error {
-		if f.getSwitch("bc").Closed {
-			return errors.New("bc is closed after both returns to normal, expected open")
-		}
-		return nil
-	})
+	expectEqual(t, "whether bc is closed after both returns to normal", f.getSwitch("bc").Closed, false)
+	expectEqual(t, "the feeder recorded as supplied through ab", f.getSwitch("ab").SuppliedFeeder, "")
 }

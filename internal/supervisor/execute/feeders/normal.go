@@ -16,7 +16,7 @@ func (r *Reviewer) returnFeeder(feeder grid.FeederIndex) {
 	switches := r.Model.Feeders[feeder].Switches
 	isAbnormalOpen := func(sw grid.SwitchIndex) bool { return !r.Model.Switches[sw].NormallyOpen && r.Draft.IsReturning(sw) }
 	if !slices.ContainsFunc(switches, isAbnormalOpen) {
-		r.releaser.EndReturn(feeder)
+		r.releaser.CompleteReturn(feeder)
 		return
 	}
 	r.DueFeeders.Schedule(feeder, r.Now+term.TransferInterval)

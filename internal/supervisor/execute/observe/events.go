@@ -140,6 +140,13 @@ func (o *Observer) setPosition(sw grid.SwitchIndex, isClosed bool, cause switchi
 		record.Held = record.HeldByOperator || !isClosed && cause == switchio.CauseManual
 		isAutomatic := cause == switchio.CauseProtection || cause == switchio.CauseGrant || cause != switchio.CauseManual && pending != nil && !pending.ByOperator
 		record.MovedByAutomation, record.Returning = isAutomatic && !record.Held, false
+		if !record.MovedByAutomation {
+			record.SuppliedFeeder = ""
+		} else if isClosed && o.Model.Switches[sw].NormallyOpen && len(pending.GetEnergizes()) > 0 {
+			if feeder := o.Model.Segments[pending.Energizes[0]].Feeder; feeder != grid.None {
+				record.SuppliedFeeder = o.Model.Feeders[feeder].ID
+			}
+		}
 	})
 	if !isClosed {
 		o.noteFreedCapacity(sw)

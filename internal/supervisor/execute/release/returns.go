@@ -36,11 +36,16 @@ func (r *Releaser) ListReturnScope(feeder grid.FeederIndex) (scope []grid.Switch
 				feeders = append(feeders, supply.backup)
 			}
 		}
+		for _, supply := range r.listReopenedTies(feeders[index]) {
+			if supply.backup != grid.None && !slices.Contains(feeders, supply.backup) {
+				feeders = append(feeders, supply.backup)
+			}
+		}
 	}
 	return scope
 }
 
-// supplyingTie is a closed tie, and the normal feeder of its supplying side.
+// supplyingTie is a tie that is or was closed, and the normal feeder of its supplying side.
 type supplyingTie struct {
 	tie    grid.SwitchIndex
 	backup grid.FeederIndex
@@ -53,6 +58,18 @@ func (r *Releaser) listSupplyingTies(feeder grid.FeederIndex) (ties []supplyingT
 			far := r.Model.Switches[sw].Across(segment)
 			if r.Model.Switches[sw].NormallyOpen && r.Draft.IsClosed(sw) && !slices.Contains(r.Walker.FindSupplyPath(r.Draft.IsClosed, far), sw) {
 				ties = append(ties, supplyingTie{sw, r.Model.Segments[far].Feeder})
+			}
+		}
+	}
+	return ties
+}
+
+// listReopenedTies returns the open ties through which automation has supplied feeder since its last completed return to normal.
+func (r *Releaser) listReopenedTies(feeder grid.FeederIndex) (ties []supplyingTie) {
+	for _, segment := range r.Model.Feeders[feeder].Segments {
+		for _, sw := range r.Model.Segments[segment].Switches {
+			if !r.Draft.IsClosed(sw) && r.Draft.Switch(sw).SuppliedFeeder == r.Model.Feeders[feeder].ID {
+				ties = append(ties, supplyingTie{sw, r.Model.Segments[r.Model.Switches[sw].Across(segment)].Feeder})
 			}
 		}
 	}
@@ -81,6 +98,14 @@ func (r *Releaser) SetReturning(sw grid.SwitchIndex, isReturning bool) {
 	}
 }
 
+// CompleteReturn ends a return to normal of feeder that has no switch left to move. A later one covers none of its former backups.
+func (r *Releaser) CompleteReturn(feeder grid.FeederIndex) {
+	r.EndReturn(feeder)
+	for _, supply := range r.listReopenedTies(feeder) {
+		r.Draft.UpdateSwitch(supply.tie, func(record *statepb.Switch) { record.SuppliedFeeder = "" })
+	}
+}
+
 // EndReturn ends the return to normal of feeder alone.
 func (r *Releaser) EndReturn(feeder grid.FeederIndex) {
 	r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested, record.ReturnNamed = false, false })
@@ -101,7 +126,7 @@ func (r *Releaser) WithdrawReturn(feeder grid.FeederIndex) {
 	}
 	covered := slices.DeleteFunc(r.listSupplyingTies(feeder), func(supply supplyingTie) bool { return !r.Draft.IsReturning(supply.tie) })
 	r.EndReturn(feeder)
-	for _, supply := range covered {
+	for _, supply := range append(covered, r.listReopenedTies(feeder)...) {
 		r.withdrawBackupReturn(supply.backup)
 	}
 }
