@@ -75,6 +75,7 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	if target == grid.None {
 		return
 	}
+	r.applyReportInFlight(target)
 	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard {
 		return r.findHazard(attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record)}, v)
 	})
@@ -88,6 +89,21 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 		return !slices.ContainsFunc(r.model.Switches[move.index].Segments[:], e.contains)
 	})
 	r.segments[target].failedTests = append(r.segments[target].failedTests, &failedTest{r.now, e.segments, moves})
+}
+
+// applyReportInFlight precedes a line test of target. A repair report takes effect once, between its sending and its acknowledgement,
+// so one that has been in flight since before the previous test of target may have followed that test.
+func (r *replay) applyReportInFlight(target grid.SegmentIndex) {
+	tests := r.segments[target].failedTests
+	if len(tests) == 0 {
+		return
+	}
+	previous := tests[len(tests)-1]
+	for _, segment := range previous.segments {
+		if state := &r.segments[segment]; r.now < state.reportInFlightUntil && state.repairReportedAt < previous.t {
+			state.repairReportedAt, state.reportInFlightUntil = previous.t, 0
+		}
+	}
 }
 
 // countProbe allows a deliberate test if some fault that it reaches has not had one.

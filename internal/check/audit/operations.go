@@ -234,7 +234,12 @@ func (r *replay) scheduleOperations() {
 			})
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:
 			segment := r.model.GetSegmentOfBus(event.Bus)
-			r.setTimer(w.sentAt, func() { r.handleRepairReport(segment) })
+			r.setTimer(w.sentAt, func() {
+				r.handleRepairReport(segment)
+				if w.isAccepted {
+					r.segments[segment].reportInFlightUntil = max(r.segments[segment].reportInFlightUntil, w.answeredAt)
+				}
+			})
 			r.setTimer(w.getAcceptanceTime(), func() {
 				r.handleRepairReport(segment)
 				r.handleRepair(segment, w.sentAt)

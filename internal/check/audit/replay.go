@@ -81,6 +81,8 @@ type segmentState struct {
 	clearedAt time.Duration
 	// repairedAt is the time of the last repair, and repairReportedAt that of the last report of one.
 	repairedAt, repairReportedAt time.Duration
+	// reportInFlightUntil is when a report that has been sent will be acknowledged, or 0 once it has explained a repeated line test.
+	reportInFlightUntil time.Duration
 	// repairTimes holds the times of all repairs and reports.
 	repairTimes   []time.Duration
 	confirmedTags int
