@@ -9,4 +9,4 @@ The differing voltages proved the fuse open, which replaced the mark. After the 
 
 **Cost.** A marked fuse that blows unflagged, together with a reported trip, counts as closed until it is marked open.
 
-**Test.** The regression case of the same name, and `TestEarlyFuseMarkOutlastsALossThatTheFuseDidNotCause` in `internal/supervisor/execute`.
+**Test.** The regression case of the same name, `seed-200109182`, and `TestEarlyFuseMarkOutlastsALossThatTheFuseDidNotCause` in `internal/supervisor/execute`.

@@ -149,10 +149,7 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	}
 	f := &CarriedFinding{LastOutage: getOutageNumber(s.phase), LogTime: now}
 	f.FirstOutage = f.LastOutage + 1
-	if f.Verdict, f.SupplyCount = e.judgeOutages(segment, func(*switchState) bool { return false }); f.Verdict == Provisional {
-		f.Verdict = Unproved
-	}
-	if f.Verdict == Unproved {
+	if f.Verdict, f.SupplyCount = e.judgeCarriedOutages(segment); f.Verdict == Unproved {
 		f.Trippers = e.listTrippers(segment)
 	}
 	for _, l := range open {
@@ -182,6 +179,19 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 		f.PartialCount = standing.PartialCount
 	}
 	return f
+}
+
+// GetCarriedVerdict returns the Verdict that CarryFinding would give segment.
+func (e *Estimate) GetCarriedVerdict(segment grid.SegmentIndex) Verdict {
+	verdict, _ := e.judgeCarriedOutages(segment)
+	return verdict
+}
+
+func (e *Estimate) judgeCarriedOutages(segment grid.SegmentIndex) (verdict Verdict, supplyCount int) {
+	if verdict, supplyCount = e.judgeOutages(segment, func(*switchState) bool { return false }); verdict == Provisional {
+		verdict = Unproved
+	}
+	return verdict, supplyCount
 }
 
 // listTrippers returns the switches through all of which a supply must pass for segment to be clear, or nil if no such supply clears it.

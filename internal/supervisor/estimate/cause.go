@@ -102,7 +102,25 @@ func (s *switchState) staysOpenAfterTrip() bool {
 
 // listPossibleSupplies returns the supply paths of l that the records do not rule out.
 func (e *Estimate) listPossibleSupplies(l *loss) [][]*border {
-	return slices.DeleteFunc(e.listSupplyPaths(l), e.isImpossibleSupply)
+	var shortened [][]*border
+	paths := slices.DeleteFunc(e.listSupplyPaths(l), func(path []*border) bool {
+		if !e.isImpossibleSupply(path) {
+			return false
+		}
+		if prefix := path[:slices.IndexFunc(path, (*border).mayHaveCutUnreported)+1]; len(prefix) > 0 && !e.isImpossibleSupply(prefix) {
+			shortened = append(shortened, prefix)
+		}
+		return true
+	})
+	if len(paths) == 0 {
+		return nil // The callers then assume any supply.
+	}
+	return append(paths, shortened...)
+}
+
+// mayHaveCutUnreported reports that the switch of b may have opened at its loss, so that the inherited loss beyond it never happened.
+func (b *border) mayHaveCutUnreported() bool {
+	return b.isUnmatched && b.canInterrupt() && b.far != nil && b.far.phase == 0
 }
 
 // isImpossibleSupply reports a path on which the last fault current flowed outward, or whose last switch cannot have cut the supply.

@@ -78,6 +78,9 @@ func (e *Estimate) judgeOutages(segment grid.SegmentIndex, isOnPath func(*switch
 	if verdict >= InZone && unmarked.AllowsLineTest() {
 		return Doubtful, supplyCount
 	}
+	if unmarked == Pending {
+		return Pending, supplyCount // The awaited reports, or their timeout, decide between the cases above and below.
+	}
 	return max(verdict, unmarked), supplyCount
 }
 
@@ -198,6 +201,7 @@ func (e *Estimate) isRepaired(l *loss) bool {
 	if e.isBeforeBy(getLogStamp(repairedAt), e.getLossStamp(l), e.settings.MinTripTime+timeResolution) {
 		return false // This saves the full search for a fault that has recurred.
 	}
+	e.collectTrip(l) // The search sees only the segments that have been read, and any switch of the trip may date it.
 	delay, isBounded := e.clocks.GetMinDelay(e.getLossStamp(l), getLogStamp(repairedAt))
 	return isBounded && delay >= -e.settings.MinTripTime
 }

@@ -50,6 +50,7 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	case hasLiveMark:
 		findings := o.CarryFindings(o.listLoopDependents(e, sw))
 		o.putFindings(findings)
+		defer o.restoreChangedVerdicts(o.carryNearbyFindings(sw))
 		defer o.freezeFindings(findings)
 		nowMS := term.RoundUpMS(o.StampLogTime())
 		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Inferred, record.SightingDroppedMs = nil, nowMS })
@@ -62,8 +63,13 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 }
 
 // listLoopDependents returns the segments for whose trips a closed mark of sw is the sign of a possible loop: its section, and the neighbours of that.
-func (o *Observer) listLoopDependents(e *estimate.Estimate, sw grid.SwitchIndex) (segments []grid.SegmentIndex) {
-	for _, member := range e.ListDependentSegments(o.Model.Switches[sw].Segments[:]) {
+func (o *Observer) listLoopDependents(e *estimate.Estimate, sw grid.SwitchIndex) []grid.SegmentIndex {
+	return o.listAdjacentSegments(e.ListDependentSegments(o.Model.Switches[sw].Segments[:]))
+}
+
+// listAdjacentSegments returns both sides of every switch around members, with duplicates.
+func (o *Observer) listAdjacentSegments(members []grid.SegmentIndex) (segments []grid.SegmentIndex) {
+	for _, member := range members {
 		for _, other := range o.Model.Segments[member].Switches {
 			segments = append(segments, o.Model.Switches[other].Segments[:]...)
 		}
@@ -80,6 +86,7 @@ func (o *Observer) dropEvents(sw grid.SwitchIndex, keptCount int, isForced bool)
 		return
 	}
 	o.putFindings(findings)
+	defer o.restoreChangedVerdicts(o.carryNearbyFindings(sw))
 	defer o.freezeFindings(findings)
 	logged := o.Draft.Observation(sw)
 	kept := estimate.Observation{CompleteUntil: logged.CompleteUntil}

@@ -79,6 +79,36 @@ func (o *Observer) freezeFindings(findings state.Findings) {
 	o.putFindings(frozen)
 }
 
+// maxOpenSwitchCount is how many open switches may lie between a dropped event and a verdict that is compared across the drop.
+const maxOpenSwitchCount = 3
+
+// carryNearbyFindings returns the findings of the dead segments near sw. Switching, and earlier drops, may have
+// separated them from sw since a trip that they shared, so that ListDependentSegments omits them. It changes nothing.
+func (o *Observer) carryNearbyFindings(sw grid.SwitchIndex) []state.SegmentFinding {
+	nearby := o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments
+	for range maxOpenSwitchCount {
+		nearby = o.Walker.WalkClosed(o.Draft.MayBeClosed, o.listAdjacentSegments(nearby)...).Segments
+	}
+	return o.CarryFindings(slices.DeleteFunc(nearby, func(segment grid.SegmentIndex) bool { return !o.Draft.IsDead(segment) })).Segments
+}
+
+// restoreChangedVerdicts follows a drop of events. It logs those of the earlier findings whose verdicts the drop has changed, with the rest of their sections.
+func (o *Observer) restoreChangedVerdicts(earlier []state.SegmentFinding) {
+	e := o.NewEstimate()
+	var changed []grid.SegmentIndex
+	for _, f := range earlier {
+		if f.Finding != nil && e.GetCarriedVerdict(f.Segment) != estimate.Verdict(f.Finding.Verdict) {
+			changed = append(changed, f.Segment)
+		}
+	}
+	dependent := e.ListDependentSegments(changed)
+	restored := state.Findings{Segments: slices.DeleteFunc(earlier, func(f state.SegmentFinding) bool {
+		return !slices.Contains(changed, f.Segment) && (isPending(f) || !slices.Contains(dependent, f.Segment))
+	})}
+	o.putFindings(restored)
+	o.freezeFindings(restored)
+}
+
 // carryPastRecord precedes the replacement of the whole record of sw, and of its clock.
 func (o *Observer) carryPastRecord(sw grid.SwitchIndex) state.Findings {
 	findings := o.carryFindingsAt(sw)
