@@ -25,9 +25,11 @@ func isPending(f state.SegmentFinding) bool {
 }
 
 // carrySettledFindings precedes a person's report of the position of sw. No event is dropped, so a pending verdict needs no finding.
+// An unanswered test may have yet to happen, so no segment is logged as reached by it.
 func (o *Observer) carrySettledFindings(sw grid.SwitchIndex) {
 	findings := o.carryFindingsAt(sw)
 	findings.Segments = slices.DeleteFunc(findings.Segments, isPending)
+	findings.Tests = slices.DeleteFunc(findings.Tests, (*statepb.FailedTest).GetAssumed)
 	o.putFindings(findings)
 }
 
