@@ -83,8 +83,8 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 
 // receivesSupply reports that the closed switch of t has probably passed to far the supply that witness measures.
 func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmentState) bool {
-	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && t.IsSilent && t.canInterrupt() {
-		return false // The loss that the fault caused may have been dropped.
+	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured) {
+		return false // The loss that the fault caused may have been dropped, and a closed mark may precede its close.
 	}
 	hasReturned := witness != nil && len(witness.losses) > 0
 	if !isDeadPhase(far.phase) && (!hasReturned || !far.hasInheritedLoss() || far.losses[len(far.losses)-1].isProved) {

@@ -38,9 +38,10 @@ func TestClosedMarkKeepsALocatedFault(t *testing.T) {
 	p.expectOutages("a3:faulted")
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.advanceTime(3 * time.Second)
+	p.expectOutages("a3:faulted")
 	p.openSwitch("a1-a2")
 	p.moveByHand("a2-a3", scenario.PositionClosed)
-	knownbug.ExpectFailure(t, "closed-mark-erases-located-fault", func() error { return p.playSteps("release a2", "wait - 5s") })
+	p.checkError(p.playSteps("release a2", "wait - 5s"))
 }
 
 func TestLateReportClearsAnUnsensedLateral(t *testing.T) {
