@@ -1,12 +1,10 @@
 package execute_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -25,12 +23,9 @@ func TestRetryOfAStuckSwitchKeepsTheProposedPlan(t *testing.T) {
 		})
 	})
 	f.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "stuck-retry-replaces-proposed-plan", func() error {
-		if active := f.getTerm().Draft.ActivePlan(reviewed.Id); active.GetState() != statepb.PlanState_PLAN_STATE_PROPOSED {
-			return fmt.Errorf("the active plan with id %d is %v, expected a proposed plan", reviewed.Id, active)
-		}
-		return nil
-	})
+	if active := f.getTerm().Draft.ActivePlan(reviewed.Id); active.GetState() != statepb.PlanState_PLAN_STATE_PROPOSED {
+		t.Errorf("the active plan with id %d is %v, expected a proposed plan", reviewed.Id, active)
+	}
 }
 
 func TestRetryOfAStuckOpenKeepsTheProposedVersion(t *testing.T) {
@@ -44,10 +39,7 @@ func TestRetryOfAStuckOpenKeepsTheProposedVersion(t *testing.T) {
 		return reviewed != nil
 	})
 	f.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "stuck-open-changes-proposed-version", func() error {
-		if version := f.getTerm().Draft.ActivePlan(reviewed.Id).GetVersion(); version != reviewed.Version {
-			return fmt.Errorf("the version of plan %d is %d, expected %d", reviewed.Id, version, reviewed.Version)
-		}
-		return nil
-	})
+	if version := f.getTerm().Draft.ActivePlan(reviewed.Id).GetVersion(); version != reviewed.Version {
+		t.Errorf("the version of plan %d is %d, expected %d", reviewed.Id, version, reviewed.Version)
+	}
 }

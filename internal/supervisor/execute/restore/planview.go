@@ -226,6 +226,9 @@ func (v *planView) getReservedPosition(sw grid.SwitchIndex) (isClosed, isReserve
 
 // IsClosed implements plan.View.
 func (v *planView) IsClosed(sw grid.SwitchIndex) bool {
+	if v.allowsApproval && v.Draft.Switch(sw).Stuck && v.Draft.IsClosed(sw) { // A proposal must not change with each retry of the open.
+		return !v.isUnexplained(sw)
+	}
 	if isClosed, isDecided := v.positions[sw]; isDecided && !v.isFrozen(sw) {
 		return isClosed
 	}

@@ -6,6 +6,7 @@ import (
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/plan"
+	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
 
 // No signal says that a stuck mechanism is free again, so it is retried. Retries come after every
@@ -16,12 +17,29 @@ func (v *planView) planPickups(options plan.Options) plan.Result {
 	v.postponed = v.listStuckSwitches()
 	result := v.planAdmittedPickups(options)
 	isPausing := slices.ContainsFunc(v.postponed, func(sw grid.SwitchIndex) bool { return !v.Draft.IsClosed(sw) && v.Now < v.releaser.GetRetryTime(sw) })
-	for !isPausing && len(result.Steps) == 0 && len(v.postponed) > 0 {
+	for !isPausing && !v.avoidsTies && len(result.Steps) == 0 && len(v.postponed) > 0 {
 		v.postponed = v.postponed[1:]
-		result = v.planAdmittedPickups(options)
+		if retry := v.planAdmittedPickups(options); !v.isAutomaticOnly || !v.displacesProposal(retry.Steps) {
+			result = retry
+		}
 	}
 	v.postponed = nil
 	return result
+}
+
+// displacesProposal reports that steps would energize a segment that a proposed plan serves.
+func (v *planView) displacesProposal(steps []plan.Step) bool {
+	isProposed := func(id uint64) bool {
+		return v.Draft.ActivePlan(id).GetState() == statepb.PlanState_PLAN_STATE_PROPOSED
+	}
+	for _, segments := range v.iteratePickups(steps) {
+		if slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+			return slices.ContainsFunc(v.Draft.PlansServing(segment), isProposed)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // listStuckSwitches returns those around the area, with the open ones whose controller's disk has failed, in the order of their last attempts.
