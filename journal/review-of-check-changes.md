@@ -269,3 +269,4 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | `3c634ca` | An unmarked close that is undone leaves no observation, so it starts no hold. The test also gains a check for unlisted outages. |
 | `31270f3`, `da72a48`, `2941b91`, `f4202c3`, `e4fdaf2`, `31072cf`, `bb107ce`, `9098ee2`, `7544822`, `55d9b41`, `90ff2a5` | Fixtures and expectations follow the fixed behaviour, with assertions as strict. So do the field counts in `migrate_test.go`. |
 | `e2650d9`, `f7d075c`, `ebc24c8`, `44ba9ef`, `574dd38`, `2b2995d`, `7993d93`, `4ca4255` | Each marker came with a new case. |
+| `6d994fb`, `a23de7c`, `cb84e51`, `24b97f3` | Expected failures became ordinary tests with the same inputs, and fixtures gained a method. |
