@@ -13,3 +13,5 @@ switch sensed the loss with none. The outage is then unexplained, and is held on
 **Limits.** The sag still counts as a trip if the supplying controller is silent, or its indicator is marked as bad. It also does while the other fault is unreported, or if that lies on a backup's source.
 
 **Tests.** The cases `fuse-pulled-during-sag` and `fuse-pulled-with-sag-on-both-sides` in `internal/check/fuzz`.
+
+**Open.** `fuse-pulled-beside-silent-switch` shows what remains, and is expected to fail.

@@ -19,3 +19,5 @@ Without the second fix, 9 of 202 runs failed, and without the third, 3 of 302.
 **Cost.** A split vote takes 50 to 300 ms longer, and so can an election whose first candidate fails. No rule on who may vote or lead changed.
 
 **Test.** `TestRegressions/late-join-during-election` in `internal/check/fuzz`, which passed 302 of 302 runs.
+
+So is `two-restarts-on-slow-disks`, from seed 29820673, which is not traced.
