@@ -233,7 +233,7 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | --- | --- | --- |
 | `4a22fe6`, `b268d41` | After a wrong mark, the leader could ignore its correction, or the switch's own reports, until the switch moved. | The exemption ends 15 s after either. `TestContraryMarkIsExemptOnlyUntilItsCorrectionIsDue` |
 | `e7399eb` | Only the strictest part of a divided segment was compared, so a split could clear the other part of a suspect. | Each bus is compared. `TestModelChangeClearsNoPartOfASuspect` |
-| `7bc4263` | A logged heartbeat of any switch suspended the comparison of all suspects for 5 s. | Open: it should excuse only its own step. |
+| `7bc4263` | A logged heartbeat of any switch suspended the comparison of all suspects for 5 s. | It excuses only its own step. `TestLoggedHeartbeatExcusesOnlyItsOwnStep` |
 | `8eb5792` | The tolerance grew from 0.1% to 0.4% for feeders too, although only sources need it. | Feeders have 0.1% again. That test still has no load on the source's bus. |
 
 ### Accepted, with a remaining gap

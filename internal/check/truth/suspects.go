@@ -70,7 +70,11 @@ func (c comparison) readInputs() (silence string, hasObservation, hasMark bool) 
 		input := switchInput{max(record.Inferred.GetLogTimeMs(), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed, record.Unverified}
 		hasObservation = hasObservation || input != s.inputs[sw] || record.Cabinet != 0 && record.Sequence != s.sequences[record.Cabinet]
 		observation := c.leader.Draft.Observation(index)
-		hasObservation, s.observations[sw] = hasObservation || hasLoggedHeartbeat(s.observations[sw], observation), observation
+		// A heartbeat may change a verdict only in this step. It starts no observationSettleTime, or a leader that logs many would never be checked.
+		if hasLoggedHeartbeat(s.observations[sw], observation) {
+			clear(s.restrictions)
+		}
+		s.observations[sw] = observation
 		hasMark = hasMark || record.IndicatorBad != s.badMarks[sw]
 		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw] = input, record.Sequence, record.IndicatorBad
 		if c.leader.Contacts.IsSilent(index) || !c.leader.IsLogged(index) {

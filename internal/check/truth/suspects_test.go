@@ -1,6 +1,15 @@
 package truth
 
-import "testing"
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"fenmark.example/fenmark/internal/sim/virtual"
+	"fenmark.example/fenmark/internal/supervisor/estimate"
+	"fenmark.example/fenmark/internal/supervisor/execute/term"
+)
 
 func TestModelChangeClearsNoPartOfASuspect(t *testing.T) {
 	const unknown, none, repair = restrictionUnknown, restrictionNone, restrictionRepair
@@ -20,6 +29,37 @@ func TestModelChangeClearsNoPartOfASuspect(t *testing.T) {
 	} {
 		if index := findForbiddenChange(c.earlier, c.present, c.hasMark); index != c.expectedIndex {
 			t.Errorf("%s: index = %d, expected %d", name, index, c.expectedIndex)
+		}
+	}
+}
+
+// heartbeatMonitor makes the leader seem to log a heartbeat of cbA at 12 s, and to change the restriction of a1 at changeAt.
+type heartbeatMonitor struct {
+	*Monitor
+	changeAt time.Duration
+}
+
+func (m *heartbeatMonitor) ObserveLeader(now time.Duration, leader *term.Term) {
+	if sw := m.model.SwitchByID["cbA"]; m.supplyCheckedAt < 12*time.Second && now >= 12*time.Second {
+		m.suspects.observations[sw] = &estimate.Observation{Events: leader.Draft.Observation(sw).Events}
+	}
+	if m.now < m.changeAt && now >= m.changeAt {
+		for _, restrictions := range m.suspects.restrictions {
+			restrictions[m.model.GetSegmentOfBus("a1")] = []restriction{restrictionNone}
+		}
+	}
+	m.Monitor.ObserveLeader(now, leader)
+}
+
+func TestLoggedHeartbeatExcusesOnlyItsOwnStep(t *testing.T) {
+	for changeAt, expected := range map[time.Duration]bool{12 * time.Second: false, 15 * time.Second: true} {
+		model, played := buildRun(t, `{"at_s": 1, "type": "fault", "bus": "a1"}`)
+		monitor := &heartbeatMonitor{NewMonitor(model), changeAt}
+		if _, err := virtual.Run(t.Context(), model, played, virtual.Options{Seed: 1, Monitor: monitor}); err != nil {
+			t.Fatal(err)
+		}
+		if isViolation := slices.ContainsFunc(monitor.differences, func(d difference) bool { return strings.Contains(d.message, "no new observation") }); isViolation != expected {
+			t.Errorf("a change at %v is reported: %t, expected %t", changeAt, isViolation, expected)
 		}
 	}
 }
