@@ -118,10 +118,11 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [audit-log-silently-stale](audit-log-silently-stale.md) | The audit log omitted writes while one disk was low |
 | [audit-skips-falling-forecast](audit-skips-falling-forecast.md) | The audit passed a run in which a falling forecast overloaded a feeder |
 | [backfed-suspect-stays-listed-dead](backfed-suspect-stays-listed-dead.md) | A supplied suspect with no sensor stayed listed as dead |
-| [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stays off normal after all repairs (open) |
+| [backup-stays-off-normal](backup-stays-off-normal.md) | A backup stayed off normal after all repairs |
 | [bad-indicator-on-fault-path-strands-load](bad-indicator-on-fault-path-strands-load.md) | An indicator that was marked bad stranded healthy load |
 | [bad-indicator-on-side-branch](bad-indicator-on-side-branch.md) | A bad indicator made its branch a suspect of every trip on the feeder |
 | [blown-fuse-raises-no-alarm](blown-fuse-raises-no-alarm.md) | A blown fuse raised no alarm if another lay further down the feeder |
+| [branch-current-never-measured](branch-current-never-measured.md) | A sectionalizer's excess current was never measured |
 | [bus-filter-omits-possible-trip](bus-filter-omits-possible-trip.md) | The outages of one bus omitted a possible trip |
 | [cancel-write-denies-old-commit](cancel-write-denies-old-commit.md) | CancelWrite called an old committed write cancelled |
 | [catch-up-floods-slow-link](catch-up-floods-slow-link.md) | Catching up over a slow link sent the backlog about 20 times |
@@ -129,6 +130,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
 | [clear-load-stays-off-after-backup-load-rises](clear-load-stays-off-after-backup-load-rises.md) | A failed line test beside a silent switch kept healthy load off |
 | [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
+| [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
 | [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
@@ -150,7 +152,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [counterexample-steps-break-nothing](counterexample-steps-break-nothing.md) | The plant refutes a counterexample with an unreported line test (open) |
 | [crash-restart-forgets-fault](crash-restart-forgets-fault.md) | New cabinets erased part of a located fault |
 | [crash-restart-invents-faults](crash-restart-invents-faults.md) | New cabinets made healthy segments faulted |
-| [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | Six crew sequences mislead the estimate (open) |
+| [crew-sequences-mislead-estimate](crew-sequences-mislead-estimate.md) | A segment behind a possible trip stays listed as held after its feeder returns (open) |
 | [damaged-history-fails-client](damaged-history-fails-client.md) | One damaged history failed the command |
 | [delayed-gateway-alarm-flaps](delayed-gateway-alarm-flaps.md) | A gateway that was 100 ms behind raised its alarm only now and then |
 | [delayed-gateway-still-used](delayed-gateway-still-used.md) | A gateway that was seconds behind stayed in use |
@@ -163,7 +165,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [earlier-controller-rejects-new-grant](earlier-controller-rejects-new-grant.md) | A controller of the previous release rejected every grant beside a revoked one |
 | [earlier-fuse-trip-clears-located-fault](earlier-fuse-trip-clears-located-fault.md) | After an earlier fuse trip, a listed fault was forgotten |
 | [early-closed-mark-defeats-tag](early-closed-mark-defeats-tag.md) | A closed mark that preceded the crew's close was lost, and automation then energized a confirmed tag |
-| [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that is marked closed before its close can count as open after it (open) |
+| [early-fuse-mark-overruled](early-fuse-mark-overruled.md) | A fuse that was marked closed before its close counted as open after it |
 | [early-mark-ends-unsensed-hold](early-mark-ends-unsensed-hold.md) | An early closed mark ended the hold of a segment with no controller |
 | [election-resets-backoffs](election-resets-backoffs.md) | Each election reset the pauses between transfers and retests |
 | [empty-area-flag-sets-system-mode](empty-area-flag-sets-system-mode.md) | An empty `--feeder` set the system's mode |
@@ -172,6 +174,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [empty-witnesses-count-toward-recovery](empty-witnesses-count-toward-recovery.md) | Witnesses with empty disks completed a recovery quorum |
 | [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
 | [failed-close-keeps-return](failed-close-keeps-return.md) | A transfer whose close failed did not withdraw the return to normal |
+| [failed-controller-disk-is-not-named](failed-controller-disk-is-not-named.md) | A controller's failed disk kept customers out, and nothing named it |
 | [failed-flush-busy-loop](failed-flush-busy-loop.md) | A failed flush of the log was retried in a busy loop |
 | [failed-open-blocks-later-restoration](failed-open-blocks-later-restoration.md) | A trip completed an operator's failed open |
 | [failed-open-holds-later-trip](failed-open-holds-later-trip.md) | A failed open of a silent breaker turned its later trip into a hold |
@@ -189,9 +192,10 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [fuse-behind-manual-switch-hides-fault](fuse-behind-manual-switch-hides-fault.md) | A fault behind a fuse is not located if the fuse's supply side has no sensor |
 | [fuse-mark-blames-upstream-segments](fuse-mark-blames-upstream-segments.md) | Marking a blown fuse open on a dead feeder placed the fault upstream |
 | [fuse-mark-discards-repair-report](fuse-mark-discards-repair-report.md) | Marking a blown fuse open discarded an earlier repair report |
-| [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that is pulled during another feeder's fault holds nothing (open) |
+| [fuse-pulled-during-sag](fuse-pulled-during-sag.md) | A fuse that was pulled during another feeder's fault held nothing (open) |
 | [fuse-trip-after-earlier-outage-counts-as-clear](fuse-trip-after-earlier-outage-counts-as-clear.md) | A crew was advised to replace a fuse onto its fault |
-| [fuse-trip-after-tie-mark-omits-segment](fuse-trip-after-tie-mark-omits-segment.md) | A fuse that blows soon after a tie's mark leaves a dead segment unlisted (open) |
+| [fuse-trip-after-tie-mark-omits-segment](fuse-trip-after-tie-mark-omits-segment.md) | A blown fuse left a dead segment with no sensor unlisted |
+| [fuse-trip-blames-disconnected-lateral](fuse-trip-blames-disconnected-lateral.md) | A blown fuse places its fault in a lateral that was already disconnected (open) |
 | [fuse-zone-omits-faulted-lateral](fuse-zone-omits-faulted-lateral.md) | Behind a blown fuse, the segment that held the fault was called healthy |
 | [gained-controller-erases-mark](gained-controller-erases-mark.md) | A manual switch that gained a controller lost its marked position |
 | [gateway-change-not-applied](gateway-change-not-applied.md) | A committed gateway change was ignored until a restart |
@@ -205,7 +209,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [hand-open-with-silent-controller-backfed](hand-open-with-silent-controller-backfed.md) | An open by hand at a silent controller was backfed |
 | [healthy-segment-advised-to-repair](healthy-segment-advised-to-repair.md) | A healthy segment was sent for repair |
 | [held-switch-released-by-unrelated-close](held-switch-released-by-unrelated-close.md) | An unrelated close released a held switch |
-| [high-forecast-excuses-cold-load](high-forecast-excuses-cold-load.md) | A forecast that is too high lets cold load overload a feeder (open) |
+| [high-forecast-excuses-cold-load](high-forecast-excuses-cold-load.md) | A forecast that was too high let cold load overload a feeder |
 | [history-accepts-unknown-feeder](history-accepts-unknown-feeder.md) | The history of a misspelled feeder was empty |
 | [history-calls-hand-open-isolation](history-calls-hand-open-isolation.md) | The history said that an open by hand isolated a fault |
 | [history-derivation-panic-ends-replicas](history-derivation-panic-ends-replicas.md) | A panic in the derivation of events would end every replica |
@@ -229,6 +233,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [incident-timeline-omits-close](incident-timeline-omits-close.md) | A timeline omitted the close that ended its outage |
 | [indicator-mark-clears-located-fault](indicator-mark-clears-located-fault.md) | Marking an indicator bad closed onto a located fault |
 | [inferred-fault-expires](inferred-fault-expires.md) | A fault behind a blown fuse became testable with no new event |
+| [inferred-outage-shown-as-known](inferred-outage-shown-as-known.md) | Two live segments were shown as dead for 2 s |
 | [inferred-supply-ends-hold](inferred-supply-ends-hold.md) | An inferred supply ended a hold |
 | [inferred-trip-awaits-heartbeat](inferred-trip-awaits-heartbeat.md) | A healthy segment behind a manual recloser was a suspect until a heartbeat came |
 | [interrupted-backup-deletes-history](interrupted-backup-deletes-history.md) | An interrupted backup deleted the previous backup's history |
@@ -272,7 +277,9 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [known-old-disk-loses-write](known-old-disk-loses-write.md) | One old disk lost an acknowledged write |
 | [known-old-disk-tag-and-hold](known-old-disk-tag-and-hold.md) | One old disk lost a do-not-operate tag and a hold |
 | [late-join-during-election](late-join-during-election.md) | A late replica deposed the leader that was about to prove it |
+| [late-open-mark-forgets-failed-test](late-open-mark-forgets-failed-test.md) | A late open mark does not reinstate a fault that a line test found (open) |
 | [late-report-after-new-cabinets](late-report-after-new-cabinets.md) | A late report cleared nothing once a cabinet had been replaced |
+| [late-report-strands-unsensed-lateral](late-report-strands-unsensed-lateral.md) | A late report does not clear a segment that has a lateral with no sensor (open) |
 | [later-fault-explains-failed-test](later-fault-explains-failed-test.md) | A later fault nearby ended the suspect of a failed test |
 | [leader-prefix-error-has-no-refusal](leader-prefix-error-has-no-refusal.md) | A forwarded call failed with no Refusal |
 | [leader-that-cannot-commit-keeps-leading](leader-that-cannot-commit-keeps-leading.md) | A leader whose entries did not arrive kept leading |
@@ -286,6 +293,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [lost-entries-leave-untestable-segments](lost-entries-leave-untestable-segments.md) | After a loss of entries, healthy segments with no line test stay dead (open) |
 | [lost-epoch-blocks-commands](lost-epoch-blocks-commands.md) | After one old disk, a switch took no command until the log passed a lost epoch |
 | [lost-grant-version-defeats-new-tag](lost-grant-version-defeats-new-tag.md) | A grant from lost entries opened a switch under a new tag |
+| [lost-next-authority-blocks-rotation](lost-next-authority-blocks-rotation.md) | A safe copy could not finish a rotation of the authority |
 | [lost-open-widens-hold](lost-open-widens-hold.md) | A hold crossed a tie that was only in doubt |
 | [lost-report-retried-at-dead-replica](lost-report-retried-at-dead-replica.md) | A fault was isolated late when its only report was lost and repeated to a dead replica |
 | [lost-test-result-is-forgotten](lost-test-result-is-forgotten.md) | A line test whose result was lost with its cabinet was forgotten |
@@ -297,6 +305,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [mark-closed-effects-are-false](mark-closed-effects-are-false.md) | A mark that followed its move printed false effects |
 | [mark-closed-hides-second-fuse-trip](mark-closed-hides-second-fuse-trip.md) | `mark closed` hid a fuse that had blown again |
 | [mark-open-invents-faults](mark-open-invents-faults.md) | A prompt `mark open` placed faults in healthy segments |
+| [marks-left-segments-unproved](marks-left-segments-unproved.md) | 22 healthy segments were dead at the end of two record checks |
 | [measured-load-counted-twice](measured-load-counted-twice.md) | Raising the forecast to the measured load counted that load twice |
 | [merged-skips-exclude-intact-replica](merged-skips-exclude-intact-replica.md) | After 65 restarts within a bare majority, the third replica could not rejoin |
 | [missed-trip-in-loop](missed-trip-in-loop.md) | A missed flag at a tripped breaker stranded a segment of a loop |
@@ -350,8 +359,10 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [ping-timeout-cuts-slow-answer](ping-timeout-cuts-slow-answer.md) | A large answer never arrived over 56 kbit/s |
 | [plan-changes-within-one-version](plan-changes-within-one-version.md) | A plan showed as running and then as applied at one version |
 | [plan-timeline-ends-at-running](plan-timeline-ends-at-running.md) | A list of events ended with a plan still running |
+| [printed-command-takes-id-for-flag](printed-command-takes-id-for-flag.md) | A printed command failed for an id that starts with "-" |
 | [probe-closes-held-switch](probe-closes-held-switch.md) | A probe closed a held switch |
 | [probe-repeats-stuck-switch](probe-repeats-stuck-switch.md) | Every probe commanded the same stuck switch |
+| [pulled-fuse-counts-as-blown](pulled-fuse-counts-as-blown.md) | A fuse that a crew pulls counts as blown, and its open mark is ignored (open) |
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
@@ -368,9 +379,11 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [relief-repeats-stuck-switch](relief-repeats-stuck-switch.md) | Relief commanded a stuck switch without end |
 | [relief-worsens-light-load-overload](relief-worsens-light-load-overload.md) | An open after a pickup worsened a normal overload at light load |
 | [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
+| [removed-sensor-invents-suspect](removed-sensor-invents-suspect.md) | Removing a dead segment's only sensor made it unproved |
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
 | [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | The audit counted a repair report from its acknowledgement |
+| [repair-report-in-flight-during-test](repair-report-in-flight-during-test.md) | The audit missed a repair report that took effect between two line tests |
 | [repair-settled-by-dead-sensor](repair-settled-by-dead-sensor.md) | A repair report behind silent switches omitted a segment that had just tripped |
 | [repairs-stale-after-pause](repairs-stale-after-pause.md) | After a pause, the list of repairs was 25 s stale |
 | [repeated-model-apply-acknowledged-unsecured](repeated-model-apply-acknowledged-unsecured.md) | A repeated `admin model apply` succeeded before its change was safe |
@@ -381,6 +394,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [report-drops-avoided-minutes](report-drops-avoided-minutes.md) | Avoided minutes after the end of a period counted in none |
 | [report-drops-interruption-at-period-end](report-drops-interruption-at-period-end.md) | An interruption across the end of a period counted in none |
 | [report-repeats-avoided-minutes](report-repeats-avoided-minutes.md) | The report counted avoided minutes once for each open fault |
+| [report-to-epoch-reports-to-now](report-to-epoch-reports-to-now.md) | `report --to 1970-01-01` reported up to now |
 | [restoration-defeats-pending-return](restoration-defeats-pending-return.md) | Restoration closed a tie beside a pending return, which then ended unfinished |
 | [restore-counts-silent-tie-as-open](restore-counts-silent-tie-as-open.md) | After a restore, a silent tie counted as open |
 | [restore-forgets-failed-line-test](restore-forgets-failed-line-test.md) | After a restore, a switch with no line test closed onto a fault that a line test had met |
@@ -407,6 +421,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [review-of-check-changes](review-of-check-changes.md) | Review of the changes to checks and tests |
 | [rolling-replacement-erases-history](rolling-replacement-erases-history.md) | A rolling replacement erased the history |
 | [second-controller-stale-position](second-controller-stale-position.md) | A displaced controller process reported a stale position as fresh |
+| [second-silent-meter-discards-measured-load](second-silent-meter-discards-measured-load.md) | A second silent meter discarded the measured load |
 | [sensorless-outage-dated-late](sensorless-outage-dated-late.md) | An outage of a segment with no sensor was dated from the radio's return |
 | [settled-leads](settled-leads.md) | What became of the leads at `6ad9d68` |
 | [silent-breaker-hides-overload](silent-breaker-hides-overload.md) | A silent breaker hid an overload |
@@ -422,16 +437,21 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [stalled-readers-exhaust-memory](stalled-readers-exhaust-memory.md) | Answers that nobody read stayed in memory |
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
+| [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
+| [stuck-retry-replaces-proposed-plan](stuck-retry-replaces-proposed-plan.md) | The retry of a stuck close replaces the proposed plan |
 | [stuck-tie-hides-overload](stuck-tie-hides-overload.md) | A stuck tie's retry hid an overload |
 | [stuck-tie-voids-measurement](stuck-tie-voids-measurement.md) | A stuck tie's retries kept a feeder from being measured |
 | [stuck-ties-starve-working-tie](stuck-ties-starve-working-tie.md) | Two stuck ties starved a working one |
 | [substation-gateways-break-local-isolation](substation-gateways-break-local-isolation.md) | With a gateway for each substation, controllers beside a tie could not isolate |
 | [supply-only-overrides-advisory](supply-only-overrides-advisory.md) | A feeder's supply-only mode lifted its substation's advisory mode |
 | [suspect-behind-fuse-blocks-tie](suspect-behind-fuse-blocks-tie.md) | A suspect behind a fuse kept a tie from restoring its clear neighbours |
+| [suspect-hides-supply-behind-it](suspect-hides-supply-behind-it.md) | A live segment behind a suspect with no sensor stayed listed as dead |
 | [suspects-wait-without-line-test](suspects-wait-without-line-test.md) | A healthy suspect stayed dead although the auditor found a safe way to it |
+| [sync-supersedes-logged-revocation](sync-supersedes-logged-revocation.md) | `admin sync` superseded a confirmed revocation |
 | [tag-behind-fuse-never-confirmed](tag-behind-fuse-never-confirmed.md) | A tag with no boundary controller was never confirmed while a replica was down |
 | [tag-place-says-dead-when-live](tag-place-says-dead-when-live.md) | `tags place` called a live segment dead |
 | [tie-mark-faults-fused-lateral](tie-mark-faults-fused-lateral.md) | Marking a manual tie closed placed a fault in a healthy fused lateral |
+| [tie-mark-hides-unreported-trip](tie-mark-hides-unreported-trip.md) | A closed mark on a tie hid an unreported trip |
 | [trip-during-open-drops-hold](trip-during-open-drops-hold.md) | A trip upstream during an operator's open let automation backfeed the load that the open was to drop |
 | [two-advised-closes-overload-backup](two-advised-closes-overload-backup.md) | One answer advised two closes by hand on the same headroom |
 | [two-advised-ties-parallel-sources](two-advised-ties-parallel-sources.md) | Two closes by hand onto one segment passed the check at the same time |
@@ -440,6 +460,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [uncommitted-write-stops-all-closing](uncommitted-write-stops-all-closing.md) | A write that never committed stopped all closing |
 | [unequal-history-days-blocks-wait](unequal-history-days-blocks-wait.md) | `status --wait` never ended once a replica kept more days of history than its peers |
 | [unknown-supply-raises-no-alarm](unknown-supply-raises-no-alarm.md) | A segment that was live from an unknown supply raised no alarm |
+| [unmarked-close-clears-fault](unmarked-close-clears-fault.md) | A fault during an unmarked close counted as clear |
 | [unmarked-open-proves-another-switch-open](unmarked-open-proves-another-switch-open.md) | An open that awaited its mark made another switch count as open |
 | [unmarked-open-proves-fuse-open](unmarked-open-proves-fuse-open.md) | An unmarked open was taken for a blown fuse |
 | [unmarked-open-upstream-of-trip](unmarked-open-upstream-of-trip.md) | A recloser's trip hid an unmarked open on its supply side |
@@ -459,9 +480,11 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
 | [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |
 | [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
+| [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |
 | [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
 | [withdrawal-ends-backup-return](withdrawal-ends-backup-return.md) | Withdrawing one feeder's return ended a separate return of its backup |
+| [withdrawn-return-keeps-approval](withdrawn-return-keeps-approval.md) | A withdrawn return still closed a switch in advisory mode |
 | [witness-set-takes-absent-controllers](witness-set-takes-absent-controllers.md) | A model change made witnesses of controllers that were not installed |
 | [witness-with-failed-disk-is-kept](witness-with-failed-disk-is-kept.md) | A witness that answered but could not save was never replaced |
 | [witnesses-lose-disks-after-answering](witnesses-lose-disks-after-answering.md) | Three intact replicas never elected a leader |
