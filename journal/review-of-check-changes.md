@@ -235,6 +235,7 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | `e7399eb` | Only the strictest part of a divided segment was compared, so a split could clear the other part of a suspect. | Each bus is compared. `TestModelChangeClearsNoPartOfASuspect` |
 | `7bc4263` | A logged heartbeat of any switch suspended the comparison of all suspects for 5 s. | It excuses only its own step. `TestLoggedHeartbeatExcusesOnlyItsOwnStep` |
 | `8eb5792` | The tolerance grew from 0.1% to 0.4% for feeders too, although only sources need it. | Feeders have 0.1% again. That test still has no load on the source's bus. |
+| `eeb8a23` | The leader's own wrong set of reached segments selects the exemptions. Any unreported move beside one, even an open, then excuses every error about that test, including a reached segment that the estimate excludes. | Open: only a close that the trace joins to a trip should count, and only for the segments that were cut off. The auditor still checks every resulting close. |
 
 ### Accepted, with a remaining gap
 
@@ -253,6 +254,7 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | `090d430` | Four tests keep their assertions. | They now need the field, since a revocation with a replica down needs witnesses. |
 | `fc2f084` | Both halves still refuse the revoked token. | It no longer expects "has witnessed entry" in `status`. |
 | `1749a2a` | Both markers name real, open bugs. | `seed-200029307` was an ordinary case, and its marker covers any `wrong_estimate`. |
+| `7abb7db` | A report may take effect at any time before its answer. A second repeat in flight still fails. | The same report counts again at its acknowledgement, so it can explain two repeats. |
 
 ### Right
 
@@ -269,4 +271,4 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | `3c634ca` | An unmarked close that is undone leaves no observation, so it starts no hold. The test also gains a check for unlisted outages. |
 | `31270f3`, `da72a48`, `2941b91`, `f4202c3`, `e4fdaf2`, `31072cf`, `bb107ce`, `9098ee2`, `7544822`, `55d9b41`, `90ff2a5` | Fixtures and expectations follow the fixed behaviour, with assertions as strict. So do the field counts in `migrate_test.go`. |
 | `e2650d9`, `f7d075c`, `ebc24c8`, `44ba9ef`, `574dd38`, `2b2995d`, `7993d93`, `4ca4255` | Each marker came with a new case. |
-| `6d994fb`, `a23de7c`, `cb84e51`, `24b97f3` | Expected failures became ordinary tests with the same inputs, and fixtures gained a method. |
+| `6d994fb`, `a23de7c`, `cb84e51`, `24b97f3`, `76742f6`, `b14fb57` | Expected failures became ordinary tests with the same inputs, and fixtures gained a method. |
