@@ -40,7 +40,7 @@ interface SegmentDetail {
 }
 interface SwitchState {
   id: string; position: Position; lastKnownPosition: Position; normalPosition: Position; commandedPosition: Position;
-  local: boolean; stuck: boolean; indicatorBad: boolean; tagged: boolean;
+  local: boolean; stuck: boolean; diskFailed: boolean; indicatorBad: boolean; tagged: boolean;
 }
 interface SwitchDetail {
   state: SwitchState; kind: string; fromSegment: string; toSegment: string; remote: boolean; inDoubt: boolean; tripped: boolean; held: boolean;
@@ -55,7 +55,7 @@ interface Health {
   problems: SwitchProblem[]; problemCount: number; historyGaps: HistoryGap[];
 }
 interface Collector { substation: string; controllerCount: number; silentCount: number; roundTripMs: number; down: boolean }
-interface SwitchProblem { switch: string; feeder: string; silentS: number; stuck: boolean; local: boolean; indicatorBad: boolean }
+interface SwitchProblem { switch: string; feeder: string; silentS: number; stuck: boolean; diskFailed: boolean; local: boolean; indicatorBad: boolean }
 interface Match { kind: string; id: string; substation: string; feeder: string; segment: string }
 interface HistoryEvent { version: string; sequence: number; action: string; unixMs: string; kind: string; text: string; incident: string; feeder: string; request: string; reason: string }
 interface HistoryGap { firstVersion: string; lastVersion: string; fromUnixMs: string; toUnixMs: string; openEnded: boolean }
