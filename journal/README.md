@@ -367,7 +367,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [radio-forwards-in-a-loop](radio-forwards-in-a-loop.md) | A damaged receiver address made the radio emulator forward in a loop |
 | [radio-return-blames-healthy-gateway](radio-return-blames-healthy-gateway.md) | When a collector returned, the alarm named the healthy gateway |
 | [ready-while-controllers-silent](ready-while-controllers-silent.md) | The cluster was ready while most controllers were silent |
-| [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader |
+| [recurring-faults-stall-leader](recurring-faults-stall-leader.md) | Recurring faults stalled every leader (open) |
 | [refused-open-says-nothing-to-do](refused-open-says-nothing-to-do.md) | A refused open said that nothing needs to be done |
 | [refused-restore-locks-out-admin](refused-restore-locks-out-admin.md) | A refused `restore --revoke-tokens` locked the administrator out |
 | [refused-write-reported-in-effect](refused-write-reported-in-effect.md) | A cancelled write was reported as committed and in effect |
