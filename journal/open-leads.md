@@ -13,7 +13,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 - Seen: after a `radio_delay` of 5.5 s, corrections moved two rightly logged outages by that delay.
 - Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios.
 - The overview's totals count an outage that is only inferred.
-- Seen in one of ten storms: the report ended the outage of two segments with no sensor 2.1 s late.
 
 ## Checks
 

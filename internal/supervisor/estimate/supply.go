@@ -96,10 +96,12 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 	if t.IsSilent && t.device.Remote && slices.ContainsFunc(far.terminals, func(other terminal) bool { return !other.IsSilent }) {
 		return false // The switch may have opened, and the segment's own report will tell.
 	}
-	// A segment that lost voltage by itself, or that may hold a fault, has been cut off.
+	// A segment that may hold a fault has been cut off, and so has one that lost voltage by itself, until a later closed mark.
 	lastLoss := far.losses[len(far.losses)-1]
 	last := lastLoss.findBorder(t.index)
-	return (!last.conducts || e.getFarLoss(last) != nil || e.hasSupplyFollowed(lastLoss)) && e.GetVerdict(far.index) < Doubtful
+	isReconnected := far.phase == unmeasured && !t.device.Remote && !t.MayHaveTripped && t.Sighting != nil &&
+		e.isBeforeBy(e.getLossStamp(lastLoss), getLogStamp(t.Sighting.LogTime), inferenceMargin)
+	return (!last.conducts || e.getFarLoss(last) != nil || isReconnected || e.hasSupplyFollowed(lastLoss)) && e.GetVerdict(far.index) < Doubtful
 }
 
 // hasSupplyFollowed reports that the segment of l, which nothing measures, has had supply since l by the marked positions of its switches.
