@@ -124,6 +124,8 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	hasEntry, hasUnreported, maxBalance := false, false, 0
 	for i := range l.borders {
 		switch other := &l.borders[i]; {
+		case other.isReported && e.mayMixOutages(other, l.phase):
+			return true
 		case other.isReported:
 			isEntry, balance := e.boundIndication(other, l.phase)
 			hasEntry, maxBalance = hasEntry || isEntry, maxBalance+balance
@@ -140,6 +142,13 @@ func (e *Estimate) mayIsolate(l *loss, b *border) bool {
 	return len(paths) == 0 || e.mayHaveLoop(l) || slices.ContainsFunc(paths, func(path []*border) bool {
 		return !path[0].isReported // With a false flag, its entries outweigh any exit.
 	})
+}
+
+// mayMixOutages reports whether the supply before a dead phase, which b has reported, may have been shorter than the sensors' delay.
+// The controllers can then add a trip or a passage of the previous outage to those of this one.
+func (e *Estimate) mayMixOutages(b *border, phase int) bool {
+	returnIndex := b.findPhaseStart(phase - 1)
+	return returnIndex >= 0 && b.Events[b.findPhaseStart(phase)].Time-b.Events[returnIndex].Time <= 2*e.settings.SenseTime
 }
 
 // hasCommandEndedGrant reports a commanded move of the switch of b in the outage of phase, with no close by hand after it.
