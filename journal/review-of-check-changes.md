@@ -272,3 +272,15 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | `31270f3`, `da72a48`, `2941b91`, `f4202c3`, `e4fdaf2`, `31072cf`, `bb107ce`, `9098ee2`, `7544822`, `55d9b41`, `90ff2a5` | Fixtures and expectations follow the fixed behaviour, with assertions as strict. So do the field counts in `migrate_test.go`. |
 | `e2650d9`, `f7d075c`, `ebc24c8`, `44ba9ef`, `574dd38`, `2b2995d`, `7993d93`, `4ca4255` | Each marker came with a new case. |
 | `6d994fb`, `a23de7c`, `cb84e51`, `24b97f3`, `76742f6`, `b14fb57` | Expected failures became ordinary tests with the same inputs, and fixtures gained a method. |
+
+## Changes after `b14fb57`
+
+A model that wrote none of them read the four corrections of the previous review, and every commit up to `667cca0`. No other commit there changes a check, the plant, a generator, a draw or an existing test.
+
+| commit | verdict | gap |
+| --- | --- | --- |
+| `4fdc06a` | Stricter. Its test has both outcomes of each new condition. | A mark that is never answered never expires. |
+| `991b837` | Stricter. Every change that it allows was allowed before. | A part of a divided segment may take its sibling's restriction with no merge. |
+| `3be70eb` | Stricter. The tolerance follows the same parity as the rated element. | None. |
+| `0506411` | Stricter. Its test fails a change 3 s after the heartbeat. | In its own step, a heartbeat excuses every segment. |
+| `e762543`, `7145c3b` | Each marker came with a new case, and the two safety failures are named by kind. | None. |
