@@ -16,5 +16,4 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 
 ## Checks
 
-- The truth monitor's exemption of `eeb8a23` rests on the leader's own estimate, and is [too loose](review-of-check-changes.md).
 - `fuzz --seed 210005001 --seeds 20000` fails 28 seeds at `345ddc6`, and only one has a case. Two are wrong estimates, one is a late `applied`, and the others have late or stranded load.

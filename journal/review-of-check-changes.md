@@ -235,7 +235,7 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | `e7399eb` | Only the strictest part of a divided segment was compared, so a split could clear the other part of a suspect. | Each bus is compared. `TestModelChangeClearsNoPartOfASuspect` |
 | `7bc4263` | A logged heartbeat of any switch suspended the comparison of all suspects for 5 s. | It excuses only its own step. `TestLoggedHeartbeatExcusesOnlyItsOwnStep` |
 | `8eb5792` | The tolerance grew from 0.1% to 0.4% for feeders too, although only sources need it. | Feeders have 0.1% again. That test still has no load on the source's bus. |
-| `eeb8a23` | The leader's own wrong set of reached segments selects the exemptions. Any unreported move beside one, even an open, then excuses every error about that test, including a reached segment that the estimate excludes. | Open: only a close that the trace joins to a trip should count, and only for the segments that were cut off. The auditor still checks every resulting close. |
+| `eeb8a23` | The leader's own wrong set of reached segments selects the exemptions. Any unreported move beside one, even an open, then excuses every error about that test, including a reached segment that the estimate excludes. | Only a close that the trace joins to a trip counts, and only for the segments that a grant then cut off. `TestOnlySegmentsThatAGrantCutOffAfterACloseByHandAreExempt` |
 
 ### Accepted, with a remaining gap
 

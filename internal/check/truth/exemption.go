@@ -7,6 +7,7 @@ import (
 
 	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/runfile/trace"
 )
 
 // sampleInterval is the least time between two stored occurrences of one difference that may be exempt.
@@ -80,4 +81,32 @@ func (m *Monitor) exemptBorderingMoves(segments []grid.SegmentIndex, now time.Du
 		}
 	}
 	return exemptions
+}
+
+// exemptJoinedCloses returns an exemption for each switch that a person has closed, and that closed switches join to the closed switch sw.
+func (m *Monitor) exemptJoinedCloses(sw grid.SwitchIndex) (exemptions []exemption) {
+	sides := slices.DeleteFunc(slices.Clone(m.model.Switches[sw].Segments[:]), func(side grid.SegmentIndex) bool { return m.model.Segments[side].Source != grid.None })
+	for _, segment := range m.listJoined(sides...) {
+		for _, other := range m.model.Segments[segment].Switches {
+			if s := &m.switches[other]; s.isClosed && s.cause == trace.CauseManual {
+				exemptions = append(exemptions, m.exemptUntilMoveReported(other))
+			}
+		}
+	}
+	return exemptions
+}
+
+// exemptCutOffSegments returns exemptions for each segment that a test of reached missed only because grants had opened switches after the
+// trip of a close by hand. Until that close is reported, the estimate assumes no such trip, and so counts those switches as closed.
+func (m *Monitor) exemptCutOffSegments(reached []grid.SegmentIndex) map[grid.SegmentIndex][]exemption {
+	cutOff, segments := map[grid.SegmentIndex][]exemption{}, slices.Clone(reached)
+	for next := 0; next < len(segments); next++ {
+		for _, sw := range m.model.Segments[segments[next]].Switches {
+			s, far := &m.switches[sw], m.model.Switches[sw].Across(segments[next])
+			if (s.isClosed || len(s.tripCloses) > 0) && m.segments[far].isDead && !slices.Contains(segments, far) {
+				segments, cutOff[far] = append(segments, far), slices.Concat(cutOff[segments[next]], s.tripCloses)
+			}
+		}
+	}
+	return cutOff
 }

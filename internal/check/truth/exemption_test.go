@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fenmark.example/fenmark/internal/check/audit"
+	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
 	"fenmark.example/fenmark/internal/sim/virtual"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
@@ -52,6 +53,42 @@ func TestUnloggedMoveIsExemptOnlyUntilItsReportIsDue(t *testing.T) {
 			if isViolation != test.isViolation {
 				t.Errorf("%s: the failure %q is reported: %t, expected %t", test.name, message, isViolation, test.isViolation)
 			}
+		}
+	}
+}
+
+func TestOnlySegmentsThatAGrantCutOffAfterACloseByHandAreExempt(t *testing.T) {
+	model, err := grid.Load("../stories/testdata/networks/two-feeders.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	open := func(id string, cause trace.Cause) trace.Record {
+		return trace.Record{Type: trace.TypeSwitch, Switch: id, Position: trace.Open, Cause: cause}
+	}
+	closeByHand := trace.Record{Type: trace.TypeSwitch, Switch: "a45", Position: trace.Closed, Cause: trace.CauseManual}
+	openByHand, trip, grant := open("a45", trace.CauseManual), open("a-cb", trace.CauseProtection), open("a23", trace.CauseGrant)
+	for name, c := range map[string]struct {
+		records  []trace.Record
+		expected []string
+	}{
+		"close, trip and grant":   {[]trace.Record{openByHand, closeByHand, trip, grant}, []string{"a3", "a4", "a5"}},
+		"a command opens further": {[]trace.Record{openByHand, closeByHand, trip, grant, open("a34", trace.CauseCommand)}, []string{"a3"}},
+		"a command opens":         {[]trace.Record{openByHand, closeByHand, trip, open("a23", trace.CauseCommand)}, nil},
+		"open by hand":            {[]trace.Record{openByHand, trip, grant}, nil},
+		"close after the trip":    {[]trace.Record{openByHand, trip, closeByHand, grant}, nil},
+	} {
+		monitor := NewMonitor(model)
+		for _, record := range append(c.records, trace.Record{Type: trace.TypeLineTestFailed, Switch: "a-cb"}) {
+			monitor.ObserveRecord(record)
+		}
+		var exempt []string
+		for segment := range grid.SegmentIndex(len(model.Segments)) {
+			if len(monitor.tests[0].cutOff[segment]) > 0 {
+				exempt = append(exempt, model.SegmentID(segment))
+			}
+		}
+		if !slices.Equal(exempt, c.expected) {
+			t.Errorf("%s: exempt segments = %q, expected %q", name, exempt, c.expected)
 		}
 	}
 }

@@ -165,18 +165,11 @@ func (c comparison) checkFailedTest(test failedTest) {
 			continue
 		}
 		set := c.leader.NewEstimate().ListFailedSets(target)[index]
-		// An unreported close beside a segment of set.Reached may have caused a trip, after which a grant cut it off from the test.
-		var assumed []grid.SegmentIndex
-		for segment := range grid.SegmentIndex(len(c.segments)) {
-			if slices.Contains(set.Reached, c.convertSegment(segment)) && !slices.Contains(test.reached, segment) {
-				assumed = append(assumed, segment)
-			}
-		}
 		for i := range c.segments {
 			segment := grid.SegmentIndex(i)
 			isReached, member := slices.Contains(test.reached, segment), c.convertSegment(segment)
 			if isReached && !slices.Contains(set.Possible, member) || !isReached && slices.Contains(set.Reached, member) {
-				c.failUnlessExempt(slices.Concat(test.exemptions, c.exemptBorderingMoves(slices.Concat(test.reached, assumed), c.now)), "it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
+				c.failUnlessExempt(slices.Concat(test.exemptions, test.cutOff[segment], c.exemptBorderingMoves(test.reached, c.now)), "it is %t that the failed test of switch %q reached segment %q, which the estimate excludes", isReached, c.model.Switches[test.sw].ID, c.model.SegmentID(segment))
 			}
 		}
 	}

@@ -40,6 +40,8 @@ type switchState struct {
 	isCloseUnlogged bool
 	// joinedCloses holds, by switch, the exemption of each unreported close by hand beside it since the log began to differ.
 	joinedCloses map[grid.SwitchIndex]exemption
+	// tripCloses holds the tripCloses of its sides, if its latest move was an open under its grant.
+	tripCloses []exemption
 }
 
 type segmentState struct {
@@ -57,6 +59,8 @@ type segmentState struct {
 	// heldTerm is the term of the last leader whose log had the hold.
 	heldTerm             uint64
 	mayHoldEarlierOutage exemption
+	// tripCloses holds the exemption of each close by hand that was joined to it at the trip that began its outage.
+	tripCloses []exemption
 }
 
 type fault struct {
@@ -80,6 +84,8 @@ type failedTest struct {
 	reached []grid.SegmentIndex
 	// exemptions are those of the moves by hand that preceded the test.
 	exemptions []exemption
+	// cutOff holds further ones for single segments that it did not reach.
+	cutOff map[grid.SegmentIndex][]exemption
 }
 
 // NewMonitor returns the Monitor of one simulation.
@@ -104,13 +110,19 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		for _, side := range m.model.Switches[sw].Segments {
 			if m.segments[side].isDead {
 				reached := m.listJoined(side)
-				m.tests = append(m.tests, failedTest{sw, record.Epoch, reached, m.exemptBorderingMoves(reached, record.T)})
+				m.tests = append(m.tests, failedTest{sw, record.Epoch, reached, m.exemptBorderingMoves(reached, record.T), m.exemptCutOffSegments(reached)})
 			}
 		}
 	case trace.TypeSwitch:
 		s := &m.switches[sw]
+		var tripCloses []exemption
 		if record.Cause == trace.CauseProtection {
 			m.recordHandCloses(sw)
+			tripCloses = m.exemptJoinedCloses(sw)
+		}
+		if s.tripCloses = nil; record.Cause == trace.CauseGrant {
+			sides := m.model.Switches[sw].Segments
+			s.tripCloses = slices.Concat(m.segments[sides[grid.From]].tripCloses, m.segments[sides[grid.To]].tripCloses)
 		}
 		s.isClosed, s.cause = record.Position == trace.Closed, record.Cause
 		s.isMovedByHand = s.cause == trace.CauseManual || s.isMovedByHand && s.cause != trace.CauseCommand
@@ -120,7 +132,7 @@ func (m *Monitor) ObserveRecord(record trace.Record) {
 		if s.isClosed {
 			s.closeEpoch, s.isCloseUnlogged = max(s.closeEpoch, record.Epoch), s.cause == trace.CauseManual
 		}
-		m.updateSupply(record.T)
+		m.updateSupply(record.T, tripCloses)
 	default:
 	}
 }
@@ -153,7 +165,7 @@ func (m *Monitor) listJoined(segments ...grid.SegmentIndex) []grid.SegmentIndex 
 	return segments
 }
 
-func (m *Monitor) updateSupply(at time.Duration) {
+func (m *Monitor) updateSupply(at time.Duration, tripCloses []exemption) {
 	isLive := make([]bool, len(m.segments))
 	for i := range m.model.Sources {
 		for _, segment := range m.listJoined(m.model.Sources[i].Segment) {
@@ -164,7 +176,7 @@ func (m *Monitor) updateSupply(at time.Duration) {
 		s := &m.segments[i]
 		if !s.isDead && !isLive[i] {
 			s.outageCount++
-			s.lostAt = at
+			s.lostAt, s.tripCloses = at, tripCloses
 		} else if s.isDead && isLive[i] {
 			s.restoredAt = at
 		}
