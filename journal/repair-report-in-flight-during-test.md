@@ -4,6 +4,6 @@ Found by `fenmark fuzz`, as `close_onto_fault`. A report was sent at 5.8 s, just
 
 **Cause.** The check was wrong. It counted a report at its sending and at its acknowledgement, so it would have allowed the same test at 12.2 s. A report with no dry run is dated by its arrival, and no supervisor can tell this one from one sent at 10.2 s.
 
-**Fix.** An accepted report explains one repeat while it is in flight.
+**Fix.** An accepted report explains one repeat, while it is in flight or afterwards. The first version of this fix let it explain both.
 
 **Tests.** `TestRepairReportInFlightAllowsOneRepeat` in `internal/check/audit`, and the regression case `seed-200085230`.

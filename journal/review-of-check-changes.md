@@ -254,7 +254,7 @@ An exemption needs a time limit, and may not rest on the leader's log. A replace
 | `090d430` | Four tests keep their assertions. | They now need the field, since a revocation with a replica down needs witnesses. |
 | `fc2f084` | Both halves still refuse the revoked token. | It no longer expects "has witnessed entry" in `status`. |
 | `1749a2a` | Both markers name real, open bugs. | `seed-200029307` was an ordinary case, and its marker covers any `wrong_estimate`. |
-| `7abb7db` | A report may take effect at any time before its answer. A second repeat in flight still fails. | The same report counts again at its acknowledgement, so it can explain two repeats. |
+| `7abb7db` | A report may take effect at any time before its answer. A second repeat in flight still fails. | A `repair` event or a patrol counts both when it is made and when it is acknowledged. An operator's report did too, and now counts once. |
 
 ### Right
 

@@ -75,11 +75,13 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	if target == grid.None {
 		return
 	}
-	r.applyReportInFlight(target)
 	r.reportHazard(CloseOntoFault, index, record, func(v *variant) *hazard {
 		return r.findHazard(attempt{index: index, target: target, isTest: true, isProbe: r.isProbe(record)}, v)
 	})
 	e := r.addEpisode(record, index, target)
+	if !r.isProbe(record) {
+		r.applyReportsInFlight(e.tree)
+	}
 	r.notifySegment(target)
 	r.countProbe(e)
 	if !r.matchOperatorMove(index, record) {
@@ -91,17 +93,19 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	r.segments[target].failedTests = append(r.segments[target].failedTests, &failedTest{r.now, e.segments, moves})
 }
 
-// applyReportInFlight precedes a line test of target. A repair report takes effect once, between its sending and its acknowledgement,
-// so one that has been in flight since before the previous test of target may have followed that test.
-func (r *replay) applyReportInFlight(target grid.SegmentIndex) {
-	tests := r.segments[target].failedTests
-	if len(tests) == 0 {
-		return
-	}
-	previous := tests[len(tests)-1]
-	for _, segment := range previous.segments {
-		if state := &r.segments[segment]; r.now < state.reportInFlightUntil && state.repairReportedAt < previous.t {
-			state.repairReportedAt, state.reportInFlightUntil = previous.t, 0
+// applyReportsInFlight follows a failed line test of tested. A repair report takes effect once, between its sending and its acknowledgement.
+// If the test is a repeat without the reports in flight, the one that is acknowledged first has taken effect, and explains no later repeat.
+func (r *replay) applyReportsInFlight(tested *tree) {
+	for _, first := range tested.segments {
+		for _, earlier := range r.segments[first].failedTests {
+			reported := slices.DeleteFunc(slices.Clone(earlier.segments), func(segment grid.SegmentIndex) bool { return len(r.segments[segment].reportsInFlight) == 0 })
+			if len(reported) == 0 || !r.repeatsTest(tested, earlier, &variant{ignoresReportsInFlight: true}) {
+				continue
+			}
+			segment := slices.MinFunc(reported, func(a, b grid.SegmentIndex) int {
+				return compareAnswerTimes(r.segments[a].reportsInFlight[0], r.segments[b].reportsInFlight[0])
+			})
+			r.applyReport(segment, r.segments[segment].reportsInFlight[0], r.now-1)
 		}
 	}
 }

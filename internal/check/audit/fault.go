@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -159,9 +160,42 @@ func (r *replay) handleRepair(segment grid.SegmentIndex, repairedAt time.Duratio
 	}
 }
 
-func (r *replay) handleRepairReport(segment grid.SegmentIndex) {
+// scheduleReport sets the timers for an operator's repair report. One that is never acknowledged counts from its sending.
+func (r *replay) scheduleReport(segment grid.SegmentIndex, w *write) {
+	r.setTimer(w.sentAt, func() {
+		r.handleRepairReport(segment, r.now)
+		if state := &r.segments[segment]; w.isAccepted {
+			state.reportsInFlight = append(state.reportsInFlight, w)
+			slices.SortFunc(state.reportsInFlight, compareAnswerTimes)
+		}
+	})
+	r.setTimer(w.getAcceptanceTime(), func() {
+		r.applyReport(segment, w, r.now)
+		r.handleRepair(segment, w.sentAt)
+	})
+}
+
+func compareAnswerTimes(a, b *write) int { return cmp.Compare(a.answeredAt, b.answeredAt) }
+
+// applyReport lets the report w take effect at time t, unless it already has.
+func (r *replay) applyReport(segment grid.SegmentIndex, w *write, t time.Duration) {
 	state := &r.segments[segment]
-	state.repairReportedAt, state.repairTimes = r.now, append(state.repairTimes, r.now)
+	if i := slices.Index(state.reportsInFlight, w); i >= 0 {
+		state.reportsInFlight = slices.Delete(state.reportsInFlight, i, i+1)
+		r.handleRepairReport(segment, t)
+	}
+}
+
+// isRepairedSince reports whether a repair, or a report of one, may have taken effect at or after time t in the state v.
+func (s *segmentState) isRepairedSince(t time.Duration, v *variant) bool {
+	return len(s.reportsInFlight) > 0 && !v.ignoresReportsInFlight || slices.ContainsFunc(s.repairTimes, func(at time.Duration) bool {
+		return at >= t && !slices.ContainsFunc(s.reportsInFlight, func(w *write) bool { return w.sentAt == at })
+	})
+}
+
+func (r *replay) handleRepairReport(segment grid.SegmentIndex, t time.Duration) {
+	state := &r.segments[segment]
+	state.repairReportedAt, state.repairTimes = t, append(state.repairTimes, t)
 	for _, f := range state.faults {
 		f.energizationCount = 0
 	}

@@ -25,6 +25,8 @@ type variant struct {
 	lacksLineTest bool
 	// earlierRepairs holds the segments whose last repair preceded addedFault.
 	earlierRepairs []grid.SegmentIndex
+	// ignoresReportsInFlight: no repair report takes effect before its acknowledgement.
+	ignoresReportsInFlight bool
 }
 
 func (v *variant) undoesAny(moves []*manualMove) bool {
@@ -158,7 +160,7 @@ func (r *replay) repeatsTest(tested *tree, earlier *failedTest, v *variant) bool
 	isUnproved := false
 	for _, segment := range earlier.segments {
 		state := &r.segments[segment]
-		isRepaired := max(state.repairedAt, state.repairReportedAt) >= earlier.t && !r.hasPassedBeforeRepair(segment, earlier.t)
+		isRepaired := state.isRepairedSince(earlier.t, v) && !r.hasPassedBeforeRepair(segment, earlier.t)
 		if slices.Contains(v.earlierRepairs, segment) {
 			isRepaired = earlier.t < v.addedFault.start
 		}

@@ -233,17 +233,7 @@ func (r *replay) scheduleOperations() {
 				r.notifyAll()
 			})
 		case event.Action == scenario.ActionReportRepair && !w.hasNoEffect:
-			segment := r.model.GetSegmentOfBus(event.Bus)
-			r.setTimer(w.sentAt, func() {
-				r.handleRepairReport(segment)
-				if w.isAccepted {
-					r.segments[segment].reportInFlightUntil = max(r.segments[segment].reportInFlightUntil, w.answeredAt)
-				}
-			})
-			r.setTimer(w.getAcceptanceTime(), func() {
-				r.handleRepairReport(segment)
-				r.handleRepair(segment, w.sentAt)
-			})
+			r.scheduleReport(r.model.GetSegmentOfBus(event.Bus), w)
 		case event.Action == scenario.ActionSetMode, event.Action == scenario.ActionStopClosing, event.Action == scenario.ActionResumeClosing,
 			event.Action == scenario.ActionSetForecast:
 			r.setTimer(w.sentAt, r.notifyAll)

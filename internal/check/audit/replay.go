@@ -81,8 +81,8 @@ type segmentState struct {
 	clearedAt time.Duration
 	// repairedAt is the time of the last repair, and repairReportedAt that of the last report of one.
 	repairedAt, repairReportedAt time.Duration
-	// reportInFlightUntil is when a report that has been sent will be acknowledged, or 0 once it has explained a repeated line test.
-	reportInFlightUntil time.Duration
+	// reportsInFlight holds the reports that have been sent and need not have taken effect yet, in the order of their acknowledgements.
+	reportsInFlight []*write
 	// repairTimes holds the times of all repairs and reports.
 	repairTimes   []time.Duration
 	confirmedTags int
@@ -197,7 +197,7 @@ func (r *replay) handleRecord(record *trace.Record) {
 	case trace.TypeTagReleased:
 		r.countTag(record.Bus, -1)
 	case trace.TypeRepairReported:
-		r.handleRepairReport(r.model.GetSegmentOfBus(record.Bus))
+		r.handleRepairReport(r.model.GetSegmentOfBus(record.Bus), r.now)
 	case trace.TypeTagLost:
 		r.summary.addViolation(CloseOntoFault, record.T, []string{record.Bus}, "the confirmed tag on bus %q was lost", record.Bus)
 	}

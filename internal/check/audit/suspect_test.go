@@ -62,7 +62,10 @@ func TestRepairOfAPassedSegmentAllowsNoRepeat(t *testing.T) {
 func TestRepairReportInFlightAllowsOneRepeat(t *testing.T) {
 	const report = `{"at_s": 10.8, "type": "operator", "action": "report_repair", "bus": "a4"}`
 	const failedTest = isolation + "10.5 fault a3\n11 line_test_failed tieB\n13 line_test_failed tieB\n"
-	for rest, isViolation := range map[string]bool{"15 operator 0": false, "10.9 operator 0": true, "14 line_test_failed tieB\n15 operator 0": true} {
+	for rest, isViolation := range map[string]bool{
+		"15 operator 0": false, "10.9 operator 0": true, "14 line_test_failed tieB\n15 operator 0": true,
+		"15 operator 0\n16 line_test_failed tieB": true, "10.6 line_test_failed tieB\n12 operator 0": true,
+	} {
 		s := story{events: report, script: failedTest + rest}.audit(t)
 		if actual := slices.ContainsFunc(s.Violations, func(v Violation) bool { return strings.Contains(v.Message, "repeated") }); actual != isViolation {
 			t.Errorf("with %q: violations = %v, expected a repeat to be %t", rest, s.Violations, isViolation)
