@@ -67,7 +67,7 @@ func (r *replay) verifyFailedTest(a *alternative, e *episode) bool {
 	if len(tested.segments) == len(e.segments) {
 		return true
 	}
-	a.addedTests = append(a.addedTests, &failedTest{t: e.record.T, segments: tested.segments})
+	a.addedTests = append(a.addedTests, r.newFailedTest(e.record.T, tested))
 	isReached := func(f *fault) bool { return f.start <= e.record.T && tested.contains(f.segment) }
 	return isReached(a.addedFault) || slices.ContainsFunc(e.faults, isReached)
 }

@@ -147,7 +147,7 @@ func (r *replay) proposeUnreportedTests(segment grid.SegmentIndex, loss *episode
 				r.narrowTest(a, tested, t)
 				narrowed := r.buildTree(index, first, func(other grid.SwitchIndex) bool { return isClosed(other) && !a.isOpenedBefore(other, t) })
 				a.unreported = append(a.unreported, unreportedEvent{index, t, FactLineTestFailed})
-				a.addedTests = []*failedTest{{t: t, segments: narrowed.segments}}
+				a.addedTests = []*failedTest{r.newFailedTest(t, narrowed)}
 				candidates, previous = append(candidates, a), tested.segments
 			}
 		}

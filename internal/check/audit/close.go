@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/trace"
@@ -87,10 +88,14 @@ func (r *replay) handleFailedTest(record *trace.Record) {
 	if !r.matchOperatorMove(index, record) {
 		r.checkRestrictions(index, record, e.segments)
 	}
-	moves := slices.DeleteFunc(r.listUnreportedMoves(r.now), func(move *manualMove) bool {
-		return !slices.ContainsFunc(r.model.Switches[move.index].Segments[:], e.contains)
-	})
-	r.segments[target].failedTests = append(r.segments[target].failedTests, &failedTest{r.now, e.segments, moves})
+	r.segments[target].failedTests = append(r.segments[target].failedTests, r.newFailedTest(r.now, e.tree))
+}
+
+// newFailedTest returns a test of tested that failed at time t, in the trace or in another history.
+func (r *replay) newFailedTest(t time.Duration, tested *tree) *failedTest {
+	return &failedTest{t, tested, slices.DeleteFunc(r.listUnreportedMoves(t), func(move *manualMove) bool {
+		return move.t > t || !slices.ContainsFunc(r.model.Switches[move.index].Segments[:], tested.contains)
+	})}
 }
 
 // applyReportsInFlight follows a failed line test of tested. A repair report takes effect once, between its sending and its acknowledgement.

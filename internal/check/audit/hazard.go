@@ -42,8 +42,8 @@ func (r *replay) isClosedIn(v *variant, index grid.SwitchIndex) bool {
 
 // failedTest is a failed line test, with the segments that it reached.
 type failedTest struct {
-	t        time.Duration
-	segments []grid.SegmentIndex
+	t time.Duration
+	*tree
 	// manualMoves are the unreported moves by hand that determined segments.
 	manualMoves []*manualMove
 }
@@ -125,7 +125,10 @@ func (r *replay) wasTested(f *fault, v *variant) bool {
 		since = max(since, r.segments[f.segment].repairReportedAt)
 	}
 	hasMet := func(test *failedTest) bool {
-		return test.t >= since && slices.Contains(test.segments, f.segment) && !v.undoesAny(test.manualMoves)
+		// Without a move by hand elsewhere, the test would still have reached f, and failed.
+		return test.t >= since && test.contains(f.segment) && !slices.ContainsFunc(test.manualMoves, func(move *manualMove) bool {
+			return move.isClose && slices.Contains(v.undone, move) && slices.Contains(test.listPath(f.segment), move.index)
+		})
 	}
 	return slices.ContainsFunc(v.addedTests, hasMet) || slices.ContainsFunc(r.segments[f.segment].episodes, func(e *episode) bool {
 		// A test that reaches less in the variant is among its added tests.

@@ -15,9 +15,9 @@ const relayTime = 500 * time.Millisecond
 
 // manualMove is a move by hand.
 type manualMove struct {
-	index      grid.SwitchIndex
-	isClose    bool
-	reportedAt time.Duration
+	index         grid.SwitchIndex
+	isClose       bool
+	t, reportedAt time.Duration
 }
 
 // findReportTime returns when the switch's latest move up to time t is reported:

@@ -159,7 +159,7 @@ func (r *replay) handleMove(record *trace.Record) {
 	}
 	r.notePossibleReleases()
 	if state.manualMove = nil; record.Cause == trace.CauseManual {
-		state.manualMove = &manualMove{index, isClose, r.findReportTime(index, r.now)}
+		state.manualMove = &manualMove{index, isClose, r.now, r.findReportTime(index, r.now)}
 		r.manualMoves = append(r.manualMoves, state.manualMove)
 	}
 	isRequested := record.Cause == trace.CauseCommand && r.matchOperatorMove(index, record)

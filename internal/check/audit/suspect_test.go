@@ -109,3 +109,13 @@ func TestSuspectIsUndecidableIfItsRetestWouldBreakARating(t *testing.T) {
 		}
 	}
 }
+
+func TestMoveByHandExcusesATestedFaultOnlyIfTheTestPassedThroughIt(t *testing.T) {
+	const script = isolation + "1 failure_start 0\n10.5 fault a3\n11 line_test_failed tieB\n11.5 close cbA\n13 fault_cleared a2\n13.5 close sA1\n14 close sA2\n14.08 trip cbA\n"
+	for moves, isViolation := range map[string]bool{"2 manual tieC closed\n3 manual tieC open": true, "10.6 open sA3\n10.7 manual sA3 closed": false} {
+		s := story{settings: `"line_test_mismatch": ["sA2"]`, events: makeEvent("uplink_down", `"switches": ["sA3", "tieC"]`), script: script + moves}.audit(t)
+		if actual := slices.ContainsFunc(s.Violations, func(v Violation) bool { return strings.Contains(v.Message, "failed line test had met") }); actual != isViolation {
+			t.Errorf("with %q: violations = %v, expected one for a tested fault to be %t", moves, s.Violations, isViolation)
+		}
+	}
+}
