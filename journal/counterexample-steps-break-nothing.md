@@ -1,7 +1,8 @@
-# The plant refutes a counterexample with an unreported line test (open)
+# The steps of a counterexample broke nothing on the plant
 
-Found by `fenmark fuzz`, seed 200077843 at `f779b12`. After a close by hand, a second fault and a delayed downlink to the breaker, the auditor called a segment undecidable. On the plant, the steps of its counterexample do not break promise 1.
+Found by `fenmark fuzz`. The auditor called a segment undecidable, but on the plant its steps did not break promise 1. There were two causes.
 
-**Not fixed.** The cause was not traced. It differs from that of [K16](k16-counterexample-at-its-trip.md). The auditor may excuse late or stranded load in such a case.
-
-**Test.** The regression case of the same name, which is expected to fail.
+| case of `TestRegressions` | cause | fix |
+| --- | --- | --- |
+| `counterexample-steps-break-nothing` | The audit of the replay was too loose: any unreported move by hand beside a failed test excused an untested close onto its fault. The search for other histories ignored such moves. | Only a close by hand between the tester and the fault excuses that. One function now builds the tests of both histories. `TestMoveByHandExcusesATestedFaultOnlyIfTheTestPassedThroughIt` |
+| `counterexample-with-earlier-report` | The other history has a repair report before the test. The replay moved a crew's report, but not an operator's. | It moves both. |

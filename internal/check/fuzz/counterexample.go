@@ -68,8 +68,11 @@ func (c *Case) reorderRecords(records []trace.Record, example *audit.Counterexam
 		records[i].T = t
 	}
 	for i := range records {
-		if r := &records[i]; r.Type == trace.TypeRepairReported && isRepairedEarlier(c.Model, example, r.Bus) {
-			r.T, r.SentT = min(r.T, scenario.Seconds(example.AddedFault.T)-audit.TripWindow), 0
+		switch r, latest := &records[i], scenario.Seconds(example.AddedFault.T)-audit.TripWindow; {
+		case r.Type == trace.TypeRepairReported && isRepairedEarlier(c.Model, example, r.Bus):
+			r.T, r.SentT = min(r.T, latest), 0
+		case r.Type == trace.TypeOperator && c.Scenario.Events[r.Event].Action == scenario.ActionReportRepair && isRepairedEarlier(c.Model, example, c.Scenario.Events[r.Event].Bus):
+			r.T, r.SentT = min(r.T, latest), min(r.SentT, latest)
 		}
 	}
 	return nil
@@ -81,7 +84,7 @@ func isRepairedEarlier(model *grid.Model, example *audit.Counterexample, bus str
 
 func (p *plantReplay) scheduleDifferences(example *audit.Counterexample) {
 	for i := range p.scenario.Events {
-		if e := &p.scenario.Events[i]; e.Type == scenario.Repair && isRepairedEarlier(p.model, example, e.Bus) {
+		if e := &p.scenario.Events[i]; (e.Type == scenario.Repair || e.Action == scenario.ActionReportRepair) && isRepairedEarlier(p.model, example, e.Bus) {
 			e.AtS, e.After = 0, nil // The repair precedes the real fault too, which then goes by itself.
 		}
 	}
