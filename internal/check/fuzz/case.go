@@ -55,7 +55,8 @@ func newOutcome(result *virtual.Result, failures ...*Failure) *Outcome {
 // Run simulates and audits the case. The error is that of ctx.
 func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 	monitor, options := &overloadMonitor{Monitor: truth.NewMonitor(c.Model)}, c.Options
-	options.Monitor = monitor
+	sensed := newSensingLog()
+	options.Monitor, options.ReadingMonitor = monitor, sensed
 	result, err := virtual.Run(ctx, c.Model, c.Scenario, options)
 	if err != nil {
 		return newOutcome(result, &Failure{KindRunFailed, err.Error()}), ctx.Err()
@@ -81,7 +82,7 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 		failures = append(failures, &Failure{KindWrongEstimate, err.Error()})
 	}
 	failures = append(failures, findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records), monitor.findSilentOverload(c, result.Records))
-	return newOutcome(result, failures...), nil
+	return newOutcome(result, append(failures, c.findProvedOrder(summary, result.Records, sensed))...), nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise

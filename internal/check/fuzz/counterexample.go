@@ -27,7 +27,7 @@ const (
 // same in both, and the counterexample's steps then break promise 1.
 func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Counterexample) error {
 	end := scenario.Seconds(example.T)
-	records = slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > end })
+	records = listRecordsUntil(records, example)
 	actual, actualErr := c.newPlantReplay(records)
 	reorderErr := c.reorderRecords(records, example)
 	other, otherErr := c.newPlantReplay(records)
@@ -52,20 +52,28 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	return nil
 }
 
+// listRecordsUntil returns a copy of the records up to the time of example.
+func listRecordsUntil(records []trace.Record, example *audit.Counterexample) []trace.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > scenario.Seconds(example.T) })
+}
+
+// mayBeReordered reports whether fact may give another time to move.
+func (c *Case) mayBeReordered(move trace.Record, fact audit.SwitchFact) bool {
+	return move.Type == trace.TypeSwitch && move.Switch == fact.Switch && move.Cause != trace.CauseCommand &&
+		(move.T-scenario.Seconds(fact.T)).Abs() <= audit.GetOrderingWindow(c.Scenario)+audit.TripWindow
+}
+
 // reorderRecords gives moves and repair reports their times in example. A move may shift only by as much as no sensor resolves.
 func (c *Case) reorderRecords(records []trace.Record, example *audit.Counterexample) error {
 	for _, fact := range example.SwitchFacts {
 		if fact.Fact != audit.FactMoveTime {
 			continue
 		}
-		t := scenario.Seconds(fact.T)
-		i := slices.IndexFunc(records, func(r trace.Record) bool {
-			return r.Type == trace.TypeSwitch && r.Switch == fact.Switch && r.Cause != trace.CauseCommand && (r.T-t).Abs() <= audit.GetOrderingWindow(c.Scenario)+audit.TripWindow
-		})
+		i := slices.IndexFunc(records, func(r trace.Record) bool { return c.mayBeReordered(r, fact) })
 		if i < 0 {
 			return fmt.Errorf("switch %q has no move near t=%g", fact.Switch, fact.T)
 		}
-		records[i].T = t
+		records[i].T = scenario.Seconds(fact.T)
 	}
 	for i := range records {
 		switch r, latest := &records[i], scenario.Seconds(example.AddedFault.T)-audit.TripWindow; {

@@ -28,9 +28,7 @@ type plantReplay struct {
 
 	// conditions holds each bus's fault, and each switch's two indicator failures.
 	conditions map[conditionKey]*condition
-	readings   map[grid.SwitchIndex]switchio.Reading
-	// sensed lists the times of each change that a switch has sensed.
-	sensed map[sensedChange][]time.Duration
+	*sensingLog
 }
 
 type replayAction struct {
@@ -67,7 +65,7 @@ func (c *Case) newPlantReplay(records []trace.Record) (*plantReplay, error) {
 	}
 	p := &plantReplay{
 		model: model, scenario: *c.Scenario, conditions: map[conditionKey]*condition{},
-		readings: map[grid.SwitchIndex]switchio.Reading{}, sensed: map[sensedChange][]time.Duration{},
+		sensingLog: newSensingLog(),
 	}
 	p.scenario.Switching, p.scenario.Events = scenario.Switching{TripMS: c.Scenario.Switching.TripMS}, slices.Clone(c.Scenario.Events)
 	p.plant = plant.New(model, &p.scenario, c.Options.Seed)
@@ -105,11 +103,7 @@ func (p *plantReplay) flushPlant() {
 	output := p.plant.Flush(p.now)
 	p.records = append(p.records, output.Records...)
 	for _, next := range output.Readings {
-		for _, description := range describeChanges(p.readings[next.Switch], next.Reading) {
-			change := sensedChange{next.Switch, description}
-			p.sensed[change] = append(p.sensed[change], p.now)
-		}
-		p.readings[next.Switch] = next.Reading
+		p.ObserveReading(p.now, next.Switch, next.Reading)
 	}
 }
 

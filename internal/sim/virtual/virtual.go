@@ -23,6 +23,7 @@ import (
 	"fenmark.example/fenmark/internal/sim/radio"
 	"fenmark.example/fenmark/internal/sim/schedule"
 	"fenmark.example/fenmark/internal/supervisor/execute/term"
+	"fenmark.example/fenmark/internal/switchio"
 	"fenmark.example/fenmark/internal/workers"
 )
 
@@ -60,6 +61,8 @@ type Options struct {
 	LogDatagrams bool
 	// Monitor may be nil.
 	Monitor Monitor
+	// ReadingMonitor may be nil.
+	ReadingMonitor ReadingMonitor
 	// Observers may be nil.
 	Observers ObserverFactory
 }
@@ -75,6 +78,11 @@ type Monitor interface {
 	ObserveRecord(trace.Record)
 	// ObserveLeader follows each step of the latest leader from time 0 on.
 	ObserveLeader(now time.Duration, leader *term.Term)
+}
+
+// ReadingMonitor follows each reading of the plant. The times of those before time 0 have no meaning.
+type ReadingMonitor interface {
+	ObserveReading(now time.Duration, index grid.SwitchIndex, reading switchio.Reading)
 }
 
 // Result is the outcome of a simulation.
@@ -225,6 +233,9 @@ func (s *simulation) flushPlant() {
 	output := s.plant.Flush(s.now)
 	for _, change := range output.Readings {
 		s.deliverReading(change.Switch, change.Reading)
+		if s.ReadingMonitor != nil {
+			s.ReadingMonitor.ObserveReading(s.now-s.timeZero, change.Switch, change.Reading)
+		}
 	}
 	for _, change := range output.Readings {
 		s.flushController(change.Switch)
