@@ -78,7 +78,7 @@ func (e Evidence) hasRecentWrite(action string, now time.Duration, matches func(
 	o := &e.timeline.operations
 	return slices.ContainsFunc(o.eventsByAction[action], func(event int) bool {
 		w := &o.writes[event]
-		return w.mayPrecede(now) && now <= e.timeline.majority.unreachable.findGapEnd(w.answeredAt, reportTimeout) && matches(&e.scenario.Events[event])
+		return !w.hasNoEffect && e.isRecent(interval{w.sentAt, w.answeredAt}, now) && matches(&e.scenario.Events[event])
 	})
 }
 
@@ -89,8 +89,9 @@ func (e Evidence) mayAppearClosed(index grid.SwitchIndex, now time.Duration) boo
 
 // MayLoseEntries reports whether a replica was down with a lost disk at some time from start to end.
 func (e Evidence) MayLoseEntries(start, end time.Duration) bool {
-	return slices.ContainsFunc(e.timeline.failures, func(f failure) bool {
-		return f.event.Type == scenario.ReplicaKill && f.start <= end && f.end >= start &&
-			slices.Contains([]string{scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt}, f.event.Disk)
-	})
+	return slices.ContainsFunc(e.timeline.failures, func(f failure) bool { return f.losesEntries() && f.start <= end && f.end >= start })
+}
+
+func (f failure) losesEntries() bool {
+	return f.event.Type == scenario.ReplicaKill && slices.Contains([]string{scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt}, f.event.Disk)
 }

@@ -2,8 +2,10 @@ package truth
 
 import (
 	"slices"
+	"sort"
 	"time"
 
+	"fenmark.example/fenmark/internal/check/audit"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/execute/observe"
@@ -11,6 +13,7 @@ import (
 
 // A suspect ends only for its own reason. So while nothing new is observed or reported, no log entry may change what is allowed
 // for a dead segment, whatever it does to the events, the cabinets or the model. An indicator mark may only allow less.
+// The leader's log tells when it claims to have learned something. Only the trace can confirm that there was something to learn.
 
 // observationSettleTime is how long after an observation the statuses that complete it may still change a verdict.
 const observationSettleTime = 5 * time.Second
@@ -33,23 +36,45 @@ type switchInput struct {
 	isClosed, isUnverified   bool
 }
 
+// observation is a change of the leader's log at time at. It excuses a changed restriction if isPossible holds for that time.
+type observation struct {
+	at         time.Duration
+	isPossible exemption
+}
+
+// snapshot holds the restrictions at one time, by segment and bus.
+type snapshot struct {
+	restrictions [][]restriction
+	// firstObservation and firstMark index the first ones that can excuse a later change.
+	firstObservation, firstMark int
+}
+
 type suspectState struct {
 	inputs          map[grid.SwitchIndex]switchInput
 	sequences       map[uint32]uint64 // by cabinet
-	observations    map[grid.SwitchIndex]*estimate.Observation
+	records         map[grid.SwitchIndex]*estimate.Observation
 	badMarks        map[grid.SwitchIndex]bool
+	repairedMS      map[grid.SegmentIndex]uint64
 	markCount       uint64
-	repairedMS      uint64
 	unansweredCount int
-	observedAt      time.Duration
-	// restrictions holds the latest ones by segment and bus, for each set of silent controllers.
-	restrictions map[string][][]restriction
+	comparedAt      time.Duration
+	// observations and marks ascend by time. The latter are those of indicators.
+	observations, marks []observation
+	// snapshots holds the latest one for each set of silent controllers.
+	snapshots map[string]snapshot
 }
 
 func newSuspectState() suspectState {
 	return suspectState{
-		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, observations: map[grid.SwitchIndex]*estimate.Observation{},
-		badMarks: map[grid.SwitchIndex]bool{}, restrictions: map[string][][]restriction{},
+		inputs: map[grid.SwitchIndex]switchInput{}, sequences: map[uint32]uint64{}, records: map[grid.SwitchIndex]*estimate.Observation{},
+		badMarks: map[grid.SwitchIndex]bool{}, repairedMS: map[grid.SegmentIndex]uint64{}, snapshots: map[string]snapshot{},
+	}
+}
+
+// exemptAnyPossible applies if the trace confirms one of observations.
+func exemptAnyPossible(observations []observation) exemption {
+	return func(evidence audit.Evidence, _ time.Duration) bool {
+		return slices.ContainsFunc(observations, func(o observation) bool { return o.isPossible(evidence, o.at) })
 	}
 }
 
@@ -58,75 +83,100 @@ func hasLoggedHeartbeat(earlier, present *estimate.Observation) bool {
 	return earlier != nil && present.CompleteUntil > earlier.CompleteUntil && len(present.Anchors) > len(earlier.Anchors) && slices.Equal(earlier.Events, present.Events)
 }
 
-// readInputs returns the set of silent controllers, and whether the log has gained an observation or a report, or an indicator mark has changed.
-func (c comparison) readInputs() (silence string, hasObservation, hasMark bool) {
-	s, key := &c.suspects, make([]byte, len(c.switches))
+// noteObservation records that the log has gained an observation. After the loss of a disk, it may also lose any, or gain it again.
+func (c comparison) noteObservation(isPossible exemption) {
+	c.suspects.observations = append(c.suspects.observations, observation{c.now, func(evidence audit.Evidence, at time.Duration) bool {
+		return isPossible(evidence, at) || evidence.MayRecoverLostEntries(at)
+	}})
+}
+
+// readSwitchInputs notes what the log has gained about the switches, and returns the set of silent controllers.
+func (c comparison) readSwitchInputs() (silence string) {
+	// One step may set a mark and remove it.
+	s, key, markCount := &c.suspects, make([]byte, len(c.switches)), c.leader.Counters[observe.CounterIndicatorMarks]
+	hasMark := markCount > s.markCount
 	for sw := range grid.SwitchIndex(len(c.switches)) {
-		index, exists := c.leader.Model.SwitchByID[c.model.Switches[sw].ID]
-		if !exists {
+		index := c.convertSwitch(sw)
+		if index == grid.None {
 			continue
 		}
 		record := c.leader.Draft.Switch(index)
 		input := switchInput{max(record.Inferred.GetLogTimeMs(), s.inputs[sw].sightingMS), record.Pending.GetEpoch(), record.Closed, record.Unverified}
-		hasObservation = hasObservation || input != s.inputs[sw] || record.Cabinet != 0 && record.Sequence != s.sequences[record.Cabinet]
-		observation := c.leader.Draft.Observation(index)
-		// A heartbeat may change a verdict only in this step. It starts no observationSettleTime, or a leader that logs many would never be checked.
-		if hasLoggedHeartbeat(s.observations[sw], observation) {
-			clear(s.restrictions)
+		if input != s.inputs[sw] {
+			c.noteObservation(audit.Evidence.MayLearnOfField)
 		}
-		s.observations[sw] = observation
+		if record.Cabinet != 0 && record.Sequence != s.sequences[record.Cabinet] {
+			c.noteObservation(func(evidence audit.Evidence, at time.Duration) bool { return evidence.MayReportEvent(sw, at) })
+		}
+		// A heartbeat may change a verdict only in this step. It starts no observationSettleTime, or a leader that logs many would never be checked.
+		if hasLoggedHeartbeat(s.records[sw], c.leader.Draft.Observation(index)) {
+			clear(s.snapshots)
+		}
 		hasMark = hasMark || record.IndicatorBad != s.badMarks[sw]
-		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw] = input, record.Sequence, record.IndicatorBad
+		s.inputs[sw], s.sequences[record.Cabinet], s.badMarks[sw], s.records[sw] = input, record.Sequence, record.IndicatorBad, c.leader.Draft.Observation(index)
 		if c.leader.Contacts.IsSilent(index) || !c.leader.IsLogged(index) {
 			key[sw] = 1
 		}
 	}
-	// One step may set a mark and remove it.
-	markCount := c.leader.Counters[observe.CounterIndicatorMarks]
-	hasMark, s.markCount = hasMark || markCount > s.markCount, markCount
-	var repairedMS uint64
-	unansweredCount := 0
+	if s.markCount = markCount; hasMark {
+		s.marks = append(s.marks, observation{c.now, audit.Evidence.MayMarkIndicator})
+	}
+	return string(key)
+}
+
+// readSegmentInputs notes the repair reports and the answers to line tests that the log has gained.
+func (c comparison) readSegmentInputs() {
+	s, unansweredCount := &c.suspects, 0
 	for segment := range grid.SegmentIndex(len(c.segments)) {
-		repairedMS += c.leader.Draft.Segment(c.convertSegment(segment)).RepairedMs
+		if repairedMS := c.leader.Draft.Segment(c.convertSegment(segment)).RepairedMs; repairedMS != s.repairedMS[segment] {
+			s.repairedMS[segment] = repairedMS
+			c.noteObservation(func(evidence audit.Evidence, at time.Duration) bool {
+				return evidence.MayBeReportedRepaired(segment, at)
+			})
+		}
 		for _, test := range c.leader.Draft.FailedTestsOf(c.convertSegment(segment)) {
 			if test.Assumed {
 				unansweredCount++
 			}
 		}
 	}
-	// A status with no event can answer a test.
-	hasObservation, s.unansweredCount = hasObservation || unansweredCount != s.unansweredCount, unansweredCount
-	hasObservation, s.repairedMS = hasObservation || repairedMS != s.repairedMS, repairedMS
-	return string(key), hasObservation, hasMark
+	if unansweredCount != s.unansweredCount { // A status with no event can answer a test.
+		s.unansweredCount = unansweredCount
+		c.noteObservation(audit.Evidence.MayLearnOfField)
+	}
 }
 
-// checkSuspects compares the restriction of each dead segment with that at the last call.
+// checkSuspects compares the restriction of each dead segment with its last snapshot.
 func (c comparison) checkSuspects() {
-	s := &c.suspects
-	silence, hasObservation, hasMark := c.readInputs()
-	earlier := s.restrictions[silence]
-	if hasObservation {
-		s.observedAt = c.now
-	}
-	if hasObservation || hasMark {
-		clear(s.restrictions)
-	}
-	if c.now < s.observedAt+observationSettleTime {
+	s, silence := &c.suspects, c.readSwitchInputs()
+	c.readSegmentInputs()
+	firstUnsettled := sort.Search(len(s.observations), func(i int) bool { return c.now < s.observations[i].at+observationSettleTime })
+	if firstUnsettled < len(s.observations) && c.now < s.comparedAt+observationSettleTime {
 		return
 	}
-	e, present := c.leader.NewEstimate(), make([][]restriction, len(c.segments))
+	e, earlier, present := c.leader.NewEstimate(), s.snapshots[silence], make([][]restriction, len(c.segments))
 	for segment := range grid.SegmentIndex(len(c.segments)) {
 		if !c.segments[segment].isDead || !c.leader.Draft.IsDead(c.convertSegment(segment)) {
 			continue
 		}
-		if present[segment] = c.listRestrictions(e, segment); earlier == nil {
-			continue
-		}
-		if i := findForbiddenChange(earlier[segment], present[segment], hasMark); i >= 0 {
-			c.fail("segment %q needed %s, and with no new observation or report needs %s", c.model.SegmentID(segment), restrictionNames[earlier[segment][i]], restrictionNames[present[segment][i]])
+		if present[segment] = c.listRestrictions(e, segment); earlier.restrictions != nil {
+			c.compareRestrictions(segment, earlier, present[segment])
 		}
 	}
-	s.restrictions[silence] = present
+	s.snapshots[silence], s.comparedAt = snapshot{present, firstUnsettled, len(s.marks)}, c.now
+}
+
+func (c comparison) compareRestrictions(segment grid.SegmentIndex, earlier snapshot, present []restriction) {
+	before := earlier.restrictions[segment]
+	i := findForbiddenChange(before, present, false)
+	if i < 0 {
+		return
+	}
+	exemptions := []exemption{exemptAnyPossible(c.suspects.observations[earlier.firstObservation:])}
+	if findForbiddenChange(before, present, true) < 0 {
+		exemptions = append(exemptions, exemptAnyPossible(c.suspects.marks[earlier.firstMark:]))
+	}
+	c.failUnlessExempt(exemptions, "segment %q needed %s, and with no new observation or report needs %s", c.model.SegmentID(segment), restrictionNames[before[i]], restrictionNames[present[i]])
 }
 
 // findForbiddenChange returns the index of a bus of one segment whose restriction may not change from earlier to present, or -1.
