@@ -14,6 +14,6 @@ And the release of a hold also covered a later outage, which a crew had begun: i
 
 **Not covered.** A fault whose entries and events are both gone may meet one more line test. After an unproved election, a lost test is missed if no controller witnessed its entry and its cabinet was replaced too.
 
-**Cost.** Where no line test reaches them, segments that are dead at a restore wait for a patrol, even if no event was lost. Repair reports in the backup must be repeated for them.
+**Cost.** Where no line test reaches them, segments that are dead at a restore wait for a patrol, unless [their switches' records are complete](lost-entries-leave-untestable-segments.md). Repair reports in the backup must be repeated for them.
 
 **Tests.** `lostevents_test.go` in `internal/supervisor/execute`.

@@ -65,6 +65,22 @@ func TestRestoreForgetsNoFailedLineTest(t *testing.T) {
 	}
 }
 
+func TestCompleteRecordsRefuteALostLineTest(t *testing.T) {
+	f := startFixture(t, removeLineTests)
+	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{Stopped: true}, "")
+	backup := f.takeBackup()
+	f.playFault("a2")
+	restoreRadio := f.cutRadio("a34")
+	f.restoreBackup(backup)
+	f.sendWrite(&fenmarkv1.SetClosingStoppedRequest{}, "")
+	f.advanceTime(settleTime)
+	f.expectDead("a1 a2 a3 a4")
+	restoreRadio()
+	f.advanceTime(settleTime)
+	f.expectDead("a2")
+	f.expectTripsAndFailedTests(1, 0)
+}
+
 func TestOutageAfterARestoreNeedsNoLineTest(t *testing.T) {
 	f := startFixture(t, removeLineTests, addLateral("a4", "x"), removeController("s-x"))
 	f.restoreBackup(f.takeBackup())

@@ -19,7 +19,9 @@ type Survey struct {
 	origins    []originChange
 	// outdated lists the segments whose logged supply or tests the estimate no longer supports.
 	outdated []grid.SegmentIndex
-	// extendsTest means that one of those tests has a suspect under which it is not logged.
+	// untested lists the segments whose assumed lost line test the records refute.
+	untested []grid.SegmentIndex
+	// extendsTest means that one of the tests of outdated has a suspect under which it is not logged.
 	extendsTest bool
 }
 
@@ -34,7 +36,9 @@ type sighting struct {
 }
 
 // ChangesInputs reports that recording the survey changes what the area must be planned from.
-func (s *Survey) ChangesInputs() bool { return len(s.sightings)+len(s.origins) > 0 || s.extendsTest }
+func (s *Survey) ChangesInputs() bool {
+	return len(s.sightings)+len(s.origins)+len(s.untested) > 0 || s.extendsTest
+}
 
 // SurveyArea compares a dead area with its estimate. It changes nothing.
 func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (survey Survey) {
@@ -56,6 +60,9 @@ func SurveyArea(t *term.Term, e *estimate.Estimate, area []grid.SegmentIndex) (s
 		}
 		if extendsTest := slices.ContainsFunc(e.ListFailedSets(segment), hasUnloggedSuspect); extendsTest || !isDead(t, e, segment) || hasVoidTest(e, segment) {
 			survey.outdated, survey.extendsTest = append(survey.outdated, segment), survey.extendsTest || extendsTest
+		}
+		if e.IsLostTestRefuted(segment) {
+			survey.untested = append(survey.untested, segment)
 		}
 		for _, sw := range t.Model.Segments[segment].Switches {
 			switch {
@@ -138,6 +145,9 @@ func (o *Observer) RecordSurvey(survey *Survey) {
 		}
 	}
 	o.recordOrigins(survey.origins)
+	for _, segment := range survey.untested { // A sighting may assume a new test, so it comes later.
+		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.LostTestBeforeMs = 0 })
+	}
 	for _, s := range survey.sightings {
 		o.recordSighting(s.sw, s.inference)
 	}
