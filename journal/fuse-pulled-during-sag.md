@@ -5,13 +5,18 @@ and energized its far part after the crew had closed the fuse again, with no rel
 
 **Cause.** Any sag at the loss counted as a trip of the fuse, although a fault sags the whole source.
 
-**Fix.** Behind a switch with no controller, a sag shows no trip if no indicator in or before the section flagged fault current, and either another fault on the source explains the sag or a closed
-switch sensed the loss with none. The outage is then unexplained, and is held once the controllers on both sides have reported.
+**First fix.** The sag was discounted if every nearby indicator worked and another fault had been reported. It still counted as a trip beside a silent controller or an indicator marked bad,
+before the reports had arrived, on a backup's source, and for a fault on a branch of the same feeder. A blown fuse whose nearest indicator missed was held.
 
-**Cost.** A blown fuse's section is held if its indicator misses at the instant of another fault on the source.
+**Fix.** The burden of proof is reversed. Where a switch with no controller may have cut the supply, a sag shows a trip only in two cases:
 
-**Limits.** The sag still counts as a trip if the supplying controller is silent, or its indicator is marked as bad. It also does while the other fault is unreported, or if that lies on a backup's source.
+- An indicator on the supply path flagged more currents than the branches of that path explain.
+- Every other breaker of the actual source has recorded that time, no switch off the path flagged current, and the path's controllers in contact have reported.
 
-**Tests.** The cases `fuse-pulled-during-sag` and `fuse-pulled-with-sag-on-both-sides` in `internal/check/fuzz`.
+Otherwise the outage is `unproved`, or held once both sides have reported. Dropped events prove neither case, so compaction ends no wait.
 
-**Open.** `fuse-pulled-beside-silent-switch` shows what remains, and is expected to fail.
+**Cost.** Restoration behind a blown fuse waits for the supply side's reports. If no indicator on the path reports the current, and another feeder of the source has a silent breaker or a simultaneous fault, it waits for a release.
+
+**Limit.** A pull is indistinguishable from a trip if a fuse with no sensor behind it blows at that instant, behind the same indicator or with none in contact. An open mark then holds the segments.
+
+**Tests.** `pulledfuses_test.go` in `internal/supervisor/execute`, and the three `fuse-pulled-*` cases in `internal/check/fuzz`.

@@ -8,6 +8,14 @@ Found by a tester (a model) on real processes. The fuse sl joins the lateral l1 
 A probe of l1 is then accepted, and energizes it through the tie. A repair report leaves it `unproved`, and no automatic close followed.
 If the mark arrives at once, if sl is a sectionalizer, or if l1 has a closed remote switch, l1 is held and has no fault.
 
-**Likely cause.** `recordSighting` logs every inferred open of a protective switch as a trip. `hasNoSag` needs a closed switch, and `isCutByUnseenTrip` ignores that the supply side sensed no passage. `MarkPosition` then skips a switch that is logged as tripped.
+**Cause.** Every inferred open of a protective switch was logged as a trip, and an open mark skipped a switch that was logged as tripped. An open tie senses no sag, so nothing contradicted the trip.
 
-**Open.** `TestPulledFuseIsHeldAndNotFaulted` in `internal/supervisor/execute`.
+**Fix.**
+
+- A fuse's open is inferred only once the indicators in contact on its supply path have reported. If they flagged no current, and no sag shows a trip, it is not logged as tripped. Its lateral is `unproved`.
+- An open mark holds a fuse that is logged as tripped, and the segments behind it unless a closed switch there sensed the trip. The fault stays listed.
+- A probe of a segment whose outage is unexplained needs a release first.
+
+**Cost.** If every indicator misses a real fault in such a lateral, it is listed as `unproved`, not `faulted`. It needs a release, and a line test or a repair report.
+
+**Tests.** `TestPulledFuseIsHeldAndNotFaulted`, `TestPulledFuseIsNotListedAsBlown` and `TestFuseThatMayBePulledIsNotProbed` in `internal/supervisor/execute`.

@@ -95,6 +95,8 @@ func (a *Advisor) adviseManualClose(sw grid.SwitchIndex, start grid.SegmentIndex
 func (a *Advisor) PredictMark(sw grid.SwitchIndex, closing bool) Effects {
 	id := a.model.Switches[sw].ID
 	switch {
+	case !closing && !a.current.IsClosed(sw) && !a.current.Switch(sw).Held && a.current.Switch(sw).Inferred != nil && !a.current.Switch(sw).Inferred.ByPerson:
+		return buildNote("%s is already inferred to be open. The mark holds it, and its dead segments unless the indications prove a trip.", id)
 	case a.current.IsClosed(sw) == closing:
 		return buildNote("%s is already recorded in that position.", id)
 	case !closing:

@@ -23,6 +23,8 @@ type Inference struct {
 	HasStayedOpen bool
 	// IsByPassage means that the proof is fault current which only this switch can have cleared.
 	IsByPassage bool
+	// HasNoCurrent means that a fuse is open, and that the indicators on its supply path flagged no fault current toward it.
+	HasNoCurrent bool
 	// UnsensedZone lists the segments in which that current may have ended, if no sensor can have observed their loss of voltage.
 	UnsensedZone []grid.SegmentIndex
 	// IsAfterCommand means that the outage which proves the switch open began after its unanswered open had expired.
@@ -41,8 +43,14 @@ func (e *Estimate) InferPosition(sw grid.SwitchIndex) Inference {
 	case isInDoubt && e.hasEnergizedNothing(s):
 		return Inference{Position: Open, HasStayedOpen: s.Sighting == nil || s.Sighting.HasStayedOpen}
 	case (s.isKnownClosed() || isInDoubt) && (e.haveVoltagesDiffered(s) || e.wouldJoinSupplies(s) || e.isOnlyCut(s)):
-		unsensedZone, _ := e.checkOnlyTrip(s)
-		return Inference{Position: Open, IsAfterCommand: e.hasSupplyOutlastedOpen(s), UnsensedZone: unsensedZone}
+		unsensedZone, isOnlyTrip := e.checkOnlyTrip(s)
+		evidence := currentUnknown
+		if !s.device.Remote && s.device.IsProtective() && !isOnlyTrip {
+			evidence = e.judgeFuseCurrent(s)
+		}
+		if evidence != currentAwaited {
+			return Inference{Position: Open, IsAfterCommand: e.hasSupplyOutlastedOpen(s), UnsensedZone: unsensedZone, HasNoCurrent: evidence == currentAbsent}
+		}
 	case s.isKnownClosed():
 		if unsensedZone, isOnlyTrip := e.checkOnlyTrip(s); isOnlyTrip {
 			return Inference{Position: Open, IsByPassage: true, UnsensedZone: unsensedZone}
@@ -255,11 +263,7 @@ func (e *Estimate) isOnlyCut(s *switchState) bool {
 	if !s.canInterrupt() {
 		return false
 	}
-	side := s.device.Segments[grid.To]
-	if e.isSource(side) {
-		side = s.device.Segments[grid.From]
-	}
-	for _, member := range e.getMatchedSegment(side).section {
+	for _, member := range e.getSection(s) {
 		for _, l := range member.losses {
 			if l.phase != 0 && !l.isProved && e.findOnlyCut(l) == s && !e.mayHaveClosedSince(s, e.getLossStamp(l)) {
 				return true
@@ -267,6 +271,15 @@ func (e *Estimate) isOnlyCut(s *switchState) bool {
 		}
 	}
 	return false
+}
+
+// getSection returns the section that holds the closed switch s.
+func (e *Estimate) getSection(s *switchState) []*segmentState {
+	side := s.device.Segments[grid.To]
+	if e.isSource(side) {
+		side = s.device.Segments[grid.From]
+	}
+	return e.getMatchedSegment(side).section
 }
 
 // findOnlyCut returns the one switch that may have cut the supply at l, or nil. With no sign of a trip, that may be an unmarked open.

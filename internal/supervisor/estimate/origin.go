@@ -117,14 +117,16 @@ func (e *Estimate) judgeOrigin(l *loss, zone *lossZone) Origin {
 		return OriginPerson
 	}
 	hasNoSag, isTripExcluded := e.hasNoSag(l), e.isTripExcluded(l, zone)
-	switch hasTrip := zone.hasTrip && !isTripExcluded; {
-	case zone.hasAutomaticOpen:
+	if zone.hasAutomaticOpen {
 		return OriginCommand
-	case hasTrip && e.mayHaveUnrelatedSag(l, zone):
-		if e.isCutByManualSwitch(l, zone) {
-			return OriginPerson
+	}
+	hasTrip := zone.hasTrip && !isTripExcluded
+	if chains := e.listUncontrolledChains(l, zone); hasTrip && len(chains) > 0 {
+		if origin := e.judgeSag(l, zone, chains); origin != OriginTrip {
+			return origin
 		}
-		return OriginPossiblePerson
+	}
+	switch {
 	case hasTrip && (!hasNoSag || !containsBorder(zone.members, border.mayHaveOpenedUnreported)):
 		return OriginTrip
 	case hasTrip:
@@ -275,16 +277,28 @@ func (e *Estimate) hasCoincidentFaultCurrent(l *loss, zone *lossZone) bool {
 
 // hasFaultCurrentAt reports a passage or a trip at the switch of t that may be simultaneous with l, or precede it by up to maxLead.
 func (e *Estimate) hasFaultCurrentAt(t terminal, l *loss, maxLead time.Duration) bool {
+	return e.countFaultCurrents(t, l, maxLead) > 0
+}
+
+// countFaultCurrents counts the currents of hasFaultCurrentAt. A trip and its passage are one.
+func (e *Estimate) countFaultCurrents(t terminal, l *loss, maxLead time.Duration) int {
+	tripCount, passageCount := 0, 0
 	for index := 1; index < len(t.Events); index++ {
 		event := &t.Events[index]
 		isTrip := !t.startsRun(index) && !event.Closed && t.Events[index-1].Closed && event.Cause == switchio.CauseProtection
-		if (isTrip || event.Passage != switchio.NoPassage && event.HasSag) &&
-			!e.isBeforeBy(e.getLatestCause(t.switchState, event.Time), e.getLossStamp(l), maxLead+timeResolution) &&
-			!e.isBeforeBy(e.getLossStamp(l), e.getEarliestCause(t.switchState, event.Time), timeResolution) {
-			return true
+		isPassage := event.Passage != switchio.NoPassage && event.HasSag
+		if !isTrip && !isPassage || e.isBeforeBy(e.getLatestCause(t.switchState, event.Time), e.getLossStamp(l), maxLead+timeResolution) ||
+			e.isBeforeBy(e.getLossStamp(l), e.getEarliestCause(t.switchState, event.Time), timeResolution) {
+			continue
+		}
+		if isTrip {
+			tripCount++
+		}
+		if isPassage {
+			passageCount++
 		}
 	}
-	return false
+	return max(tripCount, passageCount)
 }
 
 func (b border) mayHaveTrippedUnreported() bool {

@@ -62,7 +62,7 @@ func TestLateReportClearsAnUnsensedLateral(t *testing.T) {
 
 func TestPulledFuseIsHeldAndNotFaulted(t *testing.T) {
 	p := startAfterCrewSteps(t, "a1-a2:remote a2-a3:fuse a3-b1:tie | true | open a2-a3 4s")
-	knownbug.ExpectFailure(t, "pulled-fuse-counts-as-blown", func() error { return p.checkListedCause("a3", "held") })
+	p.checkError(p.checkListedCause("a3", "held"))
 }
 
 func TestFuseTripExcludesADisconnectedLateral(t *testing.T) {

@@ -97,7 +97,7 @@ func (o *Observer) recordSighting(sw grid.SwitchIndex, inference estimate.Infere
 		if previous.Unverified && previous.Cabinet != 0 && o.MayTestLine(sw) && !o.IsLogProvedComplete() {
 			o.assumeLostTestBy(sw)
 		}
-		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() {
+		if o.assumeFailedTest(sw); previous.Closed && previous.Pending == nil && o.Model.Switches[sw].IsProtective() && !inference.HasNoCurrent {
 			cause = switchio.CauseProtection
 		}
 	}
@@ -153,6 +153,12 @@ func (o *Observer) MarkPosition(sw grid.SwitchIndex, isClosed bool) {
 		for _, segment := range dropped {
 			o.HoldSegment(segment)
 		}
+	} else if record.Tripped && !record.Held {
+		// The trip is only inferred, so the crew may have pulled the fuse. The fault stays listed.
+		o.Draft.UpdateSwitch(sw, func(record *statepb.Switch) { record.Held, record.MovedByAutomation = true, false })
+		o.MovedSwitches = append(o.MovedSwitches, sw)
+		o.noteChange(sw)
+		o.deriveSupply()
 	} else if isClosed && record.Inferred == nil {
 		// The crew may be about to undo an unmarked open, which the voltages could yet prove.
 		o.carrySettledFindings(sw)

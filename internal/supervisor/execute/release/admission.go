@@ -105,7 +105,7 @@ func FindObstacle(t *term.Term, segment grid.SegmentIndex, authority Authority) 
 		return ErrUnheard
 	case (record.Held || record.Dead && t.AwaitsOperatorOpen(segment)) && authority < ByOperator:
 		return ErrHeld
-	case t.Draft.IsOutageUnexplained(segment) && authority < ByOperator:
+	case t.Draft.IsOutageUnexplained(segment) && authority != ByOperator: // A suspect is listed as faulted, so the caller of a probe may not know.
 		return ErrUnexplained
 	case authority < ByOperator && FindSilentHeldSwitch(t, segment) != grid.None:
 		return ErrSilentHeld
