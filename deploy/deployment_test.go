@@ -80,14 +80,14 @@ func TestTokensRotateWhileAReplicaIsDown(t *testing.T) {
 }
 
 func TestCertificatesRotateWhileAReplicaIsDown(t *testing.T) {
-	d := startWithoutField(t)
+	d := startField(t)
 	d.run("cp machine-0/identity.pem old.pem")
 	d.killReplicas(2)
 	d.runBlock(page, "Replica certificates", 0, "4 of 4", "no answer")
 	d.run("fenmark admin rotate-certificate 1")
-	// The two new certificates must carry a commit. With no field, only the third replica can secure it.
+	// The two new certificates must carry a commit.
 	const stop = "fenmark closing stop --idempotency-key stop"
-	d.waitForOutput(stop+" --timeout 3s", "unavailable: the write is committed and in effect")
+	d.waitForOutput(stop+" --timeout 3s", "committed at version")
 	d.run("fenmark status", "STOPPED")
 	d.expect("fenmark admin rotate-certificate 2", 3, "stays valid")
 	d.startReplica(2)

@@ -35,9 +35,9 @@ func TestManifestOlderThanTheLogRevivesNoToken(t *testing.T) {
 	f.run("cp old-disk/manifest.json machine-1")
 	f.startReplica(1)
 	f.startReplica(2)
-	for _, index := range []int{1, 2} {
-		f.waitForOutput(postAsAna(index, "SupervisorService/ListTags"), "lacks a change that the log names")
-	}
+	f.waitForOutput(postAsAna(1, "SupervisorService/ListTags"), "lacks a change that the log names")
+	f.waitForOutput(postAsAna(2, "SupervisorService/ListTags"), "cannot check the token")
+	f.expect("fenmark status", 3, "tokens refused: its manifest lacks a change")
 	f.expect("fenmark admin token add ben --role viewer --dir safe", 3, "lacks a change that the log names")
 	f.run("fenmark admin sync")
 	f.waitForOutput(postAsAna(1, "SupervisorService/ListTags"), "revoked")
@@ -50,4 +50,15 @@ func TestRevocationWithNoWitnessIsNotConfirmed(t *testing.T) {
 	d.killReplicas(2)
 	d.expect("fenmark admin token revoke ana", 3, "2 of 3", "old disk could undo it")
 	d.run(postAsAna(0, "SupervisorService/ListTags"), "revoked")
+}
+
+func TestOtherRevocationsWithNoWitnessAreNotConfirmed(t *testing.T) {
+	for _, command := range []string{"sync", "key retire --force", "rotate-certificate 0"} {
+		t.Run(command, func(t *testing.T) {
+			d := startWithoutField(t)
+			d.killReplicas(2)
+			d.run("fenmark admin key add")
+			d.expect("fenmark admin "+command, 3, "2 of 3", "old disk could undo it")
+		})
+	}
 }

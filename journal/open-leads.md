@@ -5,7 +5,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 ## Replicas and the field
 
 - After an unproved election, a failed line test may be forgotten if an old disk lost its entry, no controller witnessed that entry, and its cabinet was replaced.
-- A revoked field key or certificate may work again while the only replicas that run were down during the revocation, or are on old disks.
 
 ## Answers and administration
 

@@ -38,6 +38,7 @@ func (c *retireAuthorityCommand) Run(ctx context.Context, console *Console) erro
 			return err
 		}
 		fmt.Fprintln(console.Out, "the old authority is retired")
+		session.isRevoking = true
 		return session.sendManifest(ctx)
 	})
 }

@@ -186,6 +186,7 @@ func (c *retireKeyCommand) Run(ctx context.Context, console *Console) error {
 				return err
 			}
 		}
+		session.isRevoking = true
 		return session.publishManifest(ctx)
 	})
 }

@@ -104,6 +104,7 @@ func (c *syncCommand) Run(ctx context.Context, console *Console) error {
 		if _, _, err := session.reconcileManifest(ctx, c.DiscardStaged); err != nil {
 			return err
 		}
+		session.isRevoking = true // Any change that a replica lacks may be a revocation.
 		return session.sendManifest(ctx)
 	})
 }

@@ -110,6 +110,8 @@ func (s *adminSession) rotateCertificate(ctx context.Context, index int) error {
 		return fmt.Errorf("the old certificate of replica %d stays valid: %w", index, err)
 	}
 	fmt.Fprintf(s.console.Out, "replica %d has certificate %s\n", index, s.RevokeOlderCertificates(index))
+	s.isRevoking = true
+	defer func() { s.isRevoking = false }() // The next rotation must reach its own revocation.
 	return s.publishManifest(ctx)
 }
 

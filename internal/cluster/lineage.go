@@ -5,6 +5,7 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -220,10 +221,26 @@ func (r *Replica) IsAuthorityProof(proof []byte) bool {
 }
 
 // ObservePeerManifest notes that the accepted replica with that index holds data, which InstallManifest has been given.
-func (r *Replica) ObservePeerManifest(index int, data []byte) {
-	if manifest, err := parseManifest("manifest", data, r.authorities.Load()); err == nil && r.Manifest().Includes(manifest) {
+// It returns that manifest, or nil if it is invalid.
+func (r *Replica) ObservePeerManifest(index int, data []byte) *Manifest {
+	manifest, err := parseManifest("manifest", data, r.authorities.Load())
+	if err == nil && r.Manifest().Includes(manifest) {
 		r.agreeingPeers.Or(1 << index)
 	}
+	return manifest
+}
+
+// MayBeRevoked reports that the log names a change that the installed manifest lacks, and that may have revoked a peer's certificate.
+// held is that peer's manifest, or nil. It clears the certificate if it includes the change and accepts it.
+func (r *Replica) MayBeRevoked(certificate *x509.Certificate, held *Manifest) bool {
+	logged := r.logged.Load()
+	if logged == nil || !logged.isMissing {
+		return false
+	} else if held == nil {
+		return true
+	}
+	_, isAccepted := held.FindReplica(certificate)
+	return !isAccepted || !held.includesDigest(logged.digest)
 }
 
 // ListDigests returns the digest of m, and then those of its ancestors. It returns nil for the first format, whose successors may not list it.
@@ -262,11 +279,11 @@ func (r *Replica) CheckManifestInForce() error {
 	agreeingCount, replicaCount := 1+bits.OnesCount32(r.agreeingPeers.Load()), len(r.Manifest().Replicas)
 	switch hasSeenCurrentLog, logged := r.hasSeenCurrentLog.Load(), r.logged.Load(); {
 	case 2*agreeingCount <= replicaCount:
-		return errors.New("since its start, no majority has confirmed its manifest")
+		return errors.New("since its start, no majority has confirmed its manifest; if one runs, run `fenmark admin sync`")
 	case logged != nil && logged.isMissing:
 		return errors.New("its manifest lacks a change that the log names; start the other replicas, or run `fenmark admin sync` from the newest cluster directory")
 	case agreeingCount < replicaCount && !hasSeenCurrentLog:
-		return errors.New("since its start, neither a leader nor every replica has confirmed its manifest; see `fenmark status`")
+		return errors.New("since its start, neither a leader nor every replica has confirmed its manifest")
 	}
 	return nil
 }

@@ -98,6 +98,11 @@ func (k *Keyring) isValid(controller Address, generation uint32) bool {
 	return k.Secrets[generation] != nil && generation > k.RevokedThrough[controller]
 }
 
+// IsRevoked reports that the controller's key of that generation has been revoked or retired. Generation 0 is unknown, and is not.
+func (k *Keyring) IsRevoked(controller Address, generation uint32) bool {
+	return generation != 0 && !k.isValid(controller, generation) && generation <= slices.Max(k.ListGenerations())
+}
+
 // findOldestGeneration returns the oldest generation valid for both controllers, or 0.
 func (k *Keyring) findOldestGeneration(a, b Address) uint32 {
 	var oldest uint32

@@ -18,13 +18,17 @@ func (r *Replica) advanceClock(lag time.Duration) {
 
 // discardMisdatedState follows a stop of the clock. Statuses that arrived between the stop and
 // its correction have wrong arrival times, and so has whatever a leader derived from them.
-// The clock takes a new ID, since the peers' offsets to the old one no longer hold.
 func (r *Replica) discardMisdatedState() {
 	if r.clockLag == 0 {
 		return
 	}
 	r.config.Logger.Warn("the monotonic clock fell behind those of the other replicas, as in a suspend", "lag_ms", r.clockLag.Milliseconds())
 	r.clockLag = 0
+	r.discardStatuses()
+}
+
+// discardStatuses also ends this replica's leadership. The clock takes a new ID, since the peers' offsets to the old one may no longer hold.
+func (r *Replica) discardStatuses() {
 	r.node.StepDown()
 	r.stepDown()
 	r.supervisor.Links = telemetry.NewTable(r.Model(), max(1, r.random.Uint32()))

@@ -74,6 +74,10 @@ func (r *Replica) queueReports(batch fieldlink.ReportBatch, receiver int) {
 
 // queueReport takes a report that the replica with the index receiver got from the field.
 func (r *Replica) queueReport(report fieldlink.BatchedReport, receiver int) {
+	if r.lacksManifest && receiver == r.config.Index || r.config.Keys.IsRevoked(fieldlink.ControllerAddress(int(report.SenderIndex)), report.Generation) {
+		r.supervisor.Counters["datagram_"+fieldlink.NameError(fieldlink.ErrUnknownKey)]++
+		return
+	}
 	r.revokeGrantIfRemoved(int(report.SenderIndex))
 	sw := r.Model().FindSwitchAt(int(report.SenderIndex))
 	if sw == grid.None {

@@ -92,7 +92,7 @@ func (r *relay) encodeStoredStatus(batch fieldlink.ReportBatch, sw grid.SwitchIn
 	if link := r.supervisor.Links.Link(sw); link.IsHeard() {
 		var buffer [128]byte
 		report := link.BuildReport()
-		batch.AddReport(fieldlink.BatchedReport{SenderIndex: uint32(r.Model().GetAddress(sw)), Payload: report.Append(buffer[:0])})
+		batch.AddReport(fieldlink.BatchedReport{Generation: link.KeyGeneration, SenderIndex: uint32(r.Model().GetAddress(sw)), Payload: report.Append(buffer[:0])})
 	}
 	return batch
 }

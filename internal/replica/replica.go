@@ -89,6 +89,8 @@ type Replica struct {
 	reportedIndexes [2]uint64
 	// manifestDigests is the argument of SetManifestDigests.
 	manifestDigests []string
+	// lacksManifest means that the committed log names a manifest that the installed one does not include, so any of its field keys may be revoked.
+	lacksManifest bool
 }
 
 // New loads the store and starts the replica.
@@ -188,6 +190,7 @@ func (r *Replica) flushInputs(now time.Duration) error {
 	r.discardMisdatedState()
 	earlier := r.Model()
 	err := r.flushNode()
+	r.checkManifest()
 	r.gateway.reserveShards()
 	if r.Model() != earlier {
 		r.revokeRemovedGrants(earlier)
@@ -197,7 +200,9 @@ func (r *Replica) flushInputs(now time.Duration) error {
 }
 
 func (r *Replica) releaseOutput() *Output {
-	r.released = r.output
+	if r.released = r.output; r.lacksManifest {
+		r.released.Datagrams = nil
+	}
 	r.output = Output{r.output.Datagrams[:0], r.output.Messages[:0], r.output.Responses[:0]}
 	return &r.released
 }
@@ -272,12 +277,6 @@ func (r *Replica) Counters() map[string]uint64 {
 	counters := r.node.Counters()
 	maps.Copy(counters, r.supervisor.Counters)
 	return counters
-}
-
-// SetKeys replaces the field keyring. A leader whose keyring differs from the logged one reissues the grants, which hold peer keys.
-func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
-	r.gateway.endpoint.SetKeys(keys)
-	r.gateway.keyringDigest, r.inputsPending = keys.ComputeDigest(), true
 }
 
 // Backup returns a snapshot of the committed state, or false if this replica cannot prove it fresh.

@@ -69,9 +69,9 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 		}
 		turnStart := s.readClock()
 		s.stalls.turnStart.Store(int64(turnStart))
-		manifest = s.applyManifest(manifest)
 		drainQueue(s.saver.results, 1, s.finishSave)
 		drainQueue(s.peers.Inbound, peerBatchSize, s.handlePeerMessage)
+		manifest = s.applyManifest(manifest) // A manifest arrives before the entry that names it.
 		drainReports(s.field.Urgent, urgentBatchBytes, s.handleUrgentReports)
 		s.urgentRelays.drain(urgentBatchBytes, s.handleCoreMessage)
 		drainQueue(s.writes, writeBatchSize, s.runTask)

@@ -80,6 +80,14 @@ func (s *Server) addRuntimeCounters(status *fenmarkv1.GetStatusResponse) {
 	})
 }
 
+// addManifestStatus shows that the replica refuses every token, if it does.
+func (s *Server) addManifestStatus(status *fenmarkv1.GetStatusResponse) {
+	if err := s.directory.CheckManifestInForce(); err != nil {
+		own := status.Replicas[status.Replica]
+		status.Serving, own.Problems = false, append(own.Problems, "tokens refused: "+err.Error())
+	}
+}
+
 // metrics is a prometheus.Collector of the replica's status.
 type metrics struct {
 	server         *Server

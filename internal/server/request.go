@@ -85,8 +85,16 @@ func (s *Server) awaitTask(ctx context.Context, run func(now time.Duration, done
 	case <-done:
 		return nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return convertReadError(ctx.Err())
 	}
+}
+
+// convertReadError gives the timeout of a read the refusal on which a client tries another replica.
+func convertReadError(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return newRetryableRefusal(fenmarkv1.Refusal_CODE_STALE, "the replica's event loop did not answer before the timeout")
+	}
+	return err
 }
 
 // Call passes a SupervisorService request to the core and waits for its
@@ -118,9 +126,13 @@ func (s *Server) awaitResponse(ctx context.Context, queue chan task, submit func
 		if status, ok := response.Message.(*fenmarkv1.GetStatusResponse); ok {
 			s.addRuntimeCounters(status)
 			s.addHistoryStatus(status)
+			s.addManifestStatus(status)
 		}
 		return response.Message, nil
 	case <-ctx.Done():
+		if queue == s.reads {
+			return nil, convertReadError(ctx.Err())
+		}
 		return nil, ctx.Err()
 	}
 }

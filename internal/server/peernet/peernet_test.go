@@ -118,3 +118,35 @@ func TestReplicaOfAnotherClusterIsRefused(t *testing.T) {
 	startNode(t, foreign)
 	clustertest.WaitUntil(t, "a handshake fails", func() bool { return a.counters.Get("peer_handshakes_failed") != nil })
 }
+
+func TestReplicaThatLacksTheLoggedManifestHearsNoRevokedPeer(t *testing.T) {
+	directory := clustertest.Initialize(t, 2, "")
+	revoked, outdated := startNode(t, clustertest.Load(t, directory, 0)), startNode(t, clustertest.Load(t, directory, 1))
+	directory.Manifest.Replicas[0].Certificates = nil
+	check(t, directory.Save())
+	outdated.replica.ObserveLoggedManifest(directory.Manifest.ListDigests()[0], false)
+	clustertest.WaitUntil(t, "a message is dropped or arrives", func() bool {
+		revoked.Send(1, []byte("vote"))
+		return outdated.counters.Get("peer_messages_dropped_outdated_manifest") != nil || len(outdated.Inbound) > 0
+	})
+	if len(outdated.Inbound) > 0 {
+		t.Error("a message of the revoked replica arrived")
+	}
+}
+
+func TestReplicaWithADivergedManifestHearsAHolderOfTheLoggedOne(t *testing.T) {
+	directory := clustertest.Initialize(t, 2, "")
+	olderCopy, err := cluster.Open(directory.Path)
+	check(t, err)
+	var nodes []*node
+	for index, source := range []*cluster.Directory{directory, olderCopy} {
+		replica := clustertest.Load(t, directory, index)
+		source.AddFieldGeneration()
+		check(t, source.Save())
+		_, err := replica.InstallManifest(source.Manifest.Marshal())
+		check(t, err)
+		replica.ObserveLoggedManifest(directory.Manifest.ListDigests()[0], true)
+		nodes = append(nodes, startNode(t, replica))
+	}
+	expectDelivery(t, nodes[0], nodes[1], []byte("entry"))
+}

@@ -39,6 +39,7 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 	reader := bufio.NewReaderSize(connection, bufferBytes)
 	certificate := connection.ConnectionState().PeerCertificates[0]
 	var checked *cluster.Manifest // the latest manifest that accepted certificate
+	var held *cluster.Manifest    // the peer's own
 	from, limit := -1, uint32(MaxManifestBytes)
 	reportProgress := func() {
 		if from >= 0 {
@@ -71,9 +72,12 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 			}
 		}
 		if kind == frameManifest {
-			t.replica.ObservePeerManifest(from, body)
+			held = t.replica.ObservePeerManifest(from, body)
+			continue
 		}
-		if kind == frameMessage {
+		if t.replica.MayBeRevoked(certificate, held) {
+			t.counters.Add("peer_messages_dropped_outdated_manifest", 1)
+		} else {
 			select {
 			case t.Inbound <- Message{From: from, Data: body}:
 			case <-ctx.Done():

@@ -98,8 +98,10 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 			l.DuePlans.Schedule(active.Id, now)
 		}
 	}
-	l.recordKeyring()
-	l.recordManifest(progress.ManifestDigests)
+	if IncludesLoggedManifest(progress.ManifestDigests, l.Draft().Policy()) {
+		l.recordKeyring()
+		l.recordManifest(progress.ManifestDigests)
+	}
 	for _, conflict := range progress.Conflicts {
 		l.recordConflict(conflict)
 	}
