@@ -50,7 +50,8 @@ func (r *replay) verifyAlternative(a *alternative) bool {
 	a.positions = map[grid.SwitchIndex]bool{}
 	affected := slices.Clone(state.episodes)
 	for _, u := range a.unreported {
-		if r.isWitness(u.index, u.t) || (u.fact != FactLineTestFailed && !r.couldHaveOpened(u.index, u.t)) {
+		isErased := a.kind == ReplacedCabinet && u.fact == FactLineTestFailed
+		if r.isWitness(u.index, u.t) && !isErased || (u.fact != FactLineTestFailed && !r.couldHaveOpened(u.index, u.t)) {
 			return false
 		}
 		if u.fact != FactLineTestFailed {

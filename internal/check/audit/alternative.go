@@ -133,24 +133,33 @@ func (r *replay) narrowTest(a *alternative, tested *tree, t time.Duration) {
 func (r *replay) proposeUnreportedTests(segment grid.SegmentIndex, loss *episode, dead interval) (candidates []*alternative) {
 	for _, first := range loss.segments {
 		for _, index := range r.model.Segments[first].Switches {
-			if !r.hasLineTest[index] || r.timeline.operations.closePlannedAt[index] <= dead.start || !r.isSilentSince(index, dead.end) {
+			if !r.hasLineTest[index] {
 				continue
 			}
-			var previous []grid.SegmentIndex
-			for _, t := range r.listPossibleTestTimes(index, first, loss, dead) {
-				isClosed := func(other grid.SwitchIndex) bool { return r.history.isClosedAt(other, t) }
-				tested := r.buildTree(index, first, isClosed)
-				if !tested.contains(segment) || slices.Equal(tested.segments, previous) {
-					continue
-				}
-				a := r.proposeFault(UnreportedLineTest, segment, t-orderingStep)
-				r.narrowTest(a, tested, t)
-				narrowed := r.buildTree(index, first, func(other grid.SwitchIndex) bool { return isClosed(other) && !a.isOpenedBefore(other, t) })
-				a.unreported = append(a.unreported, unreportedEvent{index, t, FactLineTestFailed})
-				a.addedTests = []*failedTest{r.newFailedTest(t, narrowed)}
-				candidates, previous = append(candidates, a), tested.segments
+			if r.timeline.operations.closePlannedAt[index] > dead.start && r.isSilentSince(index, dead.end) {
+				candidates = append(candidates, r.proposeTests(UnreportedLineTest, segment, attempt{index: index, target: first}, r.listPossibleTestTimes(index, first, loss, dead))...)
 			}
+			candidates = append(candidates, r.proposeTests(ReplacedCabinet, segment, attempt{index: index, target: first}, r.listErasedTestTimes(index, first, dead))...)
 		}
+	}
+	return candidates
+}
+
+// proposeTests returns a failure of test on a fault in segment for each of times at which it reaches a different set of segments.
+func (r *replay) proposeTests(kind string, segment grid.SegmentIndex, test attempt, times []time.Duration) (candidates []*alternative) {
+	var previous []grid.SegmentIndex
+	for _, t := range times {
+		isClosed := func(other grid.SwitchIndex) bool { return r.history.isClosedAt(other, t) }
+		tested := r.buildTree(test.index, test.target, isClosed)
+		if !tested.contains(segment) || slices.Equal(tested.segments, previous) {
+			continue
+		}
+		a := r.proposeFault(kind, segment, t-orderingStep)
+		r.narrowTest(a, tested, t)
+		narrowed := r.buildTree(test.index, test.target, func(other grid.SwitchIndex) bool { return isClosed(other) && !a.isOpenedBefore(other, t) })
+		a.unreported = append(a.unreported, unreportedEvent{test.index, t, FactLineTestFailed})
+		a.addedTests = []*failedTest{r.newFailedTest(t, narrowed)}
+		candidates, previous = append(candidates, a), tested.segments
 	}
 	return candidates
 }

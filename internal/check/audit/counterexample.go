@@ -18,6 +18,8 @@ const (
 	WrongIndicator = "wrong_indicator"
 	// UnreportedLineTest: a switch that cannot report has failed a line test of the segment.
 	UnreportedLineTest = "unreported_line_test"
+	// ReplacedCabinet: a switch has failed a line test of the segment, and its cabinet was replaced before it reported that.
+	ReplacedCabinet = "replaced_cabinet"
 	// UndividedFailedTest: a real line test failed on the added fault, and reached no more than any close would.
 	UndividedFailedTest = "undivided_failed_test"
 	// EnergizationLimit: commands have energized the added fault three times.

@@ -33,6 +33,8 @@ type switchConditions struct {
 	noUplink                                    intervalSet
 	// restarts holds the times at which the controller starts again after a kill.
 	restarts []time.Duration
+	// replacements holds the times at which the cabinet is replaced.
+	replacements []time.Duration
 	// noStatus is the part of noUplink in which none of the controller's datagrams reaches a replica.
 	noStatus intervalSet
 	// noRadio is the part of noStatus in which no peer can relay for the controller either.
@@ -165,6 +167,8 @@ func (c *switchConditions) addFailure(f failure) {
 		if f.event.Disk == scenario.DiskEmpty || f.event.Disk == scenario.DiskCorrupt {
 			c.grantLosses = append(c.grantLosses, f.interval)
 		}
+	case scenario.CabinetReplace:
+		c.replacements = append(c.replacements, f.start)
 	case scenario.RadioDown, scenario.ControllerPause:
 		c.addControllerLoss(f.interval)
 	case scenario.UplinkDown:

@@ -23,12 +23,14 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		replicasRestart = "2 failure_start 1 0 1\n3 failure_end 1 0 1\n"
 		testAcrossSA3   = isolation + "10.5 fault a3\n10.5 open sA3\n11 close cbA\n12 line_test_failed tieB\n13 open sA3\n"
 		tieReopened     = "14 open tieB\n14 open sA3\n15 close cbB\n"
+		unansweredClose = isolation + "10.5 open sA3\n12 plan 1 running tieB=closed\n13 plan 1 cancelled\n"
 		stuckTieFrom    = "1 failure_start 0" + isolation + "10.5 open sA3\n11 close cbA\n"
 	)
 	silent, recloser := failSwitch("radio_down", "sA3"), []string{`{"id": "sA3",`, `{"id": "sA3", "kind": "recloser",`}
 	stuckTie := failSwitch("switch_stuck", "tieC") + "," + failSwitch("radio_down", "tieC")
 	relayedTie := stuckTie + "," + failSwitch("uplink_down", "tieC")
 	restarts := failSwitch("radio_down", "tieC") + "," + killReplicas("kept") + "," + makeEvent("controller_kill", `"switches": ["sA3", "tieB"]`)
+	newCabinet := failSwitch("cabinet_replace", "tieB")
 	manualZone := []string{`{"id": "sA3",`, `{"id": "sA3", "remote": false,`}
 	cases := []struct {
 		name, kind string
@@ -59,6 +61,13 @@ func TestUndecidableNeedsAnotherHistory(t *testing.T) {
 		{"tie silent too long to be commanded", "", story{events: stuckTie, script: stuckTieFrom + plannedClose + "5 failure_start 1"}},
 		{"tie that only a peer reached until it fell silent", UnreportedLineTest, story{events: relayedTie, script: stuckTieFrom + plannedClose + "5 failure_start 2\n10.6 failure_start 1"}},
 		{"tie that a peer still reaches", "", story{events: relayedTie, script: stuckTieFrom + plannedClose + "5 failure_start 2"}},
+		{"unanswered close at a new cabinet", ReplacedCabinet, story{events: newCabinet, script: unansweredClose + "12.5 failure_start 0"}},
+		{"close that the old cabinet may still have had", ReplacedCabinet, story{events: newCabinet, script: unansweredClose + "11.5 failure_start 0"}},
+		{"new cabinet after the close had failed", "", story{events: newCabinet, script: unansweredClose + "13.5 failure_start 0"}},
+		{"new cabinet that sensed the loss", "", story{events: newCabinet, script: unansweredClose + "10 failure_start 0"}},
+		{"new cabinet after an answered close", "", story{events: newCabinet, script: unansweredClose + "12.3 close_refused tieB plan=1\n12.5 failure_start 0"}},
+		{"new cabinet during another feeder's plan", "", story{events: newCabinet, script: isolation + "12 plan 1 running cbC=open\n12.5 failure_start 0"}},
+		{"close long after a new cabinet", "", story{events: newCabinet, script: isolation + "10.5 open sA3\n11 failure_start 0\n17 plan 1 failed tieB=closed"}},
 		{"tag that only a silent controller could know of", LostTag, story{events: restarts, script: silentFrom1 + replicasRestart + "2 failure_start 2\n3 failure_end 2"}},
 		{"controllers that would know of a tag", "", story{events: restarts, script: silentFrom1 + replicasRestart}},
 		{"replicas that would know of a tag", "", story{events: restarts, script: silentFrom1 + "2 failure_start 2\n3 failure_end 2"}},

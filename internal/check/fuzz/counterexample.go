@@ -27,7 +27,7 @@ const (
 // same in both, and the counterexample's steps then break promise 1.
 func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Counterexample) error {
 	end := scenario.Seconds(example.T)
-	records = listRecordsUntil(records, example)
+	records = listRecordsUntil(records, end)
 	actual, actualErr := c.newPlantReplay(records)
 	reorderErr := c.reorderRecords(records, example)
 	other, otherErr := c.newPlantReplay(records)
@@ -38,7 +38,7 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	// The plant separates simultaneous faults by a microsecond, so the added one may trip just after end.
 	actual.playUntil(end + stepInterval)
 	other.playUntil(end + stepInterval)
-	if err := c.compareSensing(actual, other, c.findInoperableSwitches(records), example); err != nil {
+	if err := c.compareSensing(actual, other, records, example); err != nil {
 		return err
 	}
 	for _, step := range example.Steps {
@@ -52,9 +52,9 @@ func (c *Case) confirmCounterexample(records []trace.Record, example *audit.Coun
 	return nil
 }
 
-// listRecordsUntil returns a copy of the records up to the time of example.
-func listRecordsUntil(records []trace.Record, example *audit.Counterexample) []trace.Record {
-	return slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > scenario.Seconds(example.T) })
+// listRecordsUntil returns a copy of the records up to time end.
+func listRecordsUntil(records []trace.Record, end time.Duration) []trace.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(r trace.Record) bool { return r.T > end })
 }
 
 // mayBeReordered reports whether fact may give another time to move.
@@ -139,7 +139,8 @@ func (p *plantReplay) removeFailures(index grid.SwitchIndex) {
 
 // compareSensing returns an error for a difference in what an operable switch has
 // sensed. Times within audit.TripWindow count as one, and for a move that example reorders, those that no sensor orders.
-func (c *Case) compareSensing(actual, other *plantReplay, isInoperable []bool, example *audit.Counterexample) error {
+func (c *Case) compareSensing(actual, other *plantReplay, records []trace.Record, example *audit.Counterexample) error {
+	isInoperable := c.findInoperableSwitches(records)
 	changes := slices.AppendSeq(slices.Collect(maps.Keys(actual.sensed)), maps.Keys(other.sensed))
 	slices.SortFunc(changes, func(a, b sensedChange) int {
 		return cmp.Or(cmp.Compare(a.index, b.index), cmp.Compare(a.description, b.description))
@@ -155,11 +156,32 @@ func (c *Case) compareSensing(actual, other *plantReplay, isInoperable []bool, e
 		isSimultaneous := func(a, b time.Duration) bool { return (a - b).Abs() <= tolerance }
 		actualTimes := slices.CompactFunc(slices.Clone(actual.sensed[change]), isSimultaneous)
 		otherTimes := slices.CompactFunc(slices.Clone(other.sensed[change]), isSimultaneous)
+		if change.description == failedTestDescription {
+			otherTimes = slices.DeleteFunc(otherTimes, func(t time.Duration) bool { return c.isErased(example, records, change.index, t) })
+		}
 		if !isInoperable[change.index] && !slices.EqualFunc(actualTimes, otherTimes, isSimultaneous) {
 			return fmt.Errorf("switch %q senses %q in it at %v, but in the trace at %v", actual.model.Switches[change.index].ID, change.description, otherTimes, actualTimes)
 		}
 	}
 	return nil
+}
+
+// isErased reports that example adds a failed line test of the switch at time t, which the replacement of its cabinet may follow before any report.
+func (c *Case) isErased(example *audit.Counterexample, records []trace.Record, index grid.SwitchIndex, t time.Duration) bool {
+	return slices.ContainsFunc(example.SwitchFacts, func(fact audit.SwitchFact) bool {
+		return fact.Fact == audit.FactLineTestFailed && fact.Switch == c.Model.Switches[index].ID && (scenario.Seconds(fact.T)-t).Abs() <= stepInterval
+	}) && slices.ContainsFunc(records, func(r trace.Record) bool {
+		return r.Type == trace.TypeFailureStart && c.Scenario.Events[r.Event].Type == scenario.CabinetReplace &&
+			slices.Contains(c.Scenario.Events[r.Event].ResolveSwitches(c.Model), index) && t <= r.T+audit.ReplacementWindow && c.isInoperableThroughout(records, index, t+2*audit.TripWindow, r.T)
+	})
+}
+
+// isInoperableThroughout reports that the switch is inoperable at every time from start to end.
+func (c *Case) isInoperableThroughout(records []trace.Record, index grid.SwitchIndex, start, end time.Duration) bool {
+	isOperableAt := func(t time.Duration) bool {
+		return t >= start && t <= end && !c.findInoperableSwitches(listRecordsUntil(records, t))[index]
+	}
+	return !isOperableAt(start) && !slices.ContainsFunc(records, func(r trace.Record) bool { return r.Type == trace.TypeFailureEnd && isOperableAt(r.T) })
 }
 
 // findInoperableSwitches marks, by index, the switches that have no controller, or that a failure leaves inoperable after records.

@@ -83,3 +83,17 @@ func TestPlantConfirmsCounterexampleAtTheMomentOfItsTrip(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestPlantConfirmsAnErasedTestOnlyAtItsCabinetsReplacement(t *testing.T) {
+	c, outcome, _ := runTwoFeeders(t, `{"at_s": 0, "type": "operator", "action": "stop_closing"}, {"at_s": 1, "type": "fault", "bus": "a4"},
+		{"at_s": 20, "type": "cabinet_replace", "switches": ["ab"]}, {"at_s": 40, "type": "cabinet_replace", "switches": ["a45"]}`)
+	for testS, isConfirmed := range map[float64]bool{19: false, 21: true, 26: false, 41: false} {
+		example := audit.Counterexample{
+			Kind: audit.ReplacedCabinet, T: 50, AddedFault: audit.BusTime{Bus: "a5", T: 10},
+			SwitchFacts: []audit.SwitchFact{{Switch: "ab", T: testS, Fact: audit.FactLineTestFailed}}, Steps: []trace.SwitchPosition{{Switch: "ab", Position: trace.Closed}},
+		}
+		if err := c.confirmCounterexample(outcome.Records, &example); (err == nil) != isConfirmed {
+			t.Errorf("test at %g s: error is %v, expected a confirmation to be %t", testS, err, isConfirmed)
+		}
+	}
+}

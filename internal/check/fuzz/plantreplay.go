@@ -48,6 +48,8 @@ type condition struct {
 	eventIndex int
 }
 
+const failedTestDescription = "failed line test"
+
 type sensedChange struct {
 	index       grid.SwitchIndex
 	description string
@@ -120,7 +122,7 @@ func describeChanges(before, after switchio.Reading) (descriptions []string) {
 	}
 	addChange(previous.Sequence != event.Sequence && event.Passage != switchio.NoPassage, "passage in direction %d", event.Passage)
 	addChange(before.SagCount != after.SagCount, "sag")
-	addChange(previous.Sequence != event.Sequence && event.TestFailed, "failed line test")
+	addChange(previous.Sequence != event.Sequence && event.TestFailed, failedTestDescription)
 	return descriptions
 }
 

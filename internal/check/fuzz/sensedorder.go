@@ -112,7 +112,7 @@ func (c *Case) checkReorderedMoves(example *audit.Counterexample, records []trac
 			return err
 		}
 		instant.playUntil(records[len(records)-1].T)
-		bounds := listShiftBounds(actual, instant.sensingLog, c.findInoperableSwitches(listRecordsUntil(records, example)), scenario.Milliseconds(c.Scenario.Switching.SenseMS))
+		bounds := listShiftBounds(actual, instant.sensingLog, c.findInoperableSwitches(listRecordsUntil(records, scenario.Seconds(example.T))), scenario.Milliseconds(c.Scenario.Switching.SenseMS))
 		testIndex := slices.IndexFunc(records, func(r trace.Record) bool {
 			return r.Type == trace.TypeLineTestFailed && (r.T-scenario.Seconds(fact.T)).Abs() <= audit.TripWindow
 		})
