@@ -71,7 +71,8 @@ func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
 	if unreachable := r.timeline.majority.unreachable; unreachable.overlaps(f.start, deadline) {
 		condition = "boundary controllers that hold grants and hear each other"
 		isPromised = !slices.ContainsFunc(r.model.Segments[f.segment].Switches, func(index grid.SwitchIndex) bool {
-			return r.timeline.switches[index].noLocalIsolation.overlaps(f.start, deadline) || slices.Contains(r.listBadIndicators(f.start), index)
+			return r.timeline.switches[index].noLocalIsolation.overlaps(f.start, deadline) || slices.Contains(r.listBadIndicators(f.start), index) ||
+				r.lacksGrantByModelEdit(index, f.segment, interval{f.start, deadline})
 		})
 	}
 	if !isPromised || f.shownAt != f.trippedAt {
@@ -83,6 +84,15 @@ func (r *replay) checkLateIsolation(f *fault, sample FaultSample) {
 	}
 	r.summary.addViolation(TimeLimit, deadline, []string{f.bus}, "the fault on bus %q at t=%.3f %s %.3f s; the limit for %s is %.4g s",
 		f.bus, sample.FaultT, outcome, sample.IsolateS, condition, f.getIsolationLimit().Seconds())
+}
+
+// lacksGrantByModelEdit reports that, within period, the latest grant of a switch may come from a model in which a closed switch with no controller bounds segment.
+// No grant covers such a segment.
+func (r *replay) lacksGrantByModelEdit(index grid.SwitchIndex, segment grid.SegmentIndex, period interval) bool {
+	return slices.ContainsFunc(r.timeline.failures, func(edit failure) bool {
+		return edit.event.Type == scenario.ModelEdit && edit.event.Bus != "" && r.model.GetSegmentOfBus(edit.event.Bus) == segment &&
+			edit.start <= period.end && r.timeline.findContactEnd(index, edit.end) > period.start
+	})
 }
 
 func (r *replay) getRestorationLimit(o *outage) time.Duration {

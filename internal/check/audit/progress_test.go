@@ -81,3 +81,17 @@ func TestPromise7FreshOrRefused(t *testing.T) {
 		{"unknown while inoperable", "", story{events: failSwitch("uplink_down", "sA2"), script: answers + "5 failure_start 0\n" + repeatQuery(60, 9, "sA2=unknown")}},
 	})
 }
+
+func TestModelEditExcusesLocalIsolationOnlyWhileItRemovesTheGrant(t *testing.T) {
+	const late = "hold grants"
+	play := func(bus, script string) story {
+		return story{events: killReplicas("kept") + "," + makeEvent("model_edit", `"mode": "lateral", "bus": "`+bus+`"`), script: "9 failure_start 0 0 1\n10 fault a2\n10.1 trip cbA\n" + script}
+	}
+	runPromiseCases(t, TimeLimit, []promiseCase{
+		{"edit in force", "", play("a2", "1 failure_start 1")},
+		{"edit just undone", "", play("a2", "1 failure_start 1\n8 failure_end 1")},
+		{"edit undone in time", late, play("a2", "1 failure_start 1\n3 failure_end 1")},
+		{"edit of another segment", late, play("a3", "1 failure_start 1")},
+		{"edit after the limit", late, play("a2", "14 failure_start 1")},
+	})
+}
