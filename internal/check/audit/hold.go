@@ -184,12 +184,27 @@ func (r *replay) handlePositionMark(index grid.SwitchIndex, isOpen bool, w *writ
 	if r.switches[index].isMarkedOpen = isOpen; !isOpen {
 		return
 	}
+	r.holdUnreportedOutages(index, w)
+	r.setTimer(w.answeredAt, func() { r.holdUnreportedOutages(index, w) })
 	loss, behind := r.findLossThrough(index)
 	if !slices.ContainsFunc(behind, func(segment grid.SegmentIndex) bool {
 		entry := loss.entries[segment]
 		return loss.trip != nil && r.model.Switches[entry].Remote && r.timeline.findContactEnd(entry, loss.record.T) <= r.now
 	}) {
 		r.holdSegments(behind, hold{reportedAt: w.answeredAt, isUncertain: true})
+	}
+}
+
+// holdUnreportedOutages allows a hold on each dead segment that seemed to have supply through a switch when the open mark w was sent.
+// The mark cannot be ordered with a trip that is still unreported, and no later report ends a hold.
+func (r *replay) holdUnreportedOutages(index grid.SwitchIndex, w *write) {
+	seemedSupplied := func(through grid.SwitchIndex, segment grid.SegmentIndex) bool {
+		return r.segments[segment].parent == through && r.mayAppearInState(segment, true, w.sentAt)
+	}
+	for _, side := range r.model.Switches[index].Segments {
+		if seemedSupplied(index, side) {
+			r.holdSegments(r.collectSegments(side, seemedSupplied), hold{reportedAt: w.answeredAt, isUncertain: true})
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 	withoutTieC := []string{`"from": "c1", "to": "a4"`, `"from": "c1", "to": "b1"`}
 	const divided = isolation + "10.9 close cbA\n11 open sA3\n"
 	const loop = "1 manual tieB closed\n10 fault a1\n"
+	const openMark, recloserTrip = `"mark_switch", "switches": ["sA1"], "mode": "open"`, "10 fault a3\n10.1 trip sA2\n10.3 grant sA3\n"
+	recloser := []string{`{"id": "sA2",`, `{"id": "sA2", "kind": "recloser",`}
 	cases := []struct {
 		name     string
 		stranded []string
@@ -49,6 +51,9 @@ func TestHoldsExcuseOnlyTheirSegments(t *testing.T) {
 		{"open by hand sensed after one trip of a loop", []string{"a3", "a4", "b0"}, story{script: loop + "10.01 trip cbA\n10.1 trip cbB\n10.15 manual sA1 open"}},
 		{"open by hand sensed with a transfer's open", nil, story{script: "10 open sA3\n10.01 manual cbA open"}},
 		{"open by hand sensed after a transfer's open", []string{"a4"}, story{script: "10 open sA3\n10.1 manual cbA open"}},
+		{"open mark before a downstream trip's report", nil, story{network: recloser, events: makeOperation(11, openMark), script: recloserTrip + "11.1 operator 0"}},
+		{"open mark after a downstream trip's report", []string{"a4"}, story{network: recloser, events: makeOperation(16, openMark), script: recloserTrip + "16.1 operator 0"}},
+		{"open mark of another feeder", []string{"a4"}, story{network: recloser, events: makeOperation(11, strings.Replace(openMark, "sA1", "cbC", 1)), script: recloserTrip + "11.1 operator 0"}},
 		{"trip during a refused open", []string{"a1", "a3", "a4"}, story{events: makeOperation(10, openBreaker), script: isolation + "10.5 operator 0 refused"}},
 		{"automatic supply leaves an operator's switch held", nil, story{events: openTie,
 			script: "1 open sA3\n2 close tieB\n2.5 open cbB\n3.1 operator 0\n3.5 open tieB\n4 close cbB\n5 close sA3" + isolation + "10.9 close cbA"}},
