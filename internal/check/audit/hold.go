@@ -152,12 +152,15 @@ func (r *replay) findLossThrough(index grid.SwitchIndex) (*episode, []grid.Segme
 }
 
 // holdUnorderedLoss follows a loss of supply that the supervisor may be unable to tell from an earlier
-// open of a loop, or from the open that an earlier mark announced.
+// open of a loop, from the open that an earlier mark announced, or from a held outage just before it.
 func (r *replay) holdUnorderedLoss(loss *episode) {
 	if slices.ContainsFunc(r.listSupplyPath(r.model.Switches[loss.root].Across(loss.segments[0])), r.isOpenMarkRecent) {
 		r.holdSegments(loss.segments, hold{reportedAt: r.now + contactTime, isUncertain: true})
 	}
 	for _, segment := range loss.segments {
+		if h := r.segments[segment].suspendedHold; h != nil && loss.trip != nil && r.now-r.segments[segment].energizedAt <= r.getTripTime()+maxEventLateness {
+			r.holdSegments([]grid.SegmentIndex{segment}, hold{reportedAt: h.reportedAt, isUncertain: true})
+		}
 		for _, index := range r.model.Segments[segment].Switches {
 			state := &r.switches[index]
 			if h := state.hold; h != nil && h.island == nil && r.now-h.opened.T <= getSimultaneityWindow(r.scenario) {

@@ -69,7 +69,9 @@ type segmentState struct {
 
 	outage     *outage // nil while live
 	lostSupply bool
-	coldLoads  []coldLoad
+	// suspendedHold is the hold that its latest supply has ended, if that came from a close by hand onto a fault, and is not reported in time.
+	suspendedHold *hold
+	coldLoads     []coldLoad
 	// loadChanges indexes the load_change failures that affect the segment.
 	loadChanges []int
 
