@@ -39,7 +39,8 @@ func (s *shrinker) tryChange(ctx context.Context, change func(*Case)) bool {
 	played.Events, candidate.Scenario = slices.Clone(played.Events), &played
 	change(&candidate)
 	isUnchanged := candidate.Options == s.best.Options && slices.Equal(played.Marshal(), s.best.Scenario.Marshal())
-	if isUnchanged || hasRepairWithoutFault(played.Events) || played.Validate(candidate.Model) != nil {
+	if isUnchanged || hasRepairWithoutFault(played.Events) || hasMarkWithoutMove(played.Events) && !hasMarkWithoutMove(s.best.Scenario.Events) ||
+		played.Validate(candidate.Model) != nil {
 		return false
 	}
 	for range seedsPerCandidate {
@@ -61,6 +62,16 @@ func hasRepairWithoutFault(events []scenario.Event) bool {
 	return slices.ContainsFunc(events, func(repair scenario.Event) bool {
 		return repair.Type == scenario.Repair &&
 			!slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Type == scenario.Fault && e.Bus == repair.Bus })
+	})
+}
+
+// hasMarkWithoutMove detects a false mark of a position, which would replace the cause of the failure with another.
+func hasMarkWithoutMove(events []scenario.Event) bool {
+	return slices.ContainsFunc(events, func(mark scenario.Event) bool {
+		return mark.Action == scenario.ActionMarkSwitch && (mark.Mode == scenario.PositionOpen || mark.Mode == scenario.PositionClosed) &&
+			!slices.ContainsFunc(events, func(e scenario.Event) bool {
+				return e.Type == scenario.ManualSwitch && e.Position == mark.Mode && slices.Equal(e.Switches, mark.Switches)
+			})
 	})
 }
 
