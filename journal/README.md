@@ -130,10 +130,13 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [change-model-idempotency](change-model-idempotency.md) | A model change was applied twice, or acknowledged and not applied |
 | [clear-load-stays-off-after-backup-load-rises](clear-load-stays-off-after-backup-load-rises.md) | A failed line test beside a silent switch kept healthy load off |
 | [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
+| [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erases a failed line test, and a switch with no line test then closes onto that fault |
 | [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
+| [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | An early closed mark erases a located fault after 20 s, and automation then closes onto it |
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
 | [conflict-stops-closing-again](conflict-stops-closing-again.md) | A resolved conflict stopped closing again |
+| [conservative-forecast-strands-last-segment](conservative-forecast-strands-last-segment.md) | A slightly high forecast keeps a repaired feeder's last segment dead at 37% loading |
 | [console-blames-radio-for-missing-line-test](console-blames-radio-for-missing-line-test.md) | A missing line test was blamed on the radio |
 | [console-blames-radio-without-leader](console-blames-radio-without-leader.md) | With no majority, the console blamed the radio |
 | [console-calls-unproved-segment-dead](console-calls-unproved-segment-dead.md) | The console called a tagged segment dead with no proof |
@@ -175,12 +178,14 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [event-overflow-forgets-isolated-fault](event-overflow-forgets-isolated-fault.md) | An overflow of events erased a fault that the grants had isolated |
 | [failed-close-keeps-return](failed-close-keeps-return.md) | A transfer whose close failed did not withdraw the return to normal |
 | [failed-controller-disk-is-not-named](failed-controller-disk-is-not-named.md) | A controller's failed disk kept customers out, and nothing named it |
+| [failed-disk-retry-delays-relief](failed-disk-retry-delays-relief.md) | The retries of a tie with a failed disk delay the relief of an overload |
 | [failed-flush-busy-loop](failed-flush-busy-loop.md) | A failed flush of the log was retried in a busy loop |
 | [failed-open-blocks-later-restoration](failed-open-blocks-later-restoration.md) | A trip completed an operator's failed open |
 | [failed-open-holds-later-trip](failed-open-holds-later-trip.md) | A failed open of a silent breaker turned its later trip into a hold |
 | [failed-probe-counts-as-tested](failed-probe-counts-as-tested.md) | A probe that tested nothing counted as the one test |
 | [failed-test-after-hand-close-and-reboot](failed-test-after-hand-close-and-reboot.md) | A plan whose close failed its line test was shown as applied |
 | [failed-transfer-starts-no-pause](failed-transfer-starts-no-pause.md) | A transfer whose close failed started no pause |
+| [failover-discards-shared-load-floor](failover-discards-shared-load-floor.md) | After a failover, a returning meter discards measured load, and a pickup overloads the feeder |
 | [failover-invents-possible-trip](failover-invents-possible-trip.md) | A new leader suspected further fuses after the blown one was marked |
 | [faster-one-way-gateway-blocks-commands](faster-one-way-gateway-blocks-commands.md) | A gateway that fails only toward the field gets every command if the other is slower |
 | [fault-behind-fuse-ranks-last](fault-behind-fuse-ranks-last.md) | A fault behind a fuse ranked as restoring nobody |
@@ -439,6 +444,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [stalled-requests-block-all-writes](stalled-requests-block-all-writes.md) | Stalled requests never timed out, and blocked every write |
 | [standby-transformer-skews-powerflow](standby-transformer-skews-powerflow.md) | A dead standby transformer changed the load flow |
 | [stuck-open-changes-proposed-version](stuck-open-changes-proposed-version.md) | The retry of a stuck open gives the proposed plan a new version |
+| [stuck-retry-cancels-approved-plan](stuck-retry-cancels-approved-plan.md) | The retry of a stuck switch cancels a plan as soon as it is approved |
 | [stuck-retry-replaces-proposed-plan](stuck-retry-replaces-proposed-plan.md) | The retry of a stuck close replaces the proposed plan |
 | [stuck-tie-hides-overload](stuck-tie-hides-overload.md) | A stuck tie's retry hid an overload |
 | [stuck-tie-voids-measurement](stuck-tie-voids-measurement.md) | A stuck tie's retries kept a feeder from being measured |

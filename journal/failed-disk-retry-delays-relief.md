@@ -1,0 +1,16 @@
+# The retries of a tie with a failed disk delay the relief of an overload
+
+Found by a tester (a model) on real processes.
+
+Feeder a (2,400 kVA) has ties to b and c. Each feeder has three segments of 300 kW.
+
+1. Make the state file of the controller of the tie to c unwritable. Put faults in b1 and c1. Feeder a picks up b2 and b3, and the other tie is retried every 2 s.
+2. Multiply the load of a1 by 6, so that a carries 125% of its rating.
+3. Relief took 7 to 23 s in eight trials. In two more it had not begun at the end of the wait, after 11 s and 40 s.
+
+**Control.** With that tie stuck instead, relief takes 2.3 to 4.6 s.
+
+**Likely cause.** Each refused close counts as a change of the tie's live segment, so the feeder is seldom steady for long enough to be measured.
+`getChangeTime` and `isStuckOpen` (execute/feeders) disregard retries only for `Stuck`, and not for `DiskFailed`.
+
+**Open.** `TestFeederIsMeasuredBesideATieWithAFailedDisk` in `internal/supervisor/execute`.
