@@ -35,7 +35,11 @@ func (c *listOutagesCommand) Run(ctx context.Context, console *Console) error {
 			for _, tie := range segment.RejectedTies {
 				printRow(table, "", "", "", "", "", "", tie)
 			}
-			if segment.Unknown && segment.Cause != advice.CausePossibleTrip {
+			switch {
+			case segment.Cause == advice.CausePossibleTrip: // Its detail says so.
+			case segment.MayBeLive:
+				printRow(table, "", "", "", "", "", "", "warning: it "+advice.UnsensedSupplyWarning)
+			case segment.Unknown:
 				printRow(table, "", "", "", "", "", "", "warning: no controller reports its voltage, so it is only last known to be dead, or inferred to be")
 			}
 			if segment.Held && segment.Cause != "held" {

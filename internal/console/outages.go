@@ -47,6 +47,10 @@ func (s surveyor) surveyOutages() {
 		} else {
 			s.describeOutage(alarm, row, isRecent)
 		}
+		isDisconnected := func(segment grid.SegmentIndex) bool { return !s.advisor.HasUnsensedSupply(segment) }
+		if joined := slices.DeleteFunc(slices.Clone(row.segments), isDisconnected); len(joined) > 0 {
+			alarm.Text += ". Joined to a source, and may be LIVE: " + s.advisor.NameSegments(joined)
+		}
 		if alarm.Kind == "approval" {
 			hasAlarm[alarm.NextAction.Id] = true
 		}

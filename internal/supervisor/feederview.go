@@ -3,6 +3,7 @@ package supervisor
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
@@ -123,6 +124,9 @@ func (s *Supervisor) describeSegment(now time.Duration, advisor *advice.Advisor,
 		described.DeadSinceUnixMs, described.NextAction = record.DeadSinceWallMs, reason.NextAction
 		described.Cause, described.Detail, described.RejectedTies = reason.Cause, reason.Detail, reason.RejectedTies
 		described.FaultSegments = advisor.ListIDs(advisor.FindFault(index))
+		if advisor.HasUnsensedSupply(index) {
+			described.Detail = strings.TrimSuffix("it "+advice.UnsensedSupplyWarning+"; "+described.Detail, "; ")
+		}
 	}
 	return described
 }

@@ -126,7 +126,7 @@ func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.
 	return &fenmarkv1.DeadSegment{
 		Id: draft.Model.SegmentID(index), Feeder: GetFeederID(draft.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
 		DeadSinceUnixMs: record.DeadSinceWallMs, Incident: record.Incident, Held: record.Held, Unknown: !s.hasMatchingReading(now, advisor, index, record.Dead),
-		Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction,
+		Cause: reason.Cause, Detail: reason.Detail, RejectedTies: reason.RejectedTies, NextAction: reason.NextAction, MayBeLive: advisor.HasUnsensedSupply(index),
 	}
 }
 
@@ -142,7 +142,7 @@ func listPossibleOutages(current *state.State, advisor *advice.Advisor) (outages
 			if segment := &current.Model.Segments[index]; !isListed[index] {
 				isListed[index], outages = true, append(outages, &fenmarkv1.DeadSegment{
 					Id: current.Model.SegmentID(index), Feeder: GetFeederID(current.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
-					Unknown: true, Cause: reason.Cause, Detail: "it may be dead or live: " + reason.Detail, NextAction: reason.NextAction,
+					Unknown: true, MayBeLive: true, Cause: reason.Cause, Detail: "it may be dead or live: " + reason.Detail, NextAction: reason.NextAction,
 				})
 			}
 		}

@@ -1238,7 +1238,9 @@ type DeadSegment struct {
 	NextAction   *NextAction `protobuf:"bytes,10,opt,name=next_action,json=nextAction,proto3" json:"next_action,omitempty"`
 	Held         bool        `protobuf:"varint,11,opt,name=held,proto3" json:"held,omitempty"`
 	// No controller has reported it dead in the last 5 s, so it is only last known, or inferred, to be dead.
-	Unknown       bool `protobuf:"varint,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	Unknown bool `protobuf:"varint,12,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// Switches that count as closed join it to a source, and it has no controller that could show whether the supply has lasted.
+	MayBeLive     bool `protobuf:"varint,13,opt,name=may_be_live,json=mayBeLive,proto3" json:"may_be_live,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1353,6 +1355,13 @@ func (x *DeadSegment) GetHeld() bool {
 func (x *DeadSegment) GetUnknown() bool {
 	if x != nil {
 		return x.Unknown
+	}
+	return false
+}
+
+func (x *DeadSegment) GetMayBeLive() bool {
+	if x != nil {
+		return x.MayBeLive
 	}
 	return false
 }
@@ -1647,7 +1656,7 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	"\x06feeder\x18\t \x01(\tR\x06feeder\x12\x12\n" +
 	"\x04live\x18\n" +
 	" \x01(\bR\x04live\x12%\n" +
-	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\"\xe6\x02\n" +
+	"\x0esupply_unknown\x18\v \x01(\bR\rsupplyUnknown\"\x86\x03\n" +
 	"\vDeadSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06feeder\x18\x02 \x01(\tR\x06feeder\x12\x0e\n" +
@@ -1662,7 +1671,8 @@ const file_fenmark_v1_types_proto_rawDesc = "" +
 	" \x01(\v2\x16.fenmark.v1.NextActionR\n" +
 	"nextAction\x12\x12\n" +
 	"\x04held\x18\v \x01(\bR\x04held\x12\x18\n" +
-	"\aunknown\x18\f \x01(\bR\aunknown\"\xc3\x01\n" +
+	"\aunknown\x18\f \x01(\bR\aunknown\x12\x1e\n" +
+	"\vmay_be_live\x18\r \x01(\bR\tmayBeLive\"\xc3\x01\n" +
 	"\rReplicaHealth\x12\x1c\n" +
 	"\treachable\x18\x01 \x01(\bR\treachable\x12%\n" +
 	"\x0efield_impaired\x18\x02 \x01(\bR\rfieldImpaired\x12\x17\n" +

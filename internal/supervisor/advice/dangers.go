@@ -23,6 +23,16 @@ func (a *Advisor) MayBeLive(segment grid.SegmentIndex) bool {
 	return !a.current.IsDead(segment) || a.walker.FindSupplyPath(a.current.IsClosed, segment) != nil
 }
 
+// UnsensedSupplyWarning describes a segment for which HasUnsensedSupply holds.
+const UnsensedSupplyWarning = "is joined to a source, and may be LIVE"
+
+// HasUnsensedSupply reports a segment that is logged as dead although closed switches join it to a source, and that no controller of its own senses.
+// A suspect and the segments behind it stay so after a close by hand, since a closed mark proves no repair.
+func (a *Advisor) HasUnsensedSupply(segment grid.SegmentIndex) bool {
+	isSensing := func(sw grid.SwitchIndex) bool { return a.model.Switches[sw].Remote && a.isReporting(sw) }
+	return a.current.IsDead(segment) && !slices.ContainsFunc(a.model.Segments[segment].Switches, isSensing) && a.MayBeLive(segment)
+}
+
 // MayGainSupply reports a segment that switches which are closed or in doubt join to a source.
 func (a *Advisor) MayGainSupply(segment grid.SegmentIndex) bool {
 	return a.walker.FindSupplyPath(a.current.MayBeClosed, segment) != nil
@@ -31,7 +41,7 @@ func (a *Advisor) MayGainSupply(segment grid.SegmentIndex) bool {
 // describeLiveness returns the predicate for a segment for which MayBeLive holds.
 func (a *Advisor) describeLiveness(segment grid.SegmentIndex) string {
 	if a.current.IsDead(segment) {
-		return "is joined to a source, and may be LIVE"
+		return UnsensedSupplyWarning
 	}
 	return "is LIVE"
 }
