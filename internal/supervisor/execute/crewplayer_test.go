@@ -374,9 +374,9 @@ func (p *crewPlayer) checkAdvice() {
 }
 
 func (p *crewPlayer) checkSettledState() {
-	isListed := map[string]bool{}
+	isListed, isListedAsPossiblyLive := map[string]bool{}, map[string]bool{}
 	for _, outage := range p.sendRequest(&fenmarkv1.ListOutagesRequest{}).(*fenmarkv1.ListOutagesResponse).Segments {
-		isListed[outage.Id] = true
+		isListed[outage.Id], isListedAsPossiblyLive[outage.Id] = true, outage.MayBeLive
 	}
 	p.followPlant(0)
 	draft := p.getTerm().Draft
@@ -388,6 +388,9 @@ func (p *crewPlayer) checkSettledState() {
 	for segment := range grid.SegmentIndex(len(p.model.Segments)) {
 		if p.isLive(segment) && (draft.IsDead(segment) || draft.HoldsKnownFault(segment)) && (!p.needsReport[segment] || p.isSensed(segment)) {
 			p.reportViolation(errLoggedDead, "%s has %v", p.model.SegmentID(segment), draft.Segment(segment).Condition)
+		}
+		if id := p.model.SegmentID(segment); p.isLive(segment) && draft.IsDead(segment) && !isListedAsPossiblyLive[id] {
+			p.reportViolation(errLoggedDead, "the row of %s does not say that it may be live", id)
 		}
 		if !p.isLive(segment) && !isListed[p.model.SegmentID(segment)] {
 			p.reportViolation(errUnlistedOutage, "%s is dead", p.model.SegmentID(segment))
