@@ -148,8 +148,20 @@ func TestChangeThatReachedOnlyAMinorityIsSuperseded(t *testing.T) {
 	d.waitForOutput("fenmark admin sync", "2 of 3")
 	d.run("fenmark admin token revoke ana")
 	d.startReplica(2)
-	d.waitForOutput(postAsAna(2, "ConsoleService/ListEvents"), "no majority has confirmed its manifest")
+	d.waitForOutput(postAsAna(2, "ConsoleService/ListEvents"), "lacks a change that the log names")
 	d.run("fenmark admin sync; cmp cluster/manifest.json machine-2/manifest.json", "3 of 3")
+}
+
+func TestProvisionDeliversAStagedKeyGeneration(t *testing.T) {
+	d := startWithoutField(t)
+	d.killReplicas(0, 1, 2)
+	d.expect("fenmark admin key add", 3)
+	d.run("fenmark admin provision -o keys", "only after `fenmark admin sync`")
+	for index := range replicaCount {
+		d.startReplica(index)
+	}
+	d.run("fenmark status --wait replicas; fenmark admin key list", "differs from the replicas'")
+	d.run("fenmark admin provision -o keys; cmp cluster/manifest.json machine-0/manifest.json")
 }
 
 func TestRestartedReplicaServesNoRevokedTokenBeforeItReachesAPeer(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"fenmark.example/fenmark/internal/cluster/clustertest"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/switchio"
 )
@@ -27,7 +28,16 @@ func TestControllerAddedSinceTheBackupSpeaksForNoOtherSwitch(t *testing.T) {
 	f.installKeys("first")
 	f.run("fenmark status --wait ready; fenmark admin backup -o first.backup; rm -r cluster; mv copy cluster")
 
+	isInhibited := func() bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		return f.readings[len(f.readings)-1].InhibitVersion != 0
+	}
+	if isInhibited() {
+		t.Fatal("the switch first has no grant before the restore")
+	}
 	f.restoreBackup("before.backup")
+	clustertest.WaitUntil(t, "the controller of the switch first loses its grant", isInhibited)
 	if f.provisionSwitch("second") == firstKey {
 		t.Error("the switch second has the key of the switch first")
 	}

@@ -9,7 +9,7 @@ While the log names a manifest that its own does not include, it accepts neither
 A revocation that some replica missed succeeds only once that entry is secured. A restart of `up` now builds on the replicas' manifests, which it used to overwrite.
 
 **Not covered.** A replica that was cut off during the revocation, and has not restarted, accepts the token until it gets the manifest or the entry.
-The check stops tokens only: revoked field keys and certificates work again until the newer manifest arrives.
+Field keys and certificates needed [another fix](outdated-replica-revives-field-key.md).
 
 **Cost.** A restarted bare majority serves no history until it has a leader. With a replica down and no witnesses, each change of the manifest waits 3 s, and a revocation exits with status 3 after 15 s.
 

@@ -104,7 +104,7 @@ func (s *adminSession) sendManifestToAtLeast(ctx context.Context, requiredCount 
 		return fmt.Errorf("%s; run `fenmark admin sync` when %d are up\n%w", summary, requiredCount, errors.Join(failures...))
 	}
 	for _, failure := range failures {
-		fmt.Fprintf(s.console.Err, "%v (it gets the manifest when it reaches a peer)\n", failure)
+		fmt.Fprintf(s.console.Err, "%v (it gets the manifest when it reaches a peer, unless it holds a change that failed)\n", failure)
 	}
 	if _, err := fmt.Fprintln(s.console.Out, summary); err != nil {
 		return err

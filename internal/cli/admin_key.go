@@ -65,7 +65,13 @@ type provisionCommand struct {
 // Run needs no replica, but takes any newer keys and model from those that answer.
 func (c *provisionCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
-		if _, _, err := session.reconcileManifest(ctx, false); err != nil {
+		held, manifestErr, err := session.reconcileManifest(ctx, false)
+		if err != nil {
+			return err
+		}
+		if manifestErr != nil {
+			fmt.Fprintln(console.Err, "no majority answers; if a change of the keys is still staged, these files work only after `fenmark admin sync`")
+		} else if err := session.completeStagedChange(ctx, held); err != nil {
 			return err
 		}
 		model, fetchErr, err := session.loadNewestModel(ctx)
@@ -141,8 +147,12 @@ type listKeysCommand struct{ clusterFlag }
 
 func (c *listKeysCommand) Run(ctx context.Context, console *Console) error {
 	return c.useSession(console, func(session *adminSession) error {
-		if _, _, err := session.reconcileManifest(ctx, false); err != nil {
+		held, fetchErr, err := session.reconcileManifest(ctx, false)
+		if err != nil {
 			return err
+		}
+		if fetchErr == nil && session.IsStaged(held) {
+			fmt.Fprintln(console.Err, stagedManifestWarning)
 		}
 		groups, err := session.groupByGeneration(ctx, true)
 		if err != nil {

@@ -18,9 +18,8 @@ func (f *clusterFlag) changeManifest(ctx context.Context, console *Console, chan
 		if err != nil {
 			return err
 		}
-		if fetchErr == nil && session.IsStaged(held) {
-			fmt.Fprintln(console.Out, "completing an earlier change")
-			fetchErr = session.sendManifest(ctx)
+		if fetchErr == nil {
+			fetchErr = session.completeStagedChange(ctx, held)
 		}
 		version := session.Manifest.Version
 		if err = change(session); err != nil && fetchErr != nil && session.Manifest.Version == version {
@@ -30,6 +29,17 @@ func (f *clusterFlag) changeManifest(ctx context.Context, console *Console, chan
 		return err
 	})
 }
+
+// completeStagedChange delivers the directory's manifest, unless a majority of held is that one.
+func (s *adminSession) completeStagedChange(ctx context.Context, held []*cluster.Manifest) error {
+	if !s.IsStaged(held) {
+		return nil
+	}
+	fmt.Fprintln(s.console.Out, "completing an earlier change")
+	return s.sendManifest(ctx)
+}
+
+const stagedManifestWarning = "the cluster directory's manifest differs from the replicas'; run `fenmark admin sync`"
 
 // fetchManifests returns each replica's manifest, or nil, and the digests that their logs name. It returns an error too if fewer than a majority answer.
 func (s *adminSession) fetchManifests(ctx context.Context) (held []*cluster.Manifest, loggedDigests []string, err error) {

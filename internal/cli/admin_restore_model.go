@@ -33,12 +33,14 @@ func (s *adminSession) prepareRestoredModel(backup *cluster.Backup) (*grid.Model
 	}
 	added := &statepb.AddressSalt{FirstAddress: uint32(model.GetAddressCount()), Salt: make([]byte, addressSaltBytes)}
 	rand.Read(added.Salt)
-	policy, keys := snapshot.Policy, s.Keyring()
+	policy := snapshot.Policy
 	policy.AddressSalts = slices.DeleteFunc(policy.AddressSalts, func(salt *statepb.AddressSalt) bool { return salt.FirstAddress >= added.FirstAddress })
-	policy.AddressSalts, keys.AddressSalts = append(policy.AddressSalts, added), nil
+	policy.AddressSalts = append(policy.AddressSalts, added)
+	var salts []fieldlink.AddressSalt
 	for _, salt := range policy.AddressSalts {
-		keys.AddressSalts = append(keys.AddressSalts, fieldlink.AddressSalt{FirstAddress: salt.FirstAddress, Salt: salt.Salt})
+		salts = append(salts, fieldlink.AddressSalt{FirstAddress: salt.FirstAddress, Salt: salt.Salt})
 	}
+	s.Keyring().ReplaceSalts(salts)
 	backup.Data, err = snapshot.MarshalVT()
 	return model, err
 }

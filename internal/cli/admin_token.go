@@ -42,7 +42,7 @@ func (c *listTokensCommand) Run(ctx context.Context, console *Console) error {
 		if err != nil {
 			fmt.Fprintf(console.Err, "warning: the replicas may accept other tokens than these: %v\n", err)
 		} else if session.IsStaged(held) {
-			fmt.Fprintln(console.Err, "the cluster directory's manifest differs from the replicas'; run `fenmark admin sync`")
+			fmt.Fprintln(console.Err, stagedManifestWarning)
 		}
 		if held = slices.DeleteFunc(held, func(manifest *cluster.Manifest) bool { return manifest == nil }); len(held) == 0 {
 			held = append(held, session.Manifest)

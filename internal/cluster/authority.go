@@ -1,11 +1,10 @@
 package cluster
 
 import (
+	"bytes"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
-	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -92,31 +91,42 @@ func (d *Directory) AddAuthority() error {
 
 // isNextAuthorityLost reports that the directory lacks the key of the next authority, which has not been promoted elsewhere.
 func (d *Directory) isNextAuthorityLost() bool {
-	_, statErr := os.Stat(filepath.Join(d.Path, nextAuthorityFile))
 	set, err := parseAuthorities(manifestFile, d.encodeAuthorities())
 	own := authoritySet{certificates: []*x509.Certificate{d.authority.Leaf}}
-	return errors.Is(statErr, fs.ErrNotExist) && err == nil && d.authority.Leaf.Equal(set.certificates[0]) && own.hasSigned(d.Manifest.encodeSignedPart(), d.Manifest.Signature)
+	return d.loadNextAuthority() == nil && err == nil && d.authority.Leaf.Equal(set.certificates[0]) && own.hasSigned(d.Manifest.encodeSignedPart(), d.Manifest.Signature)
 }
 
 // PromoteAuthority makes the next authority issue all further certificates and
 // sign the manifest. It requires IsRotatingAuthority, and can be repeated.
 func (d *Directory) PromoteAuthority() error {
-	path := filepath.Join(d.Path, authorityFile)
-	if err := os.Rename(filepath.Join(d.Path, nextAuthorityFile), path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if d.isNewestAuthority(d.authority) {
+		return nil
 	}
-	authority, err := loadIdentity(path)
-	if err != nil {
-		return err
+	next := d.loadNextAuthority()
+	if next == nil {
+		return input.Errorf(d.Path, "neither %s nor %s is the newest authority of the manifest; use the newest cluster directory, or repeat `fenmark admin authority add`", nextAuthorityFile, authorityFile)
 	}
-	set, err := parseAuthorities(manifestFile, d.encodeAuthorities())
-	if err != nil {
-		return err
+	d.authority = next
+	return RenameDurably(filepath.Join(d.Path, nextAuthorityFile), filepath.Join(d.Path, authorityFile))
+}
+
+// loadNextAuthority returns nil if the directory lacks the manifest's next authority, which a copy of it may have replaced.
+func (d *Directory) loadNextAuthority() *tls.Certificate {
+	if next, err := loadIdentity(filepath.Join(d.Path, nextAuthorityFile)); err == nil && d.isNewestAuthority(next) {
+		return next
 	}
-	if !authority.Leaf.Equal(set.certificates[len(set.certificates)-1]) {
-		return input.Errorf(d.Path, "%s is missing, and %s is not the newest authority of the manifest", nextAuthorityFile, authorityFile)
+	return nil
+}
+
+func (d *Directory) isNewestAuthority(authority *tls.Certificate) bool {
+	return bytes.HasSuffix(d.encodeAuthorities(), encodeCertificate(authority.Leaf.Raw))
+}
+
+// checkAuthorityTrusted returns an error if the replicas would refuse what the directory signs.
+func (d *Directory) checkAuthorityTrusted() error {
+	if !bytes.Contains(d.encodeAuthorities(), encodeCertificate(d.authority.Leaf.Raw)) {
+		return input.Errorf(filepath.Join(d.Path, authorityFile), "manifest version %d has retired this authority; use the newest cluster directory", d.Manifest.Version)
 	}
-	d.authority = authority
 	return nil
 }
 

@@ -183,10 +183,14 @@ func (d *Directory) loadManifest() error {
 		return err
 	}
 	manifest, err := loadManifest(filepath.Join(d.Path, manifestFile), authorities)
-	if err == nil {
-		d.Manifest, d.savedDigest = manifest, manifest.computeDigest()
+	if err != nil {
+		return err
 	}
-	return err
+	d.Manifest, d.savedDigest = manifest, manifest.computeDigest()
+	if d.checkAuthorityTrusted() != nil && d.loadNextAuthority() != nil { // Another copy of the directory has finished the rotation.
+		return d.PromoteAuthority()
+	}
+	return nil
 }
 
 // OpenLocked is like Open, but first waits until no other process holds the

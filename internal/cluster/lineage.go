@@ -5,13 +5,11 @@ import (
 	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/bits"
 	"os"
 	"slices"
 
@@ -78,11 +76,12 @@ func (m *Manifest) LacksChangesOf(other *Lineage) bool {
 	return other != nil && !own.includes(other) && (slices.ContainsFunc(other.Ancestors, own.hasDigest) || own.Start > 0 && other.Start > 0)
 }
 
-// findManifestInForce returns the newest of the replicas' manifests that includes those of a majority, or nil.
-// It includes every change that a majority has stored. held is nil for a replica that did not answer.
-func findManifestInForce(held []*Manifest) (inForce *Manifest) {
-	for _, candidate := range held {
-		if candidate != nil && (inForce == nil || candidate.Version > inForce.Version) && isMajority(held, candidate.Includes) {
+// findManifestInForce returns the newest of candidates that includes the logged manifests and every later change that a majority has stored, or nil.
+// held is nil for a replica that did not answer. One that lacks a logged manifest is on an old disk or has a change that failed, so it has no later one.
+func findManifestInForce(candidates, held []*Manifest, includesLogged func(*Manifest) bool) (inForce *Manifest) {
+	for _, candidate := range candidates {
+		if includesLogged(candidate) && (inForce == nil || candidate.Version > inForce.Version) &&
+			isMajority(held, func(manifest *Manifest) bool { return candidate.Includes(manifest) || !includesLogged(manifest) }) {
 			inForce = candidate
 		}
 	}
@@ -107,17 +106,14 @@ func (d *Directory) IsStaged(held []*Manifest) bool { return !isMajority(held, d
 // lacks, and lacks some of its changes, Reconcile returns ErrDiverged, or with discardsStaged drops the former.
 // loggedDigests are those that the replicas' logs name.
 func (d *Directory) Reconcile(held []*Manifest, discardsStaged bool, loggedDigests ...string) error {
-	inForce := findManifestInForce(held)
 	includesLogged := func(manifest *Manifest) bool {
 		return manifest != nil && !slices.ContainsFunc(loggedDigests, func(digest string) bool { return !manifest.includesDigest(digest) })
 	}
-	if inForce != nil && !includesLogged(inForce) { // The majority includes an old disk, and has lost a confirmed change.
-		for _, manifest := range append([]*Manifest{d.Manifest}, held...) {
-			if includesLogged(manifest) && (!includesLogged(inForce) || manifest.Includes(inForce)) {
-				inForce = manifest
-			}
-		}
+	candidates := held
+	if !slices.ContainsFunc(held, includesLogged) {
+		candidates = []*Manifest{d.Manifest}
 	}
+	inForce := findManifestInForce(candidates, held, includesLogged)
 	if inForce == nil {
 		for _, manifest := range held {
 			if manifest != nil && !d.Manifest.Includes(manifest) && manifest.Includes(d.Manifest) {
@@ -182,6 +178,9 @@ func (d *Directory) Save() error { return d.saveSuccessor(nil) }
 
 // saveSuccessor is Save for a version that also replaces superseded, unless that is nil.
 func (d *Directory) saveSuccessor(superseded *Manifest) error {
+	if err := d.checkAuthorityTrusted(); err != nil {
+		return err
+	}
 	m := d.Manifest
 	m.LineageStart, m.Format = m.getLineageStart(), ManifestFormat
 	if d.savedDigest != "" {
@@ -220,29 +219,6 @@ func (r *Replica) IsAuthorityProof(proof []byte) bool {
 	return r.authorities.Load().hasSigned([]byte(authorityProofMessage), proof)
 }
 
-// ObservePeerManifest notes that the accepted replica with that index holds data, which InstallManifest has been given.
-// It returns that manifest, or nil if it is invalid.
-func (r *Replica) ObservePeerManifest(index int, data []byte) *Manifest {
-	manifest, err := parseManifest("manifest", data, r.authorities.Load())
-	if err == nil && r.Manifest().Includes(manifest) {
-		r.agreeingPeers.Or(1 << index)
-	}
-	return manifest
-}
-
-// MayBeRevoked reports that the log names a change that the installed manifest lacks, and that may have revoked a peer's certificate.
-// held is that peer's manifest, or nil. It clears the certificate if it includes the change and accepts it.
-func (r *Replica) MayBeRevoked(certificate *x509.Certificate, held *Manifest) bool {
-	logged := r.logged.Load()
-	if logged == nil || !logged.isMissing {
-		return false
-	} else if held == nil {
-		return true
-	}
-	_, isAccepted := held.FindReplica(certificate)
-	return !isAccepted || !held.includesDigest(logged.digest)
-}
-
 // ListDigests returns the digest of m, and then those of its ancestors. It returns nil for the first format, whose successors may not list it.
 func (m *Manifest) ListDigests() []string {
 	if m.Format == firstManifestFormat {
@@ -254,36 +230,4 @@ func (m *Manifest) ListDigests() []string {
 // includesDigest reports that digest is "", or that of m or an ancestor.
 func (m *Manifest) includesDigest(digest string) bool {
 	return digest == "" || slices.Contains(m.ListDigests(), digest)
-}
-
-// loggedManifest caches the comparison of an installed manifest with the digest in the replicated log.
-type loggedManifest struct {
-	digest    string
-	installed *Manifest
-	isMissing bool
-}
-
-// ObserveLoggedManifest notes the digest of the manifest that the committed log names. isCurrent means that the log is provably recent.
-func (r *Replica) ObserveLoggedManifest(digest string, isCurrent bool) {
-	if logged, installed := r.logged.Load(), r.Manifest(); logged == nil || logged.digest != digest || logged.installed != installed {
-		r.logged.Store(&loggedManifest{digest, installed, !installed.includesDigest(digest)})
-	}
-	if isCurrent {
-		r.hasSeenCurrentLog.Store(true)
-	}
-}
-
-// CheckManifestInForce returns an error if the installed manifest may accept credentials that have been revoked.
-// A bare majority may consist of replicas that were down and replicas on old disks, so its manifests count only together with a current log.
-func (r *Replica) CheckManifestInForce() error {
-	agreeingCount, replicaCount := 1+bits.OnesCount32(r.agreeingPeers.Load()), len(r.Manifest().Replicas)
-	switch hasSeenCurrentLog, logged := r.hasSeenCurrentLog.Load(), r.logged.Load(); {
-	case 2*agreeingCount <= replicaCount:
-		return errors.New("since its start, no majority has confirmed its manifest; if one runs, run `fenmark admin sync`")
-	case logged != nil && logged.isMissing:
-		return errors.New("its manifest lacks a change that the log names; start the other replicas, or run `fenmark admin sync` from the newest cluster directory")
-	case agreeingCount < replicaCount && !hasSeenCurrentLog:
-		return errors.New("since its start, neither a leader nor every replica has confirmed its manifest")
-	}
-	return nil
 }

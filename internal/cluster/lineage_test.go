@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"os"
 	"testing"
 
 	"fenmark.example/fenmark/internal/fieldlink"
@@ -105,5 +106,84 @@ func TestCopyWithoutTheNextAuthorityReplacesIt(t *testing.T) {
 	lost, safe := createDirectoryCopies(t)
 	if err := errors.Join(lost.AddAuthority(), safe.adoptManifest(lost.Manifest), safe.AddAuthority(), safe.PromoteAuthority()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestReplacedNextAuthorityIsNotPromoted(t *testing.T) {
+	first, second := createDirectoryCopies(t)
+	if err := errors.Join(second.AddAuthority(), first.adoptManifest(second.Manifest), first.AddAuthority(), second.adoptManifest(first.Manifest)); err != nil {
+		t.Fatal(err)
+	}
+	if second.PromoteAuthority() == nil {
+		t.Error("an authority that the manifest does not trust was promoted")
+	}
+	reopened, err := Open(second.Path)
+	if err != nil || !reopened.authority.Leaf.Equal(first.authority.Leaf) {
+		t.Fatalf("the error is %v, expected none and the trusted authority", err)
+	}
+	if err := errors.Join(reopened.AddAuthority(), reopened.PromoteAuthority(), reopened.RetireAuthority()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestCopySignsWithNoRetiredAuthority(t *testing.T) {
+	current, older := createDirectoryCopies(t)
+	if err := errors.Join(current.AddAuthority(), current.PromoteAuthority(), current.RetireAuthority(), older.adoptManifest(current.Manifest)); err != nil {
+		t.Fatal(err)
+	}
+	if older.Save() == nil {
+		t.Fatal("a copy from before the rotation signed the manifest")
+	}
+	// A copy from during the rotation has the key in force as its next one.
+	if err := errors.Join(os.Link(current.Path+"/"+authorityFile, older.Path+"/"+nextAuthorityFile), older.loadManifest(), older.Save(), older.loadManifest()); err != nil {
+		t.Error(err)
+	}
+}
+
+// createReplica returns replica 0, with the manifest of d.
+func createReplica(t *testing.T, d *Directory) *Replica {
+	authorities, err := loadAuthorities(d.Path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &Replica{Path: t.TempDir(), Config: &Config{}}
+	r.authorities.Store(authorities)
+	r.manifest.Store(new(*d.Manifest))
+	return r
+}
+
+func TestReplicaTakesAHigherVersionOfTheFirstFormatOnlyFromAPeer(t *testing.T) {
+	authority, err := createAuthority()
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, data := createReplica(t, createFirstFormatDirectory(t, authority, 3)), createFirstFormatDirectory(t, authority, 4).Manifest.Marshal()
+	if _, err := r.InstallManifest(data); !errors.Is(err, ErrOldManifest) {
+		t.Errorf("the error is %v, expected %v", err, ErrOldManifest)
+	}
+	if isChanged, err := r.InstallPeerManifest(data); !isChanged || err != nil {
+		t.Errorf("the peer's manifest was not installed: %v", err)
+	}
+}
+
+func TestFailedChangeInABareMajorityBlocksNothing(t *testing.T) {
+	current, failed := createDirectoryCopies(t)
+	current.Manifest.Replicas, failed.Manifest.Replicas = make([]Member, 3), make([]Member, 3)
+	failed.createToken("ana", "operator")
+	if err := errors.Join(current.Save(), failed.Save()); err != nil {
+		t.Fatal(err)
+	}
+	intact, diverged := createReplica(t, current), createReplica(t, failed)
+	for r, peer := range map[*Replica]*Replica{intact: diverged, diverged: intact} {
+		r.ObservePeerManifest(2, peer.Manifest().Marshal())
+		r.ObserveLoggedManifest(current.savedDigest, true)
+		_, agreement := r.GetAgreement()
+		if err := r.CheckManifestInForce(); (err != nil) != (r == diverged) || (agreement.PeersAhead != 0) != (r == diverged) || agreement.IsOnMajority {
+			t.Errorf("diverged %t: the error is %v, and the agreement %+v", r == diverged, err, agreement)
+		}
+	}
+	err := current.Reconcile([]*Manifest{diverged.Manifest(), nil, intact.Manifest()}, false, current.savedDigest)
+	if err != nil || len(current.Manifest.Tokens) > 0 || !current.Manifest.Includes(failed.Manifest) {
+		t.Errorf("the error is %v and the tokens are %v, expected a successor of both with no token", err, current.Manifest.Tokens)
 	}
 }

@@ -77,6 +77,9 @@ func (d *Directory) Restore(backup *Backup, revokesTokens bool, additions ...fun
 			return err
 		}
 	}
+	if err := d.checkAuthorityTrusted(); err != nil {
+		return err
+	}
 	if revokesTokens {
 		err = d.resetTokens()
 	} else {

@@ -33,11 +33,7 @@ type Replica struct {
 	identity    atomic.Pointer[tls.Certificate]
 	// peerExpiries maps the serial number of each certificate that a peer has presented to its expiry.
 	peerExpiries sync.Map
-	// agreeingPeers has a bit for each peer whose manifest the installed one has included.
-	agreeingPeers atomic.Uint32
-	// logged and hasSeenCurrentLog are set by ObserveLoggedManifest.
-	logged            atomic.Pointer[loggedManifest]
-	hasSeenCurrentLog atomic.Bool
+	agreement    agreementState
 }
 
 // LoadReplica reads and checks the replica directory at path.
@@ -113,9 +109,18 @@ func (r *Replica) GetPeerAddress(index int) string {
 	return r.Manifest().Replicas[index].Endpoints.Peer
 }
 
-// InstallManifest verifies and stores a manifest, and reports whether it
-// differs from the installed one.
+// InstallManifest verifies and stores an administrator's manifest, and reports whether it differs from the installed one. It must
+// list that one's digest, since a higher version of the first format may come from an older copy of the cluster directory.
 func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
+	return r.installManifest(data, func(next, installed *Manifest) bool { return next.getLineage().hasDigest(installed.computeDigest()) })
+}
+
+// InstallPeerManifest is InstallManifest for a peer's manifest, which may follow one of the first format by its version alone.
+func (r *Replica) InstallPeerManifest(data []byte) (changed bool, err error) {
+	return r.installManifest(data, (*Manifest).Includes)
+}
+
+func (r *Replica) installManifest(data []byte, includes func(next, installed *Manifest) bool) (changed bool, err error) {
 	r.installMutex.Lock()
 	defer r.installMutex.Unlock()
 	authorities := r.authorities.Load()
@@ -128,10 +133,10 @@ func (r *Replica) InstallManifest(data []byte) (changed bool, err error) {
 	}
 	installed := r.Manifest()
 	changed = !manifest.IsEqual(installed)
-	if !manifest.Includes(installed) {
+	if !includes(manifest, installed) {
 		return false, fmt.Errorf("%w: received version %d, installed version %d", ErrOldManifest, manifest.Version, installed.Version)
 	}
-	if logged := r.logged.Load(); logged != nil && !manifest.includesDigest(logged.digest) {
+	if !manifest.includesDigest(r.getLoggedDigest()) {
 		return false, fmt.Errorf("%w: received version %d lacks a change that the log names; use the newest cluster directory", ErrOldManifest, manifest.Version)
 	}
 	if changed {

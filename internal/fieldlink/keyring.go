@@ -25,6 +25,8 @@ type Keyring struct {
 	RevokedThrough map[Address]uint32 `json:"revoked_through,omitempty"`
 	// AddressSalts is in ascending order. The last that covers a controller's address goes into all of its keys.
 	AddressSalts []AddressSalt `json:"address_salts,omitempty"`
+	// ReplacedSalts are those that a restore has removed from AddressSalts.
+	ReplacedSalts []AddressSalt `json:"replaced_salts,omitempty"`
 }
 
 // AddressSalt gives new keys to the controller addresses from FirstAddress on. After a restore, those

@@ -105,8 +105,9 @@ func (c *fieldCheck) runChecks() {
 	}
 	if c.now >= c.reviewAt {
 		c.reviewAt = c.now + reviewInterval
-		c.routes.reviewRoutes()
-		c.reviewLinks()
+		if c.routes.reviewRoutes(); !c.handOverToPeerAhead() {
+			c.reviewLinks()
+		}
 	}
 	if c.isActive() && c.now >= c.getProbeDeadline(c.getPace()) {
 		c.startProbe()

@@ -1,9 +1,10 @@
 package replica
 
 import (
+	"slices"
+
 	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/supervisor/execute"
 )
 
 // LoggedManifest is what the committed log holds about the manifest. An old disk can lose a manifest, but not a secured entry.
@@ -16,9 +17,29 @@ type LoggedManifest struct {
 	IsSecured bool
 }
 
-// SetManifestDigests sets the digests of the installed manifest and then of its ancestors. A leader logs the first.
-func (r *Replica) SetManifestDigests(digests []string) {
-	r.manifestDigests, r.inputsPending = digests, true
+// InstalledManifest describes the replica's own manifest.
+type InstalledManifest struct {
+	// Digests identifies the manifest, and then its ancestors.
+	Digests []string
+	// IsOnMajority lets a leader log the manifest. A logged one outranks every other, so a change that failed must not be.
+	IsOnMajority bool
+	// PeersAhead has a bit for each peer whose manifest is in force, and has changes that this one lacks.
+	PeersAhead uint32
+}
+
+// SetManifest takes each change of the installed manifest, or of the peers' agreement with it.
+func (r *Replica) SetManifest(manifest InstalledManifest) {
+	r.manifest, r.inputsPending = manifest, true
+}
+
+// handOverToPeerAhead ends the leadership of a replica that refuses every token, if another can take over.
+func (c *fieldCheck) handOverToPeerAhead() (isStarted bool) {
+	for peer := range c.config.Count {
+		if c.manifest.PeersAhead&(1<<peer) != 0 && c.isComparable(peer) && c.handOverLeadership(peer, "it has the manifest in force") {
+			return true
+		}
+	}
+	return false
 }
 
 // GetLoggedManifest describes the committed state as of the last Flush.
@@ -45,9 +66,9 @@ func (r *Replica) SetKeys(keys *fieldlink.Keyring) {
 
 // checkManifest sets lacksManifest. The replica then exchanges no datagram with the field, as if its link were down, and relies on the others.
 func (r *Replica) checkManifest() {
-	wasLacking := r.lacksManifest
-	if r.lacksManifest = !execute.IncludesLoggedManifest(r.manifestDigests, r.supervisor.Committed.Policy()); r.lacksManifest && !wasLacking {
-		r.config.Logger.Warn("the installed manifest lacks a change that the log names, so its field keys are not used")
+	wasLacking, logged := r.lacksManifest, r.supervisor.Committed.Policy().ManifestDigest
+	if r.lacksManifest = r.manifest.PeersAhead != 0 || logged != "" && !slices.Contains(r.manifest.Digests, logged); r.lacksManifest && !wasLacking {
+		r.config.Logger.Warn("the installed manifest lacks a change that is in force, so its field keys are not used")
 		r.discardStatuses()
 		r.status = r.node.Status()
 	}

@@ -22,18 +22,26 @@ func (r *Replica) revokeRemovedGrants(earlier *grid.Model) {
 	}
 }
 
-// revokeGrantIfRemoved has the leader send an empty grant to a removed controller. The change of the model raised the policy's grant version.
+// revokeGrantIfRemoved has the leader send an empty grant to a removed controller.
 func (r *Replica) revokeGrantIfRemoved(address int) {
 	committed := r.supervisor.Committed
 	if !r.status.Leading || address >= committed.Model.GetAddressCount() || hasController(committed.Model, address) {
 		return
 	}
-	datagram := r.gateway.endpoint.Seal(fieldlink.ControllerAddress(address), &fieldlink.Downlink{
-		Clock: r.supervisor.Links.Clocks.Local, Stamp: r.now, WitnessTerm: r.status.Term, WitnessIndex: r.status.Applied,
-		Grant: &fieldpb.Grant{Version: committed.Policy().GrantVersion},
-	})
+	datagram := r.gateway.endpoint.Seal(fieldlink.ControllerAddress(address), r.BuildGrantRevocation())
 	if datagram.Data != nil {
 		r.output.Datagrams = append(r.output.Datagrams, datagram)
 		r.supervisor.Counters["removed_controller_revoked"]++
+	}
+}
+
+// BuildGrantRevocation returns an empty grant, or nil unless this replica leads. A change of the model and a restore both raise the policy's grant version.
+func (r *Replica) BuildGrantRevocation() *fieldlink.Downlink {
+	if !r.status.Leading {
+		return nil
+	}
+	return &fieldlink.Downlink{
+		Clock: r.supervisor.Links.Clocks.Local, Stamp: r.now, WitnessTerm: r.status.Term, WitnessIndex: r.status.Applied,
+		Grant: &fieldpb.Grant{Version: r.supervisor.Committed.Policy().GrantVersion},
 	}
 }

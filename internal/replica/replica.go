@@ -87,9 +87,8 @@ type Replica struct {
 	suspendedLeader *execute.Leader
 	// reportedIndexes are the applied and the publishable index at the last call of Observer.ObserveProgress.
 	reportedIndexes [2]uint64
-	// manifestDigests is the argument of SetManifestDigests.
-	manifestDigests []string
-	// lacksManifest means that the committed log names a manifest that the installed one does not include, so any of its field keys may be revoked.
+	manifest        InstalledManifest
+	// lacksManifest means that the installed manifest does not include the one in force, so any of its field keys may be revoked.
 	lacksManifest bool
 }
 
@@ -144,7 +143,7 @@ func (r *Replica) Flush(now time.Duration, wall time.Time) (*Output, error) {
 			NextIndex: r.node.NextIndex(), MinMatch: r.status.MinMatch, DiscardedIndex: r.status.DiscardedIndex,
 			SecuredIndex: r.status.SecuredIndex, SkipIndex: r.status.SkipIndex, DivergedIndex: r.status.DivergedIndex,
 			Conflicts: r.node.ListConflicts(), CommitLatency: r.status.CommitLatency, InputDelay: r.inputDelay, ReplicaSettings: r.health.listSettings(),
-			ManifestDigests: r.manifestDigests,
+			ManifestDigests: r.manifest.Digests, IsManifestOnMajority: r.manifest.IsOnMajority, LacksManifest: r.lacksManifest,
 		})
 	}
 	r.inputsPending = false

@@ -6,6 +6,7 @@ import (
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/fieldlink"
+	"fenmark.example/fenmark/internal/replica"
 )
 
 // revokeSectionalizer gives the replicas with those indexes a manifest that revokes the key of s1.
@@ -14,7 +15,7 @@ func (g *modelGroup) revokeSectionalizer(indexes ...int) {
 	keys.RevokeController(fieldlink.ControllerAddress(sectionalizerIndex))
 	for _, index := range indexes {
 		g.replicas[index].SetKeys(keys)
-		g.replicas[index].SetManifestDigests([]string{"revocation", "initial"})
+		g.replicas[index].SetManifest(replica.InstalledManifest{Digests: []string{"revocation", "initial"}, IsOnMajority: true})
 	}
 }
 
@@ -67,4 +68,23 @@ func TestLeaderThatLacksTheLoggedManifestRefusesItsKeys(t *testing.T) {
 	g.reportSectionalizerOpen(g.findLeader())
 	g.advanceTime(time.Second)
 	g.expectSectionalizerNotOpen()
+}
+
+func TestManifestOfAMinorityIsNotLoggedAndItsLeaderHandsOver(t *testing.T) {
+	g := startModelGroup(t, 0)
+	leader := g.findLeader()
+	manifest := replica.InstalledManifest{Digests: []string{"failed change", "initial"}}
+	g.replicas[leader].SetManifest(manifest)
+	g.advanceTime(time.Second)
+	if digest := g.replicas[leader].GetLoggedManifest().Digest; digest != "" {
+		t.Errorf("the log names the manifest %q, expected none", digest)
+	}
+	successor := (leader + 2) % groupSize
+	manifest.PeersAhead = 1 << successor
+	g.replicas[leader].SetManifest(manifest)
+	g.replicas[(leader+1)%groupSize].SetManifest(manifest)
+	g.advanceTime(3 * time.Second)
+	if actual := g.findLeader(); actual != successor {
+		t.Errorf("replica %d leads, expected %d", actual, successor)
+	}
 }

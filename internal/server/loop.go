@@ -42,7 +42,7 @@ func (s *Server) runLoop(ctx context.Context, manifest *cluster.Manifest) error 
 	s.urgentRelays.maxByteCount = baseRelayQueueBytes + relayQueueBytesPerSwitch*len(s.core.Model().Switches)
 	s.routineRelays.maxByteCount = s.urgentRelays.maxByteCount
 	routineInterval := routineGatherCount * udpbatch.ChooseGatherTime(len(s.core.Model().Switches))
-	s.core.SetManifestDigests(manifest.ListDigests())
+	s.core.SetManifest(replica.InstalledManifest{Digests: manifest.ListDigests()})
 	var routineDue time.Duration // 0 while no heartbeat is held
 	for {
 		routine := s.field.Routine
@@ -165,10 +165,13 @@ func (s *Server) runTask(work task) {
 
 // applyManifest gives the core any new digests and field keys, and returns the installed manifest.
 func (s *Server) applyManifest(applied *cluster.Manifest) *cluster.Manifest {
-	installed := s.directory.Manifest()
+	installed, agreement := s.directory.GetAgreement()
+	if installed != applied || agreement != s.agreement {
+		s.agreement = agreement
+		s.core.SetManifest(replica.InstalledManifest{Digests: installed.ListDigests(), IsOnMajority: agreement.IsOnMajority, PeersAhead: agreement.PeersAhead})
+	}
 	if installed != applied {
 		s.logger.Info("manifest installed", "version", installed.Version)
-		s.core.SetManifestDigests(installed.ListDigests())
 		if !reflect.DeepEqual(installed.FieldKeys, applied.FieldKeys) {
 			s.core.SetKeys(installed.FieldKeys)
 		}
@@ -199,6 +202,9 @@ func (s *Server) sendOutput(output *replica.Output, err error) error {
 		return err
 	}
 	s.followModel()
+	if len(s.directory.Manifest().FieldKeys.AddressSalts) > 0 {
+		s.field.SetGrantRevocation(s.core.BuildGrantRevocation())
+	}
 	logged := s.core.GetLoggedManifest()
 	s.directory.ObserveLoggedManifest(logged.Digest, logged.IsCurrent)
 	for _, message := range output.Messages {

@@ -53,6 +53,8 @@ type Server struct {
 	inputDelay                  inputDelay
 	// routedVersion is the model and the gateways that field was last given.
 	routedVersion migrate.Version
+	// agreement is what the core was last told about its manifest.
+	agreement cluster.Agreement
 
 	recorder *history.Recorder
 	// fileSystem holds the history.

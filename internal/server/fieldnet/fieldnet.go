@@ -47,6 +47,7 @@ type Socket struct {
 	counters                        *expvar.Map
 	start                           time.Time
 	routes                          atomic.Pointer[routingTable]
+	grantRevocation                 atomic.Pointer[fieldlink.Downlink]
 	// gatewayLists maps a list of gateways to its []*gateway.Name, which are looked up until stopLookups ends lookupContext.
 	gatewayLists  sync.Map
 	lookupContext context.Context

@@ -27,7 +27,9 @@ const (
 type lane struct {
 	datagrams       []receivedDatagram
 	urgent, routine fieldlink.ReportBatch
-	_               cpu.CacheLinePad
+	// replacedKeyChecks bounds the work of revokeReplacedGrant.
+	replacedKeyChecks bucket
+	_                 cpu.CacheLinePad
 }
 
 type receivedDatagram struct {
@@ -88,6 +90,7 @@ func (s *Socket) filterLane(now time.Duration, l *lane) {
 		}
 		if dropReason := s.filterDatagram(now, l, l.datagrams[index]); dropReason != "" {
 			s.counters.Add("datagrams_dropped_"+dropReason, 1)
+			s.revokeReplacedGrant(now, l, l.datagrams[index], dropReason)
 		}
 	}
 	l.datagrams = l.datagrams[:0]

@@ -39,7 +39,6 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 	reader := bufio.NewReaderSize(connection, bufferBytes)
 	certificate := connection.ConnectionState().PeerCertificates[0]
 	var checked *cluster.Manifest // the latest manifest that accepted certificate
-	var held *cluster.Manifest    // the peer's own
 	from, limit := -1, uint32(MaxManifestBytes)
 	reportProgress := func() {
 		if from >= 0 {
@@ -72,10 +71,10 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 			}
 		}
 		if kind == frameManifest {
-			held = t.replica.ObservePeerManifest(from, body)
+			t.replica.ObservePeerManifest(from, body)
 			continue
 		}
-		if t.replica.MayBeRevoked(certificate, held) {
+		if t.replica.MayBeRevoked(certificate) {
 			t.counters.Add("peer_messages_dropped_outdated_manifest", 1)
 		} else {
 			select {
@@ -88,7 +87,7 @@ func (t *Transport) receiveFrames(ctx context.Context, connection *tls.Conn) err
 }
 
 func (t *Transport) receiveManifest(data []byte) error {
-	changed, err := t.replica.InstallManifest(data)
+	changed, err := t.replica.InstallPeerManifest(data)
 	if changed {
 		t.AnnounceManifest()
 	}

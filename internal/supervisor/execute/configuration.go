@@ -18,14 +18,9 @@ func (l *Leader) recordKeyring() {
 	}
 }
 
-// IncludesLoggedManifest reports that policy names no manifest, or one of digests, which are those of a manifest and then of its ancestors.
-func IncludesLoggedManifest(digests []string, policy *statepb.Policy) bool {
-	return policy.ManifestDigest == "" || slices.Contains(digests, policy.ManifestDigest)
-}
-
-// recordManifest logs the first of digests, if there is one.
+// recordManifest logs the first of digests if the others, its ancestors, include the logged one.
 func (l *Leader) recordManifest(digests []string) {
-	if len(digests) > 0 && digests[0] != l.Draft().Policy().ManifestDigest {
+	if logged := l.Draft().Policy().ManifestDigest; logged == "" && len(digests) > 0 || slices.Index(digests, logged) > 0 {
 		l.shared.Draft.UpdatePolicy(func(policy *statepb.Policy) {
 			policy.ManifestDigest, policy.ManifestIndex = digests[0], l.Draft().Version
 		})

@@ -98,8 +98,10 @@ func (l *Leader) Begin(now time.Duration, wall time.Time, progress Progress) {
 			l.DuePlans.Schedule(active.Id, now)
 		}
 	}
-	if IncludesLoggedManifest(progress.ManifestDigests, l.Draft().Policy()) {
+	if !progress.LacksManifest {
 		l.recordKeyring()
+	}
+	if progress.IsManifestOnMajority {
 		l.recordManifest(progress.ManifestDigests)
 	}
 	for _, conflict := range progress.Conflicts {

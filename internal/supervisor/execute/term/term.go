@@ -67,6 +67,8 @@ type Progress struct {
 	ReplicaSettings []*statepb.Settings
 	// ManifestDigests identifies this replica's manifest, and then its ancestors. It may be empty.
 	ManifestDigests []string
+	// LacksManifest means that this manifest does not include the one in force, and IsManifestOnMajority that a majority has stored it.
+	LacksManifest, IsManifestOnMajority bool
 	// CommitLatency is the longest recent time from a proposal to its commit.
 	CommitLatency time.Duration
 	// InputDelay is how long urgent statuses have lately waited in the replica's own queues.
