@@ -13,6 +13,9 @@ import (
 	"time"
 )
 
+// receiveWindowBytes is the least that HTTP/2 allows. A connection buffers that much of the bodies before any handler can refuse them.
+const receiveWindowBytes = 64 << 10
+
 // Config holds the limits of a Limiter.
 type Config struct {
 	// MaxAnonymous limits the connections that have not authenticated, and also the anonymous requests in progress.
@@ -47,7 +50,10 @@ type connectionKey struct{}
 func (l *Limiter) Install(server *http.Server, inner net.Listener) net.Listener {
 	server.Handler = l.addDeadlines(server.Handler)
 	server.ReadTimeout, server.WriteTimeout = l.config.ReadTimeout, l.config.WriteTimeout
-	server.HTTP2 = &http.HTTP2Config{WriteByteTimeout: l.config.WriteTimeout}
+	server.HTTP2 = &http.HTTP2Config{
+		WriteByteTimeout: l.config.WriteTimeout, MaxReadFrameSize: ChunkBytes,
+		MaxReceiveBufferPerConnection: receiveWindowBytes, MaxReceiveBufferPerStream: receiveWindowBytes,
+	}
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
 		if secured, isTLS := accepted.(*tls.Conn); isTLS {
 			accepted = secured.NetConn()

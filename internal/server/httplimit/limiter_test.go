@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -79,6 +80,7 @@ func startServer(t *testing.T) *pipeServer {
 		limiter.MarkAuthenticated(request, request.PathValue("name"))
 		streamSlowly(writer, request)
 	})
+	mux.HandleFunc("/blocked", func(http.ResponseWriter, *http.Request) { time.Sleep(testTimeout) })
 	mux.HandleFunc("/endless", func(writer http.ResponseWriter, _ *http.Request) {
 		var err error
 		for err == nil {
@@ -221,4 +223,29 @@ func TestLimitEvictsOnlyTheClientThatHoldsTheMost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// countingConnection counts the bytes that its peer has read.
+type countingConnection struct {
+	net.Conn
+	byteCount *atomic.Int64
+}
+
+func (c countingConnection) Write(data []byte) (int, error) {
+	count, err := c.Conn.Write(data)
+	c.byteCount.Add(int64(count))
+	return count, err
+}
+
+func TestConnectionBuffersLittleOfAnUnreadBody(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, s *pipeServer, client *http.Client) {
+		var byteCount atomic.Int64
+		client.Transport.(*http.Transport).DialContext = func(context.Context, string, string) (net.Conn, error) {
+			return countingConnection{s.dialFrom(1), &byteCount}, nil
+		}
+		go func() { startRequest(client, "/blocked", strings.NewReader(strings.Repeat("x", 4<<20)))() }()
+		if time.Sleep(testTimeout / 2); byteCount.Load() == 0 || byteCount.Load() > 80<<10 {
+			t.Errorf("the server took %d bytes, expected 1 to %d", byteCount.Load(), 80<<10)
+		}
+	})
 }
