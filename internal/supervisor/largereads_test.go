@@ -85,3 +85,24 @@ func TestLongOutageListIsDescribedInParts(t *testing.T) {
 		t.Errorf("%d of %d rows were prepared, expected all but %d of the same 12,000 as with no preparation", len(query.rows), len(prepared.Segments), maxOutageRowsPerCall)
 	}
 }
+
+func TestPossibleOutagesAreSelectedByBusAndCountAsRows(t *testing.T) {
+	const feederCount = 100
+	s := newDeadSupervisor(t, feederCount)
+	var entry statepb.Entry
+	for _, feeder := range s.Committed.Model.Feeders {
+		entry.Switches = append(entry.Switches, &statepb.Switch{Index: int32(feeder.Breaker), Closed: true, MayHaveTripped: true})
+		for _, segment := range feeder.Segments {
+			entry.Segments = append(entry.Segments, &statepb.Segment{Index: int32(segment)})
+		}
+	}
+	s.Committed.Apply(0, &entry)
+	s.Lead(0, 1, false)
+	request := &fenmarkv1.ListOutagesRequest{Buses: []string{"b3-2", "b7-0"}}
+	if list, _ := s.ListOutages(0, &OutageQuery{Request: request}); len(list.Segments) != 2 || list.Segments[0].Id != "b3-2" || list.Segments[1].Id != "b7-0" {
+		t.Errorf("the rows are %v, expected those of %v", list.Segments, request.Buses)
+	}
+	if rowCount := s.EstimateRowCount(request); rowCount < feederCount*rowsPerOutage {
+		t.Errorf("the estimate is %d rows, expected at least %d", rowCount, feederCount*rowsPerOutage)
+	}
+}

@@ -111,12 +111,7 @@ func (s *Supervisor) ListOutages(now time.Duration, query *OutageQuery) (*fenmar
 		}
 		response.Segments = append(response.Segments, row)
 	}
-	for _, row := range listPossibleOutages(draft, advisor) {
-		isInSegment := func(bus string) bool { return draft.Model.SegmentID(draft.Model.GetSegmentOfBus(bus)) == row.Id }
-		if len(request.GetBuses()) == 0 || slices.ContainsFunc(request.GetBuses(), isInSegment) {
-			response.Segments = append(response.Segments, row)
-		}
-	}
+	response.Segments = append(response.Segments, listPossibleOutages(draft, advisor, request.GetBuses())...)
 	return response, nil
 }
 
@@ -130,16 +125,16 @@ func (s *Supervisor) describeOutage(now, validAt time.Duration, advisor *advice.
 	}
 }
 
-// listPossibleOutages returns the segments that count as live behind a switch that may have tripped.
-func listPossibleOutages(current *state.State, advisor *advice.Advisor) (outages []*fenmarkv1.DeadSegment) {
-	isListed := map[grid.SegmentIndex]bool{}
-	for sw := range grid.SwitchIndex(len(current.Model.Switches)) {
-		if !current.Switch(sw).MayHaveTripped {
-			continue
-		}
+// listPossibleOutages returns the segments that count as live behind a switch that may have tripped: those of buses, or with no buses, all.
+func listPossibleOutages(current *state.State, advisor *advice.Advisor, buses []string) (outages []*fenmarkv1.DeadSegment) {
+	isListed, isRequested := map[grid.SegmentIndex]bool{}, map[grid.SegmentIndex]bool{}
+	for _, bus := range buses {
+		isRequested[current.Model.GetSegmentOfBus(bus)] = true
+	}
+	for _, sw := range current.ListPossibleTrips() {
 		behind, reason := advisor.ExplainPossibleTrip(sw)
 		for _, index := range behind {
-			if segment := &current.Model.Segments[index]; !isListed[index] {
+			if segment := &current.Model.Segments[index]; !isListed[index] && (len(buses) == 0 || isRequested[index]) {
 				isListed[index], outages = true, append(outages, &fenmarkv1.DeadSegment{
 					Id: current.Model.SegmentID(index), Feeder: GetFeederID(current.Model, segment.Feeder), Kw: segment.KW, Customers: int32(segment.Customers),
 					Unknown: true, MayBeLive: true, Cause: reason.Cause, Detail: "it may be dead or live: " + reason.Detail, NextAction: reason.NextAction,

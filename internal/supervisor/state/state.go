@@ -187,6 +187,16 @@ func (s *State) HoldsKnownFault(segment grid.SegmentIndex) bool {
 // DeadSegments returns the dead segments in ascending order.
 func (s *State) DeadSegments() []grid.SegmentIndex { return slices.Sorted(maps.Keys(s.deadSegments)) }
 
+// ListPossibleTrips returns the switches that may have tripped unseen, in ascending order.
+func (s *State) ListPossibleTrips() (switches []grid.SwitchIndex) {
+	for index := range s.switches {
+		if s.switches[index].MayHaveTripped {
+			switches = append(switches, grid.SwitchIndex(index))
+		}
+	}
+	return switches
+}
+
 // CountDeadSegments returns the number of dead segments.
 func (s *State) CountDeadSegments() int { return len(s.deadSegments) }
 
