@@ -2,7 +2,10 @@
 // model that every other package reads.
 package grid
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 // Element indexes equal the element's index in the network file. Segments are
 // numbered in order of their lowest bus index.
@@ -187,4 +190,12 @@ func (m *Model) GetSegmentOfBus(id string) SegmentIndex { return m.Buses[m.BusBy
 // SegmentID returns the id of the segment's first bus, which names the segment.
 func (m *Model) SegmentID(segment SegmentIndex) string {
 	return m.Buses[m.Segments[segment].Buses[0]].ID
+}
+
+// SumNominalKVA returns the sum of the apparent nominal loads of the segments of feeder.
+func (m *Model) SumNominalKVA(feeder FeederIndex) (kva float64) {
+	for _, segment := range m.Feeders[feeder].Segments {
+		kva += math.Hypot(m.Segments[segment].KW, m.Segments[segment].KVAR)
+	}
+	return kva
 }

@@ -1,7 +1,6 @@
 package limits
 
 import (
-	"math"
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
@@ -57,11 +56,8 @@ func (c *Checker) getConfirmedFraction(s State, e exception) float64 {
 	}
 	confirmedKVA, totalKVA := 0.0, 0.0
 	for _, feeder := range c.model.Sources[e.normalSource].Feeders {
-		fraction := s.GetConfirmedFraction(feeder)
-		for _, segment := range c.model.Feeders[feeder].Segments {
-			kva := math.Hypot(c.model.Segments[segment].KW, c.model.Segments[segment].KVAR)
-			confirmedKVA, totalKVA = confirmedKVA+fraction*kva, totalKVA+kva
-		}
+		kva := c.model.SumNominalKVA(feeder)
+		confirmedKVA, totalKVA = confirmedKVA+s.GetConfirmedFraction(feeder)*kva, totalKVA+kva
 	}
 	if totalKVA == 0 {
 		return 1

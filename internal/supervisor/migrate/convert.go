@@ -176,6 +176,9 @@ func (c *conversion) convertEvents(earlier, sw grid.SwitchIndex, record *statepb
 			}
 		}
 	}
+	if len(observation.Events) < len(c.current.Observation(earlier).Events) {
+		record.ClosedSinceMs = 0
+	}
 	if len(observation.Events) == 0 {
 		record.Cabinet = 0
 		return
@@ -199,7 +202,12 @@ func (c *conversion) convertModes() {
 	for i := range c.next.Feeders {
 		feeder, record := &c.next.Feeders[i], &statepb.Feeder{}
 		if earlier, exists := c.base.FeederByID[feeder.ID]; exists {
-			record = c.current.Feeder(earlier).CloneVT()
+			if record = c.current.Feeder(earlier).CloneVT(); record.LastLoad != nil {
+				// A measurement is of power, so a higher nominal load lowers its scale.
+				if earlierKVA, laterKVA := c.base.SumNominalKVA(earlier), c.next.SumNominalKVA(grid.FeederIndex(i)); laterKVA > earlierKVA {
+					record.LastLoad.Scale *= earlierKVA / laterKVA
+				}
+			}
 		}
 		record.Index = int32(i)
 		if inherited := mergeModes(state.Mode(record.Mode), c.findStrictestMode(feeder)); inherited > max(state.Mode(record.Mode), state.Automatic) {

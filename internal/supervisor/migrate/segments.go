@@ -42,6 +42,7 @@ func (c *conversion) mergeSegments(segment grid.SegmentIndex) *statepb.Segment {
 		merged.MeasuredFactor = max(merged.MeasuredFactor, other.MeasuredFactor)
 		merged.AssumedSupplyMs = max(merged.AssumedSupplyMs, other.AssumedSupplyMs)
 		merged.MeasuredScale = max(merged.MeasuredScale, other.MeasuredScale)
+		merged.LossClocks = nil // Those of one predecessor may follow the loss of another.
 		merged.RepairedMs = min(merged.RepairedMs, other.RepairedMs)
 		merged.LostTestBeforeMs = max(merged.LostTestBeforeMs, other.LostTestBeforeMs)
 	}

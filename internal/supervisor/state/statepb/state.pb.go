@@ -598,6 +598,8 @@ type Switch struct {
 	Inferred *Sighting `protobuf:"bytes,20,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	// The log time at which compaction last dropped `inferred`, or 0. Nothing earlier proves the present position.
 	SightingDroppedMs uint64 `protobuf:"varint,63,opt,name=sighting_dropped_ms,json=sightingDroppedMs,proto3" json:"sightingDroppedMs,omitempty"`
+	// Unless 0, the switch was closed from this log time until the first event of its record, which a new cabinet began.
+	ClosedSinceMs uint64 `protobuf:"varint,150,opt,name=closed_since_ms,json=closedSinceMs,proto3" json:"closedSinceMs,omitempty"`
 	// The controller's latest boot.
 	Boot uint32 `protobuf:"fixed32,30,opt,name=boot,proto3" json:"boot,omitempty"`
 	// The controller restarted, perhaps on an empty or old disk, before the witnesses
@@ -773,6 +775,13 @@ func (x *Switch) GetInferred() *Sighting {
 func (x *Switch) GetSightingDroppedMs() uint64 {
 	if x != nil {
 		return x.SightingDroppedMs
+	}
+	return 0
+}
+
+func (x *Switch) GetClosedSinceMs() uint64 {
+	if x != nil {
+		return x.ClosedSinceMs
 	}
 	return 0
 }
@@ -1461,6 +1470,8 @@ type Segment struct {
 	Incident uint64 `protobuf:"varint,5,opt,name=incident,proto3" json:"incident,omitempty"`
 	// The wall time at which the segment was last found dead.
 	DeadSinceWallMs int64 `protobuf:"varint,6,opt,name=dead_since_wall_ms,json=deadSinceWallMs,proto3" json:"deadSinceWallMs,omitempty"`
+	// Lower bounds on some cabinets' clocks at the start of the outage. They date it once its own events do not.
+	LossClocks []*ClockReading `protobuf:"bytes,150,rep,name=loss_clocks,json=lossClocks,proto3" json:"lossClocks,omitempty"`
 	// The number of the last outage whose cold load has been logged.
 	OutageCount uint32 `protobuf:"varint,24,opt,name=outage_count,json=outageCount,proto3" json:"outageCount,omitempty"`
 	// These three are only for the history. The first counts the times that `dead` was set which no ended outage has matched yet.
@@ -1577,6 +1588,13 @@ func (x *Segment) GetDeadSinceWallMs() int64 {
 	return 0
 }
 
+func (x *Segment) GetLossClocks() []*ClockReading {
+	if x != nil {
+		return x.LossClocks
+	}
+	return nil
+}
+
 func (x *Segment) GetOutageCount() uint32 {
 	if x != nil {
 		return x.OutageCount
@@ -1678,6 +1696,8 @@ type Feeder struct {
 	ReturnNamed  bool      `protobuf:"varint,80,opt,name=return_named,json=returnNamed,proto3" json:"returnNamed,omitempty"`
 	GrantVersion uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
 	Overload     *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
+	// The last measurement before the breaker opened. It is absent while the breaker is closed.
+	LastLoad *LoadSample `protobuf:"bytes,150,opt,name=last_load,json=lastLoad,proto3" json:"lastLoad,omitempty"`
 }
 
 func (x *Feeder) Reset() {
@@ -1726,6 +1746,40 @@ func (x *Feeder) GetOverload() *Overload {
 		return x.Overload
 	}
 	return nil
+}
+
+func (x *Feeder) GetLastLoad() *LoadSample {
+	if x != nil {
+		return x.LastLoad
+	}
+	return nil
+}
+
+// LoadSample is a lower bound on a feeder's load over its nominal load, without cold load.
+type LoadSample struct {
+	unknownFields []byte
+	Scale         float64 `protobuf:"fixed64,1,opt,name=scale,proto3" json:"scale,omitempty"`
+	LogTimeMs     uint64  `protobuf:"varint,2,opt,name=log_time_ms,json=logTimeMs,proto3" json:"logTimeMs,omitempty"`
+}
+
+func (x *LoadSample) Reset() {
+	*x = LoadSample{}
+}
+
+func (*LoadSample) ProtoMessage() {}
+
+func (x *LoadSample) GetScale() float64 {
+	if x != nil {
+		return x.Scale
+	}
+	return 0
+}
+
+func (x *LoadSample) GetLogTimeMs() uint64 {
+	if x != nil {
+		return x.LogTimeMs
+	}
+	return 0
 }
 
 // Overload is a limit that a live feeder's load breaks.
@@ -2908,6 +2962,7 @@ func (m *Switch) CloneVT() *Switch {
 	r.FromLossOffset = m.FromLossOffset
 	r.ToLossOffset = m.ToLossOffset
 	r.SightingDroppedMs = m.SightingDroppedMs
+	r.ClosedSinceMs = m.ClosedSinceMs
 	r.Boot = m.Boot
 	r.WitnessInDoubt = m.WitnessInDoubt
 	r.MayHaveTripped = m.MayHaveTripped
@@ -3164,6 +3219,7 @@ func (m *Segment) CloneVT() *Segment {
 	r.AssumedSupplyMs = m.AssumedSupplyMs
 	r.Probed = m.Probed
 	r.Finding = protobuf_go_lite.CloneVTValue(m.Finding)
+	r.LossClocks = protobuf_go_lite.CloneVTSlice(m.LossClocks)
 	r.ColdLoads = protobuf_go_lite.CloneVTSlice(m.ColdLoads)
 	r.Transfers = protobuf_go_lite.CloneVTValue(m.Transfers)
 	r.Retests = protobuf_go_lite.CloneVTValue(m.Retests)
@@ -3188,6 +3244,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.ReturnNamed = m.ReturnNamed
 	r.GrantVersion = m.GrantVersion
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
+	r.LastLoad = protobuf_go_lite.CloneVTValue(m.LastLoad)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = slices.Clone(m.unknownFields)
 	}
@@ -3195,6 +3252,23 @@ func (m *Feeder) CloneVT() *Feeder {
 }
 
 func (m *Feeder) CloneMessageVT() protobuf_go_lite.CloneMessage {
+	return m.CloneVT()
+}
+
+func (m *LoadSample) CloneVT() *LoadSample {
+	if m == nil {
+		return (*LoadSample)(nil)
+	}
+	r := new(LoadSample)
+	r.Scale = m.Scale
+	r.LogTimeMs = m.LogTimeMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = slices.Clone(m.unknownFields)
+	}
+	return r
+}
+
+func (m *LoadSample) CloneMessageVT() protobuf_go_lite.CloneMessage {
 	return m.CloneVT()
 }
 
@@ -3860,6 +3934,13 @@ func (m *Switch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ClosedSinceMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ClosedSinceMs))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.SuppliedFeeder) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.SuppliedFeeder)
@@ -4748,6 +4829,20 @@ func (m *Segment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.LossClocks) > 0 {
+		for iNdEx := len(m.LossClocks) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LossClocks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x9
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.AssumedSupplyMs != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AssumedSupplyMs))
 		i--
@@ -4957,6 +5052,18 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.LastLoad != nil {
+		size, err := m.LastLoad.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.ReturnNamed {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.ReturnNamed)
 		i--
@@ -4993,6 +5100,48 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *LoadSample) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *LoadSample) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LoadSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.LogTimeMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.LogTimeMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Scale != 0 {
+		i = protobuf_go_lite.EncodeFixed64(dAtA, i, uint64(math.Float64bits(float64(m.Scale))))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -6257,6 +6406,7 @@ func (m *Switch) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.Returning)
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.DiskFailed)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.SuppliedFeeder)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ClosedSinceMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6475,6 +6625,10 @@ func (m *Segment) SizeVT() (n int) {
 	}
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestBeforeMs)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.AssumedSupplyMs)
+	for _, e := range m.LossClocks {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6494,6 +6648,22 @@ func (m *Feeder) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(1, l)
 	}
 	n += protobuf_go_lite.SizeBoolNonZero(2, m.ReturnNamed)
+	if m.LastLoad != nil {
+		l = m.LastLoad.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *LoadSample) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeFixed64NonZero(1, m.Scale)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.LogTimeMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -7574,6 +7744,15 @@ func (m *Switch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.SuppliedFeeder = v
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosedSinceMs", wireType)
+			}
+			m.ClosedSinceMs = 0
+			m.ClosedSinceMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -8967,6 +9146,19 @@ func (m *Segment) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LossClocks", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.LossClocks = append(m.LossClocks, &ClockReading{})
+			if err := m.LossClocks[len(m.LossClocks)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -9071,6 +9263,84 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.ReturnNamed = bool(v)
+		case 150:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastLoad", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.LastLoad == nil {
+				m.LastLoad = &LoadSample{}
+			}
+			if err := m.LastLoad.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *LoadSample) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: LoadSample: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: LoadSample: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Scale", wireType)
+			}
+			var v uint64
+			var _v64 uint64
+			_v64, iNdEx, err = protobuf_go_lite.DecodeFixed64(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			v = uint64(_v64)
+			m.Scale = float64(math.Float64frombits(v))
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMs", wireType)
+			}
+			m.LogTimeMs = 0
+			m.LogTimeMs, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
