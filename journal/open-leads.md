@@ -9,7 +9,6 @@ Testers and reviewers (models) noted these. Each is from the code, unless it say
 ## Answers and administration
 
 - Seen once after an upgrade: the interruption of a return to normal was filed under an older incident than its fault's.
-- Seen: after a `radio_delay` of 5.5 s, corrections moved two rightly logged outages by that delay.
 - Seen: an unrepaired fault left the list for up to 3 s, twice, around failures of replicas and radios.
 - The overview's totals count an outage that is only inferred.
 

@@ -122,3 +122,23 @@ func TestCorrectionOfASplitSegmentChangesNoTotal(t *testing.T) {
 		t.Errorf("the totals are %+v and the faulted segments %q, expected 700 sustained minutes of 70 customers, and d", built.Totals, built.Incidents[0].FaultedSegments)
 	}
 }
+
+func TestDelayedReportsDoNotShiftAnOutage(t *testing.T) {
+	const faultTime = 5 * time.Second
+	for name, events := range map[string]string{
+		"loss": `{"at_s": 4, "type": "radio_delay", "switches": ["cb", "s1", "s2"], "delay_s": 5.5}, {"at_s": 5, "type": "fault", "bus": "a"}`,
+		"return": `{"at_s": 5, "type": "manual_switch", "switches": ["cb"], "position": "open"},
+			{"at_s": 11, "type": "radio_delay", "switches": ["cb", "s1", "s2"], "delay_s": 5.5},
+			{"at_s": 12, "type": "manual_switch", "switches": ["cb"], "position": "closed"}`,
+	} {
+		_, built := playEvents(t, networkText, events)
+		if len(built.Rows) != 3 {
+			t.Errorf("with a delayed %s, the report has %d rows, expected 3", name, len(built.Rows))
+		}
+		for _, row := range built.Rows {
+			if (row.Start - faultTime).Abs() > time.Second {
+				t.Errorf("with a delayed %s, the outage of %s starts at %v, expected %v", name, row.Segment, row.Start, faultTime)
+			}
+		}
+	}
+}

@@ -60,6 +60,8 @@ type SwitchRecord struct {
 	// Age bounds the time since CompleteUntil, if HasAge is set.
 	Age    time.Duration
 	HasAge bool
+	// ExpectedAge is Age without its allowance for the drift of the clocks, or 0.
+	ExpectedAge time.Duration
 	// IsClosed is the position of a switch with neither Events nor a Sighting.
 	IsClosed bool
 	Sighting *Sighting

@@ -135,6 +135,8 @@ type Outage struct {
 	IsBounded   bool
 	// MinAge is a lower bound on the time since the supply returned.
 	MinAge time.Duration
+	// Age is the best estimate of that time, which includes the delay of the reports.
+	Age time.Duration
 }
 
 // ListOutages returns the ended outages of segment that its switches have recorded, from the number after `after`.
@@ -153,7 +155,7 @@ func (e *Estimate) ListOutages(segment grid.SegmentIndex, after uint32) (outages
 				outage.MaxDuration, outage.IsBounded = e.boundDuration(t.Events[returned].Time-t.Events[lost].Time), true
 			}
 		}
-		if !outage.IsBounded {
+		if outage.Age = estimatePhaseAge(s, phase+1); !outage.IsBounded {
 			delay, isBounded := e.getClocks().GetMinDelay(e.getPhaseStart(s, phase+1), e.getPhaseStart(s, phase))
 			outage.MaxDuration, outage.IsBounded = -delay, isBounded
 		}
@@ -162,18 +164,27 @@ func (e *Estimate) ListOutages(segment grid.SegmentIndex, after uint32) (outages
 	return outages
 }
 
-// GetMinDeadTime returns a lower bound on the age of the outage in which the records of segment end, or 0.
-func (e *Estimate) GetMinDeadTime(segment grid.SegmentIndex) (deadTime time.Duration) {
-	s := e.getSegment(segment)
-	if !isDeadPhase(s.phase) {
-		return 0
+// EstimateDeadTime returns the best estimate of the age of the outage in which the records of segment end, or 0.
+func (e *Estimate) EstimateDeadTime(segment grid.SegmentIndex) time.Duration {
+	if s := e.getSegment(segment); isDeadPhase(s.phase) {
+		return estimatePhaseAge(s, s.phase)
 	}
+	return 0
+}
+
+// estimatePhaseAge returns the time since a phase of s began, or 0 if no switch has recorded that.
+// It prefers the upper bound, whose error is the delay of the fastest downlink message, and not that of the last report.
+func estimatePhaseAge(s *segmentState, phase int) time.Duration {
+	var minAge, maxAge time.Duration
 	for _, t := range s.terminals {
-		if lost := t.findPhaseStart(s.phase); lost >= 0 {
-			deadTime = max(deadTime, t.CompleteUntil-t.Events[lost].Time)
+		if start := t.findPhaseStart(phase); start >= 0 {
+			age := t.CompleteUntil - t.Events[start].Time
+			if minAge = max(minAge, age-fieldlink.GetMaxDrift(age)); t.HasAge && (maxAge == 0 || age+t.ExpectedAge < maxAge) {
+				maxAge = age + t.ExpectedAge
+			}
 		}
 	}
-	return deadTime - fieldlink.GetMaxDrift(deadTime)
+	return max(minAge, maxAge)
 }
 
 // boundDuration returns the most real time from a change to a moment that followed its sensing by `elapsed` on the cabinet clock.

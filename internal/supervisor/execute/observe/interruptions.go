@@ -97,7 +97,7 @@ func (o *Observer) needsCorrection(e *estimate.Estimate, before *statepb.Segment
 	case slices.ContainsFunc(ended, func(outage estimate.Outage) bool { return !outage.IsBounded }):
 		return false
 	case len(ended) < loggedCount:
-		return e.IsMeasuredLive(segment) || o.Draft.IsDead(segment) && e.GetMinDeadTime(segment) > 0 && (len(ended) > 0 ||
+		return e.IsMeasuredLive(segment) || o.Draft.IsDead(segment) && e.EstimateDeadTime(segment) > 0 && (len(ended) > 0 ||
 			slices.ContainsFunc(o.Model.Segments[segment].Switches, func(sw grid.SwitchIndex) bool {
 				return o.Links.Link(sw).IsHeard() && o.IsLogged(sw) && o.Links.Link(sw).SampledAfter > o.Now-o.Draft.GetOutageAge(o.Draft.Segment(segment))
 			}))
@@ -106,7 +106,7 @@ func (o *Observer) needsCorrection(e *estimate.Estimate, before *statepb.Segment
 			return true
 		}
 	}
-	return len(ended) > loggedCount || slices.ContainsFunc(ended, func(outage estimate.Outage) bool { return outage.MinAge > lateReportAge })
+	return len(ended) > loggedCount || slices.ContainsFunc(ended, func(outage estimate.Outage) bool { return outage.Age > lateReportAge })
 }
 
 // replaceOutages withdraws the last loggedCount outages of a segment that the log has ended, and adds ended.
@@ -152,14 +152,14 @@ func (o *Observer) findIncident(feeder grid.FeederIndex, startMS int64) uint64 {
 
 // dateLoss returns the wall time at which the present outage of segment began.
 func (o *Observer) dateLoss(e *estimate.Estimate, segment grid.SegmentIndex) int64 {
-	if age := e.GetMinDeadTime(segment); age > lateReportAge {
+	if age := e.EstimateDeadTime(segment); age > lateReportAge {
 		return o.Draft.WallMS() - age.Milliseconds()
 	}
 	return o.Draft.WallMS()
 }
 
 func (o *Observer) dateOutage(outage estimate.Outage) (startMS, endMS int64) {
-	endMS = o.Draft.WallMS() - outage.MinAge.Milliseconds()
+	endMS = o.Draft.WallMS() - outage.Age.Milliseconds()
 	return endMS - max(outage.MaxDuration-o.Settings.SenseTime, time.Millisecond).Milliseconds(), endMS
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"fenmark.example/fenmark/internal/fieldlink"
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/supervisor/estimate"
 	"fenmark.example/fenmark/internal/supervisor/state"
@@ -39,6 +40,9 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		record.StatusAnchorCount = len(r.AppendStatusAnchors(record.StatusAnchors[:0], sw, link.ReceivedAt))
 		record.CompleteUntil, record.IsMoving = link.Status.Time, link.Status.Moving
 		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), link.SampledAfter != state.Never
+		if record.HasAge {
+			record.ExpectedAge = max(r.Now-link.ReceivedAt, r.Now-link.SampledAfter-fieldlink.GetMaxDrift(link.SampledAfter-link.DatedFrom))
+		}
 	}
 	if sighting := logged.Inferred; sighting != nil {
 		record.Sighting = &estimate.Sighting{
