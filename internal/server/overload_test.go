@@ -46,3 +46,28 @@ func TestBusyNoticesStopWhenTheirBudgetIsSpent(t *testing.T) {
 		now += maxBusyTime * busyRefillDivisor
 	}
 }
+
+func TestBusyNoticesCoverRepeatedTurnsOfCountedWork(t *testing.T) {
+	const turnTime, turnCount = 15 * slowTurnTime, 20
+	countMissedNotices := func(workPerTurn int) (missedCount int) {
+		var watch stallWatch
+		for turn := 1; turn <= turnCount; turn++ {
+			start := time.Duration(turn) * turnTime
+			watch.turnStart.Store(int64(start))
+			for elapsed := 2 * slowTurnTime; elapsed < turnTime; elapsed += slowTurnTime {
+				if !watch.takeNotice(start + elapsed) {
+					missedCount++
+				}
+			}
+			watch.refundWork(turnTime, turn*workPerTurn)
+		}
+		return missedCount
+	}
+	fullWork := int(turnTime / refundPerWorkUnit)
+	if missedCount := countMissedNotices(fullWork); missedCount > 0 {
+		t.Errorf("a leader whose work explains its turns missed %d notices, expected 0", missedCount)
+	}
+	if countMissedNotices(fullWork/10) == 0 {
+		t.Error("a leader that is ten times too slow for its work missed no notice")
+	}
+}

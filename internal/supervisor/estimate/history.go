@@ -110,6 +110,7 @@ func (e *Estimate) findLastingSupply(t terminal, tripTime time.Duration) int {
 
 // readReport fills in what the terminal of b sensed at the start of a dead phase, if its record has that.
 func (e *Estimate) readReport(b *border, phase int) {
+	e.memory.scannedEventCount += len(b.Events)
 	index, sense := b.findPhaseStart(phase), e.settings.SenseTime
 	if index < 0 {
 		return

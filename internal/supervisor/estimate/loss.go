@@ -120,6 +120,8 @@ func (e *Estimate) boundUnreported(l *loss) {
 			continue
 		case b.Sighting == nil && b.Command == nil && (l.phase == 0 || b.getLastPhase() < l.phase) && !b.hasJustMoved(e.settings.SenseTime):
 			b.conducts = b.isLastClosed()
+		case b.Sighting == nil && l.phase != 0 && b.getLastPhase() > l.phase && b.findPhaseStart(l.phase) < 0:
+			b.conducts = true // The record has lost that time, so no comparison of clocks can give a position.
 		default:
 			b.conducts = e.getPositionAt(b.switchState, e.getLossStamp(l), true) != Open
 		}

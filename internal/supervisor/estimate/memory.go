@@ -27,7 +27,12 @@ type Memory struct {
 
 	traversalDepth visitMark
 	trail          []replacedMark
+	// scannedEventCount sums, over all losses, the events in which their reports were searched.
+	scannedEventCount int
 }
+
+// GetWork returns a count that grows with the computation of all Estimates so far. Reset keeps it.
+func (m *Memory) GetWork() int { return m.order.Work + m.scannedEventCount }
 
 // maxKeptSwitches bounds the size of a kept map, since clearing one takes time in proportion to its largest size.
 const (

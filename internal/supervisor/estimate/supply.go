@@ -29,9 +29,10 @@ func (e *Estimate) IsDead(segment grid.SegmentIndex) bool {
 	return s.supply == supplyDead
 }
 
-// ListSection returns the segments whose observations bear on whether segment is dead.
+// ListSection returns the segments whose observations bear on whether segment is dead. It matches no losses.
 func (e *Estimate) ListSection(segment grid.SegmentIndex) []grid.SegmentIndex {
-	return listIndexes(e.getMatchedSegment(segment).section)
+	section, _ := e.walk(segment, e.mayJoin)
+	return listIndexes(section)
 }
 
 // hasInheritedLoss reports that the segment's own records may be out of date.

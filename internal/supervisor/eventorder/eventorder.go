@@ -94,6 +94,8 @@ type Memory struct {
 	clocks      arena.Arena[clock]
 	constraints arena.Arena[constraint]
 	bounds      arena.Arena[bound]
+	// Work counts the constraints and bounds that have been added or visited. Reset keeps it.
+	Work int
 }
 
 // Reset makes the memory of all Clocks so far available for the next.
@@ -148,6 +150,7 @@ func (c *Clocks) addDirected(id ClockID, d direction, added constraint) {
 	if own.canStop {
 		return // Every chain ends here.
 	}
+	c.Memory.Work++
 	own.constraints[d] = c.Memory.constraints.Append(own.constraints[d], added)
 	if own.searchLevel == 2 || own.searchLevel == 1 && c.clocks[added.other.Clock].canStop {
 		clear(c.searches)
@@ -199,6 +202,7 @@ func (c *Clocks) listDirectBounds(bounds []bound, origin Stamp, d direction) []b
 	if source.isInstant {
 		return c.searchFrom(origin, d, 1)
 	}
+	c.Memory.Work += len(source.constraints[d])
 	for _, next := range source.constraints[d] {
 		if c.clocks[next.other.Clock].canStop {
 			elapsed, _ := source.boundElapsed(origin.Time, next.own, d)
@@ -236,6 +240,7 @@ type bound struct {
 
 // extendBounds returns the best bound on stamp that those on its own clock give.
 func (c *Clocks) extendBounds(bounds []bound, stamp Stamp, d direction) (best time.Duration, isBounded bool) {
+	c.Memory.Work += len(bounds)
 	for i := range bounds {
 		if b := &bounds[i]; b.stamp.Clock == stamp.Clock {
 			if elapsed, ok := c.clocks[stamp.Clock].boundElapsed(b.stamp.Time, stamp.Time, d); ok && (!isBounded || b.delay+elapsed > best) {
@@ -278,6 +283,7 @@ func (c *Clocks) searchFrom(origin Stamp, d direction, radius uint8) []bound {
 	for index := int32(0); int(index) < len(bounds); index++ {
 		reached := bounds[index]
 		source := c.prepareClock(reached.stamp.Clock, reached.depth < radius)
+		c.Memory.Work += len(source.constraints[d])
 		for _, next := range source.constraints[d] {
 			if reached.depth >= radius && !c.clocks[next.other.Clock].canStop {
 				continue

@@ -76,6 +76,8 @@ type fixture struct {
 	lastID   uint64
 	response replica.Response
 	records  []trace.Record
+	// isReplicaBusy makes runTick skip the replica's Flush.
+	isReplicaBusy bool
 }
 
 type cabinet struct {
@@ -188,6 +190,9 @@ func (f *fixture) runTick() {
 				f.plant.Request(f.now, grid.SwitchIndex(sw), request)
 			}
 		}
+	}
+	if f.isReplicaBusy {
+		return
 	}
 	output, err := f.replica.Flush(f.now, time.UnixMilli(f.now.Milliseconds()))
 	f.checkError(err)

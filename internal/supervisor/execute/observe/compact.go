@@ -29,8 +29,7 @@ const (
 func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	sides, e, eventCount := o.Model.Switches[sw].Segments, o.NewEstimate(), len(o.Draft.Observation(sw).Events)
 	if eventCount > maxEventCount {
-		o.dropEvents(sw, recentEventCount, eventCount > 2*maxEventCount)
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		o.overflows.Schedule(sw, o.Now)
 		return
 	}
 	if o.IsDeadSwitch(sw) {
@@ -58,8 +57,46 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	case e.IsMisaligned(sw):
 		o.startRecord(sw)
 	case !hasDeadSide && eventCount > 1 || eventCount > lossLead+lossTail+recentEventCount/2:
-		o.dropEvents(sw, 1, false)
+		if o.awaitsReports(e, sw) {
+			o.compactions.Schedule(sw, o.Now+compactionDelay)
+		} else {
+			o.dropEvents([]grid.SwitchIndex{sw}, 1)
+		}
 	}
+}
+
+// compactOverflows shortens every record with more than maxEventCount events. That cannot wait for a
+// later step, whose estimates would cost more, so all of them share one comparison of the verdicts.
+func (o *Observer) compactOverflows() {
+	if o.overflows.GetDeadline() > o.Now {
+		return
+	}
+	e := o.NewEstimate()
+	var switches []grid.SwitchIndex
+	o.overflows.RunDue(o.Now, nil, func(sw grid.SwitchIndex) {
+		o.compactions.Schedule(sw, o.Now+compactionDelay)
+		if eventCount := len(o.Draft.Observation(sw).Events); eventCount > 2*maxEventCount || eventCount > maxEventCount && !o.awaitsReports(e, sw) {
+			switches = append(switches, sw)
+		}
+	})
+	if len(switches) > 0 {
+		o.dropEvents(switches, recentEventCount)
+	}
+}
+
+// awaitsReports reports a pending verdict that may rest on the events of sw.
+func (o *Observer) awaitsReports(e *estimate.Estimate, sw grid.SwitchIndex) bool {
+	return slices.ContainsFunc(e.ListDependentSegments(o.Model.Switches[sw].Segments[:]), func(segment grid.SegmentIndex) bool {
+		return e.GetCarriedVerdict(segment) == estimate.Pending
+	})
+}
+
+// listSides returns both sides of each of switches, with duplicates.
+func (o *Observer) listSides(switches []grid.SwitchIndex) (segments []grid.SegmentIndex) {
+	for _, sw := range switches {
+		segments = append(segments, o.Model.Switches[sw].Segments[:]...)
+	}
+	return segments
 }
 
 // listLoopDependents returns the segments for whose trips a closed mark of sw is the sign of a possible loop: its section, and the neighbours of that.
@@ -70,24 +107,25 @@ func (o *Observer) listLoopDependents(e *estimate.Estimate, sw grid.SwitchIndex)
 // listAdjacentSegments returns both sides of every switch around members, with duplicates.
 func (o *Observer) listAdjacentSegments(members []grid.SegmentIndex) (segments []grid.SegmentIndex) {
 	for _, member := range members {
-		for _, other := range o.Model.Segments[member].Switches {
-			segments = append(segments, o.Model.Switches[other].Segments[:]...)
-		}
+		segments = append(segments, o.listSides(o.Model.Segments[member].Switches)...)
 	}
 	return segments
 }
 
-// dropEvents keeps the latest keptCount events of sw, and those around the start of a present outage.
-// Unless isForced is set, it postpones that while a verdict that rests on them awaits reports.
-func (o *Observer) dropEvents(sw grid.SwitchIndex, keptCount int, isForced bool) {
-	findings := o.carryFindingsAt(sw)
-	if !isForced && slices.ContainsFunc(findings.Segments, isPending) {
-		o.compactions.Schedule(sw, o.Now+compactionDelay)
-		return
-	}
+// dropEvents calls shortenRecord for each of switches, and logs the findings that keep the verdicts.
+func (o *Observer) dropEvents(switches []grid.SwitchIndex, keptCount int) {
+	findings := o.CarryFindings(o.listSides(switches))
 	o.putFindings(findings)
-	defer o.restoreChangedVerdicts(o.carryNearbyFindings(sw))
-	defer o.freezeFindings(findings)
+	nearby := o.carryNearbyFindings(switches...)
+	for _, sw := range switches {
+		o.shortenRecord(sw, keptCount)
+	}
+	o.freezeFindings(findings)
+	o.restoreChangedVerdicts(nearby)
+}
+
+// shortenRecord keeps the latest keptCount events of sw, and those around the start of a present outage.
+func (o *Observer) shortenRecord(sw grid.SwitchIndex, keptCount int) {
 	logged := o.Draft.Observation(sw)
 	kept := estimate.Observation{CompleteUntil: logged.CompleteUntil}
 	losses := [2]int{findPresentLoss(logged.Events, grid.From), findPresentLoss(logged.Events, grid.To)}

@@ -60,7 +60,7 @@ func (o *Observer) recordEvents(sw grid.SwitchIndex, link *telemetry.Link) {
 		}
 	}
 	if len(o.Draft.Observation(sw).Events) > maxEventCount {
-		o.compactions.Schedule(sw, o.Now)
+		o.overflows.Schedule(sw, o.Now)
 	}
 	o.watchForSilentTrip(sw, added)
 	o.noteChange(sw)

@@ -84,10 +84,10 @@ func (o *Observer) freezeFindings(findings state.Findings) {
 // maxOpenSwitchCount is how many open switches may lie between a dropped event and a verdict that is compared across the drop.
 const maxOpenSwitchCount = 3
 
-// carryNearbyFindings returns the findings of the dead segments near sw. Switching, and earlier drops, may have
-// separated them from sw since a trip that they shared, so that ListDependentSegments omits them. It changes nothing.
-func (o *Observer) carryNearbyFindings(sw grid.SwitchIndex) []state.SegmentFinding {
-	nearby := o.Walker.WalkClosed(o.Draft.MayBeClosed, o.Model.Switches[sw].Segments[:]...).Segments
+// carryNearbyFindings returns the findings of the dead segments near switches. Switching, and earlier drops, may have
+// separated them from switches since a trip that they shared, so that ListDependentSegments omits them. It changes nothing.
+func (o *Observer) carryNearbyFindings(switches ...grid.SwitchIndex) []state.SegmentFinding {
+	nearby := o.Walker.WalkClosed(o.Draft.MayBeClosed, o.listSides(switches)...).Segments
 	for range maxOpenSwitchCount {
 		nearby = o.Walker.WalkClosed(o.Draft.MayBeClosed, o.listAdjacentSegments(nearby)...).Segments
 	}

@@ -39,6 +39,8 @@ type Observer struct {
 	inferences  term.Timers[grid.SwitchIndex]
 	inferUntil  map[grid.SwitchIndex]time.Duration
 	compactions term.Timers[grid.SwitchIndex]
+	// overflows holds the switches with more than maxEventCount events. Each Step empties it.
+	overflows term.Timers[grid.SwitchIndex]
 	// eventsRequestedAt is when the omitted events of a new cabinet were first requested.
 	eventsRequestedAt map[grid.SwitchIndex]time.Duration
 	// passages holds the switches that fault current has passed and left live.
@@ -82,9 +84,10 @@ func (o *Observer) Step() []Outcome {
 	o.deriveSupply()
 	o.inferences.RunDue(o.Now, nil, o.examineSwitch)
 	o.passages.RunDue(o.Now, nil, o.recordPossibleTrips)
-	o.anchorChecks.RunDue(o.Now, nil, o.recordDecisiveAnchors)
-	compactionCount := 0
-	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep }, o.compactEvents)
+	o.anchorChecks.RunDue(o.Now, o.StartEstimateBudget(), o.recordDecisiveAnchors)
+	compactionCount, hasBudget := 0, o.StartEstimateBudget()
+	o.compactions.RunDue(o.Now, func() bool { compactionCount++; return compactionCount <= maxCompactionsPerStep && hasBudget() }, o.compactEvents)
+	o.compactOverflows()
 	o.deriveSupply()
 	outcomes := o.outcomes
 	o.outcomes = nil

@@ -17,12 +17,24 @@ func (o *Observer) deriveSupply() {
 		return
 	}
 	sections := make([]*sectionSupply, len(o.changed))
+	firstIndexes := make(map[grid.SegmentIndex]int, len(o.changed))
+	for index, segment := range slices.Backward(o.changed) {
+		firstIndexes[segment] = index
+	}
 	o.RunByFeeder(o.changed, func(own *term.Term, index int) []grid.SegmentIndex {
-		sections[index] = estimateSupply(own, o.changed[index])
-		return sections[index].segments
+		e := own.NewEstimate()
+		segments := e.ListSection(o.changed[index])
+		// A section can span many feeders. Only the task of its first changed segment estimates it.
+		if !slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
+			first, isChanged := firstIndexes[segment]
+			return isChanged && first < index
+		}) {
+			sections[index] = estimateSupply(own, e, segments)
+		}
+		return segments
 	})
 	for _, section := range sections {
-		if section != nil { // One that spans two feeders may come twice, and then changes nothing more.
+		if section != nil {
 			o.recordSection(section)
 		}
 	}
@@ -47,9 +59,8 @@ type sectionSupply struct {
 }
 
 // estimateSupply changes nothing, so it can run on a worker.
-func estimateSupply(t *term.Term, seed grid.SegmentIndex) *sectionSupply {
-	e := t.NewEstimate()
-	s := &sectionSupply{estimate: e, segments: e.ListSection(seed)}
+func estimateSupply(t *term.Term, e *estimate.Estimate, section []grid.SegmentIndex) *sectionSupply {
+	s := &sectionSupply{estimate: e, segments: section}
 	for _, segment := range s.segments {
 		if len(e.ListOutages(segment, t.Draft.Segment(segment).OutageCount)) > 0 {
 			s.ended = append(s.ended, segment)

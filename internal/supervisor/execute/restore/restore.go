@@ -71,7 +71,7 @@ func (r *Restorer) Step() {
 	r.wakeCompetitors()
 	r.pauseFailedTransfers()
 	r.workInStep = 0
-	for r.workInStep < maxWorkPerStep && r.getAreaDeadline() <= r.Now {
+	for hasBudget := r.StartEstimateBudget(); r.workInStep < maxWorkPerStep && hasBudget() && r.getAreaDeadline() <= r.Now; {
 		r.reconcileAreas(r.collectAreas(r.takeSeeds()))
 	}
 }

@@ -1,0 +1,21 @@
+package term
+
+// The cost of an estimate grows with the events of its section, by a factor of a hundred if faults keep recurring there.
+// A step therefore bounds the estimator's counted work, not the number of estimates. The count does not depend on the machine.
+
+// maxEstimateWork is a few milliseconds of work.
+const maxEstimateWork = 400_000
+
+// GetEstimateWork returns the sum of estimate.Memory.GetWork over all workers. None may be running.
+func (t *Term) GetEstimateWork() (work int) {
+	for _, tools := range t.WorkerTools {
+		work += tools.estimates.GetWork()
+	}
+	return work
+}
+
+// StartEstimateBudget returns a function that reports whether the estimates since this call have done less than maxEstimateWork.
+func (t *Term) StartEstimateBudget() (hasBudget func() bool) {
+	limit := t.GetEstimateWork() + maxEstimateWork
+	return func() bool { return t.GetEstimateWork() < limit }
+}
