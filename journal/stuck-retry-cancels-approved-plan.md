@@ -10,9 +10,10 @@ Feeder b has two ties: `tie` to a, which is `advisory`, and `tie2` to c, which i
 
 All 4 approvals in each of 3 runs ended so, and the customers stayed out. A controller with a failed disk, or a stuck breaker of a repaired feeder, has the same effect.
 
-**Control.** With a do-not-operate tag on tie2, the approval closes the tie.
+**Cause.** A retry yielded only to a plan that was still proposed. The area was planned again between the approval and the release of its close, and the retry then replaced the approved steps.
 
-**Likely cause.** `displacesProposal` (execute/restore/stuck.go) protects only plans in `PLAN_STATE_PROPOSED`. The approval makes the plan running, and the area is planned again before its close is released.
-The automatic pass then retries the stuck switch, whose pause has long ended, and that replaces the approved steps.
+**Fix.** A retry also yields to a plan that has yet to release an approved step.
 
-**Open.** `TestRetryOfAStuckTieKeepsTheApprovedPlan` in `internal/supervisor/execute`.
+**Cost.** None.
+
+**Test.** `TestRetryOfAStuckTieKeepsTheApprovedPlan` in `internal/supervisor/execute`.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/supervisor/execute/release"
 	"fenmark.example/fenmark/internal/supervisor/plan"
 	"fenmark.example/fenmark/internal/supervisor/state/statepb"
 )
@@ -27,10 +28,12 @@ func (v *planView) planPickups(options plan.Options) plan.Result {
 	return result
 }
 
-// displacesProposal reports that steps would energize a segment that a proposed plan serves.
+// displacesProposal reports that steps would energize a segment whose plan is proposed, or has yet to release an approved step.
 func (v *planView) displacesProposal(steps []plan.Step) bool {
 	isProposed := func(id uint64) bool {
-		return v.Draft.ActivePlan(id).GetState() == statepb.PlanState_PLAN_STATE_PROPOSED
+		active := v.Draft.ActivePlan(id)
+		return active.GetState() == statepb.PlanState_PLAN_STATE_PROPOSED ||
+			slices.ContainsFunc(active.GetSteps(), func(step *statepb.Step) bool { return step.Approved && release.IsWaiting(step) })
 	}
 	for _, segments := range v.iteratePickups(steps) {
 		if slices.ContainsFunc(segments, func(segment grid.SegmentIndex) bool {
