@@ -8,9 +8,10 @@ Feeder a (2,400 kVA) has ties to b and c. Each feeder has three segments of 300 
 2. Multiply the load of a1 by 6, so that a carries 125% of its rating.
 3. Relief took 7 to 23 s in eight trials. In two more it had not begun at the end of the wait, after 11 s and 40 s.
 
-**Control.** With that tie stuck instead, relief takes 2.3 to 4.6 s.
+**Cause.** Each refused close counted as switching, so the feeder was seldom steady for long enough to be measured. Only a stuck switch's retries were disregarded.
 
-**Likely cause.** Each refused close counts as a change of the tie's live segment, so the feeder is seldom steady for long enough to be measured.
-`getChangeTime` and `isStuckOpen` (execute/feeders) disregard retries only for `Stuck`, and not for `DiskFailed`.
+**Fix.** Measurement disregards the retries of both defects. Admission still counts such a close.
 
-**Open.** `TestFeederIsMeasuredBesideATieWithAFailedDisk` in `internal/supervisor/execute`.
+**Cost.** None.
+
+**Test.** `TestFeederIsMeasuredBesideATieWithAFailedDisk` in `internal/supervisor/execute`.

@@ -9,9 +9,10 @@ Feeders a and b have three segments of 300 kW each, and a tie joins a3 and b3. F
 3. At 32 s, sa2 returns. At 45 s, a fault begins in b1.
 4. The tie closes: feeder a carries 2,700 kW (117%), with no overload alarm.
 
-**Control.** With no failover, the tie stays open.
+**Cause.** Only the leader's memory recorded that the scale of a2 included a share of the excess of a1. Its successor lowered a2 when sa2 returned, and no meter could raise a1.
 
-**Likely cause.** `scaleFloor.isShared` is only in the leader's memory. The new leader's first `updateScaleFloors` (execute/feeders/unmetered.go) creates the floors of sa1 and sa2 together, with `isShared` false because the segment had none.
-When sa2 returns, both floors of a2 are deleted, so its share of the excess is dropped, and a1 is not raised.
+**Fix.** A new leader assumes that of every logged scale behind a silent breaker, and lowers none until the breaker reports. That also covers a meter that returns during the failover.
 
-**Open.** `TestNewLeaderKeepsTheSharedExcessOfSilentMeters` in `internal/supervisor/execute`.
+**Cost.** After a failover, an ended spike behind a silent breaker counts until the breaker returns.
+
+**Tests.** `TestNewLeaderKeepsTheSharedExcessOfSilentMeters` and `TestFailoverKeepsASharedExcessBehindASilentBreaker` in `internal/supervisor/execute`.

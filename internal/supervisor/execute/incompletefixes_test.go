@@ -1,7 +1,6 @@
 package execute_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -62,7 +61,7 @@ func TestNewLeaderKeepsTheSharedExcessOfSilentMeters(t *testing.T) {
 	f.restartReplica()
 	f.checkError(checkScaleSum())
 	restoreSectionalizer()
-	knownbug.ExpectFailure(t, "failover-discards-shared-load-floor", checkScaleSum)
+	f.checkError(checkScaleSum())
 }
 
 func TestRetryOfAStuckTieKeepsTheApprovedPlan(t *testing.T) {
@@ -73,12 +72,7 @@ func TestRetryOfAStuckTieKeepsTheApprovedPlan(t *testing.T) {
 	f.advanceTime(settleTime)
 	f.approvePlan(f.getOnlyActivePlan(), "")
 	f.advanceTime(settleTime)
-	knownbug.ExpectFailure(t, "stuck-retry-cancels-approved-plan", func() error {
-		if !f.getSwitch("ab").Closed {
-			return errors.New("the tie ab is open after the approval of its close")
-		}
-		return nil
-	})
+	expectEqual(t, "whether ab is closed after the approval", f.getSwitch("ab").Closed, true)
 }
 
 func TestFeederIsMeasuredBesideATieWithAFailedDisk(t *testing.T) {
@@ -87,16 +81,13 @@ func TestFeederIsMeasuredBesideATieWithAFailedDisk(t *testing.T) {
 	f.failControllerDisk("ab")
 	f.playFault("a1")
 	expectEqual(t, "whether the disk is flagged", f.getSwitch("ab").DiskFailed, true)
-	knownbug.ExpectFailure(t, "failed-disk-retry-delays-relief", func() error {
-		for scale := 1.2; scale < 3; scale *= 1.2 {
-			f.scaleLoads(1.2, "b1")
-			f.advanceTime(maxMeasurementDelay)
-			if measured := f.getSegment("b1").MeasuredScale; measured < 0.95*scale {
-				return fmt.Errorf("the measured scale of b1 is %g after %v, expected %g", measured, maxMeasurementDelay, scale)
-			}
+	for scale := 1.2; scale < 3; scale *= 1.2 {
+		f.scaleLoads(1.2, "b1")
+		f.advanceTime(maxMeasurementDelay)
+		if measured := f.getSegment("b1").MeasuredScale; measured < 0.95*scale {
+			t.Fatalf("the measured scale of b1 is %g after %v, expected %g", measured, maxMeasurementDelay, scale)
 		}
-		return nil
-	})
+	}
 }
 
 func TestLightlyLoadedFeederIsRestoredLongBeforeAnExceptedPeak(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"fenmark.example/fenmark/internal/grid"
 	"fenmark.example/fenmark/internal/runfile/scenario"
@@ -97,5 +98,23 @@ func TestBranchExcessIsMeasuredAtConstantBreakerCurrent(t *testing.T) {
 	f.advanceTime(settleTime)
 	if scale := f.getSegment("a4").MeasuredScale; math.Abs(scale-1.5) > 0.05 {
 		t.Fatalf("the measured scale of a4 is %g, expected 1.5", scale)
+	}
+}
+
+func TestFailoverKeepsASharedExcessBehindASilentBreaker(t *testing.T) {
+	for _, returnDelay := range []time.Duration{0, 2 * settleTime} {
+		f := startFixture(t)
+		restoreSectionalizer := f.cutRadio("a12")
+		f.scaleLoads(2, "a1")
+		f.advanceTime(2 * settleTime)
+		f.cutRadio("a-cb")
+		f.advanceTime(2 * settleTime)
+		f.restartReplica()
+		f.advanceTime(returnDelay)
+		restoreSectionalizer()
+		f.advanceTime(3 * settleTime)
+		if sum := f.getSegment("a1").MeasuredScale + f.getSegment("a2").MeasuredScale; math.Abs(sum-3) > 0.1 {
+			t.Errorf("returnDelay %v: the sum of the measured scales of a1 and a2 is %g, expected 3", returnDelay, sum)
+		}
 	}
 }

@@ -30,6 +30,8 @@ type Reviewer struct {
 	reliefMargins   map[grid.FeederIndex][]reliefMargin
 	// scaleFloors holds the lower bounds of the measured scale of each segment with a missing meter.
 	scaleFloors map[grid.SegmentIndex][]scaleFloor
+	// hasFloorUpdate tells, by segment, whether this term has called updateScaleFloors.
+	hasFloorUpdate []bool
 
 	// A sweep goes on from sweepFeeder, so that frequent forecast steps starve no feeder.
 	sweepFeeder grid.FeederIndex
@@ -43,7 +45,7 @@ func New(t *term.Term, releaser *release.Releaser) *Reviewer {
 		Term: t, releaser: releaser, notedAmps: make([]uint32, len(t.Model.Switches)), moveTimes: make([]time.Duration, len(t.Model.Switches)),
 		measurements: make([]measurement, len(t.Model.Feeders)), reliefPlans: map[grid.FeederIndex]uint64{},
 		reliefHistories: map[grid.SegmentIndex]reliefHistory{}, reliefMargins: map[grid.FeederIndex][]reliefMargin{},
-		scaleFloors: map[grid.SegmentIndex][]scaleFloor{},
+		scaleFloors: map[grid.SegmentIndex][]scaleFloor{}, hasFloorUpdate: make([]bool, len(t.Model.Segments)),
 	}
 }
 

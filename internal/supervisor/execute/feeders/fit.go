@@ -45,7 +45,7 @@ func (v presentView) IsClosed(sw grid.SwitchIndex) bool {
 
 // isStuckOpen reports a switch whose retries would credit measured load to the dead segments behind it, or show a loop at every review.
 func isStuckOpen(t *term.Term, sw grid.SwitchIndex) bool {
-	return t.Draft.Switch(sw).Stuck && !t.Draft.IsClosed(sw)
+	return t.Draft.HasDefect(sw, true) && !t.Draft.IsClosed(sw)
 }
 
 // singleFeederView opens the breakers of all other feeders.

@@ -84,12 +84,12 @@ func (r *Reviewer) findLiveFeeder(feeder grid.FeederIndex) liveFeeder {
 	return live
 }
 
-// getChangeTime returns the local time of the last switching at segment. A stuck switch
+// getChangeTime returns the local time of the last switching at segment. A defective switch
 // may be commanded without end, and each result counts as a change, so only moves count beside one.
 func (r *Reviewer) getChangeTime(segment grid.SegmentIndex) time.Duration {
 	changedAt, movedAt := r.Times[segment].ChangedBefore, time.Duration(0)
 	for _, sw := range r.Model.Segments[segment].Switches {
-		if movedAt = max(movedAt, r.moveTimes[sw]); r.Draft.Switch(sw).Stuck {
+		if movedAt = max(movedAt, r.moveTimes[sw]); r.Draft.HasDefect(sw, !r.Draft.IsClosed(sw)) {
 			changedAt = 0
 		} else if r.IsUnderWay(sw) {
 			return r.Now

@@ -35,14 +35,21 @@ func (r *Reviewer) extrapolateScales(live liveFeeder, nearestMeters map[grid.Seg
 type scaleFloor struct {
 	meter grid.SwitchIndex
 	scale float64
-	// isShared means that another meter was already missing, so scale may include the excess of other segments.
+	// isShared means that another meter was already missing, or may have been in an earlier term, so scale may include the excess of other segments.
 	isShared bool
 }
 
 // updateScaleFloors gives segment one floor for each switch of missingInZone, and removes those of meters that have returned.
 // A shared floor also stays while its meter is in missingAtHead, since no other meter then reports the other segments' excess.
 func (r *Reviewer) updateScaleFloors(segment grid.SegmentIndex, missingInZone, missingAtHead []grid.SwitchIndex) {
-	logged, isShared := r.Draft.Segment(segment).MeasuredScale, len(r.scaleFloors[segment]) > 0
+	logged := r.Draft.Segment(segment).MeasuredScale
+	if !r.hasFloorUpdate[segment] && logged > 0 {
+		for _, meter := range missingAtHead {
+			r.scaleFloors[segment] = append(r.scaleFloors[segment], scaleFloor{meter, logged, true})
+		}
+	}
+	r.hasFloorUpdate[segment] = true
+	isShared := len(r.scaleFloors[segment]) > 0
 	floors := slices.DeleteFunc(r.scaleFloors[segment], func(floor scaleFloor) bool {
 		return !slices.Contains(missingInZone, floor.meter) && (!floor.isShared || !slices.Contains(missingAtHead, floor.meter))
 	})
