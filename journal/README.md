@@ -132,6 +132,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [clear-load-stays-off-at-light-load](clear-load-stays-off-at-light-load.md) | The auditor demanded a pickup that fits only with load above the forecast |
 | [closed-mark-erases-failed-test](closed-mark-erases-failed-test.md) | An early closed mark erases a failed line test, and a switch with no line test then closes onto that fault |
 | [closed-mark-erases-located-fault](closed-mark-erases-located-fault.md) | A closed mark erased a located fault |
+| [compacted-lost-entries-block-rejoin](compacted-lost-entries-block-rejoin.md) | A replica that has compacted lost automatic entries does not rejoin |
 | [compacted-mark-erases-located-fault](compacted-mark-erases-located-fault.md) | An early closed mark erases a located fault after 20 s, and automation then closes onto it |
 | [compaction-hides-lost-tag](compaction-hides-lost-tag.md) | A compaction hid the loss of a tag |
 | [compaction-loses-audit-entries](compaction-loses-audit-entries.md) | A kill just after a compaction lost entries of the audit log |
