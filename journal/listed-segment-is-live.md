@@ -7,3 +7,6 @@ Found by a tester (a model). Here the tester was `TestRandomCrewSequences`, in 6
 **Fix.** The outage list, the feeder view and the console's alarm say that a segment may be LIVE if closed switches join it to a source, and no controller of its own reports. The storm report still counts its outage until the repair report.
 
 **Test.** `TestCrewRegressions` and `TestRandomCrewSequences` now require that statement of every listed segment that is live in the plant.
+
+**Open.** An unsensed segment behind such a suspect still counts as out: `TestSegmentBehindASuppliedSuspectIsLoggedAsLive`, expected to fail.
+To log it as live would end its `unproved` verdict on the word of a mark, and a close with no line test could then follow.

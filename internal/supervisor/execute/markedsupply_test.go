@@ -5,6 +5,7 @@ import (
 	"time"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -17,4 +18,10 @@ func TestClosedMarkEndsAnUnsensedOutageInItsOwnEntry(t *testing.T) {
 	p.advanceTime(500 * time.Millisecond)
 	p.sendWrite(&fenmarkv1.MarkSwitchRequest{Switch: "a3-a4", Mark: fenmarkv1.MarkSwitchRequest_MARK_CLOSED}, "")
 	p.expectDead("a6")
+}
+
+func TestSegmentBehindASuppliedSuspectIsLoggedAsLive(t *testing.T) {
+	knownbug.ExpectFailure(t, "listed-segment-is-live", func() error {
+		return playCrewCase(t, parseCrewCase("a1-a2:fuse b1-b2:manual b2-b3:fuse a1-b1:tie | false | fault b1, repair b1, follow b1, close b1-b2"))
+	})
 }

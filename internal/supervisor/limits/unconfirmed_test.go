@@ -1,10 +1,12 @@
 package limits_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
+	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/supervisor/limits"
 )
 
@@ -47,4 +49,24 @@ func TestColdLoadIsExcusedOnlyByMeasuredLoad(t *testing.T) {
 			}
 		}
 	}
+}
+
+// risingState has a forecast whose present step, of scale 0.5, is confirmed.
+type risingState struct{ measuredState }
+
+func (s risingState) ForecastScales() []float64 { return []float64{0.5, s.warm} }
+
+func TestPickupKeepsItsLimitIfALaterStepIsTooHigh(t *testing.T) {
+	network := newNetwork()
+	network.Feeders[0].RatingKVA = 2100
+	model := buildModel(t, network)
+	const forecastScale, trueScale, coldFactor = 2, 0.9, 1.2
+	knownbug.ExpectFailure(t, "later-high-forecast-excuses-cold-load", func() error {
+		isAdmitted := limits.NewChecker(model).Check(risingState{measuredState{&testState{model, nil, forecastScale, coldFactor}, 1}}, 0, forecastScale) == nil
+		violation := limits.NewChecker(model).Check(measuredState{&testState{model, nil, trueScale, coldFactor}, 1}, 0, trueScale)
+		if isAdmitted && violation != nil {
+			return fmt.Errorf("the state is admitted, and at scale %v has the violation %v", trueScale, violation)
+		}
+		return nil
+	})
 }
