@@ -74,7 +74,21 @@ func (e *Estimate) wasCutWithoutCurrent(l *loss, path []*border) bool {
 		return false
 	}
 	nearest := path[slices.IndexFunc(path, func(b *border) bool { return b.device.Remote })]
-	return nearest.isFinal && nearest.isIndicated() && !nearest.hasSag && len(nearest.passages) == 0 && !e.mayHaveLoop(l)
+	return nearest.isFinal && nearest.isIndicated() && !e.mayHaveSensedFault(l, nearest) && (!e.mayHaveLoop(l) || e.hasSingleCutWithoutCurrent(l))
+}
+
+// hasSingleCutWithoutCurrent reports that one reported open cut the only supply of the segments of l, and that each of their controllers
+// has reported the loss with no sign of a fault. A mark among them has then closed no loop with a second supply.
+func (e *Estimate) hasSingleCutWithoutCurrent(l *loss) bool {
+	lost, ends := e.collectTrip(l)
+	return len(ends) == 1 && ends[0].hasCutSupply && ends[0].isFinal && !containsBorder(lost, func(b border) bool {
+		return b.device.Remote && (!b.isFinal || b.hasTrippedRecently || e.mayHaveSensedFault(l, &b))
+	})
+}
+
+// mayHaveSensedFault reports a sag at b, or a passage that the segment of l did not provably outlast.
+func (e *Estimate) mayHaveSensedFault(l *loss, b *border) bool {
+	return b.hasSag || slices.ContainsFunc(b.passages, func(p passage) bool { return e.mayOverlap(l, b, p) })
 }
 
 // findNearestProtection returns the index of the first protective switch on a supply path, or -1.
