@@ -13,6 +13,9 @@ import (
 // majority before it counts for time limits.
 const catchUpTime = 5 * time.Second
 
+// witnessTime is how long restarted replicas need the witnesses: to poll them, to elect a leader, and to have them save its term.
+const witnessTime = 3 * time.Second
+
 // The worst conditions under which a majority counts for time limits and refusals.
 const (
 	maxSyncMS       = 500
@@ -168,7 +171,7 @@ func (s *majoritySweep) advance(now time.Duration) (phase replicaPhase, members 
 		if group.count() == s.replicaCount {
 			silence = s.fieldSilence
 		}
-		if !silence.contains(now) || s.isMajority(group&s.counting&^s.unwitnessed) {
+		if !silence.overlaps(now, now+witnessTime) || s.isMajority(group&s.counting&^s.unwitnessed) {
 			s.unwitnessed &^= group
 		}
 		if timely := s.findTimelyMembers(&phase, group&s.counting&^phase.slowDisks&^s.unwitnessed); timely != 0 {
