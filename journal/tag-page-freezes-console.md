@@ -1,0 +1,12 @@
+# Thousands of tags freeze the console's list of tags
+
+Found by a tester (a model) with Chromium on real processes.
+
+**Steps.** Place 12,000 tags on the switches of 100 feeders, open the Tags view, and sample a timer in the page.
+
+**Seen.** The page paused for up to 15 s, on a shared machine. The first pauses had no stale banner, so old alarms and tags looked current.
+The banner that followed gave no cause. The longest pause was 4.5 s with 3,000 tags, and 0.2 s with 1,500.
+
+**Likely cause.** `tagsView` has a row for every tag, and `renderPage` patches them all for each overview.
+
+**Open.** `TestTagViewBoundsItsRows` in `internal/console`.
