@@ -30,7 +30,6 @@ Only a release or a person's supply ends a hold, since a crew may rely on one th
 | case | what happens |
 | --- | --- |
 | `operator-open-outlasts-hand-close` | An operator asks for an open while the controller is silent. The switch trips, a crew closes it, and it trips again. The request completes with the late report, and holds the load. |
-| `open-mark-before-trip-report` | A switch is marked open while the uplinks are down. The load behind it is held, although a recloser had tripped earlier. After compaction, a held, clear segment also briefly needs a line test, which was not traced. |
 | `abort-before-close-report` | An operator aborts a plan whose close is still unreported. That close ends in a trip, and the abort's hold stays. |
 
 ## Not traced to a rule

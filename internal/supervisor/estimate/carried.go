@@ -229,13 +229,6 @@ func (e *Estimate) listUnreportedBorders(l *loss) (unreported []border) {
 	return unreported
 }
 
-// MayGainIndications reports whether a switch that may have carried fault current may yet report on an open outage of segment.
-func (e *Estimate) MayGainIndications(segment grid.SegmentIndex) bool {
-	return slices.ContainsFunc(e.listOpenLosses(e.getMatchedSegment(segment)), func(l *loss) bool {
-		return slices.ContainsFunc(e.listUnreportedBorders(l), func(b border) bool { return b.conducts })
-	})
-}
-
 // MayShareFault reports whether a dead segment may hold the fault of a trip of other, if an unreported close had joined the two.
 func (e *Estimate) MayShareFault(segment, other grid.SegmentIndex) bool {
 	s, losses, repairedAt := e.getMatchedSegment(segment), e.getMatchedSegment(other).losses, e.records.GetSegmentRecord(segment).RepairedAt

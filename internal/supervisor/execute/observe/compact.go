@@ -135,6 +135,12 @@ func (o *Observer) shortenRecord(sw grid.SwitchIndex, keptCount int) {
 		}
 	}
 	if len(kept.Events) == 1 {
+		// Without its arrival, only a later contact with another switch would order this state before that one's events.
+		if index := slices.IndexFunc(logged.Anchors, func(anchor estimate.Anchor) bool {
+			return anchor.IsArrival && anchor.CabinetTime >= kept.Events[0].Time
+		}); index >= 0 {
+			kept.Anchors = []estimate.Anchor{logged.Anchors[index]}
+		}
 		kept.CompleteUntil = o.Links.Link(sw).Status.Time
 		o.putObservation(sw, kept, true)
 		return

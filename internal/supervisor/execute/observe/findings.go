@@ -63,14 +63,14 @@ func (o *Observer) putFindings(findings state.Findings) {
 }
 
 // freezeFindings follows the drop of the events for which findings were carried. If the remaining
-// events alone now clear a suspect, make one, or locate a fault that no report can, they may not revise its finding that way.
+// events alone now clear a suspect, make one, or locate a fault, they may not revise its finding that way.
 func (o *Observer) freezeFindings(findings state.Findings) {
 	e := o.NewEstimate()
 	var frozen state.Findings
 	for _, f := range findings.Segments {
 		wasClear := f.Finding.GetVerdict() == statepb.Finding_VERDICT_CLEAR
-		cannotBeLocated := f.Finding.GetVerdict() == statepb.Finding_VERDICT_DOUBTFUL || f.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && !e.MayGainIndications(f.Segment)
-		hasLostContradiction := cannotBeLocated && e.GetVerdict(f.Segment) >= estimate.InZone
+		allowedLineTest := f.Finding.GetVerdict() == statepb.Finding_VERDICT_DOUBTFUL || f.Finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED
+		hasLostContradiction := allowedLineTest && e.GetVerdict(f.Segment) >= estimate.InZone
 		if f.Finding == nil || wasClear == (e.CheckJoin([]grid.SegmentIndex{f.Segment}) == nil) && !hasLostContradiction {
 			continue
 		}
@@ -79,6 +79,34 @@ func (o *Observer) freezeFindings(findings state.Findings) {
 		frozen.Segments = append(frozen.Segments, f)
 	}
 	o.putFindings(frozen)
+}
+
+// unfreezeFindings follows the newly logged events of sw. Fault current among them may
+// be a late report that locates a fault, so the unproved findings that may rest on it can rise again.
+func (o *Observer) unfreezeFindings(sw grid.SwitchIndex, events []switchio.Event) {
+	sides := o.Model.Switches[sw].Segments[:]
+	isFrozen := func(segment grid.SegmentIndex) bool {
+		finding := o.Draft.Segment(segment).Finding
+		return finding.GetVerdict() == statepb.Finding_VERDICT_UNPROVED && !finding.CanRise
+	}
+	if !slices.ContainsFunc(events, hasFaultCurrent) ||
+		!slices.ContainsFunc(sides, func(segment grid.SegmentIndex) bool { return o.Draft.Segment(segment).Finding != nil }) ||
+		!slices.ContainsFunc(o.Walker.Walk(func(_ grid.SwitchIndex, far grid.SegmentIndex) bool { return o.Draft.IsDead(far) }, sides...).Segments, isFrozen) {
+		return
+	}
+	var unfrozen state.Findings
+	for _, segment := range o.NewEstimate().ListDependentSegments(sides) {
+		if isFrozen(segment) {
+			finding := o.Draft.Segment(segment).Finding.CloneVT()
+			finding.CanRise = true
+			unfrozen.Segments = append(unfrozen.Segments, state.SegmentFinding{Segment: segment, Finding: finding})
+		}
+	}
+	o.putFindings(unfrozen)
+}
+
+func hasFaultCurrent(event switchio.Event) bool {
+	return event.Passage != switchio.NoPassage || event.Cause == switchio.CauseProtection
 }
 
 // maxOpenSwitchCount is how many open switches may lie between a dropped event and a verdict that is compared across the drop.
@@ -107,6 +135,12 @@ func (o *Observer) restoreChangedVerdicts(earlier []state.SegmentFinding) {
 	restored := state.Findings{Segments: slices.DeleteFunc(earlier, func(f state.SegmentFinding) bool {
 		return !slices.Contains(changed, f.Segment) && (isPending(f) || !slices.Contains(dependent, f.Segment))
 	})}
+	for _, f := range restored.Segments {
+		// A finding covers an inherited loss only if it is no older than that of the loss's origin.
+		if f.Finding != nil && f.Finding.Verdict == statepb.Finding_VERDICT_CLEAR {
+			f.Finding.LogTimeMs = term.RoundUpMS(o.StampLogTime())
+		}
+	}
 	o.putFindings(restored)
 	o.freezeFindings(restored)
 }
@@ -142,7 +176,7 @@ func hasPassageSinceSupply(events []switchio.Event, side grid.Side) bool {
 	}
 	hasBeenLive := false
 	for _, event := range slices.Backward(events) {
-		if event.Passage != switchio.NoPassage || event.Cause == switchio.CauseProtection {
+		if hasFaultCurrent(event) {
 			return true
 		}
 		if hasBeenLive && !event.Live[side] {

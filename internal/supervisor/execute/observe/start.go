@@ -45,9 +45,11 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 	o.keepOutages(sw)
 	delete(o.eventsRequestedAt, sw)
 	var carried state.Findings
+	var nearby []state.SegmentFinding
 	if record.Cabinet != 0 {
 		o.Counters["record_restarted"]++
 		carried = o.carryPastRecord(sw)
+		nearby = slices.DeleteFunc(o.carryNearbyFindings(sw), isPending)
 	}
 	start, observation := events[0], estimate.Observation{CompleteUntil: status.Time}
 	// Format 1 logged the position and no cabinet. Its grants also opened switches to sectionalize, which locates no fault.
@@ -64,6 +66,7 @@ func (o *Observer) startRecord(sw grid.SwitchIndex) {
 		record.Cabinet, record.Sequence, record.FromLossOffset, record.ToLossOffset = status.Cabinet, start.Sequence, offsets[grid.From], offsets[grid.To]
 	})
 	o.freezeFindings(carried)
+	o.restoreChangedVerdicts(nearby)
 	hasMoved := start.Closed != o.Draft.IsClosed(sw)
 	if hasMoved {
 		o.recordMove(sw, &start)
@@ -96,7 +99,7 @@ func (o *Observer) listUnloggedEvents(sw grid.SwitchIndex) []switchio.Event {
 	}
 	if len(events) > 0 && events[0].Sequence == 1 && slices.ContainsFunc(events, func(event switchio.Event) bool {
 		// A switch may sense its own trip before the sag, and report it before either the sag or the loss.
-		isNewTrip := event.Sequence == 1 && record.Closed && !event.Closed && event.Cause == switchio.CauseProtection && event.Live == [2]bool{true, true}
+		isNewTrip := event.Sequence == 1 && o.mayHaveUnreportedTrip(sw) && !event.Closed && event.Cause == switchio.CauseProtection && event.Live == [2]bool{true, true}
 		return isNewTrip || event.HasSag && (event.Sequence == 1 || events[0].Cause == switchio.CauseProtection && event.Time-events[0].Time <= switchio.GetGroupWindow(o.Settings.SenseTime))
 	}) {
 		events = slices.Concat([]switchio.Event{o.deriveInitialEvent(sw, &events[0])}, events)
@@ -107,11 +110,17 @@ func (o *Observer) listUnloggedEvents(sw grid.SwitchIndex) []switchio.Event {
 	return []switchio.Event{{Sequence: status.Sequence, Time: status.Time, Closed: status.Closed, Cause: status.Cause, Live: status.Live, LossCounts: status.LossCounts}}
 }
 
+// mayHaveUnreportedTrip is false only if sw has itself reported a trip, and nothing suggests a close since.
+func (o *Observer) mayHaveUnreportedTrip(sw grid.SwitchIndex) bool {
+	record := o.Draft.Switch(sw)
+	return !record.Tripped || record.Inferred != nil || o.Draft.MayBeClosed(sw)
+}
+
 // deriveInitialEvent returns event 0 of a cabinet, which no report carries, from an event 1 that came with a sag, or with a trip ahead of it.
 // A sag is sensed together with any passage, and only with voltage, so the cabinet has missed nothing of that trip.
 func (o *Observer) deriveInitialEvent(sw grid.SwitchIndex, first *switchio.Event) switchio.Event {
 	initial := switchio.Event{Time: first.Time, Closed: first.Closed, Cause: first.Cause, Live: first.Live, LossCounts: first.LossCounts}
-	if !first.Closed && first.Cause == switchio.CauseProtection && o.Draft.IsClosed(sw) {
+	if !first.Closed && first.Cause == switchio.CauseProtection && o.mayHaveUnreportedTrip(sw) {
 		initial.Closed, initial.Cause = true, switchio.CauseNone
 	}
 	logged := o.Draft.Observation(sw).Events
