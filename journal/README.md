@@ -388,6 +388,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [relief-worsens-light-load-overload](relief-worsens-light-load-overload.md) | An open after a pickup worsened a normal overload at light load |
 | [removed-controller-keeps-grant](removed-controller-keeps-grant.md) | A removed controller kept its grant |
 | [removed-sensor-invents-suspect](removed-sensor-invents-suspect.md) | Removing a dead segment's only sensor made it unproved |
+| [renamed-open-switch-hides-fault](renamed-open-switch-hides-fault.md) | Renaming an open manual switch hides the fault behind it (open) |
 | [repair-after-model-change-crashes](repair-after-model-change-crashes.md) | A repair report crashed a majority of the replicas |
 | [repair-ranking-ignores-mode](repair-ranking-ignores-mode.md) | A repair was credited with load that its mode keeps dead |
 | [repair-report-commits-after-trip](repair-report-commits-after-trip.md) | The audit counted a repair report from its acknowledgement |
@@ -491,6 +492,7 @@ Each entry has who found the bug, its cause, its fix and its test. [open-leads](
 | [upgrade-marks-held-fault-repaired](upgrade-marks-held-fault-repaired.md) | The upgrade from format 1 took a held fault as repaired |
 | [upgrade-reinstates-released-hold](upgrade-reinstates-released-hold.md) | The upgrade held a segment again whose hold had been released |
 | [upgraded-forecast-misstates-scale](upgraded-forecast-misstates-scale.md) | An earlier release's forecast was shown as in force before its first step |
+| [upgraded-manifest-never-secured](upgraded-manifest-never-secured.md) | After the upgrade, `admin sync` fails while a replica is down (open) |
 | [verdict-lowered-without-observation](verdict-lowered-without-observation.md) | Verdicts changed with no new observation |
 | [verdict-tightens-without-observation](verdict-tightens-without-observation.md) | A verdict changed back and forth with no new observation |
 | [wal-damage-undetected](wal-damage-undetected.md) | A damaged or missing write-ahead log passed for an intact store |
