@@ -1693,9 +1693,11 @@ type Feeder struct {
 	Mode            int32 `protobuf:"varint,2,opt,name=mode,proto3" json:"mode,omitempty"`
 	ReturnRequested bool  `protobuf:"varint,3,opt,name=return_requested,json=returnRequested,proto3" json:"returnRequested,omitempty"`
 	// With return_requested: a request named this feeder, and not only one that it backs up.
-	ReturnNamed  bool      `protobuf:"varint,80,opt,name=return_named,json=returnNamed,proto3" json:"returnNamed,omitempty"`
-	GrantVersion uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
-	Overload     *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
+	ReturnNamed bool `protobuf:"varint,80,opt,name=return_named,json=returnNamed,proto3" json:"returnNamed,omitempty"`
+	// With return_requested: the ids of the other feeders whose requests cover this one as a backup.
+	ReturnOrigins []string  `protobuf:"bytes,160,rep,name=return_origins,json=returnOrigins,proto3" json:"returnOrigins,omitempty"`
+	GrantVersion  uint64    `protobuf:"varint,4,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
+	Overload      *Overload `protobuf:"bytes,15,opt,name=overload,proto3" json:"overload,omitempty"`
 	// The last measurement before the breaker opened. It is absent while the breaker is closed.
 	LastLoad *LoadSample `protobuf:"bytes,150,opt,name=last_load,json=lastLoad,proto3" json:"lastLoad,omitempty"`
 }
@@ -1732,6 +1734,13 @@ func (x *Feeder) GetReturnNamed() bool {
 		return x.ReturnNamed
 	}
 	return false
+}
+
+func (x *Feeder) GetReturnOrigins() []string {
+	if x != nil {
+		return x.ReturnOrigins
+	}
+	return nil
 }
 
 func (x *Feeder) GetGrantVersion() uint64 {
@@ -2294,6 +2303,8 @@ type Policy struct {
 	StopReason      string          `protobuf:"bytes,4,opt,name=stop_reason,json=stopReason,proto3" json:"stopReason,omitempty"`
 	GrantVersion    uint64          `protobuf:"varint,5,opt,name=grant_version,json=grantVersion,proto3" json:"grantVersion,omitempty"`
 	Forecast        []*ForecastStep `protobuf:"bytes,6,rep,name=forecast,proto3" json:"forecast,omitempty"`
+	// The wall time of the first step of forecast, or 0 if an earlier release logged it.
+	ForecastWallMs int64 `protobuf:"varint,160,opt,name=forecast_wall_ms,json=forecastWallMs,proto3" json:"forecastWallMs,omitempty"`
 	// The latest term whose election needed a replica that may have lost entries.
 	UnprovedTerm uint64 `protobuf:"varint,7,opt,name=unproved_term,json=unprovedTerm,proto3" json:"unprovedTerm,omitempty"`
 	// Entries are known to be lost, so the stop covers operators' closes too.
@@ -2377,6 +2388,13 @@ func (x *Policy) GetForecast() []*ForecastStep {
 		return x.Forecast
 	}
 	return nil
+}
+
+func (x *Policy) GetForecastWallMs() int64 {
+	if x != nil {
+		return x.ForecastWallMs
+	}
+	return 0
 }
 
 func (x *Policy) GetUnprovedTerm() uint64 {
@@ -3243,6 +3261,7 @@ func (m *Feeder) CloneVT() *Feeder {
 	r.ReturnRequested = m.ReturnRequested
 	r.ReturnNamed = m.ReturnNamed
 	r.GrantVersion = m.GrantVersion
+	r.ReturnOrigins = protobuf_go_lite.CloneSlice(m.ReturnOrigins)
 	r.Overload = protobuf_go_lite.CloneVTValue(m.Overload)
 	r.LastLoad = protobuf_go_lite.CloneVTValue(m.LastLoad)
 	if len(m.unknownFields) > 0 {
@@ -3423,6 +3442,7 @@ func (m *Policy) CloneVT() *Policy {
 	r.ClosingStopped = m.ClosingStopped
 	r.StopReason = m.StopReason
 	r.GrantVersion = m.GrantVersion
+	r.ForecastWallMs = m.ForecastWallMs
 	r.UnprovedTerm = m.UnprovedTerm
 	r.EntriesLost = m.EntriesLost
 	r.UnprovedVersion = m.UnprovedVersion
@@ -5052,6 +5072,15 @@ func (m *Feeder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.ReturnOrigins) > 0 {
+		for iNdEx := len(m.ReturnOrigins) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeString(dAtA, i, m.ReturnOrigins[iNdEx])
+			i--
+			dAtA[i] = 0xa
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.LastLoad != nil {
 		size, err := m.LastLoad.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5654,6 +5683,13 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.ForecastWallMs != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ForecastWallMs))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ManifestIndex != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ManifestIndex))
@@ -6652,6 +6688,7 @@ func (m *Feeder) SizeVT() (n int) {
 		l = m.LastLoad.SizeVT()
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
+	n += protobuf_go_lite.SizeStringSlice(2, m.ReturnOrigins)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6836,6 +6873,7 @@ func (m *Policy) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.LostTestBeforeMs)
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.ManifestDigest)
 	n += protobuf_go_lite.SizeVarintNonZero(2, m.ManifestIndex)
+	n += protobuf_go_lite.SizeVarintNonZero(2, m.ForecastWallMs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -9278,6 +9316,16 @@ func (m *Feeder) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnOrigins", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.ReturnOrigins = append(m.ReturnOrigins, v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -10553,6 +10601,15 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ManifestIndex = 0
 			m.ManifestIndex, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForecastWallMs", wireType)
+			}
+			m.ForecastWallMs = 0
+			m.ForecastWallMs, iNdEx, err = protobuf_go_lite.DecodeVarintInt64(dAtA, iNdEx)
 			if err != nil {
 				return err
 			}
