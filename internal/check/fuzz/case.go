@@ -82,7 +82,7 @@ func (c *Case) Run(ctx context.Context) (*Outcome, error) {
 		failures = append(failures, &Failure{KindWrongEstimate, err.Error()})
 	}
 	failures = append(failures, findOscillation(result.Records, quietFrom), c.findUnconfirmed(summary, result.Records), monitor.findSilentOverload(c, result.Records))
-	return newOutcome(result, append(failures, c.findProvedOrder(summary, result.Records, sensed))...), nil
+	return newOutcome(result, append(failures, c.findProvedOrder(summary, result.Records, sensed), findUnreleasedClose(summary, result.Outages))...), nil
 }
 
 // findOscillation detects plans that undo each other, which breaks no promise
@@ -121,6 +121,22 @@ func listAuditFailures(summary *audit.Summary, outages map[string]virtual.Outage
 		}
 	}
 	return failures
+}
+
+// findUnreleasedClose returns a failure for a segment that only an erased line test keeps from being stranded, if the leader knows of no unanswered
+// close. The trace does not show every release, so the auditor may assume one. A stated cause can deny that excuse, but never grant it.
+func findUnreleasedClose(summary *audit.Summary, outages map[string]virtual.Outage) *Failure {
+	for _, outage := range outages {
+		if outage.Cause == audit.UnreportedLineTest {
+			return nil
+		}
+	}
+	for _, dead := range summary.Undecidable {
+		if outage, isDead := outages[dead.Segment]; isDead && dead.Kind == audit.ReplacedCabinet && dead.UndecidableS > strandedLimitS {
+			return &Failure{KindStranded, fmt.Sprintf("segment %s is dead at the end after a new cabinet, with no unanswered close; stated cause: %s\n  %s", dead.Segment, outage.Cause, outage.Detail)}
+		}
+	}
+	return nil
 }
 
 func (c *Case) findUnconfirmed(summary *audit.Summary, records []trace.Record) *Failure {

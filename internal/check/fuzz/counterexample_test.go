@@ -97,3 +97,12 @@ func TestPlantConfirmsAnErasedTestOnlyAtItsCabinetsReplacement(t *testing.T) {
 		}
 	}
 }
+
+func TestErasedTestExcusesNothingWithoutAnUnansweredClose(t *testing.T) {
+	summary := &audit.Summary{Undecidable: []audit.UndecidableSegment{{Segment: "a5", Kind: audit.ReplacedCabinet, UndecidableS: 40}}}
+	for cause, isFailure := range map[string]bool{"unreported_line_test": false, "faulted": true} {
+		if failure := findUnreleasedClose(summary, map[string]virtual.Outage{"a5": {Cause: cause}}); (failure != nil) != isFailure {
+			t.Errorf("stated cause %s: failure = %v, expected one to be %t", cause, failure, isFailure)
+		}
+	}
+}
