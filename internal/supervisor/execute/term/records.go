@@ -39,7 +39,7 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 	if r.IsLogged(sw) {
 		record.StatusAnchorCount = len(r.AppendStatusAnchors(record.StatusAnchors[:0], sw, link.ReceivedAt))
 		record.CompleteUntil, record.IsMoving = link.Status.Time, link.Status.Moving
-		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), link.SampledAfter != state.Never
+		record.Age, record.HasAge = telemetry.Lengthen(r.Now-link.SampledAfter), r.isAgeBounded(link)
 		if record.HasAge {
 			record.ExpectedAge = max(r.Now-link.ReceivedAt, r.Now-link.SampledAfter-fieldlink.GetMaxDrift(link.SampledAfter-link.DatedFrom))
 		}
@@ -51,6 +51,12 @@ func (r records) GetSwitchRecord(sw grid.SwitchIndex) estimate.SwitchRecord {
 		}
 	}
 	return record
+}
+
+// isAgeBounded reports that the local clock bounds the age of the newest status of link. It does not if it may have stopped since the
+// stamp that dates the status: log time has jumped since then, or the status seems to come from the future.
+func (t *Term) isAgeBounded(link *telemetry.Link) bool {
+	return link.SampledAfter != state.Never && link.SampledAfter <= t.Now && (t.steadySince == t.Since || link.ContactAt >= t.steadySince)
 }
 
 func (r records) getCommand(sw grid.SwitchIndex) *estimate.Command {
