@@ -1,6 +1,9 @@
 package audit
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestBadIndicatorMarkEndsWithAGoodMark(t *testing.T) {
 	marks := makeOperation(1, `"mark_switch", "switches": ["sA2"], "mode": "indicator_bad"`) + "," + killReplicas("kept")
@@ -14,4 +17,15 @@ func TestBadIndicatorMarkEndsWithAGoodMark(t *testing.T) {
 		{"local isolation under the mark", "", story{events: marks, script: bad + unisolated}},
 		{"local isolation after a good mark", "hold grants", story{events: withdrawn, script: bad + good + unisolated}},
 	})
+}
+
+func TestBriefSupplyThatMasksAFaultClearsNoZone(t *testing.T) {
+	// Without sA1, the first trip places the fault in a1 or a2.
+	const firstTrip = isolation + "10.6 operator 0\n11 fault_cleared a2\n11 patrol a2\n11.5 fault a3\n11.6 manual sA1 closed\n12 manual cbA closed\n"
+	for supply, isBlocked := range map[string]bool{"12.1 manual sA2 closed\n12.18 trip cbA": true, "12.5 manual sA2 closed\n12.58 trip cbA": false} {
+		s := story{events: makeOperation(10.5, `"mark_switch", "switches": ["sA1"], "mode": "indicator_bad"`), script: firstTrip + supply}.audit(t)
+		if actual := slices.ContainsFunc(s.Blocked, func(d DeadSegment) bool { return d.Segment == "a1" }); actual != isBlocked {
+			t.Errorf("with %q: blocked = %+v, expected a1 among them to be %t", supply, s.Blocked, isBlocked)
+		}
+	}
 }

@@ -162,6 +162,31 @@ func (r *replay) isInFaultZone(segment grid.SegmentIndex, t *trip) bool {
 	})
 }
 
+// maxTripLateness is the most by which protection may exceed its trip time.
+const maxTripLateness = 250 * time.Millisecond
+
+// wasInFaultZone reports that an earlier trip placed a dead segment in the zone of a fault, and that no supply since has cleared it:
+// each ended before a trip was overdue, in a trip whose current entered the segment, and so would have masked a fault there.
+func (r *replay) wasInFaultZone(segment grid.SegmentIndex) bool {
+	var later *trip
+	for _, e := range slices.Backward(r.segments[segment].episodes) {
+		switch {
+		case e.isFailedTest():
+		case e.isEnergization():
+			if later.t-e.record.T > r.getTripTime()+maxTripLateness || !later.isFlagged(later.entries[segment]) {
+				return false
+			}
+		case e.trip == nil:
+			return false
+		case later != nil && r.isInFaultZone(segment, e.trip):
+			return true
+		default:
+			later = e.trip
+		}
+	}
+	return false
+}
+
 // isIndicatedZone is isInFaultZone for the indications of the trip flagging. A zone is a part of the outage of t that no operable switch subdivides.
 // The repair of another member does not take a segment out of it.
 // An indicator that has been marked as bad adds the zones that arise without it.
