@@ -56,6 +56,13 @@ func checkPlans(d *runData) {
 	}
 }
 
+// mayLoseCommittedEntry reports that a replica lost its disk within period, at a moment that left no majority. Commands wait for no witness, so a plan can be lost then.
+func (d *runData) mayLoseCommittedEntry(period interval) bool {
+	return slices.ContainsFunc(d.timeline.failures, func(f failure) bool {
+		return f.losesEntries() && f.start >= period.start && f.start <= period.end && d.timeline.majority.lost.overlaps(f.start, f.end)
+	})
+}
+
 // checkMoves requires each commanded move among the plan's steps, once the client has had time to see them.
 func (p *planEvidence) checkMoves(d *runData) {
 	for _, move := range p.moves {
@@ -64,7 +71,8 @@ func (p *planEvidence) checkMoves(d *runData) {
 			continue
 		}
 		isFinal := len(p.sightings) > 0 && p.sightings[len(p.sightings)-1].State == trace.PlanApplied
-		if !isFinal && d.timeline.majority.unreachable.findGapEnd(move.T, appliedLimit) >= d.end {
+		dueAt := d.timeline.majority.unreachable.findGapEnd(move.T, appliedLimit)
+		if !isFinal && (dueAt >= d.end || d.mayLoseCommittedEntry(interval{move.CommandT - commandLifetime, dueAt})) {
 			continue
 		}
 		problem := "which has no such step"
