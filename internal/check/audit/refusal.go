@@ -26,7 +26,11 @@ func (r *replay) holdRefusedPlan(event *scenario.Event, sentAt time.Duration) {
 	for _, step := range r.listStepsSince(plan) {
 		for _, side := range r.listServedSegments(step, sentAt) {
 			if mayAppearDead(grid.None, side) {
-				r.holdSegments(r.collectSegments(side, mayAppearDead), hold{reportedAt: r.now, isUncertain: true})
+				served, h := r.collectSegments(side, mayAppearDead), hold{reportedAt: r.now, isUncertain: true}
+				r.holdSegments(served, h)
+				for _, segment := range served {
+					r.segments[segment].suspendedHold = &h
+				}
 			}
 		}
 	}

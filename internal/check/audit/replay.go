@@ -69,7 +69,8 @@ type segmentState struct {
 
 	outage     *outage // nil while live
 	lostSupply bool
-	// suspendedHold is the hold that its latest supply has ended, if that came from a close by hand onto a fault, and is not reported in time.
+	// suspendedHold is a hold that may apply if the present supply trips at once: one that a close
+	// by hand has ended with no timely report, or that of a plan which was aborted before the report of its close.
 	suspendedHold *hold
 	coldLoads     []coldLoad
 	// loadChanges indexes the load_change failures that affect the segment.
