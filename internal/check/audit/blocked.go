@@ -101,7 +101,7 @@ func (r *replay) findObstacle(segment grid.SegmentIndex) string {
 		return "an operator has stopped automatic closing"
 	case operations.notRestored[r.model.Segments[segment].Feeder].contains(r.now):
 		return fmt.Sprintf("the feeder mode of segment %q forbids restoration", id)
-	case o.trip != nil && (r.isInFaultZone(segment, o.trip) || r.wasInFaultZone(segment)):
+	case o.trip != nil && (r.isInFaultZone(segment, o.trip) || r.wasInFaultZone(segment)), o.trip == nil && r.hasFalseEntry(segment, o.start):
 		return fmt.Sprintf("the indications place segment %q in the zone of a fault", id)
 	}
 	for _, index := range r.model.Segments[segment].Switches {
