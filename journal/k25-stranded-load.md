@@ -2,6 +2,7 @@
 
 Found by `fenmark fuzz`. Each case is expected to fail in `TestRegressions` of `internal/check/fuzz`. A patrol's repair report is the remedy.
 Others were fixed: see [a passed line test](passed-line-test-proves-nothing.md) and [two trips in a loop](two-trips-in-loop-strand-segment.md).
+[Late restoration by cause](time-limit-seeds.md) has the cases in which the auditor was wrong, and more open ones.
 
 ## The close is unsafe in a history that the auditor does not build
 
@@ -11,9 +12,7 @@ These histories are derived from the traces. The plant has not confirmed them.
 | --- | --- | --- |
 | `seed-31000412` | A stuck tie falls silent after its close is released. Its supply side then trips, and the breaker has no line test. | The tie closed, and the segment behind it, whose switches are all silent, had a fault in the same trip. |
 | `seed-930024215` | A temporary fault goes. A crew supplies its segment for 144 ms, until another fault trips. | The located fault is still there, its recloser needs longer than that, and the indicators on its path missed. The auditor assumes the exact trip time. |
-| `seed-7310065` | A close goes unanswered, and the cabinet is replaced before it can report. | Its line test failed. The only record is destroyed, and a second test would repeat it. |
 | `close-released-to-replaced-cabinet` | A close is released just after its cabinet was replaced, before the leader knows. | The old cabinet took the close and failed its test. No report says when a cabinet started, so a fix needs a new field in the field link. The new controller's lower epoch is no proof, since an old disk looks like an intact one. |
-| `mark-between-two-trips` | An indicator that located a fault is marked bad. The segment before it has had a brief supply, which another fault's current ended. | The indicator was false, and the second fault masked the first in that segment. |
 | `seed-7310113` | The controller between two segments is paused at the trip, and its cabinet is replaced. | Fixed by [late-report-after-new-cabinets](late-report-after-new-cabinets.md) or a change beside it; not bisected. |
 | `silent-switch-beside-loop-trip` | A loop trips, and a branch with a silent switch loses supply. No switch has a line test. | A second fault lies behind that switch, and an indicator further up missed. The auditor builds no history for a trip in a loop. |
 | `silent-recloser-in-transfer` | A recloser's controller dies just before a return to normal interrupts its segments. The switch that should pick them up has no line test. | The recloser tripped on a fault behind it just before the open, and the indicators above it missed. |
@@ -22,15 +21,6 @@ These histories are derived from the traces. The plant has not confirmed them.
 
 In `seed-930066923`, a recloser falsely flags current into a segment, none leaves, and the breaker upstream trips. Only a switch with no line test reaches the segment.
 The auditor infers that the flag is false, since the recloser would have tripped. A recloser that fails to trip first gives the same readings with a real fault, so the leader does not close onto it.
-
-## A hold was logged before the reports that contradict it
-
-Only a release or a person's supply ends a hold, since a crew may rely on one that the console has shown. Ending these by a late report would be unsafe, so no fix was made. A release is the remedy.
-
-| case | what happens |
-| --- | --- |
-| `operator-open-outlasts-hand-close` | An operator asks for an open while the controller is silent. The switch trips, a crew closes it, and it trips again. The request completes with the late report, and holds the load. |
-| `abort-before-close-report` | An operator aborts a plan whose close is still unreported. That close ends in a trip, and the abort's hold stays. |
 
 ## Not traced to a rule
 

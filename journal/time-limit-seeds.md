@@ -1,0 +1,43 @@
+# Late restoration and isolation in `fuzz`, by cause
+
+Found by `fenmark fuzz`, and sorted by a model. Each name is a case of `TestRegressions` in `internal/check/fuzz`.
+One cause was a bug of the product: [a transfer behind a replaced fuse](transfer-strands-load-behind-fuse.md). The same sweep found [a suspend that shortened an outage](suspend-shortens-dead-time.md).
+
+## The auditor demanded too much
+
+Each correction has doctored traces on both sides of its limit in `internal/check/audit`.
+
+| cause | correction | basis |
+| --- | --- | --- |
+| A model edit adds a manual switch, so its segment has no grant (`model-edit-removes-grant`). | No local isolation is required there. | Promise 6 needs grants. |
+| A brief supply ends in a trip that masks the segment (`mark-between-two-trips`). | The earlier trip's zone still blocks it. | The definition of blocked. |
+| A false flag and another trip's sag coincide with a commanded open (`false-indicator-during-transfer`). | The indicated segment is blocked. | The same. |
+| The witnesses fall silent 0.5 s after a restart within a bare majority. | Their uplinks must last 3 s. | The exception for witnesses. |
+| An old disk loses a plan before any client has seen it. | Its moves need no sighting. | Commands wait for no witness. |
+| An open mark or an abort precedes a trip's report (`open-mark-before-trip-report`, `abort-before-close-report`). | A hold is allowed. | Promise 8 holds what cannot be ordered. |
+| A close by hand trips at once, and is reported late or never (`operator-open-outlasts-hand-close`). | The hold may stay. | **Beyond the letter** of promise 8, which ends a hold with any supply by a person. |
+| Two marks that were sent with no majority commit in reverse order. | No path begins behind a switch whose last mark is open. | **Beyond the letter** of the definition of blocked. No rating can be checked through an unknown supply. |
+| A cabinet is replaced during a close (`seed-7310065`). | The kind `replaced_cabinet`: the old cabinet's test failed. The plant confirms it. | **Beyond the letter** of promise 6, since that switch counts as operable. |
+
+The first version of `replaced_cabinet` excused a segment that was stranded for another cause: a plan drops an unanswered close, so the trace does not prove that one was released.
+`fuzz` therefore accepts this kind only if the leader knows of an unanswered close. `audit` alone cannot check that.
+
+The shrinker also misled this work. It removed a move by hand and kept its mark, so several cases seemed to need a false mark. It now keeps both.
+
+## Open
+
+These are expected to fail. In each the product stays dead, and no fix was tried. The causes come from the traces, and most were not followed to a line of the estimator.
+
+| case | what happens | remedy |
+| --- | --- | --- |
+| `mark-during-field-outage` | A switch is marked while no report arrives. Healthy segments of the earlier trip then count as faulted. | Patrol and report. |
+| `new-cabinets-during-transfer` | A return to normal opens its tie before the leader has heard the new cabinets. They cannot date the loss, and no switch has a line test. | Patrol and report. |
+| `second-trip-after-blown-fuse` | A breaker trips 1.5 s after a fuse behind it blew. A segment with no sensor before the fuse counts as faulted. | Patrol and report. |
+| `false-indicator-on-stuck-switch` | A stuck switch flags falsely. The leader believes it, and the auditor reads only operable switches. | Patrol and report. |
+| `two-faults-after-hand-closed-tie` | A crew closes a loop, and both feeders have a fault within 0.4 s. No switch has a line test. | Patrol and report. |
+| `slow-report-beside-new-cabinet` | A repair report leads to a close that a new cabinet leaves unanswered. The auditor dates the report by its late acknowledgement, and so demands a second test. | Report again. |
+| `brief-supply-keeps-switch-held` | An operator's close supplies a held feeder for 1.3 s. The breaker that the operator had opened stays held. | Release. |
+| `hand-close-joins-held-outage` | A crew joins a feeder with an unreported trip to a held one, and all of it is held. | Release. |
+| `silent-recloser-after-restart` | A silent recloser has tripped, nothing senses its far side, and the replicas have restarted. It counts as closed onto a segment that may have lost a tag. | Restore its radio. |
+| `silent-tie-after-unproved-election` | A lost entry may have closed a tie whose controller stays dead. | Restore the controller. |
+| `breaker-cycles-during-return` | An operator opens and closes a breaker every 1.25 s for a minute. Each close of the return arrives with no supply, and the plan never falls back to its tie. | Stop, or close the tie. |
