@@ -46,7 +46,8 @@ func (w writer) predictEffects(request WriteRequest) advice.Effects {
 	case *fenmarkv1.ReturnToNormalRequest:
 		feeder := model.FeederByID[r.GetFeeder()]
 		if r.GetWithdraw() {
-			return w.advisor.PredictReturnWithdrawal(feeder)
+			ended, retained := w.leader.ListWithdrawalScope(feeder)
+			return w.advisor.PredictReturnWithdrawal(feeder, ended, retained)
 		}
 		return w.advisor.PredictReturn(feeder, w.leader.ListReturnScope(feeder))
 	case *fenmarkv1.SetModeRequest:

@@ -81,12 +81,18 @@ func (a *Advisor) PredictReturn(feeder grid.FeederIndex, scope []grid.SwitchInde
 	return effects
 }
 
-// PredictReturnWithdrawal returns the effects of withdrawing the return to normal of feeder.
-func (a *Advisor) PredictReturnWithdrawal(feeder grid.FeederIndex) Effects {
-	if !a.current.Feeder(feeder).ReturnRequested {
-		return buildNote("No return to normal of feeder %s is pending.", a.model.Feeders[feeder].ID)
+// PredictReturnWithdrawal returns the effects of a withdrawal for feeder, which ends the returns of ended and not those of retained.
+func (a *Advisor) PredictReturnWithdrawal(feeder grid.FeederIndex, ended, retained []grid.FeederIndex) (effects Effects) {
+	if len(ended) == 0 {
+		effects = buildNote("No return to normal of feeder %s is pending.", a.model.Feeders[feeder].ID)
 	}
-	return buildNote("The return of feeder %s starts no further transfer. One that has interrupted customers is completed.", a.model.Feeders[feeder].ID)
+	for _, other := range ended {
+		effects = append(effects, buildNote("The return of feeder %s starts no further transfer. One that has interrupted customers is completed.", a.model.Feeders[other].ID)...)
+	}
+	for _, backup := range retained {
+		effects = append(effects, buildWarning("The return of feeder %s stays pending, since it has its own request. It may still move live load.", a.model.Feeders[backup].ID)...)
+	}
+	return effects
 }
 
 // PredictProbe returns the effects of an admitted line test of segment.

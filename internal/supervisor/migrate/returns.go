@@ -26,6 +26,7 @@ func (c *conversion) convertReturns() {
 		default:
 			feeder := c.Entry.Feeders[device.Feeder]
 			feeder.ReturnRequested, feeder.ReturnNamed = true, c.current.Feeder(earlier.Feeder).ReturnNamed
+			feeder.ReturnOrigins = c.convertFeederIDs(c.current.Feeder(earlier.Feeder).ReturnOrigins)
 			hasCoveredClose[device.Feeder] = true
 		}
 	}
@@ -34,6 +35,19 @@ func (c *conversion) convertReturns() {
 			c.removeFromReturn(tie)
 		}
 	}
+}
+
+// convertFeederIDs returns the ids in next of the feeders of base with earlierIDs, and omits those that were removed.
+func (c *conversion) convertFeederIDs(earlierIDs []string) (ids []string) {
+	for _, id := range earlierIDs {
+		earlier, exists := c.base.FeederByID[id]
+		for i := range c.next.Feeders {
+			if exists && c.isSameFeeder(earlier, grid.FeederIndex(i)) {
+				ids = append(ids, c.next.Feeders[i].ID)
+			}
+		}
+	}
+	return ids
 }
 
 func (c *conversion) removeFromReturn(sw grid.SwitchIndex) {

@@ -23,6 +23,14 @@ func TestRenamedFeederKeepsItsReturn(t *testing.T) {
 	expectEqual(t, "the covered switches", next.ListReturning(0), []grid.SwitchIndex{switchS2, switchTie})
 }
 
+func TestBackupsReturnFollowsItsRenamedOrigin(t *testing.T) {
+	next, _ := convert(t, buildState(t, &statepb.Entry{
+		Switches: []*statepb.Switch{{Index: switchS2, Returning: true}},
+		Feeders:  []*statepb.Feeder{{Index: 0, ReturnRequested: true, ReturnOrigins: []string{"f2"}}},
+	}), func(n *grid.Network) { n.Feeders[0].ID, n.Feeders[1].ID = "backup", "origin" })
+	expectEqual(t, "the origins of the return", next.Feeder(0).ReturnOrigins, []string{"origin"})
+}
+
 func TestReturnEndsForAChangedSwitch(t *testing.T) {
 	for name, edit := range map[string]func(*grid.Network){
 		"another feeder": func(n *grid.Network) {

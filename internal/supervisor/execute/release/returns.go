@@ -85,6 +85,9 @@ func (r *Releaser) RequestReturn(feeder grid.FeederIndex) {
 		if device := &r.Model.Switches[sw]; !device.NormallyOpen {
 			r.Draft.UpdateFeeder(device.Feeder, func(record *statepb.Feeder) {
 				record.ReturnRequested, record.ReturnNamed = true, record.ReturnNamed || device.Feeder == feeder
+				if origin := r.Model.Feeders[feeder].ID; device.Feeder != feeder && !slices.Contains(record.ReturnOrigins, origin) {
+					record.ReturnOrigins = append(slices.Clone(record.ReturnOrigins), origin)
+				}
 			})
 			r.DueFeeders.Schedule(device.Feeder, r.Now)
 		}
@@ -108,7 +111,9 @@ func (r *Releaser) CompleteReturn(feeder grid.FeederIndex) {
 
 // EndReturn ends the return to normal of feeder alone.
 func (r *Releaser) EndReturn(feeder grid.FeederIndex) {
-	r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) { record.ReturnRequested, record.ReturnNamed = false, false })
+	r.Draft.UpdateFeeder(feeder, func(record *statepb.Feeder) {
+		record.ReturnRequested, record.ReturnNamed, record.ReturnOrigins = false, false, nil
+	})
 	for _, sw := range r.Model.Feeders[feeder].Switches {
 		if !r.Model.Switches[sw].NormallyOpen {
 			r.SetReturning(sw, false)
@@ -119,22 +124,46 @@ func (r *Releaser) EndReturn(feeder grid.FeederIndex) {
 	}
 }
 
-// WithdrawReturn ends the return to normal of feeder, which may be grid.None, and of the backups that it covers.
-func (r *Releaser) WithdrawReturn(feeder grid.FeederIndex) {
-	if feeder == grid.None || !r.Draft.Feeder(feeder).ReturnRequested {
-		return
+// ListWithdrawalScope returns the feeders whose pending returns a withdrawal for feeder ends: its own, and those of the backups
+// that its requests cover, even if its own has ended. The backups in retained have requests of their own, which stay pending.
+func (r *Releaser) ListWithdrawalScope(feeder grid.FeederIndex) (ended, retained []grid.FeederIndex) {
+	addPending := func(other grid.FeederIndex) {
+		switch {
+		case other == grid.None || !r.Draft.Feeder(other).ReturnRequested || slices.Contains(ended, other) || slices.Contains(retained, other):
+		case other != feeder && r.Draft.Feeder(other).ReturnNamed:
+			retained = append(retained, other)
+		default:
+			ended = append(ended, other)
+		}
 	}
-	covered := slices.DeleteFunc(r.listSupplyingTies(feeder), func(supply supplyingTie) bool { return !r.Draft.IsReturning(supply.tie) })
-	r.EndReturn(feeder)
-	for _, supply := range append(covered, r.listReopenedTies(feeder)...) {
-		r.withdrawBackupReturn(supply.backup)
+	addPending(feeder)
+	for i := range r.Model.Feeders {
+		if other := grid.FeederIndex(i); slices.Contains(r.Draft.Feeder(other).ReturnOrigins, r.Model.Feeders[feeder].ID) {
+			addPending(other)
+		}
+	}
+	// A feeder that is itself returning as a backup is no origin, so its ties lead to its backups.
+	for index := 0; index < len(ended); index++ {
+		covered := slices.DeleteFunc(r.listSupplyingTies(ended[index]), func(supply supplyingTie) bool { return !r.Draft.IsReturning(supply.tie) })
+		for _, supply := range append(covered, r.listReopenedTies(ended[index])...) {
+			addPending(supply.backup)
+		}
+	}
+	return ended, retained
+}
+
+// WithdrawReturn ends the returns to normal that ListWithdrawalScope lists for feeder.
+func (r *Releaser) WithdrawReturn(feeder grid.FeederIndex) {
+	ended, _ := r.ListWithdrawalScope(feeder)
+	for _, other := range ended {
+		r.EndReturn(other)
 	}
 }
 
-// withdrawBackupReturn is WithdrawReturn, unless the feeder has a request of its own.
-func (r *Releaser) withdrawBackupReturn(backup grid.FeederIndex) {
-	if backup != grid.None && !r.Draft.Feeder(backup).ReturnNamed {
-		r.WithdrawReturn(backup)
+// withdrawPendingReturn is WithdrawReturn if feeder, which may be grid.None, has a pending return. With keepsNamed, a request of its own stays pending.
+func (r *Releaser) withdrawPendingReturn(feeder grid.FeederIndex, keepsNamed bool) {
+	if feeder != grid.None && r.Draft.Feeder(feeder).ReturnRequested && (!keepsNamed || !r.Draft.Feeder(feeder).ReturnNamed) {
+		r.WithdrawReturn(feeder)
 	}
 }
 
@@ -151,10 +180,10 @@ func (r *Releaser) WithdrawReturnsAt(active *statepb.Plan) {
 	for _, step := range active.Steps {
 		device := &r.Model.Switches[step.Switch]
 		if !device.NormallyOpen {
-			r.WithdrawReturn(device.Feeder)
+			r.withdrawPendingReturn(device.Feeder, false)
 		}
 		for _, side := range device.Segments {
-			r.withdrawBackupReturn(r.Model.Segments[side].Feeder)
+			r.withdrawPendingReturn(r.Model.Segments[side].Feeder, true)
 		}
 	}
 }

@@ -10,5 +10,10 @@ func (h *Handler) ListReturnScope(feeder grid.FeederIndex) []grid.SwitchIndex {
 	return h.releaser.ListReturnScope(feeder)
 }
 
-// WithdrawReturn ends the pending return to normal of feeder.
+// WithdrawReturn ends the pending returns to normal of feeder and of the backups that it covers.
 func (h *Handler) WithdrawReturn(feeder grid.FeederIndex) { h.releaser.WithdrawReturn(feeder) }
+
+// ListWithdrawalScope returns the feeders whose returns WithdrawReturn ends, and the backups whose returns stay pending. It changes nothing.
+func (h *Handler) ListWithdrawalScope(feeder grid.FeederIndex) (ended, retained []grid.FeederIndex) {
+	return h.releaser.ListWithdrawalScope(feeder)
+}
