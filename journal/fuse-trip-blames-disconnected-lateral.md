@@ -8,6 +8,8 @@ Found by a tester (a model) on real processes. The fuse sm supplies m1, and the 
 
 The same happens if sm2 is a fuse. A fault that trips the breaker leaves m2 `held`.
 
-**Likely cause.** Not traced. `findSightedCut` gives the loss of m1 no lower bound in time, so it may precede the open mark, and m2 joins its zone. The passage that proved the trip would date it.
+**Cause.** A loss that only a mark implies has no lower bound in time. The loss of m2 so spread to m1, where the fuse's later trip counted as its cause.
 
-**Open.** `TestFuseTripExcludesADisconnectedLateral` in `internal/supervisor/execute`.
+**Fix.** A fuse's trip explains no unobserved loss beyond a switch that was marked open before the trip was inferred. If that mark may have followed the fault current, the lateral is in the zone that is logged with the trip.
+
+**Tests.** `TestFuseTripExcludesADisconnectedLateral` and `TestFuseTripIncludesALateralThatIsMarkedOpenJustAfterIt` in `internal/supervisor/execute`.

@@ -8,6 +8,10 @@ Found by a tester (a model) on real processes. The remote switch s3 supplies a4,
 
 If the mark precedes the close of s3, m1 stays `faulted`. The advice still asks for a patrol before sm closes, as it does after any open mark.
 
-**Likely cause.** `removeVoidTests` deletes the test once m1 counts as live. `reinstateFaults` needs `assumed_supply_ms`, which `markLive` sets only if `HoldsKnownFault`, and that was apparently false here.
+**Cause.** The test became void once m1 counted as live. Only a segment that was still logged as faulted got `assumed_supply_ms`, and the survey had cleared that condition while the supply had yet to outlast a trip.
 
-**Open.** `TestLateOpenMarkReinstatesAFailedTest` in `internal/supervisor/execute`.
+**Fix.** The condition stays until the outage ends. When a failed test that no repair explains is removed, each of its members with no sensor gets `assumed_supply_ms` too, so one suspect among several is reinstated as well.
+
+**Cost.** After a temporary fault has failed a test, an open mark within 24 hours lists such a member as faulted.
+
+**Tests.** `TestLateOpenMarkReinstatesAFailedTest` and `TestLateOpenMarkReinstatesOneSuspectOfAWiderTest` in `internal/supervisor/execute`.

@@ -8,6 +8,11 @@ Found by a tester (a model) on real processes. The remote switch s3 joins a3 to 
 
 If the radio fails for 20 s, both are restored. In `fenmark simulate` the auditor reports `time_limit`, also with a fuse in place of the manual switch. It reports none with a failure of 35 s, or with no lateral.
 
-**Likely cause.** The finding is carried while s3 is silent. `CarriedFinding.revise` and `isClearedByLateReports` both need `isFirstLoss`, which is false for every inherited loss. So no report can clear a segment with no sensor.
+**Cause.** The finding is carried while s3 is silent. `CarriedFinding.revise` and `isClearedByLateReports` both need `isFirstLoss`, which is false for every inherited loss. So no report can clear a segment with no sensor.
 
-**Open.** `TestLateReportClearsAnUnsensedLateral` in `internal/supervisor/execute`.
+**Fix.** The finding of a segment with no sensor carries the count of passages around all that unmoved manual switches and fuses join to it. The late reports complete that count.
+
+**Why it is safe.** The count exists only if the finding rests on one observed loss, with no loop, and it is dropped if a further loss is carried. A mark or a possible trip on a joining switch leaves it incomplete.
+It clears the segment only if current never entered, or entered once and left, which prompt reports would have shown too.
+
+**Tests.** `TestLateReportClearsAnUnsensedLateral` and `TestLateReportKeepsAnEarlierFaultOfAnUnsensedLateral` in `internal/supervisor/execute`.

@@ -1,11 +1,10 @@
-# Renaming an open manual switch hides the fault behind it (open)
+# Renaming an open manual switch hid the fault behind it
 
-Found by a tester (a model) on real processes.
+Found by a tester (a model) on real processes. A model change gave another id to a switch that was marked open before a faulted lateral with no sensor. The lateral then counted as supplied.
 
-**Steps.** A manual switch feeds a lateral with no sensor. Fault the lateral, open and mark the switch, and report its supply side repaired. Apply a model in which the switch has another id.
+**Cause.** A renamed switch is a new one, and a new switch with no controller starts in its normal position.
 
-**Seen.** `apply` notes that the lateral counts as faulted until its repair. Then `outages`, `alarms` and `repairs` are empty, and the history says that it has supply again. An open mark of the new id lists the fault again.
+**Fix.** A change is refused if it removes a switch that is open beside a dead segment, may have tripped or has an unconfirmed closed mark, and gives both of its sides a new closed switch.
+Carrying the state over instead would need a guess at which new switch is the old one.
 
-**Likely cause.** `convertSwitches` gives a new manual switch its normal position. No obstacle covers a new closed switch between a dead segment and a live one.
-
-**Open.** `TestRenamedOpenSwitchKeepsTheOutageOfItsLateral` in `internal/supervisor/execute` is expected to fail.
+**Test.** `TestRenameOfASwitchThatEnclosesAFaultIsRefused` in `internal/supervisor/execute`.

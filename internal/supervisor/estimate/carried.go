@@ -175,7 +175,7 @@ func (e *Estimate) CarryFinding(segment grid.SegmentIndex, now time.Duration) *C
 	if !slices.ContainsFunc(s.losses, func(l *loss) bool { return !l.isProved && !e.isCovered(l) }) {
 		f.LogTime = standing.LogTime
 	}
-	if f.FirstOutage == standing.FirstOutage && f.LastOutage == standing.LastOutage {
+	if f.FirstOutage == standing.FirstOutage && f.LastOutage == standing.LastOutage && (s.phase != unmeasured || f.LogTime == standing.LogTime) {
 		f.PartialCount = standing.PartialCount
 	}
 	return f

@@ -67,7 +67,7 @@ func (e *Estimate) getFailedSet(test Test) *FailedSet {
 		switch {
 		case slices.Contains(test.Passed, segment):
 			set.Exonerated = append(set.Exonerated, segment)
-		case e.isRepairedSince(segment, set):
+		case e.isRepairedSince(segment, set.moment):
 			set.repaired = append(set.repaired, segment)
 		case e.hasHadLastingSupplySince(e.getSegment(segment), set) || e.hasPassedTestSince(e.getSegment(segment), set):
 			set.Exonerated = append(set.Exonerated, segment)
@@ -177,10 +177,10 @@ func (e *Estimate) listReached(set *FailedSet, closed []grid.SwitchIndex) []grid
 	return listIndexes(reached)
 }
 
-// isRepairedSince reports a repair that provably followed the test. One that raced it may have preceded the fault.
-func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, set *FailedSet) bool {
+// isRepairedSince reports a repair that provably followed a test at moment. One that raced it may have preceded the fault.
+func (e *Estimate) isRepairedSince(segment grid.SegmentIndex, moment eventorder.Stamp) bool {
 	repairedAt := e.records.GetSegmentRecord(segment).RepairedAt
-	return repairedAt != 0 && e.getClocks().CompareStamps(set.moment, getLogStamp(repairedAt)) == eventorder.Before
+	return repairedAt != 0 && e.getClocks().CompareStamps(moment, getLogStamp(repairedAt)) == eventorder.Before
 }
 
 // isConfirmedLive reports a present supply. One that is only derived may have stopped at a fuse, so a switch in contact must confirm it.

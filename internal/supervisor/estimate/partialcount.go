@@ -21,46 +21,64 @@ func (e *Estimate) hasSinglePassage(b *border) bool {
 	return b.isFinal && b.conducts && len(b.passages) == 1 && len(b.reversed) == 0 && b.passages[0].age <= e.settings.SenseTime
 }
 
+// listCountedLosses returns the losses whose borders a count for l covers. An unmeasured segment
+// has no indicator, so it shares those of the segments that unmoved switches with no controller join to it.
+func (e *Estimate) listCountedLosses(l *loss) []*loss {
+	node, _ := e.collectZone(l, func(b *border) bool {
+		return l.segment.phase == unmeasured && !b.device.Remote && b.Sighting == nil && !b.MayHaveTripped && e.isUnmovedSince(b.switchState, e.getLossStamp(l))
+	})
+	return node
+}
+
 // countReportedPassages returns the count at l, or the zero value if l may belong to a loop or to several trips.
 func (e *Estimate) countReportedPassages(l *loss) (count PartialCount) {
-	for i := range l.borders {
-		switch b := &l.borders[i]; {
-		case b.hasNoPassage():
-		case b.device.Remote && !b.isReported:
-			count.UnreportedAddresses = append(count.UnreportedAddresses, uint32(e.model.GetAddress(b.index)))
-		case e.hasSinglePassage(b) && b.isLastEntry() && !count.HasSingleEntry:
-			count.HasSingleEntry = true
-		default:
-			return PartialCount{}
+	node := e.listCountedLosses(l)
+	for _, member := range node {
+		for i := range member.borders {
+			switch b := &member.borders[i]; {
+			case b.hasNoPassage(), !b.device.Remote && b.leadsInto(node):
+			case b.device.Remote && !b.isReported:
+				count.UnreportedAddresses = append(count.UnreportedAddresses, uint32(e.model.GetAddress(b.index)))
+			case e.hasSinglePassage(b) && b.isLastEntry() && !count.HasSingleEntry:
+				count.HasSingleEntry = true
+			default:
+				return PartialCount{}
+			}
 		}
 	}
-	if l.phase == 0 || len(count.UnreportedAddresses) == 0 || e.mayHaveLoop(l) {
+	if l.phase == 0 && (l.segment.phase != unmeasured || l.origin == nil) || len(count.UnreportedAddresses) == 0 || e.mayHaveLoop(l) {
 		return PartialCount{}
 	}
 	return count
 }
 
 // isClearedByLateReports reports that every switch that f lacked has reported l, and that
-// current never entered the segment, or entered once and left. f may be nil.
+// current never entered the counted segments, or entered once and left. f may be nil.
 func (e *Estimate) isClearedByLateReports(l *loss, f *CarriedFinding) bool {
-	if f == nil || !f.CanClear || len(f.UnreportedAddresses) == 0 || !isFirstLoss(l, f) || len(l.segment.handCloses) > 0 {
+	if f == nil || !f.CanClear || len(f.UnreportedAddresses) == 0 || len(l.segment.handCloses) > 0 {
 		return false
 	}
 	hasEntry, hasExit, reportCount := f.HasSingleEntry, false, 0
-	for i := range l.borders {
-		b := &l.borders[i]
-		switch {
-		case !b.device.Remote || !slices.Contains(f.UnreportedAddresses, uint32(e.model.GetAddress(b.index))):
+	for _, member := range e.listCountedLosses(l) {
+		// Only the finding that was carried together with f numbers the outage that f counted.
+		if own := e.records.GetSegmentRecord(member.segment.index).Carried; own == nil || own.LogTime != f.LogTime || !isFirstLoss(member, own) {
 			continue
-		case b.hasNoPassage():
-		case !e.hasSinglePassage(b) || b.isLastEntry() && hasEntry:
-			return false
-		case b.isLastEntry():
-			hasEntry = true
-		default:
-			hasExit = true
 		}
-		reportCount++
+		for i := range member.borders {
+			b := &member.borders[i]
+			switch {
+			case !b.device.Remote || !slices.Contains(f.UnreportedAddresses, uint32(e.model.GetAddress(b.index))):
+				continue
+			case b.hasNoPassage():
+			case !e.hasSinglePassage(b) || b.isLastEntry() && hasEntry:
+				return false
+			case b.isLastEntry():
+				hasEntry = true
+			default:
+				hasExit = true
+			}
+			reportCount++
+		}
 	}
 	return reportCount == len(f.UnreportedAddresses) && hasEntry == hasExit
 }

@@ -75,7 +75,7 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 			case e.receivesSupply(far, t, witness) && (!isBehindSuspect || far.phase == unmeasured && len(e.records.ListTests(far.index)) == 0 && e.GetVerdict(far.index) == Clear):
 				far.supply, fronts = supplyLive, append(fronts, front{far, witness, isBehindSuspect})
 			case far.phase == unmeasured && !t.device.Remote && !t.device.IsProtective() && (t.Sighting != nil || isBehindSuspect) &&
-				e.GetVerdict(far.index) >= Doubtful && !slices.ContainsFunc(fronts, func(f front) bool { return f.segment == far }):
+				(e.GetVerdict(far.index) >= Doubtful || e.hasFailedTestBehindMark(far)) && !slices.ContainsFunc(fronts, func(f front) bool { return f.segment == far }):
 				fronts = append(fronts, front{far, witness, true})
 			}
 		}
@@ -86,6 +86,9 @@ func (e *Estimate) spreadSupply(section []*segmentState) {
 func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmentState) bool {
 	if f := e.findStandingFinding(far); f != nil && f.Verdict >= Doubtful && (t.IsSilent && t.canInterrupt() || far.phase == unmeasured) {
 		return false // The loss that the fault caused may have been dropped, and a closed mark may precede its close.
+	}
+	if e.hasFailedTestBehindMark(far) {
+		return false
 	}
 	hasReturned := witness != nil && len(witness.losses) > 0
 	if !isDeadPhase(far.phase) && (!hasReturned || !far.hasInheritedLoss() || far.losses[len(far.losses)-1].isProved) {
@@ -102,17 +105,20 @@ func (e *Estimate) receivesSupply(far *segmentState, t terminal, witness *segmen
 	last := lastLoss.findBorder(t.index)
 	isReconnected := far.phase == unmeasured && !t.device.Remote && !t.MayHaveTripped && t.Sighting != nil &&
 		e.isBeforeBy(e.getLossStamp(lastLoss), getLogStamp(t.Sighting.LogTime), inferenceMargin)
-	return (!last.conducts || e.getFarLoss(last) != nil || isReconnected || e.hasSupplyFollowed(lastLoss)) && e.GetVerdict(far.index) < Doubtful
+	return (!last.conducts || e.getFarLoss(last) != nil || isReconnected || e.hasSupplyFollowedThrough(lastLoss, true)) && e.GetVerdict(far.index) < Doubtful
 }
 
 // hasSupplyFollowed reports that the segment of l, which nothing measures, has had supply since l by the marked positions of its switches.
-func (e *Estimate) hasSupplyFollowed(l *loss) bool {
+func (e *Estimate) hasSupplyFollowed(l *loss) bool { return e.hasSupplyFollowedThrough(l, false) }
+
+// hasSupplyFollowedThrough is hasSupplyFollowed. With includesPossibleTrips, a fuse that may have tripped counts as closed.
+func (e *Estimate) hasSupplyFollowedThrough(l *loss, includesPossibleTrips bool) bool {
 	if l.segment.phase != unmeasured {
 		return false
 	}
 	var joints []*switchState
 	joined, isSupplied := e.walk(l.segment.index, func(t terminal) bool {
-		isMarkedClosed := !t.device.Remote && t.isKnownClosed() && !t.MayHaveTripped && !e.IsMeasured(t.device.Segments[t.side])
+		isMarkedClosed := !t.device.Remote && t.isKnownClosed() && (includesPossibleTrips || !t.MayHaveTripped) && !e.IsMeasured(t.device.Segments[t.side])
 		if isMarkedClosed {
 			joints = append(joints, t.switchState)
 		}

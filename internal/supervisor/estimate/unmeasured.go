@@ -30,6 +30,18 @@ func (e *Estimate) sharesLastingSupply(s *segmentState, moment eventorder.Stamp)
 	})
 }
 
+// hasFailedTestBehindMark reports that s is unmeasured, that it has had no repair since a line test that it may have failed,
+// and that its only known supply passes a switch that is marked closed. The mark may precede the close, so it ends no test.
+func (e *Estimate) hasFailedTestBehindMark(s *segmentState) bool {
+	if s.phase != unmeasured || !slices.ContainsFunc(e.records.ListTests(s.index), func(test Test) bool {
+		return !slices.Contains(test.Passed, s.index) && !e.isRepairedSince(s.index, e.dateTest(test))
+	}) {
+		return false
+	}
+	joined, isSupplied := e.findIsland(s.index, func(t terminal) bool { return t.isKnownClosed() && (t.device.Remote || t.Sighting == nil) })
+	return !isSupplied && !slices.ContainsFunc(joined, (*segmentState).isMeasuredLive)
+}
+
 // isRecordedBesideMark reports that l may precede the close that the mark of b reports, and that a sensor on the side of far, which is
 // unmeasured, has recorded that time. If the switch was closed at l, that sensor has the loss too, or the current of a fuse between them.
 func (e *Estimate) isRecordedBesideMark(l *loss, b *border, far *segmentState) bool {
@@ -83,4 +95,16 @@ func (e *Estimate) listUnsensedZone(t terminal, p livePassage) []grid.SegmentInd
 // wasDeadBefore reports that the records of s end in an outage that began before any trip that could be sensed together with moment.
 func (e *Estimate) wasDeadBefore(s *segmentState, moment eventorder.Stamp) bool {
 	return isDeadPhase(s.phase) && e.isBeforeBy(e.getPhaseStart(s, s.phase), moment, e.getOverlapTime())
+}
+
+// wasDisconnectedAtSighting reports that nothing observed l, and that an open which was sighted before the trip of fuse divides
+// its segment from that fuse. If the open may have followed the fault current, listUnsensedZone has given the segment a finding.
+func (e *Estimate) wasDisconnectedAtSighting(l *loss, fuse *switchState) bool {
+	if l.origin != nil || fuse.device.Remote {
+		return false
+	}
+	joined, _ := e.walk(l.segment.index, func(t terminal) bool {
+		return e.mayJoin(t) && (t.Sighting == nil || t.Sighting.IsClosed || t.Sighting.LogTime >= fuse.Sighting.LogTime)
+	})
+	return !containsSegment(joined, fuse.device.Segments[grid.From]) && !containsSegment(joined, fuse.device.Segments[grid.To])
 }

@@ -113,7 +113,7 @@ func (e *Estimate) judgeLosses(s *segmentState, isOnPath func(*switchState) bool
 			lossVerdict = f.verdict
 		}
 		if e.isClearedByLateReports(l, carried) {
-			lossVerdict = Clear
+			lossVerdict, hasFirstLoss = Clear, true
 		}
 		hasFirstLoss = hasFirstLoss || carried != nil && isFirstLoss(l, carried)
 		if e.isCovered(l) {
@@ -304,7 +304,9 @@ func isOverdue(b *border) bool { return !b.isReported && b.IsSilent && !b.IsUnre
 // isCutByUnseenTrip reports that no switch on the boundary of the zone of l saw its supply cut, and that one there has been
 // inferred to have tripped. One that bounds a part with l and an observed loss counts too, since the zone may extend past it into unmeasured segments.
 func (e *Estimate) isCutByUnseenTrip(l *loss, boundary []*border) bool {
-	hasTripped := func(b *border) bool { return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped }
+	hasTripped := func(b *border) bool {
+		return !b.isIndicated() && b.Sighting != nil && b.Sighting.HasTripped && !e.wasDisconnectedAtSighting(l, b.switchState)
+	}
 	part, partBoundary := e.collectZone(l, func(b *border) bool { return isUnindicated(b) && !hasTripped(b) })
 	isObserved := slices.ContainsFunc(part, func(member *loss) bool { return member.phase != 0 })
 	return (slices.ContainsFunc(boundary, hasTripped) || isObserved && slices.ContainsFunc(partBoundary, hasTripped)) &&

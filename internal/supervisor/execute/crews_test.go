@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 )
 
 var (
@@ -222,13 +221,10 @@ func TestLateOpenMarkReinstatesAFault(t *testing.T) {
 	p.expectOutages("a2:faulted")
 }
 
-func TestCrewSequencesWithKnownBugs(t *testing.T) {
-	for name, text := range map[string]string{
-		"backfed lateral after cycles of its breaker": "a1-a2:fuse a2-a3:fuse b1-b2:manual b1-b3:remote a3-b3:manual-tie | false | open a2-a3, close a3-b3, fault b2, close a2-a3, fault a3, open a0-a1, close a0-a1, open a0-a1, close a0-a1",
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.ExpectFailure(t, "crew-sequences-mislead-estimate", func() error { return playCrewCase(t, parseCrewCase(text)) })
-		})
-	}
+func TestSupplyReturnsThroughAPossibleTrip(t *testing.T) {
+	p := startAfterCrewSteps(t, "a1-a2:fuse a2-a3:fuse b1-b2:manual b1-b3:remote a3-b3:manual-tie | false | open a2-a3, close a3-b3, fault b2, close a2-a3, fault a3, open a0-a1, close a0-a1, open a0-a1, close a0-a1")
+	p.checkError(p.playSteps(finalCrewSteps...))
+	p.checkError(p.checkListedCause("a2", "possible_trip"))
+	p.checkError(p.playSteps("open a2-a3"))
+	p.checkError(p.checkListedCause("a3", "faulted"))
 }

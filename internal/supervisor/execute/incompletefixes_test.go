@@ -25,7 +25,7 @@ func TestCompactionOfAClosedMarkKeepsALocatedFault(t *testing.T) {
 	p.advanceTime(3 * time.Second)
 	p.expectOutages("a4:faulted")
 	p.advanceTime(time.Minute)
-	knownbug.ExpectFailure(t, "compacted-mark-erases-located-fault", func() error { return p.checkLoggedDead("a4") })
+	p.checkError(p.checkLoggedDead("a4"))
 }
 
 func TestClosedMarkKeepsAFailedTest(t *testing.T) {
@@ -40,7 +40,7 @@ func TestClosedMarkKeepsAFailedTest(t *testing.T) {
 	p.expectDead("a3")
 	p.markPosition("a2-a3", fenmarkv1.MarkSwitchRequest_MARK_CLOSED)
 	p.advanceTime(3 * time.Second)
-	knownbug.ExpectFailure(t, "closed-mark-erases-failed-test", func() error { return p.checkLoggedDead("a3") })
+	p.checkError(p.checkLoggedDead("a3"))
 }
 
 func TestNewLeaderKeepsTheSharedExcessOfSilentMeters(t *testing.T) {

@@ -1,12 +1,10 @@
 package execute_test
 
 import (
-	"errors"
 	"testing"
 
 	fenmarkv1 "fenmark.example/fenmark/api/fenmark/v1"
 	"fenmark.example/fenmark/internal/grid"
-	"fenmark.example/fenmark/internal/knownbug"
 	"fenmark.example/fenmark/internal/runfile/scenario"
 )
 
@@ -20,11 +18,5 @@ func TestRenamedOpenSwitchKeepsTheOutageOfItsLateral(t *testing.T) {
 	f.expectOutages("x:faulted")
 	f.requestModelEdit(changeSwitch("s-x", func(record *grid.SwitchRecord) { record.ID = "renamed" })) // A refusal would be correct too.
 	f.advanceTime(settleTime)
-	f.sendWrite(&fenmarkv1.ListOutagesRequest{}, "")
-	knownbug.ExpectFailure(t, "renamed-open-switch-hides-fault", func() error {
-		if len(f.response.Message.(*fenmarkv1.ListOutagesResponse).Segments) == 0 {
-			return errors.New("no outage is listed, expected the faulted segment x")
-		}
-		return nil
-	})
+	f.expectOutages("x:faulted")
 }

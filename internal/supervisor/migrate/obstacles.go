@@ -54,6 +54,8 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 		c.addObstacle("switch %q has an unresolved command with epoch %d", device.ID, record.Pending.Epoch)
 	case later == grid.None && device.NormallyOpen && record.Closed:
 		c.addObstacle("tie %q would be removed while it is closed; return its feeders to normal first", device.ID)
+	case later == grid.None && c.hasUnconfirmedSupply(sw) && c.mayRejoinSides(device):
+		c.addObstacle("switch %q would be removed or renamed while it is, or may be, open; restore the supply through it first", device.ID)
 	case isKept || later == grid.None || !device.Remote:
 	case !hasReported(record) && (record.Unverified || record.Inferred != nil): // No command has moved it.
 	case record.Unverified:
@@ -61,6 +63,23 @@ func (c *conversion) checkSwitch(sw grid.SwitchIndex) {
 	case record.Closed == c.next.Switches[later].NormallyOpen:
 		c.addObstacle("switch %q would lose its controller while it is not in its normal position", device.ID)
 	}
+}
+
+// hasUnconfirmedSupply reports that sw is open beside a dead segment, may have tripped, or has a closed mark that may precede its close.
+func (c *conversion) hasUnconfirmedSupply(sw grid.SwitchIndex) bool {
+	record := c.current.Switch(sw)
+	return record.MayHaveTripped || record.Closed && record.Inferred.GetByPerson() || !record.Closed && slices.ContainsFunc(c.base.Switches[sw].Segments[:], c.current.IsDead)
+}
+
+// mayRejoinSides reports that each side of the removed device gains a switch with no controller, which counts as closed from the start.
+func (c *conversion) mayRejoinSides(device *grid.Switch) bool {
+	gainsClosedSwitch := func(successor grid.SegmentIndex) bool {
+		return slices.ContainsFunc(c.next.Segments[successor].Switches, func(sw grid.SwitchIndex) bool {
+			_, exists := c.base.SwitchByID[c.next.Switches[sw].ID]
+			return !exists && c.Entry.Switches[sw].Closed
+		})
+	}
+	return slices.ContainsFunc(c.successors[device.Segments[grid.From]], gainsClosedSwitch) && slices.ContainsFunc(c.successors[device.Segments[grid.To]], gainsClosedSwitch)
 }
 
 func (c *conversion) checkDeadSegment(segment grid.SegmentIndex) {

@@ -44,8 +44,8 @@ func (o *Observer) compactEvents(sw grid.SwitchIndex) {
 	}
 	hasDeadSide := slices.ContainsFunc(sides[:], o.Draft.IsDead)
 	switch hasLiveMark := !o.Model.Switches[sw].Remote && !hasDeadSide && o.Draft.Switch(sw).Inferred != nil; {
-	case hasLiveMark && o.Draft.IsClosed(sw) && o.FindInterrupted(sw) == nil:
-		o.compactions.Schedule(sw, o.Now+compactionDelay) // No supply depends on sw, so nothing shows that the crew has closed it yet.
+	case hasLiveMark && o.Draft.IsClosed(sw) && o.needsClosedMark(e, sw):
+		o.compactions.Schedule(sw, o.Now+compactionDelay)
 	case hasLiveMark:
 		findings := o.CarryFindings(o.listLoopDependents(e, sw))
 		o.putFindings(findings)
@@ -97,6 +97,13 @@ func (o *Observer) listSides(switches []grid.SwitchIndex) (segments []grid.Segme
 		segments = append(segments, o.Model.Switches[sw].Segments[:]...)
 	}
 	return segments
+}
+
+// needsClosedMark reports that nothing shows the close of sw yet, and that the estimate must not assume it:
+// no supply depends on sw, or that of a suspect does, and no sensor behind sw is live.
+func (o *Observer) needsClosedMark(e *estimate.Estimate, sw grid.SwitchIndex) bool {
+	dependent := slices.Clone(o.FindInterrupted(sw))
+	return dependent == nil || slices.ContainsFunc(dependent, o.Draft.IsDead) && !slices.ContainsFunc(dependent, e.IsMeasuredLive)
 }
 
 // listLoopDependents returns the segments for whose trips a closed mark of sw is the sign of a possible loop: its section, and the neighbours of that.

@@ -124,6 +124,19 @@ func (o *Observer) removeVoidTests(e *estimate.Estimate, segment grid.SegmentInd
 	for index, test := range o.Draft.FailedTestsOf(segment) {
 		if set := sets[index]; set.IsVoid && (set.Switch == grid.None || o.Draft.Switch(set.Switch).Pending.GetEpoch() != test.Epoch) {
 			o.removeTest(test)
+			o.recordUnprovedMembers(e, set)
+		}
+	}
+}
+
+// recordUnprovedMembers follows the end of a failed set that no repair explains. Its fault may remain in a member whose supply is only assumed.
+func (o *Observer) recordUnprovedMembers(e *estimate.Estimate, set *estimate.FailedSet) {
+	if set.IsUnanswered || set.HasRepair() {
+		return
+	}
+	for _, member := range set.Possible {
+		if !e.IsMeasured(member) {
+			o.recordAssumedSupply(member)
 		}
 	}
 }

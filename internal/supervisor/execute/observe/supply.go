@@ -170,14 +170,19 @@ func (o *Observer) markDead(e *estimate.Estimate, segment grid.SegmentIndex) {
 	}
 }
 
+// recordAssumedSupply logs that a supply which no switch of segment measured has ended its fault. reinstateFaults reads that.
+func (o *Observer) recordAssumedSupply(segment grid.SegmentIndex) {
+	nowMS := term.RoundUpMS(o.StampLogTime())
+	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.AssumedSupplyMs = nowMS })
+}
+
 // markLive ends the outage of segment.
 func (o *Observer) markLive(e *estimate.Estimate, segment grid.SegmentIndex) {
 	if !e.IsMeasuredLive(segment) {
 		o.addColdLoad(segment, o.Settings.ColdLoad.GetFactor(o.GetDeadTime(segment)), 0, true)
 	}
 	if o.Draft.HoldsKnownFault(segment) && !e.IsMeasured(segment) {
-		nowMS := term.RoundUpMS(o.StampLogTime())
-		o.Draft.UpdateSegment(segment, func(record *statepb.Segment) { record.AssumedSupplyMs = nowMS })
+		o.recordAssumedSupply(segment)
 	}
 	o.Draft.UpdateSegment(segment, func(record *statepb.Segment) {
 		record.Dead, record.Probed, record.Incident, record.PreviousIncident = false, false, 0, record.Incident
